@@ -1,0 +1,5 @@
+//! The zograph commit protocol.
+
+mod error;
+
+pub use error::{Error, ErrorCode, Result};

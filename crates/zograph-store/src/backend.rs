@@ -1,0 +1,102 @@
+//! The single-request interface that every kind of store implements.
+
+use std::ops::Range;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{Result, StoreError};
+
+/// An opaque object tag. It may be a content hash, so rewriting the same bytes can repeat it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ETag(pub String);
+
+impl ETag {
+    pub(crate) fn from_content(bytes: &[u8]) -> Self {
+        Self(format!("{:032x}", xxhash_rust::xxh3::xxh3_128(bytes)))
+    }
+}
+
+/// A whole object.
+#[derive(Clone, Debug)]
+pub struct Object {
+    /// The content.
+    pub bytes: Bytes,
+    /// The tag to pass to a conditional put.
+    pub etag: ETag,
+    /// The store's time of the put, in Unix milliseconds. S3 truncates it to a second.
+    pub modified_ms: u64,
+}
+
+/// One entry of a listing.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ObjectInfo {
+    /// The key, relative to the store's root.
+    pub key: String,
+    /// The size in bytes.
+    pub size: u64,
+    /// The store's time of the put, in Unix milliseconds. S3 truncates it to a second.
+    pub modified_ms: u64,
+}
+
+/// The response to one list request.
+#[derive(Clone, Debug, Default)]
+pub struct ListPage {
+    /// The objects in ascending key order. Not empty if `is_truncated`.
+    pub objects: Vec<ObjectInfo>,
+    /// Whether more keys may follow.
+    pub is_truncated: bool,
+}
+
+/// The outcome of one conditional put.
+#[must_use]
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum SwapOutcome {
+    /// The put took effect, and the object has this tag.
+    Applied(ETag),
+    /// The condition was false (412, or 404 for the key). This request never takes effect.
+    Rejected,
+    /// The store asked for a lower rate (429, 503). Treat it as `Unknown`, and back off.
+    Throttled,
+    /// The put may have taken effect, or may do so later (timeout, 5xx, 409).
+    Unknown,
+}
+
+/// An object store. Every method sends one request and never resends it.
+#[async_trait]
+pub trait Backend: Send + Sync + 'static {
+    /// Reads a whole object.
+    async fn get(&self, key: &str) -> Result<Object>;
+
+    /// Reads exactly the non-empty `range`. An object that ends before `range.end` is `Damaged`.
+    async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Bytes>;
+
+    /// Writes an object unconditionally.
+    async fn put(&self, key: &str, bytes: Bytes) -> Result<()>;
+
+    /// Writes an object if its tag is `expected`, or if it is absent when `expected` is `None`.
+    async fn put_if(&self, key: &str, bytes: Bytes, expected: Option<&ETag>) -> SwapOutcome;
+
+    /// Lists at most `limit` (1 to 1,000) keys above `start_after` that start with `prefix`.
+    async fn list_page(
+        &self,
+        prefix: &str,
+        start_after: Option<&str>,
+        limit: usize,
+    ) -> Result<ListPage>;
+
+    /// Deletes 1 to 1,000 keys, not atomically. A missing key is not an error.
+    async fn delete(&self, keys: &[String]) -> Result<()>;
+}
+
+/// Fails unless an object of `object_size` bytes contains `range`.
+pub(crate) fn check_range(key: &str, range: &Range<u64>, object_size: u64) -> Result<()> {
+    if range.start <= range.end && range.end <= object_size {
+        return Ok(());
+    }
+    Err(StoreError::damaged(
+        key,
+        format!("range {range:?} exceeds its size of {object_size} bytes"),
+    ))
+}

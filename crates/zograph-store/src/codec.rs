@@ -1,0 +1,52 @@
+//! The envelope of metadata objects: magic, format version, postcard body and checksum.
+
+use bytes::Bytes;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{Result, StoreError};
+
+/// The version of the stored format that this release reads and writes.
+pub const FORMAT_VERSION: u16 = 1;
+
+const MAGIC: [u8; 4] = *b"ZOGR";
+
+/// Encodes `value` as a checksummed object.
+///
+/// # Panics
+///
+/// If the `Serialize` implementation of `T` fails or needs a self-describing format. That depends
+/// on the type alone, and writing a partial object instead would corrupt the store.
+pub fn encode_object<T: Serialize + ?Sized>(value: &T) -> Bytes {
+    let mut buffer = Vec::with_capacity(256);
+    buffer.extend_from_slice(&MAGIC);
+    buffer.extend_from_slice(&FORMAT_VERSION.to_le_bytes());
+    postcard::to_extend(value, &mut buffer).unwrap_or_else(|error| {
+        panic!("postcard cannot serialize {}: {error:?}", std::any::type_name::<T>())
+    });
+    let checksum = xxh3_64(&buffer);
+    buffer.extend_from_slice(&checksum.to_le_bytes());
+    buffer.into()
+}
+
+/// Decodes the output of [`encode_object`]. `key` names the object in errors.
+pub fn decode_object<T: DeserializeOwned>(key: &str, bytes: &[u8]) -> Result<T> {
+    let truncated = || StoreError::damaged(key, format!("it has only {} bytes", bytes.len()));
+    let (content, checksum) = bytes.split_last_chunk().ok_or_else(truncated)?;
+    let (magic, remainder) = content.split_first_chunk().ok_or_else(truncated)?;
+    let (version, body) = remainder.split_first_chunk().ok_or_else(truncated)?;
+    if *magic != MAGIC {
+        return Err(StoreError::damaged(key, "it does not start with the zograph magic number"));
+    }
+    // The checksum comes first, so that a flipped version bit is not mistaken for a newer format.
+    if xxh3_64(content) != u64::from_le_bytes(*checksum) {
+        return Err(StoreError::damaged(key, "checksum mismatch"));
+    }
+    let format_version = u16::from_le_bytes(*version);
+    if format_version != FORMAT_VERSION {
+        return Err(StoreError::UnsupportedFormat { key: key.to_owned(), format_version });
+    }
+    postcard::from_bytes_exact(body)
+        .map_err(|error| StoreError::damaged(key, format!("cannot decode its body: {error:?}")))
+}

@@ -1,0 +1,51 @@
+//! The error type of store requests and object decoding.
+
+/// The result of a store operation.
+pub type Result<T, E = StoreError> = std::result::Result<T, E>;
+
+/// A failed store operation. Only `Unavailable` is transient.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum StoreError {
+    /// The store is reachable and holds no object under `key`.
+    #[error("object {key} does not exist")]
+    NotFound { key: String },
+    /// The object is truncated, fails its checksum or cannot be decoded.
+    #[error("object {key} is damaged: {reason}")]
+    Damaged { key: String, reason: String },
+    /// The object is intact, but its format version is unknown to this release.
+    #[error("object {key} has format version {format_version}, which this release cannot read")]
+    UnsupportedFormat { key: String, format_version: u16 },
+    /// The request failed or timed out. A put or delete may still take effect.
+    #[error("the store is unavailable: {message}")]
+    Unavailable { message: String },
+    /// The store URL, the credentials, the bucket or the key is invalid.
+    #[error("invalid store configuration: {message}")]
+    Configuration { message: String },
+}
+
+impl StoreError {
+    /// Creates a `NotFound` error.
+    pub fn not_found(key: impl Into<String>) -> Self {
+        Self::NotFound { key: key.into() }
+    }
+
+    /// Creates a `Damaged` error.
+    pub fn damaged(key: impl Into<String>, reason: impl ToString) -> Self {
+        Self::Damaged { key: key.into(), reason: reason.to_string() }
+    }
+
+    /// Creates an `Unavailable` error.
+    pub fn unavailable(message: impl Into<String>) -> Self {
+        Self::Unavailable { message: message.into() }
+    }
+
+    /// Creates a `Configuration` error.
+    pub fn configuration(message: impl Into<String>) -> Self {
+        Self::Configuration { message: message.into() }
+    }
+
+    /// Returns whether sending the same request again can succeed.
+    pub fn is_transient(&self) -> bool {
+        matches!(self, Self::Unavailable { .. })
+    }
+}

@@ -1,0 +1,29 @@
+//! Object store access for zograph.
+//!
+//! A [`Backend`] sends single requests. A [`Store`] adds timeouts, hedging, retries and statistics.
+//! A [`Runtime`] supplies tasks, the wall clock and randomness, so that a simulator can replace them.
+
+mod backend;
+mod budget;
+mod clock;
+mod codec;
+mod error;
+mod hedge;
+mod key;
+mod latency;
+mod memory;
+mod open;
+mod request;
+mod runtime;
+mod statistics;
+mod store;
+
+pub use backend::{Backend, ETag, ListPage, Object, ObjectInfo, SwapOutcome};
+pub use codec::{FORMAT_VERSION, decode_object, encode_object};
+pub use error::{Result, StoreError};
+pub use hedge::{compute_backoff, run_hedged};
+pub use memory::MemoryBackend;
+pub use open::StoreOptions;
+pub use runtime::{Host, Runtime, SeededHost, Task};
+pub use statistics::{OperationStatistics, StoreStatistics};
+pub use store::Store;

@@ -1,0 +1,206 @@
+//! The store interface of the layers above.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use crate::clock::StoreClock;
+use crate::key::{check_key, check_prefix};
+use crate::request::RequestSender;
+use crate::{
+    Backend, ETag, MemoryBackend, Object, ObjectInfo, Result, Runtime, StoreError, StoreStatistics,
+    SwapOutcome,
+};
+
+/// The S3 limit on keys in one list page and in one delete request.
+const MAX_KEYS_PER_REQUEST: usize = 1000;
+
+/// A shared handle to an object store. Keys are relative paths of `[A-Za-z0-9._=/-]`.
+#[derive(Clone)]
+pub struct Store {
+    shared: Arc<Shared>,
+}
+
+struct Shared {
+    backend: Arc<dyn Backend>,
+    runtime: Runtime,
+    clock: StoreClock,
+    gets: RequestSender,
+    puts: RequestSender,
+    swaps: RequestSender,
+    lists: RequestSender,
+    deletes: RequestSender,
+}
+
+impl Store {
+    /// Wraps `backend` without sending a request.
+    pub fn new(backend: Arc<dyn Backend>, runtime: Runtime) -> Self {
+        let shared = Shared {
+            backend,
+            clock: StoreClock::default(),
+            gets: RequestSender::new(&runtime, 20, 512),
+            puts: RequestSender::new(&runtime, 50, 512),
+            swaps: RequestSender::new(&runtime, 50, 512),
+            lists: RequestSender::new(&runtime, 50, 64),
+            deletes: RequestSender::new(&runtime, 50, 16),
+            runtime,
+        };
+        Self { shared: Arc::new(shared) }
+    }
+
+    /// Creates an empty store in memory, on the wall clock of `runtime`.
+    pub fn in_memory(runtime: Runtime) -> Self {
+        let clock = runtime.clone();
+        Self::new(Arc::new(MemoryBackend::new(move || clock.read_wall_clock_ms())), runtime)
+    }
+
+    /// Returns the runtime that this store was created with.
+    pub fn runtime(&self) -> &Runtime {
+        &self.shared.runtime
+    }
+
+    /// Reads a whole object, with hedging and retries.
+    pub async fn get(&self, key: &str) -> Result<Object> {
+        check_key(key)?;
+        let Shared { backend, gets, .. } = &*self.shared;
+        let object = gets.send_reliably(key, 0, || backend.get(key)).await?;
+        gets.statistics.lock().byte_count += object.bytes.len() as u64;
+        Ok(object)
+    }
+
+    /// Reads a whole object with one request.
+    pub async fn get_once(&self, key: &str) -> Result<Object> {
+        check_key(key)?;
+        let Shared { backend, gets, .. } = &*self.shared;
+        let object = gets.send_once(key, 0, backend.get(key)).await?;
+        gets.statistics.lock().byte_count += object.bytes.len() as u64;
+        Ok(object)
+    }
+
+    /// Reads exactly `range`, with hedging and retries. A shorter object is `Damaged`.
+    pub async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Bytes> {
+        check_key(key)?;
+        if range.is_empty() {
+            return Ok(Bytes::new());
+        }
+        let Shared { backend, gets, .. } = &*self.shared;
+        gets.send_reliably(key, range.end - range.start, || backend.get_range(key, range.clone()))
+            .await
+    }
+
+    /// Writes an object whose `key` is never used for other bytes, with hedging and retries.
+    ///
+    /// A duplicate request may land after this returns, even after a later delete.
+    pub async fn put_immutable(&self, key: &str, bytes: Bytes) -> Result<()> {
+        check_key(key)?;
+        let Shared { backend, puts, .. } = &*self.shared;
+        puts.send_reliably(key, bytes.len() as u64, || backend.put(key, bytes.clone())).await
+    }
+
+    /// Writes an object with one request. After an error the put may still take effect.
+    pub async fn put_once(&self, key: &str, bytes: Bytes) -> Result<()> {
+        check_key(key)?;
+        let Shared { backend, puts, .. } = &*self.shared;
+        puts.send_once(key, bytes.len() as u64, backend.put(key, bytes)).await
+    }
+
+    /// Sends exactly one conditional put: `If-Match: expected`, or `If-None-Match: *` for `None`.
+    pub async fn swap(&self, key: &str, bytes: Bytes, expected: Option<&ETag>) -> SwapOutcome {
+        if let Err(error) = check_key(key) {
+            tracing::error!(%error, "conditional put not sent");
+            return SwapOutcome::Unknown;
+        }
+        let Shared { backend, swaps, .. } = &*self.shared;
+        let byte_count = bytes.len() as u64;
+        let mut outcome = SwapOutcome::Unknown;
+        let request = async {
+            outcome = backend.put_if(key, bytes, expected).await;
+            match outcome {
+                SwapOutcome::Applied(_) | SwapOutcome::Rejected => Ok(()),
+                _ => Err(StoreError::unavailable("the conditional put has no definite outcome")),
+            }
+        };
+        // The result only feeds the statistics: `outcome` stays `Unknown` after a timeout.
+        let _ = swaps.send_once(key, byte_count, request).await;
+        outcome
+    }
+
+    /// Lists every key that starts with `prefix`, in ascending order. It is never partial.
+    pub async fn list(&self, prefix: &str) -> Result<Vec<ObjectInfo>> {
+        self.list_page(prefix, None, usize::MAX).await
+    }
+
+    /// Lists the first `limit` keys above `start_after` that start with `prefix`.
+    ///
+    /// Fewer than `limit` keys means that no more follow.
+    pub async fn list_page(
+        &self,
+        prefix: &str,
+        start_after: Option<&str>,
+        limit: usize,
+    ) -> Result<Vec<ObjectInfo>> {
+        check_prefix(prefix)?;
+        let Shared { backend, lists, .. } = &*self.shared;
+        let mut objects: Vec<ObjectInfo> = Vec::new();
+        while objects.len() < limit {
+            let cursor = objects.last().map(|object| object.key.as_str()).or(start_after);
+            let page_limit = MAX_KEYS_PER_REQUEST.min(limit - objects.len());
+            let page = lists
+                .send_reliably(prefix, 0, || backend.list_page(prefix, cursor, page_limit))
+                .await?;
+            objects.extend(page.objects);
+            if !page.is_truncated {
+                break;
+            }
+        }
+        Ok(objects)
+    }
+
+    /// Deletes `keys` in batches, not atomically. A missing key is not an error.
+    pub async fn delete(&self, keys: Vec<String>) -> Result<()> {
+        keys.iter().try_for_each(|key| check_key(key))?;
+        let Shared { backend, deletes, .. } = &*self.shared;
+        for batch in keys.chunks(MAX_KEYS_PER_REQUEST) {
+            deletes.send_reliably(&batch[0], 0, || backend.delete(batch)).await?;
+        }
+        Ok(())
+    }
+
+    /// Reads the store's own Unix time in milliseconds. The result is never ahead of the store.
+    pub async fn read_clock_ms(&self) -> Result<u64> {
+        let key = "probes/clock";
+        self.put_immutable(key, Bytes::new()).await?;
+        let store_ms = self.get(key).await?.modified_ms;
+        self.shared.clock.record_sample(store_ms);
+        Ok(store_ms)
+    }
+
+    /// Estimates the store's time without a request. Before any sample it is the wall clock.
+    pub fn estimate_clock_ms(&self) -> u64 {
+        self.shared.clock.estimate_ms().unwrap_or_else(|| self.runtime().read_wall_clock_ms())
+    }
+
+    /// Returns the running median latency of small puts, 50 ms before any sample.
+    pub fn get_median_put_latency(&self) -> Duration {
+        self.shared.puts.latency.get_median()
+    }
+
+    /// Returns the running median latency of small gets, 20 ms before any sample.
+    pub fn get_median_get_latency(&self) -> Duration {
+        self.shared.gets.latency.get_median()
+    }
+
+    /// Returns the request counters.
+    pub fn get_statistics(&self) -> StoreStatistics {
+        let Shared { gets, puts, swaps, lists, deletes, .. } = &*self.shared;
+        StoreStatistics {
+            get: *gets.statistics.lock(),
+            put: *puts.statistics.lock(),
+            swap: *swaps.statistics.lock(),
+            list: *lists.statistics.lock(),
+            delete: *deletes.statistics.lock(),
+        }
+    }
+}

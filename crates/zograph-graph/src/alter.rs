@@ -1,0 +1,228 @@
+//! Schema changes. None rewrites a row.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use zograph_commit::{Error, ErrorCode, Result};
+use zograph_table::{KeyRange, TreeId};
+
+use crate::{
+    ColumnDefinition, ColumnType, Direction, Graph, IndexSchema, IndexState, Schema,
+    TableDefinition, TableSchema,
+    errors::{conflict, invalid_request, limit_exceeded, truncate_text},
+    limits::{MAX_INDEX_COUNT, MAX_KEY_COLUMN_COUNT},
+    schema::{check_name, derive_id},
+};
+
+fn describe_violation(message: String) -> Error {
+    Error::new(ErrorCode::ConstraintViolation, message)
+}
+
+impl Graph<'_> {
+    fn modify_schema(&mut self) -> &mut Schema {
+        self.stored_schema.get_or_insert_with(|| Arc::clone(&self.schema));
+        Arc::make_mut(&mut self.schema)
+    }
+
+    fn copy_table(&self, name: &str) -> Result<TableSchema> {
+        Ok(TableSchema::clone(self.schema.get_table(name)?))
+    }
+
+    fn store_table(&mut self, table: TableSchema) {
+        self.record_table_change(&table.name);
+        self.modify_schema().put_table(table);
+    }
+
+    /// Empties `tree`, the writes of this transaction included.
+    async fn clear_tree(&mut self, tree: TreeId) -> Result<()> {
+        self.transaction.replace_tree(tree, Vec::new());
+        Ok(())
+    }
+
+    /// Replaces the whole schema. The caller makes the trees match it.
+    pub fn replace_schema(&mut self, schema: &Schema) {
+        if *self.schema != *schema {
+            *self.modify_schema() = schema.clone();
+        }
+    }
+
+    /// Creates an empty table; a conflict if its name exists.
+    pub fn create_table(&mut self, definition: &TableDefinition) -> Result<Arc<TableSchema>> {
+        self.record_table_change(&definition.table);
+        self.modify_schema().add_table(definition)
+    }
+
+    /// Drops a table with its rows and indexes. No edge table may refer to it.
+    pub async fn drop_table(&mut self, name: &str) -> Result<()> {
+        let table = Arc::clone(self.schema.get_table(name)?);
+        if let Some((edge_table, _)) = self.schema.list_incident_tables(table.id).first() {
+            return Err(describe_violation(format!(
+                "table {name:?} cannot be dropped: edge table {:?} refers to it",
+                edge_table.name
+            )));
+        }
+        for tree in table.list_trees() {
+            self.clear_tree(tree).await?;
+        }
+        self.record_table_change(name);
+        self.modify_schema().remove_table(table.id);
+        Ok(())
+    }
+
+    /// Renames a table.
+    pub fn rename_table(&mut self, name: &str, new_name: &str) -> Result<()> {
+        let table = self.copy_table(name)?;
+        self.schema.check_new_table_name(new_name)?;
+        self.store_table(TableSchema { name: new_name.to_owned(), ..table });
+        Ok(())
+    }
+
+    /// Adds a column. Unless the table is empty, the column must be nullable or have a default.
+    pub async fn add_column(&mut self, table_name: &str, column: &ColumnDefinition) -> Result<()> {
+        let mut table = self.copy_table(table_name)?;
+        table.append_column(column)?;
+        if !column.nullable && column.default.is_null() {
+            let rows = self.transaction.scan(table.get_primary_tree(), KeyRange::all(), 1).await?;
+            if !rows.is_empty() {
+                return Err(describe_violation(format!(
+                    "table {table_name:?} has rows, so column {:?} needs `nullable` or a `default`",
+                    column.name
+                )));
+            }
+        }
+        self.store_table(table);
+        Ok(())
+    }
+
+    /// Drops a column that is neither in the key nor in an index.
+    pub fn drop_column(&mut self, table_name: &str, name: &str) -> Result<()> {
+        let mut table = self.copy_table(table_name)?;
+        let position = table.get_column_position(name)?;
+        let column = table.columns.remove(position);
+        if position < table.key_column_count {
+            return Err(table.reject_value(&column, "a key column cannot be dropped"));
+        }
+        if let Some(index) = table.indexes.iter().find(|index| index.columns.contains(&column.id)) {
+            let error = describe_violation(format!("drop its index {:?} first", index.name));
+            return Err(table.name_column(&column, error));
+        }
+        table.dropped_column_ids.push(column.id);
+        table.dropped_column_ids.sort_unstable();
+        self.store_table(table);
+        Ok(())
+    }
+
+    /// Renames a column other than an edge table's `from` and `to`.
+    pub fn rename_column(&mut self, table_name: &str, name: &str, new_name: &str) -> Result<()> {
+        let mut table = self.copy_table(table_name)?;
+        let position = table.get_column_position(name)?;
+        if table.is_edge() && position < 2 {
+            let reason = "an endpoint column cannot be renamed";
+            return Err(table.reject_value(&table.columns[position], reason));
+        }
+        table.check_new_column_name(new_name)?;
+        table.columns[position].name = new_name.into();
+        self.store_table(table);
+        Ok(())
+    }
+
+    /// Adds an index with no entries, in the state [`IndexState::Building`].
+    ///
+    /// Complete it with [`Self::backfill_index`], or by adding the entries of the older rows and
+    /// calling [`Self::mark_index_ready`].
+    pub fn add_index(
+        &mut self,
+        table_name: &str,
+        name: &str,
+        column_names: &[String],
+    ) -> Result<IndexSchema> {
+        let mut table = self.copy_table(table_name)?;
+        check_name("index", name)?;
+        let indexes = || self.schema.list_tables().iter().flat_map(|table| &table.indexes);
+        if indexes().count() >= MAX_INDEX_COUNT {
+            let message = format!("index {name:?} exceeds the limit of {MAX_INDEX_COUNT} indexes");
+            return Err(limit_exceeded(message));
+        }
+        if !(1..=MAX_KEY_COLUMN_COUNT).contains(&column_names.len()) {
+            let message = format!("index {name:?} needs 1 to {MAX_KEY_COLUMN_COUNT} columns");
+            return Err(invalid_request(message));
+        }
+        let (mut columns, mut description) = (Vec::new(), table.id.0.to_string());
+        for column_name in column_names {
+            let column = &table.columns[table.get_column_position(column_name)?];
+            if matches!(column.column_type, ColumnType::List(_)) || columns.contains(&column.id) {
+                return Err(table.reject_value(column, "an index takes distinct scalar columns"));
+            }
+            columns.push(column.id);
+            description += &format!(",{}", column.id.0);
+        }
+        let is_duplicate = |index: &&IndexSchema| index.name == name || index.columns == columns;
+        if let Some(index) = table.indexes.iter().find(is_duplicate) {
+            return Err(conflict(format!(
+                "table {table_name:?} already has index {:?} with this name or these columns",
+                index.name
+            )));
+        }
+        let tree = derive_id(&description, |hash| {
+            // The high bits 0b10 separate indexes from tables and system trees.
+            let tree = TreeId(hash >> 2 | 1 << 63);
+            indexes().all(|index| index.tree != tree).then_some(tree)
+        });
+        let index = IndexSchema { name: name.into(), tree, columns, state: IndexState::Building };
+        table.indexes.push(index.clone());
+        self.store_table(table);
+        Ok(index)
+    }
+
+    /// If the table has at most `max_row_count` rows, writes their entries, marks the index ready
+    /// and returns true.
+    pub async fn backfill_index(
+        &mut self,
+        table_name: &str,
+        name: &str,
+        max_row_count: usize,
+    ) -> Result<bool> {
+        let table = Arc::clone(self.schema.get_table(table_name)?);
+        let index = &table.indexes[table.get_index_position(name)?];
+        let limit = max_row_count.saturating_add(1);
+        let rows = self.scan_rows(&table, Direction::Outgoing, KeyRange::all(), limit).await?;
+        if rows.len() > max_row_count {
+            return Ok(false);
+        }
+        for (key, row) in rows {
+            if let Some(entry) = table.encode_index_key(index, &row, &key)? {
+                self.transaction.put(index.tree, entry, Bytes::new());
+            }
+        }
+        self.mark_index_ready(table_name, name)?;
+        Ok(true)
+    }
+
+    /// Declares that the index has exactly the entries of the table's rows.
+    pub fn mark_index_ready(&mut self, table_name: &str, name: &str) -> Result<()> {
+        let mut table = self.copy_table(table_name)?;
+        let position = table.get_index_position(name)?;
+        table.indexes[position].state = IndexState::Ready;
+        self.store_table(table);
+        Ok(())
+    }
+
+    /// Drops an index and its entries.
+    pub async fn drop_index(&mut self, table_name: &str, name: &str) -> Result<()> {
+        let mut table = self.copy_table(table_name)?;
+        let index = table.indexes.remove(table.get_index_position(name)?);
+        self.clear_tree(index.tree).await?;
+        self.store_table(table);
+        Ok(())
+    }
+}
+
+impl TableSchema {
+    /// Returns the position of the index `name` in `indexes`, or a `not_found` error.
+    pub fn get_index_position(&self, name: &str) -> Result<usize> {
+        self.indexes.iter().position(|index| index.name == name).ok_or_else(|| {
+            let message = format!("table {:?} has no index {:?}", self.name, truncate_text(name));
+            Error::new(ErrorCode::NotFound, message)
+        })
+    }
+}

@@ -1,0 +1,102 @@
+//! Storage of the schema in the catalog tree, and the cache of decoded schemas.
+
+use std::sync::{Arc, LazyLock};
+
+use bytes::Bytes;
+use quick_cache::{Weighter, sync::Cache};
+use xxhash_rust::xxh3::xxh3_128;
+use zograph_commit::{CATALOG_TREE, Result, Snapshot, Transaction};
+
+use crate::{
+    Schema, TableId, TableSchema,
+    errors::{damaged, limit_exceeded},
+    limits::MAX_SCHEMA_BYTES,
+};
+
+/// The value is a 16-byte hash of the encoded schema, followed by the encoded schema.
+const SCHEMA_KEY: &[u8] = b"schema";
+
+/// The total encoded size of the cached schemas.
+const CACHE_BYTES: u64 = 16 * MAX_SCHEMA_BYTES as u64;
+
+#[derive(Clone)]
+struct EncodedSize;
+
+impl Weighter<u128, (Arc<Schema>, u64)> for EncodedSize {
+    fn weight(&self, _: &u128, (_, encoded_size): &(Arc<Schema>, u64)) -> u64 {
+        *encoded_size
+    }
+}
+
+/// Keyed by content, so all databases and branches of a process share it and no entry is stale.
+static CACHE: LazyLock<Cache<u128, (Arc<Schema>, u64), EncodedSize>> =
+    LazyLock::new(|| Cache::with_weighter(64, CACHE_BYTES, EncodedSize));
+
+/// The key of an empty catalog row that is rewritten whenever the table's definition changes.
+fn encode_definition_key(table: TableId) -> Bytes {
+    [b"table/".as_slice(), &table.0.to_be_bytes()].concat().into()
+}
+
+impl Schema {
+    /// Reads the schema, which joins the read set of `transaction`.
+    pub async fn read(transaction: &Transaction) -> Result<Arc<Self>> {
+        Self::decode(transaction.get(CATALOG_TREE, SCHEMA_KEY).await?)
+    }
+
+    /// Reads the schema of `snapshot`.
+    pub async fn read_snapshot(snapshot: &Snapshot) -> Result<Arc<Self>> {
+        Self::decode(snapshot.get(CATALOG_TREE, SCHEMA_KEY).await?.and_then(|cell| cell.value))
+    }
+
+    fn decode(stored: Option<Bytes>) -> Result<Arc<Self>> {
+        let Some(stored) = stored else { return Ok(Arc::default()) };
+        let describe_damage = || damaged("the stored schema cannot be decoded");
+        let (hash, body) = stored.split_first_chunk().ok_or_else(describe_damage)?;
+        let hash = u128::from_le_bytes(*hash);
+        if let Some((schema, _)) = CACHE.get(&hash) {
+            return Ok(schema);
+        }
+        let schema: Arc<Self> = postcard::from_bytes(body).map_err(|_| describe_damage())?;
+        let has_key = |table: &Arc<TableSchema>| {
+            (1 + usize::from(table.is_edge())..=table.columns.len())
+                .contains(&table.key_column_count)
+        };
+        if !schema.list_tables().iter().all(has_key) {
+            return Err(describe_damage());
+        }
+        CACHE.insert(hash, (Arc::clone(&schema), stored.len() as u64));
+        Ok(schema)
+    }
+
+    /// Stores this schema in place of `previous`.
+    pub(crate) fn write(&self, previous: &Self, transaction: &mut Transaction) -> Result<()> {
+        let body = postcard::to_vec(self)
+            .map_err(|error| damaged(format!("the schema cannot be encoded: {error}")))?;
+        if body.len() > MAX_SCHEMA_BYTES {
+            let message = format!("the encoded schema exceeds {MAX_SCHEMA_BYTES} bytes");
+            return Err(limit_exceeded(message));
+        }
+        let stored = [&xxh3_128(&body).to_le_bytes(), body.as_slice()].concat();
+        transaction.put(CATALOG_TREE, Bytes::from_static(SCHEMA_KEY), stored.into());
+        for table in self.list_tables() {
+            if previous.find_table(&table.name) != Some(table) {
+                transaction.put(CATALOG_TREE, encode_definition_key(table.id), Bytes::new());
+            }
+        }
+        for table in previous.list_tables() {
+            if self.find_table_by_id(table.id).is_none() {
+                transaction.delete(CATALOG_TREE, encode_definition_key(table.id));
+            }
+        }
+        Ok(())
+    }
+}
+
+impl TableSchema {
+    /// Returns the last version of `snapshot` that changed this table's rows or definition.
+    pub async fn read_change_version(&self, snapshot: &Snapshot) -> Result<u64> {
+        let definition = snapshot.get(CATALOG_TREE, &encode_definition_key(self.id)).await?;
+        let definition_version = definition.map_or(0, |cell| cell.version);
+        Ok(definition_version.max(snapshot.get_tree_version(self.get_primary_tree())))
+    }
+}

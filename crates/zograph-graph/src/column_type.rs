@@ -1,0 +1,244 @@
+//! Column types, and the one conversion of input values that every write route uses.
+
+use std::{fmt, ops::RangeInclusive, str::FromStr};
+
+use base64::{Engine, prelude::BASE64_STANDARD};
+use jiff::{civil, fmt::temporal::Pieces};
+use serde::{Deserialize, Serialize};
+use zograph_commit::{Error, Result};
+
+use crate::{
+    Value,
+    errors::{invalid_request, truncate_text},
+    value::{SECONDS_PER_DAY, convert_exactly},
+};
+
+/// 0000-01-01 to 9999-12-31, in days since 1970-01-01.
+const DATE_RANGE: RangeInclusive<i32> = -719_528..=2_932_896;
+
+/// The type of a single value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum ScalarType {
+    /// UTF-8 text.
+    String,
+    /// A signed 64-bit integer.
+    Int64,
+    /// An IEEE 754 double.
+    Float64,
+    /// `true` or `false`.
+    Bool,
+    /// Arbitrary bytes.
+    Bytes,
+    /// A calendar date in the years 0000 to 9999.
+    Date,
+    /// An instant in the years 0000 to 9999, in microseconds.
+    Timestamp,
+}
+
+impl ScalarType {
+    /// Every scalar type.
+    pub const ALL: [Self; 7] = [
+        Self::String,
+        Self::Int64,
+        Self::Float64,
+        Self::Bool,
+        Self::Bytes,
+        Self::Date,
+        Self::Timestamp,
+    ];
+
+    /// Returns the name used in table definitions.
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::String => "string",
+            Self::Int64 => "int64",
+            Self::Float64 => "float64",
+            Self::Bool => "bool",
+            Self::Bytes => "bytes",
+            Self::Date => "date",
+            Self::Timestamp => "timestamp",
+        }
+    }
+
+    fn convert(self, value: Value) -> Result<Value> {
+        let converted = match (self, &value) {
+            (Self::String, Value::String(_))
+            | (Self::Int64, Value::Int(_))
+            | (Self::Float64, Value::Float(_))
+            | (Self::Bool, Value::Bool(_))
+            | (Self::Bytes, Value::Bytes(_)) => return Ok(value),
+            (Self::Date, Value::Date(days)) if DATE_RANGE.contains(days) => return Ok(value),
+            (Self::Timestamp, Value::Timestamp(microseconds)) => check_timestamp(*microseconds),
+            (Self::Float64, Value::Int(integer)) => {
+                convert_exactly((*integer).into()).map(Value::Float)
+            }
+            (Self::Float64, Value::String(text)) => parse_non_finite(text),
+            (Self::Bytes | Self::Date | Self::Timestamp, Value::String(text)) => self.parse(text),
+            _ => None,
+        };
+        converted.ok_or_else(|| self.describe_mismatch(&value))
+    }
+
+    fn parse(self, text: &str) -> Option<Value> {
+        match self {
+            Self::String => Some(Value::String(text.to_owned())),
+            Self::Int64 => text.parse().ok().map(Value::Int),
+            Self::Float64 => parse_float(text),
+            Self::Bool if text.eq_ignore_ascii_case("true") => Some(Value::Bool(true)),
+            Self::Bool => text.eq_ignore_ascii_case("false").then_some(Value::Bool(false)),
+            Self::Bytes => BASE64_STANDARD.decode(text).ok().map(Value::Bytes),
+            Self::Date => parse_date(text),
+            Self::Timestamp => parse_timestamp(text),
+        }
+    }
+
+    fn describe_mismatch(self, found: &Value) -> Error {
+        let hint = match (self, found) {
+            (Self::Float64, Value::Int(_)) => " (the conversion would round the integer)",
+            (Self::Bytes, _) => " (standard base64)",
+            (Self::Date, _) => " (YYYY-MM-DD)",
+            (Self::Timestamp, _) => " (RFC 3339 with an offset and at most microseconds)",
+            _ => "",
+        };
+        let found = truncate_text(&found.to_json().to_string());
+        invalid_request(format!("expected {}{hint}, found {found}", self.get_name()))
+    }
+}
+
+fn parse_non_finite(text: &str) -> Option<Value> {
+    match text {
+        "NaN" => Some(Value::Float(f64::NAN)),
+        "Infinity" => Some(Value::Float(f64::INFINITY)),
+        "-Infinity" => Some(Value::Float(f64::NEG_INFINITY)),
+        _ => None,
+    }
+}
+
+fn parse_float(text: &str) -> Option<Value> {
+    match text.parse::<i128>() {
+        // Zero takes the float parser, which keeps the sign of "-0".
+        Ok(integer) if integer != 0 => convert_exactly(integer).map(Value::Float),
+        _ => {
+            let finite = text.parse::<f64>().ok().filter(|float| float.is_finite());
+            finite.map(Value::Float).or_else(|| parse_non_finite(text))
+        }
+    }
+}
+
+fn parse_date(text: &str) -> Option<Value> {
+    // The parser also accepts a time after the date, which would be dropped silently.
+    if text.len() != "YYYY-MM-DD".len() || text.as_bytes()[4] != b'-' {
+        return None;
+    }
+    let date: civil::Date = text.parse().ok()?;
+    let days = date.duration_since(civil::date(1970, 1, 1)).as_secs() / SECONDS_PER_DAY;
+    i32::try_from(days).ok().map(Value::Date)
+}
+
+fn parse_timestamp(text: &str) -> Option<Value> {
+    let pieces = Pieces::parse(text).ok()?;
+    let (time, offset) = (pieces.time()?, pieces.to_numeric_offset()?);
+    if time.subsec_nanosecond() % 1_000 != 0 {
+        return None;
+    }
+    let epoch = civil::datetime(1970, 1, 1, 0, 0, 0, 0);
+    let local = pieces.date().to_datetime(time).duration_since(epoch).as_micros();
+    check_timestamp(i64::try_from(local).ok()? - i64::from(offset.seconds()) * 1_000_000)
+}
+
+fn check_timestamp(microseconds: i64) -> Option<Value> {
+    let days = i32::try_from(microseconds.div_euclid(SECONDS_PER_DAY * 1_000_000)).ok()?;
+    DATE_RANGE.contains(&days).then_some(Value::Timestamp(microseconds))
+}
+
+/// The type of a column: `string`, `list<string>` and so on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub enum ColumnType {
+    /// One value.
+    Scalar(ScalarType),
+    /// A list of non-null values.
+    List(ScalarType),
+}
+
+impl ColumnType {
+    /// Converts `value` to this type without loss, or fails. Null stays null.
+    ///
+    /// The only conversions are an integer to an equal float, and a string to the types that JSON
+    /// writes as strings.
+    pub fn convert(self, value: Value) -> Result<Value> {
+        match (self, value) {
+            (_, Value::Null) => Ok(Value::Null),
+            (Self::Scalar(scalar), value) => scalar.convert(value),
+            (Self::List(scalar), Value::List(elements)) => {
+                let converted = elements.into_iter().map(|element| scalar.convert(element));
+                converted.collect::<Result<_>>().map(Value::List)
+            }
+            (Self::List(_), value) => {
+                let found = truncate_text(&value.to_json().to_string());
+                Err(invalid_request(format!("expected {self}, found {found}")))
+            }
+        }
+    }
+
+    /// Parses the text form of a value, as in a CSV field; a list is a JSON array. No text is null.
+    pub fn parse_text(self, text: &str) -> Result<Value> {
+        match self {
+            Self::Scalar(scalar) => {
+                scalar.parse(text).ok_or_else(|| scalar.describe_mismatch(&text.into()))
+            }
+            Self::List(_) => match serde_json::from_str(text) {
+                Ok(list @ Value::List(_)) => self.convert(list),
+                _ => self.convert(text.into()),
+            },
+        }
+    }
+}
+
+impl From<ScalarType> for ColumnType {
+    fn from(scalar: ScalarType) -> Self {
+        Self::Scalar(scalar)
+    }
+}
+
+impl fmt::Display for ColumnType {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Scalar(scalar) => formatter.write_str(scalar.get_name()),
+            Self::List(scalar) => write!(formatter, "list<{}>", scalar.get_name()),
+        }
+    }
+}
+
+impl FromStr for ColumnType {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let strip = |prefix, suffix| text.strip_prefix(prefix)?.strip_suffix(suffix);
+        let element = strip("list<", ">").or_else(|| strip("", "[]")).or_else(|| strip("[", "]"));
+        let name = element.unwrap_or(text);
+        match ScalarType::ALL.into_iter().find(|scalar| scalar.get_name() == name) {
+            Some(scalar) if element.is_some() => Ok(Self::List(scalar)),
+            Some(scalar) => Ok(Self::Scalar(scalar)),
+            None => Err(invalid_request(format!(
+                "unknown type {:?}; expected {}, or list<TYPE> of one of those",
+                truncate_text(text),
+                ScalarType::ALL.map(ScalarType::get_name).join(", ")
+            ))),
+        }
+    }
+}
+
+impl TryFrom<String> for ColumnType {
+    type Error = Error;
+
+    fn try_from(text: String) -> Result<Self> {
+        text.parse()
+    }
+}
+
+impl From<ColumnType> for String {
+    fn from(column_type: ColumnType) -> Self {
+        column_type.to_string()
+    }
+}

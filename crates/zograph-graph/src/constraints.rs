@@ -1,0 +1,85 @@
+//! The graph constraint: both endpoints of every edge exist.
+
+use std::mem;
+
+use bytes::Bytes;
+use zograph_commit::{Error, ErrorCode, Result};
+
+use crate::{Direction, Graph, TableId, TableSchema, describe_row_error, run_concurrently};
+
+impl Graph<'_> {
+    /// Fails with `constraint_violation` if the writes since the last check leave a dangling edge.
+    pub async fn check_constraints(&mut self) -> Result<()> {
+        let edges = mem::take(&mut self.written_edges);
+        let nodes = mem::take(&mut self.deleted_nodes);
+        let (missing_endpoint, attached_node) = futures::try_join!(
+            self.find_missing_endpoint(&edges),
+            self.find_attached_node(&nodes)
+        )?;
+        missing_endpoint.or(attached_node).map_or(Ok(()), Err)
+    }
+
+    async fn find_missing_endpoint(&self, edges: &[(TableId, Bytes)]) -> Result<Option<Error>> {
+        // Each element is a node table, a node key, the edge's position and the endpoint's column.
+        let mut endpoints = Vec::with_capacity(edges.len() * 2);
+        let mut tables = Vec::<Option<&TableSchema>>::with_capacity(edges.len());
+        for (position, (table_id, key)) in edges.iter().enumerate() {
+            let last_table = tables.last().copied().flatten().filter(|last| last.id == *table_id);
+            let table = last_table.or_else(|| Some(self.schema.find_table_by_id(*table_id)?));
+            tables.push(table);
+            // A table that this transaction dropped has no edges left.
+            if let Some(table @ TableSchema { endpoints: Some(nodes), .. }) = table {
+                let [from, to, _] = table.split_edge_key(Direction::Outgoing, key)?;
+                endpoints.extend([(nodes.from, from, position, 0), (nodes.to, to, position, 1)]);
+            }
+        }
+        endpoints.sort_unstable();
+        let groups: Vec<_> =
+            endpoints.chunk_by(|left, right| (left.0, left.1) == (right.0, right.1)).collect();
+        let lookups = (0..groups.len()).map(|position| {
+            let (node_table, node_key, ..) = groups[position][0];
+            self.transaction.contains(node_table.get_tree(Direction::Outgoing), node_key)
+        });
+        let exists = run_concurrently(lookups).await?;
+        for (group, _) in groups.iter().zip(exists).filter(|(_, exists)| !exists) {
+            for &(node_table, _, position, column) in *group {
+                let (Some(table), (_, key)) = (tables[position], &edges[position]) else {
+                    continue;
+                };
+                // A later mutation may have deleted the edge again.
+                if self.contains_row(table, key).await? {
+                    let reason = format!(
+                        "has no `{}` node in table {:?}",
+                        table.columns[column].name,
+                        self.schema.get_table_by_id(node_table)?.name
+                    );
+                    let code = ErrorCode::ConstraintViolation;
+                    return Ok(Some(describe_row_error(code, table, key, &reason)));
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    async fn find_attached_node(&self, nodes: &[(TableId, Bytes)]) -> Result<Option<Error>> {
+        let checks = (0..nodes.len()).map(|position| self.check_deleted_node(&nodes[position]));
+        Ok(run_concurrently(checks).await?.into_iter().flatten().next())
+    }
+
+    async fn check_deleted_node(&self, (id, key): &(TableId, Bytes)) -> Result<Option<Error>> {
+        let Some(table) = self.schema.find_table_by_id(*id) else { return Ok(None) };
+        // A later mutation may have written the node again.
+        if self.contains_row(table, key).await? {
+            return Ok(None);
+        }
+        let orders = self.schema.list_incident_tables(table.id);
+        let has_edges = self.probe_edges(&orders, key).await?;
+        Ok(has_edges.iter().position(|has_edge| *has_edge).map(|position| {
+            let reason = format!(
+                "cannot be deleted: it has edges in table {:?}; delete them, or use `detach`",
+                orders[position].0.name
+            );
+            describe_row_error(ErrorCode::ConstraintViolation, table, key, &reason)
+        }))
+    }
+}

@@ -1,0 +1,310 @@
+//! Typed reads and writes of rows within one transaction.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use zograph_commit::{Error, ErrorCode, Result, Transaction};
+use zograph_table::KeyRange;
+
+use crate::{
+    Direction, IndexSchema, Row, Schema, TableId, TableSchema, Value, errors::limit_exceeded,
+    limits::MAX_CHANGED_ROW_COUNT, run_concurrently,
+};
+
+/// A transaction seen as tables. Reads see the transaction's own writes, and may run concurrently.
+///
+/// Writes keep both edge directions and all indexes exact. They are complete, and their
+/// constraints checked, only after [`Graph::finish`].
+pub struct Graph<'a> {
+    pub(crate) transaction: &'a mut Transaction,
+    pub(crate) schema: Arc<Schema>,
+    /// The stored schema, once `schema` has been modified.
+    pub(crate) stored_schema: Option<Arc<Schema>>,
+    /// Primary keys of the written edges, whose endpoints must exist.
+    pub(crate) written_edges: Vec<(TableId, Bytes)>,
+    /// Keys of the deleted nodes, which must have no edges.
+    pub(crate) deleted_nodes: Vec<(TableId, Bytes)>,
+    changed_table_names: Vec<String>,
+    changed_row_count: usize,
+}
+
+impl<'a> Graph<'a> {
+    /// Reads the schema of `transaction`. For reads only, pass a [`Transaction::read_only`].
+    pub async fn open(transaction: &'a mut Transaction) -> Result<Self> {
+        Ok(Self {
+            schema: Schema::read(transaction).await?,
+            transaction,
+            stored_schema: None,
+            written_edges: Vec::new(),
+            deleted_nodes: Vec::new(),
+            changed_table_names: Vec::new(),
+            changed_row_count: 0,
+        })
+    }
+
+    /// Returns the schema, with this transaction's changes.
+    pub fn schema(&self) -> &Arc<Schema> {
+        &self.schema
+    }
+
+    /// Returns the transaction, for reads of encoded entries.
+    pub fn transaction(&self) -> &Transaction {
+        self.transaction
+    }
+
+    /// Returns the transaction, for bulk edits. The caller keeps directions and indexes exact.
+    pub fn transaction_mut(&mut self) -> &mut Transaction {
+        self.transaction
+    }
+
+    /// Returns the row with the primary key `key`.
+    pub async fn get_row(&self, table: &TableSchema, key: &[u8]) -> Result<Option<Row>> {
+        let value = self.transaction.get(table.get_primary_tree(), key).await?;
+        value.map(|value| table.decode_row(Direction::Outgoing, key, &value)).transpose()
+    }
+
+    /// Returns whether the row exists. Changes to its other columns do not conflict with this read.
+    pub async fn contains_row(&self, table: &TableSchema, key: &[u8]) -> Result<bool> {
+        self.transaction.contains(table.get_primary_tree(), key).await
+    }
+
+    /// Returns the first `limit` rows of `range` in the order `direction`, each with its key in
+    /// that order. The edges of one node are the range with the node's key as its prefix.
+    pub async fn scan_rows(
+        &self,
+        table: &TableSchema,
+        direction: Direction,
+        range: KeyRange,
+        limit: usize,
+    ) -> Result<Vec<(Bytes, Row)>> {
+        let entries = self.transaction.scan(table.get_tree(direction), range, limit).await?;
+        let decode = |(key, value): (Bytes, Bytes)| {
+            table.decode_row(direction, &key, &value).map(|row| (key, row))
+        };
+        entries.into_iter().map(decode).collect()
+    }
+
+    /// Returns the first `limit` entries of `index` in `range`, as index key and primary key.
+    pub async fn scan_index(
+        &self,
+        table: &TableSchema,
+        index: &IndexSchema,
+        range: KeyRange,
+        limit: usize,
+    ) -> Result<Vec<(Bytes, Bytes)>> {
+        let entries = self.transaction.scan(index.tree, range, limit).await?;
+        let split = |(key, _)| table.extract_primary_key(index, &key).map(|primary| (key, primary));
+        entries.into_iter().map(split).collect()
+    }
+
+    /// Writes `row`, whose values have the column types, and returns its primary key. It reads
+    /// nothing unless the table has an index.
+    pub async fn upsert_row(&mut self, table: &TableSchema, row: &[Value]) -> Result<Bytes> {
+        let key = table.encode_key(row)?;
+        self.put_row(table, key.clone(), row).await?;
+        Ok(key)
+    }
+
+    /// Writes `row` and returns its primary key; a conflict if that key exists.
+    pub async fn insert_row(&mut self, table: &TableSchema, row: &[Value]) -> Result<Bytes> {
+        let key = table.encode_key(row)?;
+        if self.contains_row(table, &key).await? {
+            return Err(describe_row_error(ErrorCode::Conflict, table, &key, "already exists"));
+        }
+        self.put_row(table, key.clone(), row).await?;
+        Ok(key)
+    }
+
+    /// Deletes the row with the primary key `key`, and returns whether it existed. With `detach`,
+    /// also deletes a node's edges.
+    pub async fn delete_row(
+        &mut self,
+        table: &TableSchema,
+        key: &Bytes,
+        detach: bool,
+    ) -> Result<bool> {
+        // A tombstone for a missing row would count as a change for `unchanged_since`.
+        if !self.contains_row(table, key).await? {
+            return Ok(false);
+        }
+        if detach {
+            self.detach_node(table, key).await?;
+        }
+        self.write_entry(table, key.clone(), None).await?;
+        Ok(true)
+    }
+
+    /// Deletes every edge of the node `key`, and returns their count.
+    pub async fn detach_node(&mut self, table: &TableSchema, key: &[u8]) -> Result<usize> {
+        let schema = Arc::clone(&self.schema);
+        let orders = schema.list_incident_tables(table.id);
+        // Concurrent probes load every cold tree at once. The scans then run one at a time, so
+        // that the limit on changed rows also bounds their memory.
+        let has_edges = self.probe_edges(&orders, key).await?;
+        let mut edge_count = 0;
+        for ((edge_table, direction), _) in orders.iter().zip(has_edges).filter(|(_, has)| *has) {
+            for (edge_key, value) in self.list_edges(edge_table, *direction, key).await? {
+                self.replace_entry(edge_table, edge_key, Some(&value), None)?;
+                edge_count += 1;
+            }
+        }
+        Ok(edge_count)
+    }
+
+    /// Returns, for each of `orders`, whether the node `key` has an edge there.
+    pub(crate) async fn probe_edges(
+        &self,
+        orders: &[(&TableSchema, Direction)],
+        key: &[u8],
+    ) -> Result<Vec<bool>> {
+        let range = KeyRange::with_prefix(key);
+        let probes = (0..orders.len()).map(|position| {
+            let tree = orders[position].0.get_tree(orders[position].1);
+            let scan = self.transaction.scan(tree, range.clone(), 1);
+            async move { Ok(!scan.await?.is_empty()) }
+        });
+        run_concurrently(probes).await
+    }
+
+    /// Lists the primary keys and values of the edges with `prefix` in the order `direction`, in
+    /// preparation for changing them all.
+    pub(crate) async fn list_edges(
+        &self,
+        table: &TableSchema,
+        direction: Direction,
+        prefix: &[u8],
+    ) -> Result<Vec<(Bytes, Bytes)>> {
+        let limit = MAX_CHANGED_ROW_COUNT - self.changed_row_count;
+        let range = KeyRange::with_prefix(prefix);
+        let mut edges = self.transaction.scan(table.get_tree(direction), range, limit + 1).await?;
+        if edges.len() > limit {
+            return Err(describe_row_limit(table));
+        }
+        if direction == Direction::Incoming {
+            for (key, _) in &mut edges {
+                *key = table.reverse_edge_key(direction, key)?;
+            }
+        }
+        Ok(edges)
+    }
+
+    pub(crate) async fn put_row(
+        &mut self,
+        table: &TableSchema,
+        key: Bytes,
+        row: &[Value],
+    ) -> Result<()> {
+        self.write_entry(table, key, Some(table.encode_value(row)?)).await
+    }
+
+    /// Writes an encoded row under the primary key `key`, or deletes it if `value` is `None`.
+    pub async fn write_entry(
+        &mut self,
+        table: &TableSchema,
+        key: Bytes,
+        value: Option<Bytes>,
+    ) -> Result<()> {
+        let mut previous = None;
+        if !table.indexes.is_empty() {
+            previous = self.transaction.get(table.get_primary_tree(), &key).await?;
+        }
+        self.replace_entry(table, key, previous.as_deref(), value)
+    }
+
+    /// The one place that writes rows. `previous` matters only if the table has an index.
+    pub(crate) fn replace_entry(
+        &mut self,
+        table: &TableSchema,
+        key: Bytes,
+        previous: Option<&[u8]>,
+        value: Option<Bytes>,
+    ) -> Result<()> {
+        if self.changed_row_count == MAX_CHANGED_ROW_COUNT {
+            return Err(describe_row_limit(table));
+        }
+        self.changed_row_count += 1;
+        self.record_table_change(&table.name);
+        if table.is_edge() && value.is_some() {
+            self.written_edges.push((table.id, key.clone()));
+        } else if !table.is_edge() && value.is_none() {
+            self.deleted_nodes.push((table.id, key.clone()));
+        }
+        table.visit_tree_writes(key, previous, value, |tree, key, value| match value {
+            Some(value) => self.transaction.put(tree, key, value),
+            None => self.transaction.delete(tree, key),
+        })
+    }
+
+    /// Adds `name` to the table names that [`Self::finish`] returns.
+    pub fn record_table_change(&mut self, name: &str) {
+        let names = &mut self.changed_table_names;
+        if let Err(position) = names.binary_search_by(|other| other.as_str().cmp(name)) {
+            names.insert(position, name.to_owned());
+        }
+    }
+
+    /// Checks the constraints, stores a changed schema, and returns the changed tables' names.
+    pub async fn finish(mut self) -> Result<Vec<String>> {
+        self.check_constraints().await?;
+        if let Some(previous) = &self.stored_schema {
+            self.schema.write(previous, self.transaction)?;
+        }
+        Ok(self.changed_table_names)
+    }
+}
+
+impl TableSchema {
+    /// Calls `write` with every tree write that replaces the encoded row `previous` by `value`:
+    /// in the primary tree, the incoming tree and the indexes. `None` is no row, or a deletion.
+    pub fn visit_tree_writes(
+        &self,
+        key: Bytes,
+        previous: Option<&[u8]>,
+        value: Option<Bytes>,
+        mut write: impl FnMut(zograph_table::TreeId, Bytes, Option<Bytes>),
+    ) -> Result<()> {
+        if !self.indexes.is_empty() {
+            let decode = |value| self.decode_row(Direction::Outgoing, &key, value);
+            let old_row = previous.map(decode).transpose()?;
+            let new_row = value.as_deref().map(decode).transpose()?;
+            for index in &self.indexes {
+                let encode = |row: &Row| self.encode_index_key(index, row, &key);
+                // An old value past the key limit cannot have an entry.
+                let old_entry = old_row.as_ref().and_then(|row| encode(row).ok()?);
+                let new_entry = new_row.as_ref().map(encode).transpose()?.flatten();
+                // While an index is building, the old row may have no entry yet.
+                if old_entry == new_entry && index.state == crate::IndexState::Ready {
+                    continue;
+                }
+                if let Some(entry) = old_entry.filter(|old| Some(old) != new_entry.as_ref()) {
+                    write(index.tree, entry, None);
+                }
+                if let Some(entry) = new_entry {
+                    write(index.tree, entry, Some(Bytes::new()));
+                }
+            }
+        }
+        if self.is_edge() {
+            let incoming_key = self.reverse_edge_key(Direction::Outgoing, &key)?;
+            write(self.get_tree(Direction::Incoming), incoming_key, value.clone());
+        }
+        write(self.get_primary_tree(), key, value);
+        Ok(())
+    }
+}
+
+fn describe_row_limit(table: &TableSchema) -> Error {
+    limit_exceeded(format!(
+        "the commit exceeds {MAX_CHANGED_ROW_COUNT} changed rows at table {:?}; split it, or use a load",
+        table.name
+    ))
+}
+
+/// Creates an error whose message and details name the row `key` of `table`.
+pub fn describe_row_error(code: ErrorCode, table: &TableSchema, key: &[u8], reason: &str) -> Error {
+    match table.describe_key(key) {
+        Ok(key) => Error::new(code, format!("row {key} of table {:?} {reason}", table.name))
+            .with_details(serde_json::json!({ "table": table.name, "key": key })),
+        Err(error) => error,
+    }
+}

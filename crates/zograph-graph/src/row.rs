@@ -1,0 +1,216 @@
+//! The encoding of the columns outside the key.
+//!
+//! A stored row is a sequence of fields. Each starts with a little-endian `u32` tag, which holds
+//! the column ID above a 4-bit wire type. Decoders skip unknown IDs and use the default of a
+//! column that has no field, so adding, dropping and renaming a column rewrite no row.
+
+use bytes::Bytes;
+use zograph_commit::Result;
+
+use crate::{
+    ColumnId, ColumnType, Direction, Record, ScalarType, TableSchema, Value,
+    errors::limit_exceeded, limits::MAX_ROW_BYTES,
+};
+
+/// The values of one row, in the order of [`TableSchema::columns`].
+pub type Row = Vec<Value>;
+
+const WIRE_NULL: u32 = 0;
+const WIRE_VARINT: u32 = 1;
+const WIRE_FIXED_64: u32 = 2;
+const WIRE_LENGTH_PREFIXED: u32 = 3;
+
+fn write_varint(mut number: u64, output: &mut Vec<u8>) {
+    while number >= 0x80 {
+        output.push(number as u8 | 0x80);
+        number >>= 7;
+    }
+    output.push(number as u8);
+}
+
+fn read_varint(input: &mut &[u8]) -> Option<u64> {
+    let mut number = 0;
+    for shift in (0..64).step_by(7) {
+        let byte = *input.split_off_first()?;
+        number |= u64::from(byte & 0x7f) << shift;
+        if byte < 0x80 {
+            return Some(number);
+        }
+    }
+    None
+}
+
+fn write_signed(integer: i64, output: &mut Vec<u8>) {
+    write_varint(((integer << 1) ^ (integer >> 63)).cast_unsigned(), output);
+}
+
+fn read_signed(input: &mut &[u8]) -> Option<i64> {
+    read_varint(input).map(|number| (number >> 1).cast_signed() ^ -(number & 1).cast_signed())
+}
+
+fn write_slice(bytes: &[u8], output: &mut Vec<u8>) {
+    write_varint(bytes.len() as u64, output);
+    output.extend_from_slice(bytes);
+}
+
+fn read_slice<'a>(input: &mut &'a [u8]) -> Option<&'a [u8]> {
+    let length = usize::try_from(read_varint(input)?).ok()?;
+    input.split_off(..length)
+}
+
+fn get_wire_type(value: &Value) -> u32 {
+    match value {
+        Value::Null => WIRE_NULL,
+        Value::Bool(_) | Value::Int(_) | Value::Date(_) | Value::Timestamp(_) => WIRE_VARINT,
+        Value::Float(_) => WIRE_FIXED_64,
+        Value::String(_) | Value::Bytes(_) | Value::List(_) => WIRE_LENGTH_PREFIXED,
+    }
+}
+
+fn write_value(value: &Value, output: &mut Vec<u8>) {
+    match value {
+        Value::Null => {}
+        Value::Bool(flag) => output.push(u8::from(*flag)),
+        Value::Int(integer) | Value::Timestamp(integer) => write_signed(*integer, output),
+        Value::Date(days) => write_signed((*days).into(), output),
+        Value::Float(float) => output.extend(float.to_le_bytes()),
+        Value::String(text) => write_slice(text.as_bytes(), output),
+        Value::Bytes(bytes) => write_slice(bytes, output),
+        Value::List(elements) => {
+            let mut body = Vec::new();
+            elements.iter().for_each(|element| write_value(element, &mut body));
+            write_slice(&body, output);
+        }
+    }
+}
+
+fn read_scalar(scalar: ScalarType, input: &mut &[u8]) -> Option<Value> {
+    Some(match scalar {
+        ScalarType::Bool => Value::Bool(read_varint(input)? != 0),
+        ScalarType::Int64 => Value::Int(read_signed(input)?),
+        ScalarType::Timestamp => Value::Timestamp(read_signed(input)?),
+        ScalarType::Date => Value::Date(read_signed(input)?.try_into().ok()?),
+        ScalarType::Float64 => {
+            Value::Float(f64::from_le_bytes(input.split_off(..8)?.try_into().ok()?))
+        }
+        ScalarType::String => Value::String(str::from_utf8(read_slice(input)?).ok()?.to_owned()),
+        ScalarType::Bytes => Value::Bytes(read_slice(input)?.to_vec()),
+    })
+}
+
+fn read_value(column_type: ColumnType, mut body: &[u8]) -> Option<Value> {
+    match column_type {
+        _ if body.is_empty() => Some(Value::Null),
+        ColumnType::Scalar(scalar) => read_scalar(scalar, &mut body),
+        ColumnType::List(scalar) => {
+            let (mut body, mut elements) = (read_slice(&mut body)?, Vec::new());
+            while !body.is_empty() {
+                elements.push(read_scalar(scalar, &mut body)?);
+            }
+            Some(Value::List(elements))
+        }
+    }
+}
+
+/// Removes one field from `input`, and returns its column ID and its bytes after the tag.
+fn read_field<'a>(input: &mut &'a [u8]) -> Option<(ColumnId, &'a [u8])> {
+    let tag = u32::from_le_bytes(input.split_off(..4)?.try_into().ok()?);
+    let start = *input;
+    match tag & 0xf {
+        WIRE_NULL => {}
+        WIRE_VARINT => _ = read_varint(input)?,
+        WIRE_FIXED_64 => _ = input.split_off(..8)?,
+        WIRE_LENGTH_PREFIXED => _ = read_slice(input)?,
+        _ => return None,
+    }
+    Some((ColumnId(tag >> 4), &start[..start.len() - input.len()]))
+}
+
+impl TableSchema {
+    /// Converts a row given by column name. Omitted columns take their default; unknown, repeated
+    /// and missing required columns are errors.
+    pub fn convert_row(&self, record: Record) -> Result<Row> {
+        let mut given: Vec<Option<Value>> = vec![None; self.columns.len()];
+        for (name, value) in record.0 {
+            let position = self.get_column_position(&name)?;
+            if given[position].replace(value).is_some() {
+                return Err(self.reject_value(&self.columns[position], "it is given twice"));
+            }
+        }
+        let convert = |(position, value): (usize, Option<Value>)| {
+            let value = value.unwrap_or_else(|| self.columns[position].default.clone());
+            self.convert_value(position, value)
+        };
+        given.into_iter().enumerate().map(convert).collect()
+    }
+
+    /// Pairs the values of `row`, or of a prefix of it, with their column names.
+    pub fn to_record(&self, row: Row) -> Record {
+        Record(self.columns.iter().map(|column| column.name.clone()).zip(row).collect())
+    }
+
+    /// Encodes the columns outside the key. The values of `row` must have the column types: take
+    /// them from [`Self::convert_row`], [`Self::convert_value`] or [`Self::parse_value`].
+    pub fn encode_value(&self, row: &[Value]) -> Result<Bytes> {
+        let mut encoded = Vec::new();
+        if self.columns.len() > self.key_column_count {
+            encoded.reserve(64);
+        }
+        self.write_value(row, &mut encoded)?;
+        Ok(encoded.into())
+    }
+
+    /// Appends what [`Self::encode_value`] returns.
+    pub fn write_value(&self, row: &[Value], output: &mut Vec<u8>) -> Result<()> {
+        let start = output.len();
+        for (column, value) in self.columns.iter().zip(row).skip(self.key_column_count) {
+            if !(value.is_null() && column.default.is_null()) {
+                output.extend((column.id.0 << 4 | get_wire_type(value)).to_le_bytes());
+                write_value(value, output);
+            }
+        }
+        match output.len() - start {
+            length if length > MAX_ROW_BYTES => Err(limit_exceeded(format!(
+                "a row of table {:?} has {length} bytes; the limit is {MAX_ROW_BYTES}",
+                self.name
+            ))),
+            _ => Ok(()),
+        }
+    }
+
+    /// Decodes an entry of the tree with the sort order `direction`.
+    pub fn decode_row(&self, direction: Direction, key: &[u8], mut value: &[u8]) -> Result<Row> {
+        let mut row = Vec::with_capacity(self.columns.len());
+        self.read_key(direction, key, &mut row)?;
+        row.extend(self.get_value_columns().iter().map(|column| column.default.clone()));
+        // Fields are nearly always in column order, so the search starts after the last match.
+        let mut next_position = self.key_column_count;
+        while !value.is_empty() {
+            let (id, body) = read_field(&mut value).ok_or_else(|| self.describe_damage("row"))?;
+            let mut positions =
+                (next_position..self.columns.len()).chain(self.key_column_count..next_position);
+            if let Some(position) = positions.find(|&position| self.columns[position].id == id) {
+                let decoded = read_value(self.columns[position].column_type, body);
+                row[position] = decoded.ok_or_else(|| self.describe_damage("row"))?;
+                next_position = position + 1;
+            }
+        }
+        Ok(row)
+    }
+
+    /// Decodes only the column at `position` from a primary `key` and its `value`.
+    pub fn decode_column(&self, position: usize, key: &[u8], mut value: &[u8]) -> Result<Value> {
+        if position < self.key_column_count {
+            return Ok(self.decode_key(key)?.swap_remove(position));
+        }
+        let column = &self.columns[position];
+        while !value.is_empty() {
+            let (id, body) = read_field(&mut value).ok_or_else(|| self.describe_damage("row"))?;
+            if id == column.id {
+                let decoded = read_value(column.column_type, body);
+                return decoded.ok_or_else(|| self.describe_damage("row"));
+            }
+        }
+        Ok(column.default.clone())
+    }
+}

@@ -63,6 +63,19 @@ pub enum SwapOutcome {
     Unknown,
 }
 
+impl SwapOutcome {
+    /// Returns whether the put was applied, or an error if the outcome is not definite.
+    pub(crate) fn check_definite(&self, key: &str) -> Result<bool> {
+        match self {
+            Self::Applied(_) => Ok(true),
+            Self::Rejected => Ok(false),
+            Self::Throttled | Self::Unknown => Err(StoreError::unavailable(format!(
+                "the conditional put of {key} has the outcome {self:?}"
+            ))),
+        }
+    }
+}
+
 /// An object store. Every method sends one request and never resends it.
 #[async_trait]
 pub trait Backend: Send + Sync + 'static {
@@ -88,6 +101,11 @@ pub trait Backend: Send + Sync + 'static {
 
     /// Deletes 1 to 1,000 keys, not atomically. A missing key is not an error.
     async fn delete(&self, keys: &[String]) -> Result<()>;
+
+    /// Returns whether a second copy of a slow request is likely to finish before the first.
+    fn benefits_from_hedging(&self) -> bool {
+        true
+    }
 }
 
 /// Fails unless an object of `object_size` bytes contains `range`.

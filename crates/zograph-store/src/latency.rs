@@ -50,7 +50,10 @@ impl LatencyEstimator {
         }
     }
 
-    /// Returns how long a small request may run before it is hedged.
+    /// Returns how long a small request may run before it is hedged: the 90th percentile.
+    ///
+    /// The lower bounds keep a store with constant latency from being hedged on scheduling noise.
+    /// The upper bound keeps hedging effective when more than a tenth of the requests stall.
     pub(crate) fn get_hedge_delay(&self) -> Duration {
         let median = self.get_median();
         self.get_percentile(90).clamp(median * 3 / 2, median * 3).max(Duration::from_millis(10))

@@ -1,15 +1,50 @@
 //! Opening a store from its URL.
 
-/// The settings of [`Store::open`](crate::Store::open).
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use crate::{Backend, DirectoryBackend, Result, Runtime, S3Backend, Store, StoreError};
+
+/// The settings of [`Store::open`].
 #[derive(Clone, Debug, Default)]
 pub struct StoreOptions {
-    /// Allows credentials from the instance metadata service when the environment has none.
+    /// Allows credentials from the instance or container metadata service when the environment
+    /// has none.
     pub instance_credentials: bool,
 }
 
-impl crate::Store {
-    /// Opens `s3://bucket/prefix` or a directory.
-    pub async fn open(url: &str, _: &StoreOptions, _: crate::Runtime) -> crate::Result<Self> {
-        Err(crate::StoreError::configuration(format!("no backend supports the store URL {url}")))
+impl Store {
+    /// Opens `s3://bucket/prefix`, or a directory, which is created if it is missing.
+    ///
+    /// S3 settings come from the `AWS_*` environment variables. A store that ignores put conditions
+    /// is refused.
+    pub async fn open(url: &str, options: &StoreOptions, runtime: Runtime) -> Result<Self> {
+        let backend: Arc<dyn Backend> = match url.split_once("://") {
+            Some(("s3", _)) => {
+                let variables = std::env::vars_os().filter_map(|(name, value)| {
+                    Some((name.into_string().ok()?, value.into_string().ok()?))
+                });
+                Arc::new(S3Backend::new(url, variables, options)?)
+            }
+            Some(("file", path)) if path.starts_with('/') => {
+                Arc::new(DirectoryBackend::open(PathBuf::from(path), runtime.clone()).await?)
+            }
+            None if !url.is_empty() && !url.starts_with("s3:") => {
+                Arc::new(DirectoryBackend::open(PathBuf::from(url), runtime.clone()).await?)
+            }
+            _ => {
+                return Err(StoreError::configuration(format!(
+                    "unsupported store URL {url:?}: expected s3://BUCKET/PREFIX or a directory path"
+                )));
+            }
+        };
+        Self::open_backend(backend, runtime).await
+    }
+
+    /// Wraps `backend`, refuses it if it ignores put conditions, and samples its clock.
+    pub async fn open_backend(backend: Arc<dyn Backend>, runtime: Runtime) -> Result<Self> {
+        let store = Self::new(backend, runtime);
+        store.check_put_conditions().await?;
+        Ok(store)
     }
 }

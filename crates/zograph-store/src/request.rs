@@ -1,4 +1,6 @@
 //! The policy of one kind of request: concurrency limit, timeout, hedging and retries.
+//!
+//! `journal/store-hedging.md` has the measurements behind the constants.
 
 use std::future::Future;
 use std::time::Duration;
@@ -11,86 +13,168 @@ use crate::budget::Budget;
 use crate::latency::LatencyEstimator;
 use crate::{OperationStatistics, Result, Runtime, StoreError, compute_backoff, run_hedged};
 
+/// The timeout of an empty request. Transfer time at `TIMEOUT_BYTES_PER_SECOND` is added.
 const BASE_TIMEOUT: Duration = Duration::from_secs(10);
-const MAX_ATTEMPTS_IN_FLIGHT: usize = 3;
-const RETRY_PERIOD: Duration = Duration::from_secs(15);
-const SMALL_BYTES: u64 = 256 << 10;
+const TIMEOUT_BYTES_PER_SECOND: f64 = 1e6;
+/// Half the rate of one S3 connection. Transfer time at this rate is added to the hedge delay.
+const HEDGE_BYTES_PER_SECOND: f64 = 45e6;
+/// How long after its first failure a request is still retried.
+const RETRY_PERIOD: Duration = Duration::from_secs(10);
+const BASE_BACKOFF: Duration = Duration::from_millis(10);
+const MAX_BACKOFF: Duration = Duration::from_secs(1);
+/// Larger requests are left out of the latency estimate.
+const MAX_SAMPLED_BYTES: u64 = 256 << 10;
+/// Larger requests are bulk transfers. They are not hedged, and they have their own concurrency
+/// limit so that a load or a compaction cannot queue ahead of commits and point reads.
+const MAX_INTERACTIVE_BYTES: u64 = 4 << 20;
+const MAX_BULK_IN_FLIGHT: usize = 64;
 
+/// Sends the requests of one operation, and holds what it has learned from them.
 pub(crate) struct RequestSender {
     pub(crate) latency: LatencyEstimator,
     pub(crate) statistics: Mutex<OperationStatistics>,
-    permits: Semaphore,
-    budget: Budget,
+    interactive_permits: Semaphore,
+    bulk_permits: Semaphore,
+    is_hedged: bool,
+    hedge_budget: Budget,
+    retry_budget: Budget,
     runtime: Runtime,
 }
 
 impl RequestSender {
-    pub(crate) fn new(runtime: &Runtime, initial_median_ms: u64, max_in_flight: usize) -> Self {
+    pub(crate) fn new(
+        runtime: Runtime,
+        initial_median: Duration,
+        max_in_flight: usize,
+        is_hedged: bool,
+    ) -> Self {
         Self {
-            latency: LatencyEstimator::new(Duration::from_millis(initial_median_ms)),
+            latency: LatencyEstimator::new(initial_median),
             statistics: Mutex::default(),
-            permits: Semaphore::new(max_in_flight),
-            budget: Budget::new(100, 20),
-            runtime: runtime.clone(),
+            interactive_permits: Semaphore::new(max_in_flight),
+            bulk_permits: Semaphore::new(MAX_BULK_IN_FLIGHT),
+            is_hedged,
+            hedge_budget: Budget::new(0.2, 1.0),
+            // A successful retry pays for the next one, so a backlog drains soon after an outage.
+            retry_budget: Budget::new(1.0, 10.0),
+            runtime,
         }
     }
 
+    /// Sends `request`, which transfers about `byte_count` bytes, with a timeout.
     pub(crate) async fn send_once<T>(
         &self,
         key: &str,
         byte_count: u64,
         request: impl Future<Output = Result<T>>,
     ) -> Result<T> {
-        let _permit = self.permits.acquire().await;
-        self.statistics.lock().request_count += 1;
+        let _permit = self.select_permits(byte_count).acquire().await;
         let start = Instant::now();
-        let limit = BASE_TIMEOUT + Duration::from_micros(byte_count);
-        let result = timeout(limit, request).await.unwrap_or_else(|_| {
-            Err(StoreError::unavailable(format!("the request for {key} timed out after {limit:?}")))
-        });
-        if matches!(result, Ok(_) | Err(StoreError::NotFound { .. })) {
-            self.budget.record_success();
-            self.statistics.lock().byte_count += byte_count;
-            if byte_count <= SMALL_BYTES {
-                self.latency.record_latency(start.elapsed());
-            }
-        } else {
-            self.statistics.lock().error_count += 1;
-        }
+        let result = self.send_attempt(key, byte_count, request).await?;
+        self.record_latency(byte_count, start);
         result
     }
 
+    /// Sends an idempotent request with hedging, and retries it after transient errors.
     pub(crate) async fn send_reliably<T, F: Future<Output = Result<T>>>(
         &self,
         key: &str,
         byte_count: u64,
         create_request: impl Fn() -> F,
     ) -> Result<T> {
-        let start = Instant::now();
-        let attempt = || async {
-            match self.send_once(key, byte_count, create_request()).await {
-                Err(error) if error.is_transient() => Err(error),
-                conclusive => Ok(conclusive),
-            }
-        };
-        let mut retry_index = 0;
+        let _permit = self.select_permits(byte_count).acquire().await;
+        let mut retry_deadline = None;
+        let mut backoff_index = 0;
         loop {
-            let start_hedge = |attempt_count| {
-                let is_allowed = byte_count <= SMALL_BYTES
-                    && attempt_count < MAX_ATTEMPTS_IN_FLIGHT
-                    && self.budget.try_withdraw();
-                self.statistics.lock().hedge_count += u64::from(is_allowed);
-                is_allowed.then(attempt)
-            };
-            match run_hedged(attempt(), self.latency.get_hedge_delay(), start_hedge).await {
+            let error = match self.send_hedged(key, byte_count, &create_request).await {
                 Ok(result) => return result,
-                Err(error) if start.elapsed() >= RETRY_PERIOD => return Err(error),
-                Err(_) => {}
+                Err(error) => error,
+            };
+            let deadline = *retry_deadline.get_or_insert_with(|| Instant::now() + RETRY_PERIOD);
+            loop {
+                let delay =
+                    compute_backoff(&self.runtime, backoff_index, BASE_BACKOFF, MAX_BACKOFF);
+                if Instant::now() + delay >= deadline {
+                    return Err(error);
+                }
+                sleep(delay).await;
+                backoff_index += 1;
+                if self.retry_budget.try_withdraw() {
+                    break;
+                }
             }
-            let (base, maximum) = (Duration::from_millis(10), Duration::from_secs(2));
-            sleep(compute_backoff(&self.runtime, retry_index, base, maximum)).await;
+            tracing::debug!(key, %error, "retrying a store request");
             self.statistics.lock().retry_count += 1;
-            retry_index += 1;
+        }
+    }
+
+    /// Like `send_attempt`, with hedges after 1, 2, 4, 8... times the hedge delay.
+    async fn send_hedged<T, F: Future<Output = Result<T>>>(
+        &self,
+        key: &str,
+        byte_count: u64,
+        create_request: &impl Fn() -> F,
+    ) -> Result<Result<T>> {
+        let start = Instant::now();
+        let start_attempt = || self.send_attempt(key, byte_count, create_request());
+        let result = if self.is_hedged && byte_count <= MAX_INTERACTIVE_BYTES {
+            let delay = self.latency.get_hedge_delay()
+                + Duration::from_secs_f64(byte_count as f64 / HEDGE_BYTES_PER_SECOND);
+            let mut interval_count = 0u32;
+            let start_hedge = |_| {
+                interval_count += 1;
+                (interval_count.is_power_of_two() && self.hedge_budget.try_withdraw()).then(|| {
+                    self.statistics.lock().hedge_count += 1;
+                    start_attempt()
+                })
+            };
+            run_hedged(start_attempt(), delay, start_hedge).await?
+        } else {
+            start_attempt().await?
+        };
+        // Timing the winner alone would drop the slow samples and pull the hedge delay down.
+        self.record_latency(byte_count, start);
+        Ok(result)
+    }
+
+    /// Sends one request. The outer error is transient; the inner result is conclusive.
+    async fn send_attempt<T>(
+        &self,
+        key: &str,
+        byte_count: u64,
+        request: impl Future<Output = Result<T>>,
+    ) -> Result<Result<T>> {
+        self.statistics.lock().request_count += 1;
+        let limit =
+            BASE_TIMEOUT + Duration::from_secs_f64(byte_count as f64 / TIMEOUT_BYTES_PER_SECOND);
+        let result = timeout(limit, request).await.unwrap_or_else(|_| {
+            Err(StoreError::unavailable(format!("the request for {key} timed out after {limit:?}")))
+        });
+        match &result {
+            Ok(_) | Err(StoreError::NotFound { .. }) => {
+                self.hedge_budget.record_success();
+                self.retry_budget.record_success();
+                self.statistics.lock().byte_count += if result.is_ok() { byte_count } else { 0 };
+            }
+            Err(_) => self.statistics.lock().error_count += 1,
+        }
+        match result {
+            Err(error) if error.is_transient() => Err(error),
+            conclusive => Ok(conclusive),
+        }
+    }
+
+    fn select_permits(&self, byte_count: u64) -> &Semaphore {
+        if byte_count <= MAX_INTERACTIVE_BYTES {
+            &self.interactive_permits
+        } else {
+            &self.bulk_permits
+        }
+    }
+
+    fn record_latency(&self, byte_count: u64, start: Instant) {
+        if byte_count <= MAX_SAMPLED_BYTES {
+            self.latency.record_latency(start.elapsed());
         }
     }
 }

@@ -10,8 +10,7 @@ use crate::clock::StoreClock;
 use crate::key::{check_key, check_prefix};
 use crate::request::RequestSender;
 use crate::{
-    Backend, ETag, MemoryBackend, Object, ObjectInfo, Result, Runtime, StoreError, StoreStatistics,
-    SwapOutcome,
+    Backend, ETag, MemoryBackend, Object, ObjectInfo, Result, Runtime, StoreStatistics, SwapOutcome,
 };
 
 /// The S3 limit on keys in one list page and in one delete request.
@@ -20,16 +19,16 @@ const MAX_KEYS_PER_REQUEST: usize = 1000;
 /// A shared handle to an object store. Keys are relative paths of `[A-Za-z0-9._=/-]`.
 #[derive(Clone)]
 pub struct Store {
-    shared: Arc<Shared>,
+    pub(crate) shared: Arc<Shared>,
 }
 
-struct Shared {
-    backend: Arc<dyn Backend>,
+pub(crate) struct Shared {
+    pub(crate) backend: Arc<dyn Backend>,
     runtime: Runtime,
-    clock: StoreClock,
+    pub(crate) clock: StoreClock,
     gets: RequestSender,
     puts: RequestSender,
-    swaps: RequestSender,
+    pub(crate) swaps: RequestSender,
     lists: RequestSender,
     deletes: RequestSender,
 }
@@ -37,14 +36,20 @@ struct Shared {
 impl Store {
     /// Wraps `backend` without sending a request.
     pub fn new(backend: Arc<dyn Backend>, runtime: Runtime) -> Self {
+        let is_hedged = backend.benefits_from_hedging();
+        let create_sender = |initial_median_ms, max_in_flight, is_hedged| {
+            let initial_median = Duration::from_millis(initial_median_ms);
+            RequestSender::new(runtime.clone(), initial_median, max_in_flight, is_hedged)
+        };
         let shared = Shared {
             backend,
             clock: StoreClock::default(),
-            gets: RequestSender::new(&runtime, 20, 512),
-            puts: RequestSender::new(&runtime, 50, 512),
-            swaps: RequestSender::new(&runtime, 50, 512),
-            lists: RequestSender::new(&runtime, 50, 64),
-            deletes: RequestSender::new(&runtime, 50, 16),
+            gets: create_sender(20, 512, is_hedged),
+            puts: create_sender(50, 512, is_hedged),
+            swaps: create_sender(50, 512, is_hedged),
+            lists: create_sender(40, 64, is_hedged),
+            // Nothing waits for a delete on a latency-critical path.
+            deletes: create_sender(50, 16, false),
             runtime,
         };
         Self { shared: Arc::new(shared) }
@@ -62,6 +67,9 @@ impl Store {
     }
 
     /// Reads a whole object, with hedging and retries.
+    ///
+    /// The size is not known in advance, so the hedge delay and the timeout are those of a small
+    /// object. Read objects above a few MiB with [`Store::get_range`].
     pub async fn get(&self, key: &str) -> Result<Object> {
         check_key(key)?;
         let Shared { backend, gets, .. } = &*self.shared;
@@ -117,10 +125,7 @@ impl Store {
         let mut outcome = SwapOutcome::Unknown;
         let request = async {
             outcome = backend.put_if(key, bytes, expected).await;
-            match outcome {
-                SwapOutcome::Applied(_) | SwapOutcome::Rejected => Ok(()),
-                _ => Err(StoreError::unavailable("the conditional put has no definite outcome")),
-            }
+            outcome.check_definite(key)
         };
         // The result only feeds the statistics: `outcome` stays `Unknown` after a timeout.
         let _ = swaps.send_once(key, byte_count, request).await;
@@ -166,15 +171,6 @@ impl Store {
             deletes.send_reliably(&batch[0], 0, || backend.delete(batch)).await?;
         }
         Ok(())
-    }
-
-    /// Reads the store's own Unix time in milliseconds. The result is never ahead of the store.
-    pub async fn read_clock_ms(&self) -> Result<u64> {
-        let key = "probes/clock";
-        self.put_immutable(key, Bytes::new()).await?;
-        let store_ms = self.get(key).await?.modified_ms;
-        self.shared.clock.record_sample(store_ms);
-        Ok(store_ms)
     }
 
     /// Estimates the store's time without a request. Before any sample it is the wall clock.

@@ -1,0 +1,97 @@
+//! Short-lived objects under `probes/` that read the store's clock and test its put conditions.
+
+use bytes::Bytes;
+use tokio::time::Instant;
+
+use crate::{ETag, Result, Store, StoreError};
+
+const PROBE_PREFIX: &str = "probes/";
+const PROBE_CONTENT: Bytes = Bytes::from_static(b"zograph probe");
+/// A well-formed tag that the probe object does not have.
+const WRONG_ETAG: &str = "\"00000000000000000000000000000001\"";
+/// A process that exits early leaves its probe behind. One start-up in this many deletes those.
+const START_UPS_PER_SWEEP: u64 = 16;
+const ABANDONED_AGE_MS: u64 = 3_600_000;
+
+impl Store {
+    /// Reads the store's own Unix time in milliseconds, with one put and one get.
+    ///
+    /// The result is never ahead of the store. It lags by the duration of this call plus the
+    /// resolution of the store's timestamps, which is one second on S3.
+    pub async fn read_clock_ms(&self) -> Result<u64> {
+        let (key, put_start) = self.put_probe().await?;
+        let result = self.sample_clock(&key, put_start).await;
+        self.spawn_cleanup(key, false);
+        result
+    }
+
+    /// Fails unless the store enforces both put conditions, and samples its clock.
+    ///
+    /// It takes two round trips: one put, then a get and two conditional puts at once.
+    pub(crate) async fn check_put_conditions(&self) -> Result<()> {
+        let (key, put_start) = self.put_probe().await?;
+        let wrong_etag = ETag(WRONG_ETAG.to_owned());
+        let result = futures::try_join!(
+            self.sample_clock(&key, put_start),
+            self.check_rejection(&key, None, "If-None-Match"),
+            self.check_rejection(&key, Some(&wrong_etag), "If-Match"),
+        );
+        self.spawn_cleanup(key, self.runtime().generate_u64().is_multiple_of(START_UPS_PER_SWEEP));
+        result.map(drop)
+    }
+
+    /// The key is unique because some stores accept only one write per second and key.
+    async fn put_probe(&self) -> Result<(String, Instant)> {
+        let key = format!("{PROBE_PREFIX}{:016x}", self.runtime().generate_u64());
+        let put_start = Instant::now();
+        self.put_immutable(&key, PROBE_CONTENT).await?;
+        Ok((key, put_start))
+    }
+
+    async fn sample_clock(&self, key: &str, put_start: Instant) -> Result<u64> {
+        match self.get(key).await?.modified_ms {
+            0 => Err(StoreError::configuration("the store sends no Last-Modified header")),
+            store_ms => {
+                self.shared.clock.record_sample(store_ms, put_start);
+                Ok(store_ms)
+            }
+        }
+    }
+
+    /// The condition is false for every copy of the request, so hedges and retries are safe.
+    async fn check_rejection(&self, key: &str, etag: Option<&ETag>, header: &str) -> Result<()> {
+        let create_request = || async {
+            self.shared.backend.put_if(key, PROBE_CONTENT, etag).await.check_definite(key)
+        };
+        match self.shared.swaps.send_reliably(key, 0, create_request).await {
+            Ok(false) => Ok(()),
+            Ok(true) => Err(StoreError::configuration(format!(
+                "the store ignores the {header} put condition, so concurrent commits would \
+                 overwrite each other"
+            ))),
+            Err(error) => Err(StoreError::unavailable(format!(
+                "cannot confirm that the store supports the {header} put condition ({error})"
+            ))),
+        }
+    }
+
+    fn spawn_cleanup(&self, key: String, should_sweep: bool) {
+        let store = self.clone();
+        let cleanup = async move {
+            if let Err(error) = store.delete_probes(key, should_sweep).await {
+                tracing::debug!(%error, "probe objects are left for a later sweep");
+            }
+        };
+        self.runtime().spawn(cleanup).detach();
+    }
+
+    async fn delete_probes(&self, key: String, should_sweep: bool) -> Result<()> {
+        let mut keys = vec![key];
+        if should_sweep && let Some(now_ms) = self.shared.clock.estimate_ms() {
+            let probes = self.list(PROBE_PREFIX).await?.into_iter();
+            let abandoned = probes.filter(|probe| probe.modified_ms + ABANDONED_AGE_MS < now_ms);
+            keys.extend(abandoned.map(|probe| probe.key));
+        }
+        self.delete(keys).await
+    }
+}

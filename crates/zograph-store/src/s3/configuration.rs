@@ -1,0 +1,109 @@
+//! The S3 URL and the `AWS_*` variables.
+
+use std::collections::BTreeMap;
+use std::net::IpAddr;
+
+use object_store::RetryConfig;
+use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey as Key, S3ConditionalPut};
+use reqwest::Url;
+
+use super::http::{ConnectionSettings, SingleRequestClient};
+use crate::key::is_valid_key;
+use crate::{Result, StoreError, StoreOptions};
+
+/// Leaves room for the longest valid key within S3's limit of 1,024 bytes.
+const MAX_PREFIX_BYTES: usize = 255;
+
+/// Splits `s3://bucket/prefix` into the bucket and a prefix that is empty or ends with `/`.
+pub(super) fn parse_url(url: &str) -> Result<(&str, String)> {
+    let create_error =
+        |reason: &str| StoreError::configuration(format!("invalid store URL {url:?}: {reason}"));
+    let location = url.strip_prefix("s3://").ok_or_else(|| create_error("expected s3://"))?;
+    let (bucket, prefix) = location.split_once('/').unwrap_or((location, ""));
+    let prefix = prefix.strip_suffix('/').unwrap_or(prefix);
+    if !is_valid_key(bucket) || bucket.contains('=') {
+        return Err(create_error("the bucket name must consist of [A-Za-z0-9._-]"));
+    }
+    if bucket.ends_with("--x-s3") {
+        return Err(create_error("S3 Express directory buckets do not list keys in order"));
+    }
+    if prefix.is_empty() {
+        return Ok((bucket, String::new()));
+    }
+    if !is_valid_key(prefix) || prefix.len() > MAX_PREFIX_BYTES {
+        return Err(create_error(&format!(
+            "the prefix must be a path of at most {MAX_PREFIX_BYTES} characters of [A-Za-z0-9._=/-]"
+        )));
+    }
+    Ok((bucket, format!("{prefix}/")))
+}
+
+/// Builds a client that never resends a request. It sends nothing itself.
+pub(super) fn build_client(
+    bucket: &str,
+    variables: impl IntoIterator<Item = (String, String)>,
+    options: &StoreOptions,
+) -> Result<AmazonS3> {
+    // Sorted, so that AWS_REGION is applied after AWS_DEFAULT_REGION in any environment.
+    let variables: BTreeMap<String, String> = variables
+        .into_iter()
+        .filter(|(name, value)| name.starts_with("AWS_") && !value.is_empty())
+        .collect();
+    let mut builder = AmazonS3Builder::new();
+    for (name, value) in &variables {
+        if let Ok(key) = name.to_ascii_lowercase().parse() {
+            builder = builder.with_config(key, value);
+        }
+    }
+
+    // These are the two cases in which `build` chooses a provider other than a metadata service.
+    let is_set = |key| builder.get_config_value(&key).is_some();
+    let has_static_keys = is_set(Key::AccessKeyId) || is_set(Key::SecretAccessKey);
+    let has_web_identity = is_set(Key::WebIdentityTokenFile) && is_set(Key::RoleArn);
+    if !has_static_keys && !has_web_identity && !options.instance_credentials {
+        return Err(StoreError::configuration(
+            "no S3 credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or pass \
+             --instance-credentials to use the instance or container metadata service",
+        ));
+    }
+
+    let endpoint = builder
+        .get_config_value(&Key::S3Endpoint)
+        .or_else(|| builder.get_config_value(&Key::Endpoint))
+        .map(|endpoint| parse_endpoint(&endpoint))
+        .transpose()?;
+    let is_encrypted = endpoint.as_ref().is_none_or(|endpoint| endpoint.scheme() == "https");
+    let is_loopback = endpoint.as_ref().is_some_and(is_loopback);
+    if !variables.contains_key("AWS_UNSIGNED_PAYLOAD") {
+        // Signing hashes the whole body on the async thread. It is kept only where the transport
+        // does not already protect the body.
+        builder = builder.with_unsigned_payload(is_encrypted || is_loopback);
+    }
+    let client = SingleRequestClient::new(&ConnectionSettings {
+        needs_tls: is_encrypted || !has_static_keys,
+        bypasses_proxy: is_loopback,
+        ca_bundle_path: variables.get("AWS_CA_BUNDLE").map(String::as_str),
+    })?;
+    builder
+        .with_bucket_name(bucket)
+        .with_conditional_put(S3ConditionalPut::ETagMatch)
+        .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
+        .with_http_connector(client)
+        .build()
+        .map_err(|error| StoreError::configuration(format!("invalid AWS_* variables: {error}")))
+}
+
+fn parse_endpoint(endpoint: &str) -> Result<Url> {
+    Url::parse(endpoint).ok().filter(|url| matches!(url.scheme(), "http" | "https")).ok_or_else(
+        || {
+            StoreError::configuration(format!(
+                "invalid AWS_ENDPOINT_URL {endpoint:?}: expected http://HOST:PORT or https://HOST"
+            ))
+        },
+    )
+}
+
+fn is_loopback(endpoint: &Url) -> bool {
+    let host = endpoint.host_str().unwrap_or_default().trim_matches(['[', ']']);
+    host == "localhost" || host.parse().is_ok_and(|address: IpAddr| address.is_loopback())
+}

@@ -1,0 +1,140 @@
+//! The HTTP client beneath `object_store`.
+//!
+//! `object_store` maps several statuses to one error variant (409 and 412 on a create, a missing
+//! bucket and a missing key), follows redirects, and parses any XML document as an empty listing.
+//! This client sends each request once and reports the exact status and S3 error code.
+
+use std::error::Error;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use object_store::ClientOptions;
+use object_store::client::{
+    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
+};
+
+use crate::{Result, StoreError};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+/// A put on a connection that the server is closing has an unknown outcome, so the client closes
+/// idle connections early.
+const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(15);
+const MAX_MESSAGE_CHARACTERS: usize = 300;
+
+/// A response with a status other than 2xx.
+#[derive(Debug, thiserror::Error)]
+#[error("HTTP {status} {code} {message:?}")]
+pub(super) struct StatusError {
+    pub(super) status: u16,
+    /// The S3 error code, or empty if the body has none.
+    pub(super) code: String,
+    message: String,
+}
+
+/// Iterates over `error` and its sources.
+pub(super) fn iterate_sources<'a>(
+    error: &'a (dyn Error + 'static),
+) -> impl Iterator<Item = &'a (dyn Error + 'static)> {
+    std::iter::successors(Some(error), |&error| error.source())
+}
+
+/// Returns the response behind `error`, if there was one.
+pub(super) fn find_status(error: &object_store::Error) -> Option<&StatusError> {
+    iterate_sources(error).find_map(|source| source.downcast_ref())
+}
+
+/// How to reach the endpoint.
+pub(super) struct ConnectionSettings<'a> {
+    /// Without TLS the root certificates are not loaded, which shortens start-up.
+    pub(super) needs_tls: bool,
+    pub(super) bypasses_proxy: bool,
+    pub(super) ca_bundle_path: Option<&'a str>,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct SingleRequestClient {
+    client: reqwest::Client,
+}
+
+impl SingleRequestClient {
+    pub(super) fn new(settings: &ConnectionSettings) -> Result<Self> {
+        let mut builder = reqwest::Client::builder()
+            .user_agent(concat!("zograph/", env!("CARGO_PKG_VERSION")))
+            .redirect(reqwest::redirect::Policy::none())
+            .retry(reqwest::retry::never())
+            .http1_only()
+            .no_gzip()
+            .no_brotli()
+            .no_zstd()
+            .no_deflate()
+            .connect_timeout(CONNECT_TIMEOUT)
+            .pool_idle_timeout(POOL_IDLE_TIMEOUT);
+        if settings.bypasses_proxy {
+            builder = builder.no_proxy();
+        }
+        if !settings.needs_tls {
+            builder = builder.tls_certs_only([]);
+        } else if let Some(path) = settings.ca_bundle_path {
+            let certificates = read_certificates(path).map_err(|error| {
+                StoreError::configuration(format!("cannot read AWS_CA_BUNDLE {path:?}: {error}"))
+            })?;
+            builder = builder.tls_certs_only(certificates);
+        }
+        let client = builder.build().map_err(|error| {
+            StoreError::configuration(format!("cannot create the HTTP client: {error:?}"))
+        })?;
+        Ok(Self { client })
+    }
+}
+
+fn read_certificates(path: &str) -> Result<Vec<reqwest::Certificate>, Box<dyn Error>> {
+    Ok(reqwest::Certificate::from_pem_bundle(&std::fs::read(path)?)?)
+}
+
+impl HttpConnector for SingleRequestClient {
+    fn connect(&self, _: &ClientOptions) -> object_store::Result<HttpClient> {
+        Ok(HttpClient::new(self.clone()))
+    }
+}
+
+#[async_trait]
+impl HttpService for SingleRequestClient {
+    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let is_listing = request.uri().query().is_some_and(|query| query.contains("list-type=2"));
+        let response = self.client.call(request).await?;
+        if response.status().is_success() && !is_listing {
+            return Ok(response);
+        }
+        let (parts, body) = response.into_parts();
+        let body = body.bytes().await?;
+        let text = String::from_utf8_lossy(&body);
+        if !parts.status.is_success() {
+            let get_field = |name| {
+                let value = find_element(&text, name).unwrap_or_default();
+                value.chars().filter(|c| !c.is_control()).take(MAX_MESSAGE_CHARACTERS).collect()
+            };
+            let status = parts.status.as_u16();
+            let error =
+                StatusError { status, code: get_field("Code"), message: get_field("Message") };
+            return Err(HttpError::new(HttpErrorKind::Unknown, error));
+        }
+        if !is_complete_listing(&text) {
+            let message = "the response is not a complete ListBucketResult";
+            return Err(HttpError::new_boxed(HttpErrorKind::Decode, message.into()));
+        }
+        Ok(HttpResponse::from_parts(parts, body.into()))
+    }
+}
+
+/// Text inside S3's XML is escaped, so a tag cannot occur inside a key or a message.
+fn find_element<'a>(document: &'a str, name: &str) -> Option<&'a str> {
+    let (_, remainder) = document.split_once(&format!("<{name}>"))?;
+    remainder.split_once('<').map(|(value, _)| value.trim())
+}
+
+/// `object_store` ignores the root element and `IsTruncated`, and stops when there is no token.
+fn is_complete_listing(document: &str) -> bool {
+    let has_token = find_element(document, "NextContinuationToken").is_some_and(|t| !t.is_empty());
+    document.trim_end().ends_with("</ListBucketResult>")
+        && (has_token || find_element(document, "IsTruncated") != Some("true"))
+}

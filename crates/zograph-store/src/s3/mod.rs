@@ -1,0 +1,218 @@
+//! The backend for S3 and compatible stores.
+
+mod configuration;
+mod http;
+
+use std::ops::Range;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt};
+use object_store::aws::AmazonS3;
+use object_store::list::{PaginatedListOptions, PaginatedListStore};
+use object_store::path::Path;
+use object_store::{GetOptions, ObjectMeta, ObjectStore, PutMode, UpdateVersion};
+
+use self::http::{StatusError, find_status, iterate_sources};
+use crate::backend::check_range;
+use crate::key::is_valid_key;
+use crate::{
+    Backend, ETag, ListPage, Object, ObjectInfo, Result, StoreError, StoreOptions, SwapOutcome,
+};
+
+/// Limits the allocation that a `Content-Length` header alone can cause.
+const MAX_RESERVED_BYTES: u64 = 256 << 20;
+
+/// One prefix of an S3 bucket.
+pub struct S3Backend {
+    client: AmazonS3,
+    bucket: String,
+    /// Empty, or ending with `/`.
+    prefix: String,
+}
+
+impl S3Backend {
+    /// Configures a backend for `s3://bucket/prefix` from `AWS_*` `variables`. It sends nothing.
+    pub fn new(
+        url: &str,
+        variables: impl IntoIterator<Item = (String, String)>,
+        options: &StoreOptions,
+    ) -> Result<Self> {
+        let (bucket, prefix) = configuration::parse_url(url)?;
+        let client = configuration::build_client(bucket, variables, options)?;
+        Ok(Self { client, bucket: bucket.to_owned(), prefix })
+    }
+
+    fn build_path(&self, key: &str) -> Result<Path> {
+        Path::parse(format!("{}{key}", self.prefix))
+            .map_err(|error| StoreError::configuration(format!("invalid key {key:?}: {error}")))
+    }
+
+    fn convert_error(&self, operation: &str, key: &str, error: &object_store::Error) -> StoreError {
+        let describe = |cause: &dyn std::fmt::Display| {
+            format!("{operation} s3://{}/{}{key}: {cause}", self.bucket, self.prefix)
+        };
+        let Some(response @ StatusError { status, code, .. }) = find_status(error) else {
+            // Only the innermost source says "connection refused" or "invalid certificate".
+            let root_cause = iterate_sources(error).last().unwrap_or(error);
+            return StoreError::unavailable(describe(&format_args!("{error} ({root_cause})")));
+        };
+        match (status, code.as_str()) {
+            // A 404 without this code may come from a proxy, and says nothing about the key.
+            (404, "NoSuchKey") if operation == "GET" => StoreError::not_found(key),
+            (404, "NoSuchBucket") => {
+                StoreError::configuration(format!("the bucket {} does not exist", self.bucket))
+            }
+            (416, _) => StoreError::damaged(key, "the requested range starts beyond its end"),
+            (301 | 307, _) => StoreError::configuration(describe(&format_args!(
+                "{response}; set AWS_REGION to the region of the bucket"
+            ))),
+            (400, "RequestTimeout" | "IncompleteBody" | "BadDigest" | "ExpiredToken")
+            | (404 | 408 | 409 | 429 | 500.., _) => StoreError::unavailable(describe(response)),
+            _ => StoreError::configuration(describe(response)),
+        }
+    }
+
+    async fn fetch_object(
+        &self,
+        key: &str,
+        range: Option<Range<u64>>,
+    ) -> Result<(ObjectMeta, Bytes)> {
+        let convert_error = |error| self.convert_error("GET", key, &error);
+        let options = GetOptions { range: range.clone().map(Into::into), ..GetOptions::default() };
+        let response =
+            self.client.get_opts(&self.build_path(key)?, options).await.map_err(convert_error)?;
+        let metadata = response.meta.clone();
+        if let Some(range) = &range {
+            check_range(key, range, metadata.size)?;
+        }
+        let expected_size = response.range.end - response.range.start;
+        // A slice of the connection's read buffer would keep the whole buffer alive in a cache.
+        let mut content = Vec::with_capacity(expected_size.min(MAX_RESERVED_BYTES) as usize);
+        let mut chunks = response.into_stream();
+        while let Some(chunk) = chunks.try_next().await.map_err(convert_error)? {
+            content.extend_from_slice(&chunk);
+        }
+        if content.len() as u64 != expected_size {
+            return Err(StoreError::unavailable(format!(
+                "GET {key} returned {} bytes instead of {expected_size}",
+                content.len()
+            )));
+        }
+        Ok((metadata, content.into()))
+    }
+
+    /// Converts a listed object, or skips one that this store cannot have written.
+    fn convert_listed_object(&self, metadata: &ObjectMeta, prefix: &str) -> Option<ObjectInfo> {
+        let key = metadata.location.as_ref().strip_prefix(&self.prefix)?;
+        (key.starts_with(prefix) && is_valid_key(key)).then(|| ObjectInfo {
+            key: key.to_owned(),
+            size: metadata.size,
+            modified_ms: get_modified_ms(metadata),
+        })
+    }
+}
+
+fn get_modified_ms(metadata: &ObjectMeta) -> u64 {
+    u64::try_from(metadata.last_modified.timestamp_millis()).unwrap_or(0)
+}
+
+#[async_trait]
+impl Backend for S3Backend {
+    async fn get(&self, key: &str) -> Result<Object> {
+        let (metadata, bytes) = self.fetch_object(key, None).await?;
+        let modified_ms = get_modified_ms(&metadata);
+        let etag = metadata.e_tag.map(ETag).ok_or_else(|| {
+            StoreError::configuration(format!("the response to GET {key} has no ETag header"))
+        })?;
+        Ok(Object { bytes, etag, modified_ms })
+    }
+
+    async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Bytes> {
+        Ok(self.fetch_object(key, Some(range)).await?.1)
+    }
+
+    async fn put(&self, key: &str, bytes: Bytes) -> Result<()> {
+        let path = self.build_path(key)?;
+        let result = self.client.put_opts(&path, bytes.into(), PutMode::Overwrite.into()).await;
+        result.map(drop).map_err(|error| self.convert_error("PUT", key, &error))
+    }
+
+    async fn put_if(&self, key: &str, bytes: Bytes, expected: Option<&ETag>) -> SwapOutcome {
+        let Ok(path) = self.build_path(key) else { return SwapOutcome::Unknown };
+        let mode = expected.map_or(PutMode::Create, |ETag(etag)| {
+            PutMode::Update(UpdateVersion { e_tag: Some(etag.clone()), version: None })
+        });
+        let error = match self.client.put_opts(&path, bytes.into(), mode.into()).await {
+            Ok(result) => {
+                return result.e_tag.map(ETag).map_or(SwapOutcome::Unknown, SwapOutcome::Applied);
+            }
+            Err(error) => error,
+        };
+        match find_status(&error).map(|response| (response.status, response.code.as_str())) {
+            Some((412, _) | (404, "NoSuchKey")) => SwapOutcome::Rejected,
+            Some((429 | 503, _)) => SwapOutcome::Throttled,
+            _ => {
+                // The outcome has no room for the cause, so a permanent one is logged.
+                match self.convert_error("conditional PUT", key, &error) {
+                    error if error.is_transient() => tracing::debug!(%error, "unknown outcome"),
+                    error => tracing::warn!(%error, "the store refused a conditional put"),
+                }
+                SwapOutcome::Unknown
+            }
+        }
+    }
+
+    /// Sends a further request only when a truncated page is empty, which S3 allows.
+    async fn list_page(
+        &self,
+        prefix: &str,
+        start_after: Option<&str>,
+        limit: usize,
+    ) -> Result<ListPage> {
+        let full_prefix = format!("{}{prefix}", self.prefix);
+        let mut options = PaginatedListOptions {
+            offset: start_after.map(|key| format!("{}{key}", self.prefix)),
+            max_keys: Some(limit),
+            ..PaginatedListOptions::default()
+        };
+        loop {
+            let response = self.client.list_paginated(Some(&full_prefix), options.clone()).await;
+            let response = response.map_err(|error| self.convert_error("LIST", prefix, &error))?;
+            let mut objects: Vec<ObjectInfo> = Vec::new();
+            for metadata in &response.result.objects {
+                let Some(object) = self.convert_listed_object(metadata, prefix) else { continue };
+                let previous_key = objects.last().map(|last| last.key.as_str()).or(start_after);
+                if previous_key < Some(&object.key) {
+                    objects.push(object);
+                } else if object.size > 0 {
+                    // An empty object may be a directory marker, whose trailing `/` was stripped.
+                    return Err(StoreError::configuration(format!(
+                        "the store does not list keys in order: {} follows {previous_key:?}",
+                        object.key
+                    )));
+                }
+            }
+            options.page_token = response.page_token.filter(|token| !token.is_empty());
+            let is_truncated = options.page_token.is_some() || objects.len() > limit;
+            if !objects.is_empty() || !is_truncated {
+                objects.truncate(limit);
+                return Ok(ListPage { objects, is_truncated });
+            }
+        }
+    }
+
+    async fn delete(&self, keys: &[String]) -> Result<()> {
+        let paths = keys.iter().map(|key| self.build_path(key)).collect::<Result<Vec<_>>>()?;
+        let mut results = self.client.delete_stream(futures::stream::iter(paths).map(Ok).boxed());
+        for key in keys {
+            if let Some(Err(error)) = results.next().await {
+                // With AWS_DISABLE_BULK_DELETE, some stores answer 404 for a missing key.
+                if find_status(&error).is_none_or(|response| response.code != "NoSuchKey") {
+                    return Err(self.convert_error("DELETE", key, &error));
+                }
+            }
+        }
+        Ok(())
+    }
+}

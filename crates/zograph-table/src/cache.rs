@@ -1,0 +1,318 @@
+//! The bounded cache, and the table of loads in flight. See `journal/block-cache.md`.
+
+use std::any::Any;
+use std::collections::HashMap;
+use std::collections::hash_map::Entry as MapEntry;
+use std::future::Future;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::{Context, Poll, ready};
+
+use bytes::Bytes;
+use foldhash::fast::FixedState;
+use futures::FutureExt;
+use futures::channel::oneshot;
+use futures::future::Shared;
+use parking_lot::Mutex;
+use quick_cache::sync::DefaultLifecycle;
+use quick_cache::{OptionsBuilder, Weighter};
+use serde::Serialize;
+use zograph_store::StoreError;
+
+use crate::entry::RowRef;
+use crate::format::{Block, BloomFilter, Extent, FragmentIndex};
+use crate::run::Manifest;
+use crate::{Cell, FileId, Result, RunId};
+
+/// The cache's own entry, plus the headers of the value and of its allocations.
+const EXTENT_OVERHEAD_BYTES: usize = 400;
+const ROW_OVERHEAD_BYTES: usize = 200;
+const MAX_CACHED_ROW_BYTES: usize = 4096;
+
+/// Counters since the cache was created, and its current size.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct CacheStatistics {
+    /// Rows and blocks that were served from memory.
+    pub hit_count: u64,
+    /// Blocks, filters, indexes and manifests that were loaded from the store.
+    pub miss_count: u64,
+    pub entry_count: u64,
+    pub used_bytes: u64,
+    pub capacity_bytes: u64,
+}
+
+/// The decoded content of an extent.
+pub(crate) trait Cacheable: Any + Send + Sync {
+    fn get_memory_bytes(&self) -> usize;
+}
+
+impl Cacheable for Block {
+    fn get_memory_bytes(&self) -> usize {
+        self.get_byte_count()
+    }
+}
+
+impl Cacheable for BloomFilter {
+    fn get_memory_bytes(&self) -> usize {
+        self.as_bytes().len()
+    }
+}
+
+impl Cacheable for FragmentIndex {
+    fn get_memory_bytes(&self) -> usize {
+        self.get_byte_count()
+    }
+}
+
+impl Cacheable for Manifest {
+    fn get_memory_bytes(&self) -> usize {
+        self.get_byte_count()
+    }
+}
+
+type Item = Arc<dyn Cacheable>;
+type Flight = Shared<oneshot::Receiver<Result<Item>>>;
+/// A file and the offset of an extent. Files are immutable, so entries never become stale.
+type ExtentKey = (FileId, u64);
+/// A run and the hash of a key.
+type RowKey = (RunId, u64);
+
+/// The result of a point lookup. `key` resolves hash collisions.
+#[derive(Clone)]
+struct CachedRow {
+    key: Bytes,
+    cell: Cell,
+}
+
+#[derive(Clone)]
+struct MemoryWeighter;
+
+impl Weighter<ExtentKey, Item> for MemoryWeighter {
+    fn weight(&self, _: &ExtentKey, item: &Item) -> u64 {
+        (item.get_memory_bytes() + EXTENT_OVERHEAD_BYTES) as u64
+    }
+}
+
+impl Weighter<RowKey, CachedRow> for MemoryWeighter {
+    fn weight(&self, _: &RowKey, row: &CachedRow) -> u64 {
+        (row.key.len() + row.cell.value.as_ref().map_or(0, Bytes::len) + ROW_OVERHEAD_BYTES) as u64
+    }
+}
+
+/// The hash seed and shard count are fixed, so that a simulation evicts the same on any machine.
+type BoundedMap<K, V> = quick_cache::sync::Cache<K, V, MemoryWeighter, FixedState>;
+
+fn create_map<K: Eq + std::hash::Hash, V: Clone>(
+    capacity_bytes: u64,
+    typical_entry_bytes: u64,
+) -> BoundedMap<K, V>
+where
+    MemoryWeighter: Weighter<K, V>,
+{
+    let entry_count = (capacity_bytes / typical_entry_bytes).clamp(64, 1 << 24) as usize;
+    let (hasher, lifecycle) = (FixedState::default(), DefaultLifecycle::default());
+    // A shard must hold its largest entries, and only its cold fifth admits new ones.
+    let options = OptionsBuilder::new()
+        .shards((entry_count / 1024).clamp(1, 64))
+        .hot_allocation(0.8)
+        .estimated_items_capacity(entry_count)
+        .weight_capacity(capacity_bytes)
+        .build();
+    match options {
+        Ok(options) => BoundedMap::with_options(options, MemoryWeighter, hasher, lifecycle),
+        Err(_) => BoundedMap::with(entry_count, capacity_bytes, MemoryWeighter, hasher, lifecycle),
+    }
+}
+
+/// Decoded extents and single rows, each with a fixed share of one memory budget.
+pub(crate) struct Cache {
+    extents: BoundedMap<ExtentKey, Item>,
+    rows: BoundedMap<RowKey, CachedRow>,
+    flights: Mutex<HashMap<ExtentKey, Flight>>,
+    hit_count: AtomicU64,
+    miss_count: AtomicU64,
+}
+
+fn downcast_item<T: Cacheable>(item: Item) -> Option<Arc<T>> {
+    (item as Arc<dyn Any + Send + Sync>).downcast().ok()
+}
+
+impl Cache {
+    pub(crate) fn new(extent_bytes: u64, row_bytes: u64) -> Self {
+        Self {
+            extents: create_map(extent_bytes, 16 << 10),
+            rows: create_map(row_bytes, 384),
+            flights: Mutex::default(),
+            hit_count: AtomicU64::new(0),
+            miss_count: AtomicU64::new(0),
+        }
+    }
+
+    pub(crate) fn get<T: Cacheable>(&self, file: FileId, extent: &Extent) -> Option<Arc<T>> {
+        downcast_item(self.extents.get(&(file, extent.offset))?)
+    }
+
+    pub(crate) fn contains(&self, file: FileId, extent: &Extent) -> bool {
+        self.extents.contains_key(&(file, extent.offset))
+    }
+
+    /// Like [`get`](Self::get), but does not count as a use for eviction.
+    pub(crate) fn peek<T: Cacheable>(&self, file: FileId, extent: &Extent) -> Option<Arc<T>> {
+        downcast_item(self.extents.peek(&(file, extent.offset))?)
+    }
+
+    /// Returns the cached value or joins its load. If there is neither, it also returns a
+    /// [`Promise`], and the caller must start the load.
+    pub(crate) fn claim<T: Cacheable>(
+        self: &Arc<Self>,
+        file: FileId,
+        extent: &Extent,
+    ) -> (Load<T>, Option<Promise>) {
+        if let Some(value) = self.get(file, extent) {
+            return (Load::Ready(value), None);
+        }
+        let key = (file, extent.offset);
+        match self.flights.lock().entry(key) {
+            MapEntry::Occupied(flight) => (Load::Pending(flight.get().clone()), None),
+            MapEntry::Vacant(vacancy) => {
+                // A load may have finished between the first lookup and the lock.
+                if let Some(value) = self.get(file, extent) {
+                    return (Load::Ready(value), None);
+                }
+                self.miss_count.fetch_add(1, Relaxed);
+                let (sender, receiver) = oneshot::channel();
+                let flight = vacancy.insert(receiver.shared()).clone();
+                let registration = Registration { cache: self.clone(), key };
+                (Load::Pending(flight), Some(Promise { registration, sender }))
+            }
+        }
+    }
+
+    pub(crate) fn fill(&self, fill: CacheFill) {
+        for (offset, item) in fill.items {
+            self.extents.insert((fill.file, offset), item);
+        }
+    }
+
+    pub(crate) fn get_row(&self, run: RunId, key: &[u8], hash: u64) -> Option<Cell> {
+        let row = self.rows.get(&(run, hash)).filter(|row| row.key == key)?;
+        self.count_hit();
+        Some(row.cell)
+    }
+
+    /// Copies a row out of its block, so that the result does not pin the block, and caches it.
+    pub(crate) fn insert_row(&self, run: RunId, hash: u64, row: RowRef<'_>) -> Cell {
+        let value = row.value.unwrap_or_default();
+        if row.key.len() + value.len() > MAX_CACHED_ROW_BYTES || self.rows.capacity() == 0 {
+            return Cell { value: row.value.map(Bytes::copy_from_slice), version: row.version };
+        }
+        let mut value = Bytes::from([row.key, value].concat());
+        let key = value.split_to(row.key.len());
+        let cell = Cell { value: row.value.map(|_| value), version: row.version };
+        self.rows.insert((run, hash), CachedRow { key, cell: cell.clone() });
+        cell
+    }
+
+    pub(crate) fn count_hit(&self) {
+        self.hit_count.fetch_add(1, Relaxed);
+    }
+
+    pub(crate) fn get_extent_capacity(&self) -> u64 {
+        self.extents.capacity()
+    }
+
+    pub(crate) fn get_statistics(&self) -> CacheStatistics {
+        CacheStatistics {
+            hit_count: self.hit_count.load(Relaxed),
+            miss_count: self.miss_count.load(Relaxed),
+            entry_count: (self.extents.len() + self.rows.len()) as u64,
+            used_bytes: self.extents.weight() + self.rows.weight(),
+            capacity_bytes: self.extents.capacity() + self.rows.capacity(),
+        }
+    }
+}
+
+/// A value that is cached or being loaded. The load continues if this future is dropped.
+pub(crate) enum Load<T> {
+    Ready(Arc<T>),
+    Pending(Flight),
+}
+
+impl<T: Cacheable> Future for Load<T> {
+    type Output = Result<Arc<T>>;
+
+    fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        Poll::Ready(match self.get_mut() {
+            Self::Ready(value) => Ok(value.clone()),
+            Self::Pending(flight) => ready!(flight.poll_unpin(context))
+                .ok()
+                .and_then(|result| result.map(downcast_item).transpose())
+                .unwrap_or_else(|| {
+                    let message = "a load into the block cache was cancelled".to_owned();
+                    Err(StoreError::Unavailable { message })
+                }),
+        })
+    }
+}
+
+/// Removes a load from the table of loads in flight, also when its task is cancelled.
+struct Registration {
+    cache: Arc<Cache>,
+    key: ExtentKey,
+}
+
+impl Drop for Registration {
+    fn drop(&mut self) {
+        self.cache.flights.lock().remove(&self.key);
+    }
+}
+
+/// The obligation to complete a [`Load`]. Dropping it fails the load.
+pub(crate) struct Promise {
+    registration: Registration,
+    sender: oneshot::Sender<Result<Item>>,
+}
+
+impl Promise {
+    /// Caches a successful result and wakes the waiters. Errors are not cached.
+    pub(crate) fn complete<T: Cacheable>(self, result: Result<T>) {
+        let Self { registration, sender } = self;
+        let result = result.map(|value| Arc::new(value) as Item);
+        if let Ok(item) = &result {
+            registration.cache.extents.insert(registration.key, item.clone());
+        }
+        drop(registration);
+        // Sending fails if every waiter has gone, which is not an error.
+        let _ = sender.send(result);
+    }
+}
+
+/// Decoded extents of one file, collected for insertion into the cache.
+pub(crate) struct CacheFill {
+    file: FileId,
+    budget_bytes: u64,
+    reserved_bytes: u64,
+    items: Vec<(u64, Item)>,
+}
+
+impl CacheFill {
+    pub(crate) fn new(file: FileId, budget_bytes: u64) -> Self {
+        Self { file, budget_bytes, reserved_bytes: 0, items: Vec::new() }
+    }
+
+    pub(crate) fn is_enabled(&self) -> bool {
+        self.budget_bytes > 0
+    }
+
+    /// Counts `byte_count` against the budget, and returns whether it is within the budget.
+    pub(crate) fn reserve(&mut self, byte_count: usize) -> bool {
+        self.reserved_bytes += byte_count as u64;
+        self.reserved_bytes <= self.budget_bytes
+    }
+
+    pub(crate) fn add(&mut self, extent: &Extent, value: impl Cacheable) {
+        self.items.push((extent.offset, Arc::new(value)));
+    }
+}

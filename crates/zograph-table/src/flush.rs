@@ -1,0 +1,81 @@
+//! Writes memtables as runs.
+
+use std::sync::Arc;
+
+use futures::future::{try_join, try_join_all};
+
+use crate::{FileNamer, KeyRange, Memtable, Result, Run, TableStore};
+
+/// A larger memtable gets files of its own, so that it is encoded in parallel with the others.
+const MAX_PACKED_MEMTABLE_BYTES: u64 = 8 << 20;
+
+/// A memtable and the last version to write.
+type FlushInput = (Arc<Memtable>, u64);
+
+impl TableStore {
+    /// Writes the newest entry per key, tombstones included, of each memtable up to its version.
+    /// Returns one run per input, in order, or `None` for an input without such entries.
+    ///
+    /// All memtables of up to 8 MiB share one object, so a checkpoint costs one request however
+    /// many trees it has. The new blocks are put into the cache.
+    pub async fn flush(
+        &self,
+        namer: &FileNamer,
+        memtables: Vec<(Arc<Memtable>, u64)>,
+    ) -> Result<Vec<Option<Run>>> {
+        let (small, large): (Vec<_>, Vec<_>) = (memtables.into_iter().enumerate())
+            .partition(|(_, (memtable, _))| memtable.get_byte_count() <= MAX_PACKED_MEMTABLE_BYTES);
+        let cache_fill_bytes = self.get_cache_fill_bytes() / large.len().max(1) as u64;
+        let large_flushes = large.into_iter().map(|(index, input)| async move {
+            Ok((index, self.flush_large(namer, input, cache_fill_bytes).await?))
+        });
+        let (mut runs, large_runs) =
+            try_join(self.flush_packed(namer, small), try_join_all(large_flushes)).await?;
+        runs.extend(large_runs);
+        runs.sort_by_key(|&(index, _)| index);
+        Ok(runs.into_iter().map(|(_, run)| run).collect())
+    }
+
+    async fn flush_large(
+        &self,
+        namer: &FileNamer,
+        (memtable, version): FlushInput,
+        cache_fill_bytes: u64,
+    ) -> Result<Option<Run>> {
+        let mut writer = self.create_filling_writer(namer, cache_fill_bytes);
+        let encode = move || {
+            let entries = memtable.sort_entries(&KeyRange::all(), None, version);
+            entries.iter().try_for_each(|entry| writer.push_row(entry.as_row())).map(|()| writer)
+        };
+        self.runtime().run_blocking(encode).await?.finish().await
+    }
+
+    /// Writes one file with a fragment per non-empty input. Each result has its input's index.
+    async fn flush_packed(
+        &self,
+        namer: &FileNamer,
+        inputs: Vec<(usize, FlushInput)>,
+    ) -> Result<Vec<(usize, Option<Run>)>> {
+        let mut builder = self.create_builder(namer, self.get_cache_fill_bytes())?;
+        let encode = move || -> Result<_> {
+            let mut outputs = Vec::with_capacity(inputs.len());
+            for (index, (memtable, version)) in inputs {
+                let entries = memtable.sort_entries(&KeyRange::all(), None, version);
+                entries.iter().try_for_each(|entry| builder.push(entry.as_row()))?;
+                builder.finish_fragment()?;
+                outputs.push((index, !entries.is_empty()));
+            }
+            Ok((builder.finish()?, outputs))
+        };
+        let (mut file, outputs) = self.runtime().run_blocking(encode).await?;
+        let mut fragments = std::mem::take(&mut file.fragments).into_iter();
+        if fragments.len() > 0 {
+            self.upload_file(file).await?;
+        }
+        let runs = outputs.into_iter().map(|(index, has_rows)| {
+            let fragment = if has_rows { fragments.next() } else { None };
+            (index, fragment.map(|fragment| Run::from_fragment(self.runtime(), namer, fragment)))
+        });
+        Ok(runs.collect())
+    }
+}

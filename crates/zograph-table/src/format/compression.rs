@@ -1,0 +1,32 @@
+//! Zstandard with one reusable context per thread: creating one costs more than a small page.
+
+use std::cell::RefCell;
+
+use zstd::zstd_safe::{self, CCtx, DCtx};
+
+use super::describe_write_failure;
+use crate::Result;
+
+const COMPRESSION_LEVEL: i32 = 1;
+/// Bounds the allocation that a malformed frame header can cause.
+const MAX_CONTENT_BYTES: u64 = 1 << 30;
+
+thread_local! {
+    static COMPRESSOR: RefCell<CCtx<'static>> = RefCell::new(CCtx::create());
+    static DECOMPRESSOR: RefCell<DCtx<'static>> = RefCell::new(DCtx::create());
+}
+
+pub(super) fn compress(content: &[u8]) -> Result<Vec<u8>> {
+    let mut frame = Vec::with_capacity(zstd_safe::compress_bound(content.len()));
+    COMPRESSOR
+        .with_borrow_mut(|context| context.compress(&mut frame, content, COMPRESSION_LEVEL))
+        .map_err(|code| describe_write_failure(zstd_safe::get_error_name(code)))?;
+    Ok(frame)
+}
+
+pub(super) fn decompress(frame: &[u8]) -> Option<Vec<u8>> {
+    let length = zstd_safe::get_frame_content_size(frame).ok()??;
+    let mut content = Vec::with_capacity(length.min(MAX_CONTENT_BYTES) as usize);
+    DECOMPRESSOR.with_borrow_mut(|context| context.decompress(&mut content, frame)).ok()?;
+    Some(content)
+}

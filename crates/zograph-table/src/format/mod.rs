@@ -1,0 +1,92 @@
+//! The stored form of fragments. See `journal/fragment-format.md`.
+//!
+//! A fragment file is a Parquet file with the columns `key`, `version` and `value`. It holds one
+//! fragment, or one per tree if a checkpoint wrote it. Each fragment is a contiguous byte range:
+//!
+//! ```text
+//! "PAR1" { row group ... | Bloom filter ... | index } ... Parquet footer "PAR1"
+//! ```
+//!
+//! Parquet readers skip the filters and indexes; this crate skips the footer. Checksums form a
+//! chain: the run has that of its manifest, which has that of each index, which has those of the
+//! fragment's blocks and filters.
+
+mod block;
+mod compression;
+mod delta;
+mod filter;
+mod fragment;
+mod key_list;
+mod parquet_file;
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+use zograph_store::StoreError;
+
+pub(crate) use self::block::{Block, BlockHandle};
+pub(crate) use self::filter::{BloomFilter, hash_key};
+pub(crate) use self::fragment::{FinishedFile, Fragment, FragmentFileBuilder, FragmentIndex};
+pub(crate) use self::key_list::KeyList;
+use crate::{FileId, Result};
+
+/// A byte range of a file and the checksum of its content.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Extent {
+    pub offset: u64,
+    pub length: u64,
+    checksum: u64,
+}
+
+impl Extent {
+    /// Describes `content` stored at `offset`.
+    pub(crate) fn new(offset: u64, content: &[u8]) -> Self {
+        Self { offset, length: content.len() as u64, checksum: xxh3_64(content) }
+    }
+
+    pub(crate) fn get_range(&self) -> Range<u64> {
+        self.offset..self.offset.saturating_add(self.length)
+    }
+}
+
+/// Bytes read from `file` at `offset`, not yet verified.
+#[derive(Clone)]
+pub(crate) struct FileSlice {
+    pub file: FileId,
+    pub offset: u64,
+    pub bytes: bytes::Bytes,
+}
+
+impl FileSlice {
+    /// The content of `extent`, if it is inside the slice and matches its checksum.
+    pub(crate) fn verify_extent(&self, extent: &Extent) -> Result<&[u8]> {
+        let content = extent.offset.checked_sub(self.offset).and_then(|start| {
+            self.bytes.get(start as usize..)?.get(..usize::try_from(extent.length).ok()?)
+        });
+        content.filter(|content| xxh3_64(content) == extent.checksum).ok_or_else(|| {
+            let range = extent.get_range();
+            describe_damage(self.file, format!("bytes {range:?} do not match their checksum"))
+        })
+    }
+
+    /// Verifies `extent` and applies `decode`, which returns `None` for malformed content.
+    pub(crate) fn decode_extent<T>(
+        &self,
+        extent: &Extent,
+        decode: impl FnOnce(&[u8]) -> Option<T>,
+    ) -> Result<T> {
+        decode(self.verify_extent(extent)?).ok_or_else(|| {
+            describe_damage(self.file, format!("bytes {:?} are malformed", extent.get_range()))
+        })
+    }
+}
+
+pub(crate) fn describe_damage(file: FileId, reason: impl Into<String>) -> StoreError {
+    StoreError::Damaged { key: file.to_key(), reason: reason.into() }
+}
+
+/// The error for input that a writer cannot store, or a failure of an encoding library.
+pub(crate) fn describe_write_failure(reason: impl std::fmt::Display) -> StoreError {
+    StoreError::Configuration { message: format!("cannot write a run: {reason}") }
+}

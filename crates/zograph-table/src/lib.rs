@@ -1,0 +1,32 @@
+//! Log-structured merge trees on an object store.
+//!
+//! A *tree* is an ordered map from key bytes to value bytes, given as a slice of [`Layer`]s,
+//! newest first. A layer is a multi-version [`Memtable`] or an immutable [`Run`]. A run is a
+//! sequence of sorted, disjoint *fragments*, which are stored in Parquet files and read one
+//! *block* (row group) at a time. [`TableStore`] reads, writes and merges runs through one
+//! bounded cache. Nothing here knows about branches, schemas or graphs.
+
+mod cache;
+mod entry;
+mod file_id;
+mod flush;
+mod format;
+mod lookup;
+mod memtable;
+mod merge;
+mod run;
+mod scan;
+mod table_store;
+mod verify;
+mod writer;
+
+pub use cache::CacheStatistics;
+pub use entry::{Cell, Entry, KeyRange, Layer, TreeId};
+pub use file_id::{FileId, FileKind, FileNamer, OwnerId};
+pub use memtable::Memtable;
+pub use run::{Run, RunId};
+pub use scan::{ScanOptions, Scanner};
+pub use table_store::{TableOptions, TableStore};
+pub use writer::RunWriter;
+
+type Result<T, E = zograph_store::StoreError> = std::result::Result<T, E>;

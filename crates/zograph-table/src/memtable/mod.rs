@@ -1,0 +1,268 @@
+//! The multi-version, in-memory layer of a tree. See `journal/memtable.md`.
+
+mod hash_index;
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::hash::BuildHasher;
+use std::ops::{Bound, Range};
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicU32, AtomicU64};
+
+use bytes::Bytes;
+use parking_lot::{Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
+
+use self::hash_index::{HashIndex, Slot};
+use crate::{Cell, Entry, KeyRange};
+
+const NO_RECORD: u32 = u32::MAX;
+/// Every 64th record of a key is the target of skip links, which shorten reads at old versions.
+const SKIP_INTERVAL: u32 = 64;
+/// A record plus its share of the hash index and of the sorted index.
+const RECORD_OVERHEAD_BYTES: usize = size_of::<Record>() + 64;
+
+/// One insert. The links are log positions of other records with the same key.
+struct Record {
+    entry: Entry,
+    previous: u32,
+    skip: u32,
+    /// The number of older records with the same key.
+    depth: u32,
+    next: AtomicU32,
+}
+
+/// Maps each key in the first `record_count` log records to its first record.
+#[derive(Default)]
+struct SortedIndex {
+    first_records: BTreeMap<Bytes, u32>,
+    record_count: u32,
+}
+
+/// Every version of the recently written rows of one tree.
+///
+/// Inserts append to a log and update a hash index; no reader ever blocks them. The sorted index
+/// is maintained by the scans that need it, so a tree that nobody scans never pays for it.
+#[derive(Default)]
+pub struct Memtable {
+    log: boxcar::Vec<Record>,
+    /// The number of records that are completely linked and indexed.
+    record_count: AtomicU32,
+    latest_records: HashIndex,
+    /// Randomly seeded against hash flooding; no result depends on the hash order.
+    hasher: foldhash::fast::RandomState,
+    /// Also serializes inserts.
+    key_count: Mutex<usize>,
+    byte_count: AtomicU64,
+    sorted_index: RwLock<SortedIndex>,
+}
+
+impl Memtable {
+    /// An empty memtable.
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// Writes a row, or a tombstone if `value` is `None`. `version` must not be less than that of
+    /// any earlier insert; among equal versions of one key the last insert wins.
+    pub fn insert(&self, key: Bytes, value: Option<Bytes>, version: u64) {
+        let mut key_count = self.key_count.lock();
+        debug_assert!(version >= self.get_last_version(), "version {version} is out of order");
+        let position = self.record_count.load(Relaxed);
+        let byte_count = RECORD_OVERHEAD_BYTES + key.len() + value.as_ref().map_or(0, Bytes::len);
+        self.latest_records.reserve(*key_count + 1);
+        let slot = self.probe(&key);
+        let mut record = Record {
+            entry: Entry { key, value, version },
+            previous: NO_RECORD,
+            skip: NO_RECORD,
+            depth: 0,
+            next: AtomicU32::new(NO_RECORD),
+        };
+        if let Some(previous_position) = slot.position {
+            let previous = self.get_record(previous_position);
+            let is_skip_target = previous.depth.is_multiple_of(SKIP_INTERVAL);
+            record.previous = previous_position;
+            record.skip = if is_skip_target { previous_position } else { previous.skip };
+            record.depth = previous.depth + 1;
+            previous.next.store(position, Relaxed);
+        } else {
+            *key_count += 1;
+        }
+        self.log.push(record);
+        slot.store(position);
+        self.byte_count.store(self.get_byte_count() + byte_count as u64, Relaxed);
+        self.record_count.store(position + 1, Release);
+    }
+
+    /// The newest entry of `key` with a version of at most `max_version`, tombstones included.
+    pub fn get(&self, key: &[u8], max_version: u64) -> Option<Cell> {
+        let entry = self.find_entry(key, max_version)?;
+        Some(Cell { value: entry.value.clone(), version: entry.version })
+    }
+
+    /// Whether a key in `range` was written at a version greater than `after_version`. Takes time
+    /// proportional to the number of inserts since that version.
+    pub fn has_change_in(&self, range: &KeyRange, after_version: u64) -> bool {
+        (0..self.record_count.load(Acquire))
+            .rev()
+            .map(|position| &self.get_record(position).entry)
+            .take_while(|entry| entry.version > after_version)
+            .any(|entry| range.contains(&entry.key))
+    }
+
+    /// For each key written in `after_version + 1 ..= max_version`, its newest entry in that
+    /// interval, sorted by key.
+    pub fn list_changes(&self, after_version: u64, max_version: u64) -> Vec<Entry> {
+        let entries = self.sort_entries(&KeyRange::all(), Some(after_version), max_version);
+        entries.into_iter().cloned().collect()
+    }
+
+    /// The version of the last insert, or 0 if there was none.
+    pub fn get_last_version(&self) -> u64 {
+        let last_position = self.record_count.load(Acquire).checked_sub(1);
+        last_position.map_or(0, |position| self.get_record(position).entry.version)
+    }
+
+    /// The greatest version of an insert that is at most `max_version`.
+    pub fn get_last_version_at(&self, max_version: u64) -> Option<u64> {
+        let last_position = self.count_records_up_to(max_version).checked_sub(1)?;
+        Some(self.get_record(last_position).entry.version)
+    }
+
+    /// An estimate of the memory held, indexes included.
+    pub fn get_byte_count(&self) -> u64 {
+        self.byte_count.load(Relaxed)
+    }
+
+    /// The number of inserts.
+    pub fn get_entry_count(&self) -> u64 {
+        self.record_count.load(Acquire).into()
+    }
+
+    /// Whether nothing was inserted.
+    pub fn is_empty(&self) -> bool {
+        self.get_entry_count() == 0
+    }
+
+    /// [`list_changes`](Self::list_changes) for one key range, without cloning.
+    pub(crate) fn sort_entries(
+        &self,
+        range: &KeyRange,
+        after_version: Option<u64>,
+        max_version: u64,
+    ) -> Vec<&Entry> {
+        let start = after_version.map_or(0, |version| self.count_records_up_to(version));
+        let end = self.count_records_up_to(max_version);
+        let is_newest = |record: &Record| record.next.load(Relaxed) >= end;
+        let records = self.sort_records(start..end, |record| {
+            is_newest(record) && range.contains(&record.entry.key)
+        });
+        records.into_iter().map(|(_, position)| &self.get_record(position).entry).collect()
+    }
+
+    /// Examines the first `key_limit` keys of `range`. Returns their entries at `max_version`, and
+    /// the next key of the range if there is one.
+    pub(crate) fn read_range(
+        &self,
+        range: &KeyRange,
+        max_version: u64,
+        key_limit: usize,
+    ) -> (Vec<Entry>, Option<Bytes>) {
+        let index = self.update_sorted_index(max_version);
+        let bounds = (Bound::Included(&range.start[..]), Bound::Unbounded);
+        let mut keys = (index.first_records.range::<[u8], _>(bounds))
+            .take_while(|(key, _)| range.ends_after(key));
+        let entries = keys.by_ref().take(key_limit).filter_map(|(key, &position)| {
+            let first = self.get_record(position);
+            if first.next.load(Relaxed) == NO_RECORD {
+                (first.entry.version <= max_version).then_some(&first.entry)
+            } else {
+                self.find_entry(key, max_version)
+            }
+        });
+        (entries.cloned().collect(), keys.next().map(|(key, _)| key.clone()))
+    }
+
+    /// Returns the sorted index once it has every key written up to `max_version`.
+    fn update_sorted_index(&self, max_version: u64) -> RwLockReadGuard<'_, SortedIndex> {
+        let index = self.sorted_index.read();
+        let is_current = index.record_count >= self.record_count.load(Acquire)
+            || self.get_record(index.record_count).entry.version > max_version;
+        if is_current {
+            return index;
+        }
+        drop(index);
+        let mut index = self.sorted_index.write();
+        let end = self.record_count.load(Acquire);
+        let records = self.sort_records(index.record_count..end, |record| record.depth == 0);
+        let is_bulk = records.len() > index.first_records.len();
+        let additions = (records.into_iter())
+            .map(|(_, position)| (self.get_record(position).entry.key.clone(), position));
+        if is_bulk {
+            index.first_records.append(&mut additions.collect());
+        } else {
+            index.first_records.extend(additions);
+        }
+        index.record_count = end;
+        RwLockWriteGuard::downgrade(index)
+    }
+
+    /// The keys and positions of the selected records, sorted by key.
+    fn sort_records(
+        &self,
+        positions: Range<u32>,
+        is_selected: impl Fn(&Record) -> bool,
+    ) -> Vec<(&[u8], u32)> {
+        let mut records: Vec<_> = positions
+            .map(|position| (self.get_record(position), position))
+            .filter(|(record, _)| is_selected(record))
+            .map(|(record, position)| (&record.entry.key[..], position))
+            .collect();
+        records.sort_unstable_by_key(|&(key, _)| key);
+        records
+    }
+
+    fn count_records_up_to(&self, version: u64) -> u32 {
+        let (mut low, mut high) = (0, self.record_count.load(Acquire));
+        while low < high {
+            let middle = low.midpoint(high);
+            if self.get_record(middle).entry.version <= version {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        low
+    }
+
+    fn find_entry(&self, key: &[u8], max_version: u64) -> Option<&Entry> {
+        let mut record = self.get_record(self.probe(key).position?);
+        while record.entry.version > max_version {
+            if record.depth == 0 {
+                return None;
+            }
+            let skip_target = self.get_record(record.skip);
+            let can_skip = skip_target.entry.version > max_version;
+            record = if can_skip { skip_target } else { self.get_record(record.previous) };
+        }
+        Some(&record.entry)
+    }
+
+    fn probe(&self, key: &[u8]) -> Slot<'_> {
+        let hash = (self.hasher.hash_one(key) >> 32) as u32;
+        self.latest_records.probe(hash, |position| self.get_record(position).entry.key == key)
+    }
+
+    fn get_record(&self, position: u32) -> &Record {
+        &self.log[position as usize]
+    }
+}
+
+impl fmt::Debug for Memtable {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        (formatter.debug_struct("Memtable"))
+            .field("entry_count", &self.get_entry_count())
+            .field("last_version", &self.get_last_version())
+            .finish_non_exhaustive()
+    }
+}

@@ -1,0 +1,271 @@
+//! Reads the blocks of a run that overlap a key range, in order, with growing read-ahead.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared};
+
+use crate::cache::Load;
+use crate::format::{Block, BlockHandle, FileSlice, FragmentIndex};
+use crate::run::Manifest;
+use crate::{FileId, KeyRange, Result, Run, TableStore};
+
+/// Larger read-ahead is split into concurrent requests.
+const MAX_REQUEST_BYTES: u64 = 2 << 20;
+/// A scan reads ahead of cached blocks only after this many, so a short warm scan sends no request.
+const LONG_SCAN_BLOCK_COUNT: u64 = 4;
+/// Read-ahead is this multiple of what the scan has consumed.
+const READ_AHEAD_FACTOR: u64 = 8;
+
+/// How one layer of a scan or merge is read.
+#[derive(Clone, Copy)]
+pub(crate) struct ReadPolicy {
+    /// Rows up to this version may be left out.
+    pub skip_up_to_version: Option<u64>,
+    pub bypass_cache: bool,
+    /// The first request covers at least this many rows, wherever in a block the range starts.
+    pub first_row_count: u64,
+    /// Bounds the memory held by blocks that were requested and not yet consumed.
+    pub read_ahead_bytes: u64,
+}
+
+impl ReadPolicy {
+    pub(super) fn can_skip(&self, max_version: u64) -> bool {
+        self.skip_up_to_version.is_some_and(|version| max_version <= version)
+    }
+
+    /// Uncached blocks wait in their stored form, cached ones in their decoded form.
+    fn get_queued_bytes(&self, handle: &BlockHandle) -> u64 {
+        if self.bypass_cache { handle.extent.length } else { handle.memory_bytes.into() }
+    }
+}
+
+/// The rows of a block that are in the range.
+pub(super) struct BlockRows {
+    pub block: Arc<Block>,
+    pub indexes: Range<usize>,
+    /// Replaces the stored versions.
+    pub version: Option<u64>,
+}
+
+enum BlockSource {
+    Cache(Load<Block>),
+    /// A request shared with adjacent blocks. The consumer's thread decodes the block.
+    Request(Shared<BoxFuture<'static, Result<FileSlice>>>),
+}
+
+struct QueuedBlock {
+    source: BlockSource,
+    handle: BlockHandle,
+    /// Set for the first block of a fragment.
+    start_key: Option<Bytes>,
+    /// Whether the range may end inside the block.
+    is_last: bool,
+    version: Option<u64>,
+}
+
+/// The fragment whose blocks are being queued.
+struct OpenFragment {
+    file: FileId,
+    index: Arc<FragmentIndex>,
+    remaining_blocks: Range<usize>,
+    start_key: Option<Bytes>,
+    version: Option<u64>,
+}
+
+pub(super) struct BlockReader {
+    tables: TableStore,
+    run: Run,
+    range: KeyRange,
+    policy: ReadPolicy,
+    manifest_load: Option<Load<Manifest>>,
+    manifest: Option<Arc<Manifest>>,
+    next_entry: usize,
+    index_load: Option<Load<FragmentIndex>>,
+    fragment: Option<OpenFragment>,
+    queue: VecDeque<QueuedBlock>,
+    queued_bytes: u64,
+    consumed_bytes: u64,
+    consumed_block_count: u64,
+}
+
+impl BlockReader {
+    pub(super) fn new(tables: TableStore, run: Run, range: KeyRange, policy: ReadPolicy) -> Self {
+        Self {
+            tables,
+            run,
+            range,
+            policy,
+            manifest_load: None,
+            manifest: None,
+            next_entry: 0,
+            index_load: None,
+            fragment: None,
+            queue: VecDeque::new(),
+            queued_bytes: 0,
+            consumed_bytes: 0,
+            consumed_block_count: 0,
+        }
+    }
+
+    /// The next block, or `None` at the end of the range. Must not be called after an error.
+    pub(super) fn poll_block(
+        &mut self,
+        context: &mut Context<'_>,
+    ) -> Poll<Result<Option<BlockRows>>> {
+        let has_all_blocks = self.poll_read_ahead(context)?.is_ready();
+        let Some(queued) = self.queue.front_mut() else {
+            return if has_all_blocks { Poll::Ready(Ok(None)) } else { Poll::Pending };
+        };
+        let block = match &mut queued.source {
+            BlockSource::Cache(load) => ready!(load.poll_unpin(context))?,
+            BlockSource::Request(request) => {
+                Arc::new(Block::decode(&ready!(request.poll_unpin(context))?, &queued.handle)?)
+            }
+        };
+        let start = queued.start_key.as_ref().map_or(0, |key| block.keys.count_keys_below(key));
+        let end_key = self.range.end.as_ref().filter(|_| queued.is_last);
+        let end = end_key.map_or(block.keys.len(), |key| block.keys.count_keys_below(key));
+        let rows = BlockRows { block, indexes: start..end, version: queued.version };
+        let byte_count = self.policy.get_queued_bytes(&queued.handle);
+        self.queue.pop_front();
+        self.queued_bytes -= byte_count;
+        self.consumed_bytes += byte_count;
+        self.consumed_block_count += 1;
+        Poll::Ready(Ok(Some(rows)))
+    }
+
+    /// Refills the queue once it is half empty. Pending while a manifest or index is loading.
+    fn poll_read_ahead(&mut self, context: &mut Context<'_>) -> Poll<Result<()>> {
+        let window_bytes = (self.consumed_bytes.saturating_mul(READ_AHEAD_FACTOR))
+            .min(self.policy.read_ahead_bytes);
+        let is_long_scan = self.consumed_block_count >= LONG_SCAN_BLOCK_COUNT;
+        while self.queue.is_empty() || (is_long_scan && self.queued_bytes < window_bytes / 2) {
+            if self.fragment.as_ref().is_some_and(|it| !it.remaining_blocks.is_empty()) {
+                self.queue_blocks(window_bytes.saturating_sub(self.queued_bytes));
+            } else if !ready!(self.poll_next_fragment(context))? {
+                break;
+            }
+        }
+        Poll::Ready(Ok(()))
+    }
+
+    /// Opens the next fragment that may have rows to return; false if there is none.
+    fn poll_next_fragment(&mut self, context: &mut Context<'_>) -> Poll<Result<bool>> {
+        let Self { tables, run, range, policy, .. } = self;
+        let manifest = match &self.manifest {
+            Some(manifest) => manifest,
+            None => {
+                let load = self.manifest_load.get_or_insert_with(|| tables.load_manifest(run));
+                let manifest = ready!(load.poll_unpin(context))?;
+                self.next_entry = manifest.find_entry(&range.start).unwrap_or(0);
+                self.manifest.insert(manifest)
+            }
+        };
+        let entries = manifest.entries.iter().skip(self.next_entry);
+        for entry in entries.take_while(|entry| range.ends_after(&entry.first_key)) {
+            let version = run.0.version.or(entry.version);
+            if policy.can_skip(version.unwrap_or(entry.fragment.max_version)) {
+                self.next_entry += 1;
+                continue;
+            }
+            let load = self.index_load.get_or_insert_with(|| tables.load_index(&entry.fragment));
+            let index = ready!(load.poll_unpin(context))?;
+            self.index_load = None;
+            self.next_entry += 1;
+            let start_key = (&range.start).max(&entry.first_key).clone();
+            let end_block = range.end.as_ref().map_or(usize::MAX, |end| {
+                index.block_keys.count_keys_below(end) + usize::from(*end > index.first_key)
+            });
+            let start_block = index.block_keys.count_keys_below(&start_key);
+            self.fragment = Some(OpenFragment {
+                file: entry.fragment.file,
+                remaining_blocks: start_block..end_block.min(index.blocks.len()),
+                index,
+                start_key: Some(start_key),
+                version,
+            });
+            return Poll::Ready(Ok(true));
+        }
+        Poll::Ready(Ok(false))
+    }
+
+    /// Queues the next block if it is cached. Otherwise queues it with the uncached blocks after
+    /// it, up to about `target_bytes`, and reads them with one request.
+    fn queue_blocks(&mut self, target_bytes: u64) {
+        let Self { tables, policy, .. } = self;
+        let Some(fragment) = &mut self.fragment else { return };
+        let blocks = &fragment.index.blocks[fragment.remaining_blocks.clone()];
+        let can_skip =
+            |it: &BlockHandle| policy.can_skip(fragment.version.unwrap_or(it.max_version));
+        if can_skip(&blocks[0]) {
+            fragment.remaining_blocks.start += 1;
+            return;
+        }
+        let is_cached = |it: &BlockHandle| tables.0.cache.contains(fragment.file, &it.extent);
+        let mut block_count = 1;
+        if !is_cached(&blocks[0]) {
+            let target_rows =
+                if self.consumed_block_count == 0 { policy.first_row_count } else { 0 };
+            let max_bytes = policy.read_ahead_bytes.min(MAX_REQUEST_BYTES);
+            // The range may start at the last row of the first block.
+            let (mut row_count, mut byte_count) = (1, policy.get_queued_bytes(&blocks[0]));
+            for handle in blocks[1..].iter().take_while(|it| !can_skip(it) && !is_cached(it)) {
+                byte_count += policy.get_queued_bytes(handle);
+                if byte_count > max_bytes || (row_count >= target_rows && byte_count > target_bytes)
+                {
+                    break;
+                }
+                row_count += u64::from(handle.row_count);
+                block_count += 1;
+            }
+        }
+        let blocks = &blocks[..block_count];
+        let sources = request_blocks(tables, fragment.file, blocks, policy.bypass_cache);
+        for (&handle, source) in blocks.iter().zip(sources) {
+            fragment.remaining_blocks.start += 1;
+            self.queued_bytes += policy.get_queued_bytes(&handle);
+            self.queue.push_back(QueuedBlock {
+                source,
+                handle,
+                start_key: fragment.start_key.take(),
+                is_last: fragment.remaining_blocks.is_empty(),
+                version: fragment.version,
+            });
+        }
+    }
+}
+
+/// Starts reading the adjacent, non-empty `blocks` with at most one request.
+fn request_blocks(
+    tables: &TableStore,
+    file: FileId,
+    blocks: &[BlockHandle],
+    bypass_cache: bool,
+) -> Vec<BlockSource> {
+    if !bypass_cache {
+        let mut promises = Vec::new();
+        let sources = blocks.iter().map(|handle| {
+            let (load, promise) = tables.claim_block(file, handle);
+            promises.extend(promise.map(|promise| (*handle, promise)));
+            BlockSource::Cache(load)
+        });
+        let sources = sources.collect();
+        tables.fetch_blocks(file, promises);
+        return sources;
+    }
+    if let [handle] = blocks
+        && let Some(block) = tables.0.cache.peek(file, &handle.extent)
+    {
+        return vec![BlockSource::Cache(Load::Ready(block))];
+    }
+    let range = blocks[0].extent.offset..blocks[blocks.len() - 1].extent.get_range().end;
+    let reader = tables.clone();
+    let task = tables.runtime().spawn(async move { reader.read_slice(file, range).await });
+    let request = task.boxed().shared();
+    blocks.iter().map(|_| BlockSource::Request(request.clone())).collect()
+}

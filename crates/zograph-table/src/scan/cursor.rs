@@ -1,0 +1,137 @@
+//! Row cursors over single layers.
+
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+
+use super::ReadPolicy;
+use super::block_reader::{BlockReader, BlockRows};
+use crate::entry::RowRef;
+use crate::{Entry, KeyRange, Memtable, Result, Run, TableStore};
+
+/// A memtable is read in batches that double between these numbers of keys.
+const MIN_BATCH_KEYS: usize = 16;
+const MAX_BATCH_KEYS: usize = 1024;
+
+/// A position in one layer. It has a row only after `poll_advance` returned true.
+pub(crate) enum Cursor {
+    Memory(MemoryCursor),
+    Run(Box<RunCursor>),
+}
+
+pub(crate) struct MemoryCursor {
+    memtable: Arc<Memtable>,
+    max_version: u64,
+    skip_up_to_version: Option<u64>,
+    /// The part of the range after the current batch.
+    remaining_range: Option<KeyRange>,
+    batch_keys: usize,
+    batch: Vec<Entry>,
+    index: usize,
+}
+
+pub(crate) struct RunCursor {
+    reader: BlockReader,
+    /// `rows.indexes.start` is the current row.
+    rows: Option<BlockRows>,
+    key: Vec<u8>,
+}
+
+impl Cursor {
+    pub(super) fn from_memtable(
+        memtable: &Arc<Memtable>,
+        range: &KeyRange,
+        max_version: u64,
+        policy: ReadPolicy,
+    ) -> Self {
+        Self::Memory(MemoryCursor {
+            memtable: memtable.clone(),
+            max_version,
+            skip_up_to_version: policy.skip_up_to_version,
+            remaining_range: Some(range.clone()),
+            batch_keys: MIN_BATCH_KEYS,
+            batch: Vec::new(),
+            index: 0,
+        })
+    }
+
+    /// `None` if `run` certainly has no row to return.
+    pub(crate) fn from_run(
+        tables: &TableStore,
+        run: &Run,
+        range: &KeyRange,
+        policy: ReadPolicy,
+    ) -> Option<Self> {
+        let range = run.clip_range(range).filter(|_| !policy.can_skip(run.max_version()))?;
+        let reader = BlockReader::new(tables.clone(), run.clone(), range, policy);
+        Some(Self::Run(Box::new(RunCursor { reader, rows: None, key: Vec::new() })))
+    }
+
+    /// Moves to the next row; false at the end. Must not be called after the end or an error.
+    pub(super) fn poll_advance(&mut self, context: &mut Context<'_>) -> Poll<Result<bool>> {
+        match self {
+            Self::Memory(cursor) => Poll::Ready(Ok(cursor.advance())),
+            Self::Run(cursor) => cursor.poll_advance(context),
+        }
+    }
+
+    pub(super) fn get_key(&self) -> &[u8] {
+        match self {
+            Self::Memory(cursor) => &cursor.batch[cursor.index].key,
+            Self::Run(cursor) => &cursor.key,
+        }
+    }
+
+    pub(super) fn get_row(&self) -> RowRef<'_> {
+        match self {
+            Self::Memory(cursor) => cursor.batch[cursor.index].as_row(),
+            Self::Run(cursor) => {
+                let (value, version) = cursor.rows.as_ref().map_or((None, 0), |rows| {
+                    let BlockRows { block, indexes, version } = rows;
+                    let version = version.unwrap_or_else(|| block.get_version(indexes.start));
+                    (block.get_value(indexes.start), version)
+                });
+                RowRef { key: &cursor.key, value, version }
+            }
+        }
+    }
+}
+
+impl MemoryCursor {
+    fn advance(&mut self) -> bool {
+        self.index += 1;
+        while self.index >= self.batch.len() {
+            let Some(range) = self.remaining_range.take() else { return false };
+            let Self { memtable, max_version, skip_up_to_version, .. } = self;
+            self.index = 0;
+            if skip_up_to_version.is_some() {
+                let changes = memtable.sort_entries(&range, *skip_up_to_version, *max_version);
+                self.batch = changes.into_iter().cloned().collect();
+            } else {
+                let (batch, next_key) = memtable.read_range(&range, *max_version, self.batch_keys);
+                self.batch = batch;
+                self.remaining_range = next_key.map(|start| KeyRange { start, ..range });
+                self.batch_keys = (2 * self.batch_keys).min(MAX_BATCH_KEYS);
+            }
+        }
+        true
+    }
+}
+
+impl RunCursor {
+    fn poll_advance(&mut self, context: &mut Context<'_>) -> Poll<Result<bool>> {
+        if let Some(rows) = self.rows.as_mut().filter(|rows| rows.indexes.len() > 1) {
+            rows.indexes.start += 1;
+            rows.block.keys.advance_key(rows.indexes.start, &mut self.key);
+            return Poll::Ready(Ok(true));
+        }
+        self.rows = None;
+        while let Some(rows) = ready!(self.reader.poll_block(context))? {
+            if !rows.indexes.is_empty() {
+                rows.block.keys.read_key(rows.indexes.start, &mut self.key);
+                self.rows = Some(rows);
+                break;
+            }
+        }
+        Poll::Ready(Ok(self.rows.is_some()))
+    }
+}

@@ -1,0 +1,72 @@
+//! The k-way merge behind scans and compaction.
+
+use std::task::{Context, Poll};
+
+use zograph_store::StoreError;
+
+use super::Cursor;
+use crate::Result;
+use crate::entry::RowRef;
+
+/// Yields each key once, with the row of the first cursor that has it.
+pub(crate) struct Merger {
+    cursors: Vec<Cursor>,
+    /// Indexes of the cursors that are on a row, sorted by key and index, descending.
+    positioned: Vec<usize>,
+    /// Indexes of the cursors that must advance before the next row is known.
+    advancing: Vec<usize>,
+    error: Option<StoreError>,
+}
+
+impl Merger {
+    pub(crate) fn new(cursors: Vec<Cursor>) -> Self {
+        let positioned = Vec::with_capacity(cursors.len());
+        Self { advancing: (0..cursors.len()).collect(), positioned, cursors, error: None }
+    }
+
+    /// The current row; the same one until [`consume_row`](Self::consume_row) is called. Every
+    /// cursor that has to advance is polled, so their reads overlap.
+    pub(crate) fn poll_row(
+        &mut self,
+        context: &mut Context<'_>,
+    ) -> Poll<Result<Option<RowRef<'_>>>> {
+        let Self { cursors, positioned, advancing, error } = self;
+        advancing.retain(|&index| {
+            match cursors[index].poll_advance(context) {
+                Poll::Pending => return true,
+                Poll::Ready(Ok(true)) => insert_cursor(positioned, cursors, index),
+                Poll::Ready(Ok(false)) => {}
+                Poll::Ready(Err(cause)) => *error = Some(cause),
+            }
+            false
+        });
+        match error {
+            Some(error) => Poll::Ready(Err(error.clone())),
+            None if !advancing.is_empty() => Poll::Pending,
+            None => Poll::Ready(Ok(positioned.last().map(|&index| cursors[index].get_row()))),
+        }
+    }
+
+    /// Moves past the current row and the rows that it hides. Reads nothing, so that a scan that
+    /// stops here does not load the next block.
+    pub(crate) fn consume_row(&mut self) {
+        let Some(winner) = self.positioned.pop() else { return };
+        self.advancing.push(winner);
+        let key = self.cursors[winner].get_key();
+        while let Some(hidden) = self.positioned.pop_if(|it| self.cursors[*it].get_key() == key) {
+            self.advancing.push(hidden);
+        }
+    }
+}
+
+fn insert_cursor(positioned: &mut Vec<usize>, cursors: &[Cursor], index: usize) {
+    let sort_key = (cursors[index].get_key(), index);
+    let is_later = |&other: &usize| (cursors[other].get_key(), other) > sort_key;
+    // Consecutive rows usually come from the same, largest, layer: one comparison.
+    match positioned.split_last() {
+        Some((last, rest)) if !is_later(last) => {
+            positioned.insert(rest.partition_point(is_later), index);
+        }
+        _ => positioned.push(index),
+    }
+}

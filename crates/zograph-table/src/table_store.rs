@@ -1,0 +1,202 @@
+//! [`TableStore`] and its loads from the object store into the cache.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use zograph_store::{Runtime, Store, decode_object};
+
+use crate::cache::{Cache, CacheFill, Cacheable, Load, Promise};
+use crate::format::{Block, BlockHandle, BloomFilter, Extent, FileSlice, Fragment, FragmentIndex};
+use crate::run::{Manifest, ManifestLocation};
+use crate::{CacheStatistics, FileId, Result, Run};
+
+/// Decoding this much takes about 0.3 ms; more moves to a blocking thread.
+const MAX_INLINE_DECODE_BYTES: u64 = 256 << 10;
+
+/// Size limits of the stored form, and the division of the cache. They affect speed only: any
+/// process reads fragments written with any options.
+#[derive(Clone, Copy, Debug)]
+pub struct TableOptions {
+    /// A block ends at this many rows.
+    pub block_rows: usize,
+    /// A block ends at this decoded size.
+    pub block_bytes: usize,
+    /// A Bloom filter partition covers this many rows.
+    pub filter_rows: usize,
+    /// A fragment ends at this many rows.
+    pub fragment_rows: u64,
+    /// A fragment ends at this stored size.
+    pub fragment_bytes: u64,
+    /// A fragment up to this stored size is read in one request, together with its index.
+    pub whole_read_bytes: u64,
+    /// The percentage of the cache that holds single rows found by point lookups.
+    pub row_cache_percent: u8,
+}
+
+impl Default for TableOptions {
+    fn default() -> Self {
+        Self {
+            block_rows: 1024,
+            block_bytes: 64 << 10,
+            filter_rows: 1 << 16,
+            fragment_rows: 1 << 20,
+            fragment_bytes: 64 << 20,
+            whole_read_bytes: 128 << 10,
+            row_cache_percent: 25,
+        }
+    }
+}
+
+pub(crate) struct TableStoreState {
+    store: Store,
+    pub cache: Arc<Cache>,
+    pub options: TableOptions,
+}
+
+/// Reads and writes runs in a [`Store`] through one bounded cache. Clones share the cache.
+#[derive(Clone)]
+pub struct TableStore(pub(crate) Arc<TableStoreState>);
+
+impl TableStore {
+    /// Uses at most `cache_bytes` for rows, blocks, filters, indexes and manifests.
+    pub fn new(store: Store, cache_bytes: u64) -> Self {
+        Self::with_options(store, cache_bytes, TableOptions::default())
+    }
+
+    /// Like [`new`](Self::new), with explicit size limits.
+    pub fn with_options(store: Store, cache_bytes: u64, options: TableOptions) -> Self {
+        let row_bytes = cache_bytes / 100 * u64::from(options.row_cache_percent.min(100));
+        let cache = Arc::new(Cache::new(cache_bytes - row_bytes, row_bytes));
+        Self(Arc::new(TableStoreState { store, cache, options }))
+    }
+
+    /// The underlying object store.
+    pub fn store(&self) -> &Store {
+        &self.0.store
+    }
+
+    /// The counters and the current size of the cache.
+    pub fn get_cache_statistics(&self) -> CacheStatistics {
+        self.0.cache.get_statistics()
+    }
+
+    pub(crate) fn runtime(&self) -> &Runtime {
+        self.store().runtime()
+    }
+
+    pub(crate) async fn read_slice(&self, file: FileId, range: Range<u64>) -> Result<FileSlice> {
+        let offset = range.start;
+        Ok(FileSlice { file, offset, bytes: self.store().get_range(&file.to_key(), range).await? })
+    }
+
+    /// Unless `extent` is cached or being loaded, reads from `read_offset` to its end in a
+    /// detached task, and caches the result of `decode`.
+    fn load_extent<T: Cacheable>(
+        &self,
+        file: FileId,
+        extent: Extent,
+        read_offset: u64,
+        decode: impl FnOnce(&Self, &FileSlice) -> Result<T> + Send + 'static,
+    ) -> Load<T> {
+        let (load, promise) = self.0.cache.claim(file, &extent);
+        if let Some(promise) = promise {
+            let tables = self.clone();
+            let task = async move {
+                let slice = tables.read_slice(file, read_offset..extent.get_range().end).await;
+                promise.complete(slice.and_then(|slice| decode(&tables, &slice)));
+            };
+            self.runtime().spawn(task).detach();
+        }
+        load
+    }
+
+    pub(crate) fn load_manifest(&self, run: &Run) -> Load<Manifest> {
+        match run.0.manifest {
+            ManifestLocation::Inline(ref manifest) => Load::Ready(manifest.clone()),
+            ManifestLocation::Stored(file, extent) => {
+                self.load_extent(file, extent, extent.offset, move |_, slice| {
+                    decode_object(&file.to_key(), slice.verify_extent(&extent)?)
+                })
+            }
+        }
+    }
+
+    pub(crate) fn load_index(&self, fragment: &Fragment) -> Load<FragmentIndex> {
+        let extent = fragment.index_extent;
+        let is_small = fragment.get_stored_bytes() <= self.0.options.whole_read_bytes;
+        let read_offset = if is_small { fragment.offset } else { extent.offset };
+        self.load_extent(fragment.file, extent, read_offset, move |tables, slice| {
+            let index = FragmentIndex::decode(slice, &extent)?;
+            if is_small {
+                tables.cache_fragment(slice, &index);
+            }
+            Ok(index)
+        })
+    }
+
+    /// Caches the blocks and filters in `slice`. Damaged ones are left to the reads that need
+    /// them, which report the error.
+    fn cache_fragment(&self, slice: &FileSlice, index: &FragmentIndex) {
+        // The budget stops highly compressible rows from stalling the async thread.
+        let mut fill = CacheFill::new(slice.file, 4 * MAX_INLINE_DECODE_BYTES);
+        for handle in &index.blocks {
+            if fill.reserve(handle.memory_bytes as usize)
+                && let Ok(block) = Block::decode(slice, handle)
+            {
+                fill.add(&handle.extent, block);
+            }
+        }
+        for extent in &index.filters {
+            if let Ok(filter) = slice.decode_extent(extent, BloomFilter::decode) {
+                fill.add(extent, filter);
+            }
+        }
+        self.0.cache.fill(fill);
+    }
+
+    pub(crate) fn prefetch_filter(&self, file: FileId, extent: Extent) {
+        self.load_extent(file, extent, extent.offset, move |_, slice| {
+            slice.decode_extent(&extent, BloomFilter::decode)
+        });
+    }
+
+    pub(crate) fn load_block(&self, file: FileId, handle: &BlockHandle) -> Load<Block> {
+        let (load, promise) = self.claim_block(file, handle);
+        self.fetch_blocks(file, promise.into_iter().map(|promise| (*handle, promise)).collect());
+        load
+    }
+
+    pub(crate) fn claim_block(
+        &self,
+        file: FileId,
+        handle: &BlockHandle,
+    ) -> (Load<Block>, Option<Promise>) {
+        let claim = self.0.cache.claim(file, &handle.extent);
+        if let Load::Ready(_) = claim.0 {
+            self.0.cache.count_hit();
+        }
+        claim
+    }
+
+    /// Completes the promises for ascending blocks of `file` with one request, in a detached task.
+    pub(crate) fn fetch_blocks(&self, file: FileId, blocks: Vec<(BlockHandle, Promise)>) {
+        let Some(((first, _), (last, _))) = blocks.first().zip(blocks.last()) else { return };
+        let range = first.extent.offset..last.extent.get_range().end;
+        let tables = self.clone();
+        let task = async move {
+            let slice = tables.read_slice(file, range).await;
+            let memory_bytes: u64 = blocks.iter().map(|(it, _)| u64::from(it.memory_bytes)).sum();
+            let decode = move || {
+                for (handle, promise) in blocks {
+                    promise.complete(slice.clone().and_then(|it| Block::decode(&it, &handle)));
+                }
+            };
+            if memory_bytes <= MAX_INLINE_DECODE_BYTES {
+                decode();
+            } else {
+                tables.runtime().run_blocking(decode).await;
+            }
+        };
+        self.runtime().spawn(task).detach();
+    }
+}

@@ -1,0 +1,82 @@
+//! Listing and verifying the files of a run.
+
+use zograph_store::decode_object;
+
+use crate::format::{
+    Block, BloomFilter, Extent, FileSlice, Fragment, FragmentIndex, describe_damage, hash_key,
+};
+use crate::run::{Manifest, ManifestLocation};
+use crate::{FileId, Result, Run, TableStore};
+
+impl TableStore {
+    /// Every file that `run` refers to, sorted, including those that its lower bound hides.
+    /// Several runs may share a file.
+    pub async fn list_files(&self, run: &Run) -> Result<Vec<FileId>> {
+        let manifest = self.load_manifest(run).await?;
+        let mut files: Vec<_> = manifest.entries.iter().map(|it| it.fragment.file).collect();
+        if let ManifestLocation::Stored(file, _) = run.0.manifest {
+            files.push(file);
+        }
+        files.sort_unstable();
+        files.dedup();
+        Ok(files)
+    }
+
+    /// Reads every file of `run` from the store, never from the cache. Checks the checksums, the
+    /// key order, and that the indexes and filters agree with the rows.
+    pub async fn verify_run(&self, run: &Run) -> Result<()> {
+        let manifest = match &run.0.manifest {
+            ManifestLocation::Inline(manifest) => manifest.clone(),
+            ManifestLocation::Stored(file, extent) => {
+                let slice = self.read_file(*file, extent).await?;
+                decode_object::<Manifest>(&file.to_key(), slice.verify_extent(extent)?)?.into()
+            }
+        };
+        for fragment in manifest.entries.iter().map(|entry| entry.fragment) {
+            let slice = self.read_file(fragment.file, &fragment.file_extent).await?;
+            self.runtime().run_blocking(move || verify_fragment(&slice, &fragment)).await?;
+        }
+        Ok(())
+    }
+
+    async fn read_file(&self, file: FileId, extent: &Extent) -> Result<FileSlice> {
+        let bytes = self.store().get(&file.to_key()).await?.bytes;
+        if bytes.len() as u64 != extent.length {
+            let reason = format!("the size is {} bytes, expected {}", bytes.len(), extent.length);
+            return Err(describe_damage(file, reason));
+        }
+        Ok(FileSlice { file, offset: 0, bytes })
+    }
+}
+
+fn verify_fragment(slice: &FileSlice, fragment: &Fragment) -> Result<()> {
+    let require = |condition: bool, reason: &str| {
+        if condition { Ok(()) } else { Err(describe_damage(fragment.file, reason)) }
+    };
+    slice.verify_extent(&fragment.file_extent)?;
+    let index = FragmentIndex::decode(slice, &fragment.index_extent)?;
+    let filters = index.filters.iter().map(|it| slice.decode_extent(it, BloomFilter::decode));
+    let filters = filters.collect::<Result<Vec<_>>>()?;
+    let (mut key, mut previous_key, mut row_count) = (Vec::new(), Vec::new(), 0);
+    for (block_index, handle) in index.blocks.iter().enumerate() {
+        let block = Block::decode(slice, handle)?;
+        for row_index in 0..block.keys.len() {
+            previous_key.clone_from(&key);
+            block.keys.advance_key(row_index, &mut key);
+            let is_ordered =
+                if row_count == 0 { index.first_key == key } else { previous_key < key };
+            require(is_ordered, "the keys are out of order")?;
+            let filter = filters.get(index.filter_keys.count_keys_below(&key));
+            require(
+                filter.is_some_and(|it| it.may_contain(hash_key(&key))),
+                "a filter lacks a key",
+            )?;
+            row_count += 1;
+        }
+        let is_indexed = index.block_keys.search(&key) == Ok(block_index)
+            && block.get_max_version() == handle.max_version
+            && handle.max_version <= fragment.max_version;
+        require(is_indexed, "the index disagrees with a block")?;
+    }
+    require(row_count == fragment.row_count, "the row count disagrees with the blocks")
+}

@@ -112,3 +112,32 @@ impl RateLimiter {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn admissions_match_a_count_of_the_last_second() {
+        let (mut windows, mut random) = (SlidingWindows::default(), StdRng::seed_from_u64(1));
+        let (mut now, mut history) = (Instant::now(), Vec::new());
+        for _ in 0..2_000 {
+            now += Duration::from_millis(random.random_range(0..100));
+            let (name, count) = (["a", "b"][random.random_range(0..2)], random.random_range(1..4));
+            let recent_count = history
+                .iter()
+                .filter(|&&(other, time)| other == name && now - time < WINDOW)
+                .count();
+            let is_admitted = windows.try_admit(name, count, 10, now);
+            assert_eq!(is_admitted, recent_count + count <= 10);
+            if is_admitted {
+                history.extend(std::iter::repeat_n((name, now), count));
+            }
+        }
+        windows.try_admit("c", 1, 10, now + WINDOW);
+        assert_eq!(windows.admissions.len(), 1);
+    }
+}

@@ -1,0 +1,89 @@
+use std::time::{Duration, Instant};
+
+use futures::future::join_all;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use reqwest::Method;
+use zograph_emulator::{Operation, Profile};
+
+use crate::fixture::{Fixture, get_status, wait_until};
+
+#[test]
+fn sampled_percentiles_match_the_documented_values() {
+    let mut random = StdRng::seed_from_u64(1);
+    for (profile, percentiles) in [
+        (Profile::S3, [(50.0, 200.0), (20.0, 100.0), (40.0, 200.0)]),
+        (Profile::S3Express, [(10.0, 25.0), (3.0, 9.0), (10.0, 40.0)]),
+        (Profile::OneWritePerSecond, [(150.0, 500.0), (50.0, 200.0), (80.0, 300.0)]),
+        (Profile::None, [(0.0, 0.0); 3]),
+    ] {
+        let operations = [Operation::Put, Operation::Head, Operation::List];
+        for (operation, (p50_ms, p99_ms)) in operations.into_iter().zip(percentiles) {
+            let latency = profile.get_latency(operation);
+            let mut samples: Vec<_> =
+                (0..100_000).map(|_| latency.sample_duration(&mut random)).collect();
+            for (index, expected_ms) in [(50_000, p50_ms), (99_000, p99_ms)] {
+                let actual_ms = samples.select_nth_unstable(index).1.as_secs_f64() * 1000.0;
+                let is_close = (actual_ms - expected_ms).abs() <= expected_ms * 0.03;
+                assert!(is_close, "{profile:?} {operation:?}: {actual_ms} ms, not {expected_ms}");
+            }
+        }
+    }
+}
+
+// Durations below are asserted as lower bounds only, which hold on a machine of any speed.
+
+#[tokio::test]
+async fn rejected_conditional_puts_take_the_full_latency() {
+    let fixture = Fixture::start(Profile::S3, None).await;
+    let mut durations = Vec::new();
+    for _ in 0..20 {
+        let batch = join_all((0..10).map(async |_| {
+            let start_time = Instant::now();
+            assert_eq!(
+                get_status(fixture.build_put("key", "").header("if-match", "\"a\"")).await,
+                404
+            );
+            start_time.elapsed()
+        }));
+        durations.extend(batch.await);
+    }
+    assert!(*durations.select_nth_unstable(100).1 >= Duration::from_millis(44));
+}
+
+#[tokio::test]
+async fn bodies_transfer_at_no_more_than_the_profile_rate() {
+    let fixture = Fixture::start(Profile::S3, None).await;
+    let content = "x".repeat(27_000_000);
+    let start_time = Instant::now();
+    assert_eq!(get_status(fixture.build_put("key", &content)).await, 200);
+    assert!(start_time.elapsed() >= Duration::from_millis(300));
+    let start_time = Instant::now();
+    assert!(fixture.get_text("key").await == Some(content));
+    assert!(start_time.elapsed() >= Duration::from_millis(300));
+}
+
+#[tokio::test]
+async fn second_write_to_a_key_within_one_second_gets_429() {
+    let fixture = Fixture::start(Profile::OneWritePerSecond, None).await;
+    let start_time = Instant::now();
+    let puts = ["a", "a", "b"].map(|key| get_status(fixture.build_put(key, "")));
+    let mut statuses = join_all(puts).await;
+    statuses.sort();
+    assert_eq!(statuses, [200, 200, 429]);
+    wait_until(async || get_status(fixture.build_put("a", "")).await == 200).await;
+    assert!(start_time.elapsed() >= Duration::from_secs(1));
+}
+
+#[tokio::test]
+async fn writes_above_the_prefix_limit_get_503() {
+    let fixture = Fixture::start(Profile::S3, None).await;
+    let deletes = ["hot", "hot", "hot", "hot", "other"].map(|prefix| {
+        get_status(fixture.build_batch_delete((0..1_000).map(|index| format!("{prefix}/{index}"))))
+    });
+    let mut statuses = join_all(deletes).await;
+    assert_eq!(statuses.pop(), Some(200));
+    statuses.sort();
+    assert_eq!(statuses, [200, 200, 200, 503]);
+    assert_eq!(get_status(fixture.build_request(Method::GET, "hot/1")).await, 404);
+}

@@ -3,10 +3,12 @@
 //! `journal/store-hedging.md` has the measurements behind the constants.
 
 use std::future::Future;
+use std::pin::pin;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::budget::Budget;
@@ -18,8 +20,8 @@ const BASE_TIMEOUT: Duration = Duration::from_secs(10);
 const TIMEOUT_BYTES_PER_SECOND: f64 = 1e6;
 /// Half the rate of one S3 connection. Transfer time at this rate is added to the hedge delay.
 const HEDGE_BYTES_PER_SECOND: f64 = 45e6;
-/// How long after its first failure a request is still retried.
-const RETRY_PERIOD: Duration = Duration::from_secs(10);
+/// Retries start for this much longer than one timeout, so that a timed-out request gets one.
+const RETRY_MARGIN: Duration = Duration::from_secs(2);
 const BASE_BACKOFF: Duration = Duration::from_millis(10);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
 /// Larger requests are left out of the latency estimate.
@@ -35,6 +37,7 @@ pub(crate) struct RequestSender {
     pub(crate) statistics: Mutex<OperationStatistics>,
     interactive_permits: Semaphore,
     bulk_permits: Semaphore,
+    success_count: AtomicU64,
     is_hedged: bool,
     hedge_budget: Budget,
     retry_budget: Budget,
@@ -53,6 +56,7 @@ impl RequestSender {
             statistics: Mutex::default(),
             interactive_permits: Semaphore::new(max_in_flight),
             bulk_permits: Semaphore::new(MAX_BULK_IN_FLIGHT),
+            success_count: AtomicU64::new(0),
             is_hedged,
             hedge_budget: Budget::new(0.2, 1.0),
             // A successful retry pays for the next one, so a backlog drains soon after an outage.
@@ -68,7 +72,7 @@ impl RequestSender {
         byte_count: u64,
         request: impl Future<Output = Result<T>>,
     ) -> Result<T> {
-        let _permit = self.select_permits(byte_count).acquire().await;
+        let _permit = self.acquire_permit(key, byte_count).await?;
         let start = Instant::now();
         let result = self.send_attempt(key, byte_count, request).await?;
         self.record_latency(byte_count, start);
@@ -82,15 +86,15 @@ impl RequestSender {
         byte_count: u64,
         create_request: impl Fn() -> F,
     ) -> Result<T> {
-        let _permit = self.select_permits(byte_count).acquire().await;
-        let mut retry_deadline = None;
+        // The permit is held between retries, so that new calls queue instead of failing too.
+        let _permit = self.acquire_permit(key, byte_count).await?;
+        let deadline = Instant::now() + compute_timeout(byte_count) + RETRY_MARGIN;
         let mut backoff_index = 0;
         loop {
             let error = match self.send_hedged(key, byte_count, &create_request).await {
                 Ok(result) => return result,
                 Err(error) => error,
             };
-            let deadline = *retry_deadline.get_or_insert_with(|| Instant::now() + RETRY_PERIOD);
             loop {
                 let delay =
                     compute_backoff(&self.runtime, backoff_index, BASE_BACKOFF, MAX_BACKOFF);
@@ -128,7 +132,9 @@ impl RequestSender {
                     start_attempt()
                 })
             };
-            run_hedged(start_attempt(), delay, start_hedge).await?
+            // Without a common timeout, each late hedge would extend the call by its own.
+            run_with_timeout(key, byte_count, run_hedged(start_attempt(), delay, start_hedge))
+                .await?
         } else {
             start_attempt().await?
         };
@@ -145,13 +151,10 @@ impl RequestSender {
         request: impl Future<Output = Result<T>>,
     ) -> Result<Result<T>> {
         self.statistics.lock().request_count += 1;
-        let limit =
-            BASE_TIMEOUT + Duration::from_secs_f64(byte_count as f64 / TIMEOUT_BYTES_PER_SECOND);
-        let result = timeout(limit, request).await.unwrap_or_else(|_| {
-            Err(StoreError::unavailable(format!("the request for {key} timed out after {limit:?}")))
-        });
+        let result = run_with_timeout(key, byte_count, request).await;
         match &result {
             Ok(_) | Err(StoreError::NotFound { .. }) => {
+                self.success_count.fetch_add(1, Ordering::Relaxed);
                 self.hedge_budget.record_success();
                 self.retry_budget.record_success();
                 self.statistics.lock().byte_count += if result.is_ok() { byte_count } else { 0 };
@@ -164,11 +167,24 @@ impl RequestSender {
         }
     }
 
-    fn select_permits(&self, byte_count: u64) -> &Semaphore {
-        if byte_count <= MAX_INTERACTIVE_BYTES {
-            &self.interactive_permits
-        } else {
-            &self.bulk_permits
+    /// Queues for as long as other requests succeed, so that a busy store fails no call and a
+    /// stalled store does not hold a long queue for many timeouts.
+    async fn acquire_permit(&self, key: &str, byte_count: u64) -> Result<SemaphorePermit<'_>> {
+        let is_bulk = byte_count > MAX_INTERACTIVE_BYTES;
+        let permits = if is_bulk { &self.bulk_permits } else { &self.interactive_permits };
+        let mut acquisition = pin!(permits.acquire());
+        let limit = compute_timeout(byte_count);
+        loop {
+            let success_count = self.success_count.load(Ordering::Relaxed);
+            match timeout(limit, &mut acquisition).await {
+                Ok(Ok(permit)) => return Ok(permit),
+                Err(_) if self.success_count.load(Ordering::Relaxed) != success_count => {}
+                _ => {
+                    return Err(StoreError::unavailable(format!(
+                        "the request for {key} was not sent: none succeeded for {limit:?}"
+                    )));
+                }
+            }
         }
     }
 
@@ -177,4 +193,19 @@ impl RequestSender {
             self.latency.record_latency(start.elapsed());
         }
     }
+}
+
+fn compute_timeout(byte_count: u64) -> Duration {
+    BASE_TIMEOUT + Duration::from_secs_f64(byte_count as f64 / TIMEOUT_BYTES_PER_SECOND)
+}
+
+async fn run_with_timeout<T>(
+    key: &str,
+    byte_count: u64,
+    request: impl Future<Output = Result<T>>,
+) -> Result<T> {
+    let limit = compute_timeout(byte_count);
+    timeout(limit, request).await.unwrap_or_else(|_| {
+        Err(StoreError::unavailable(format!("the request for {key} timed out after {limit:?}")))
+    })
 }

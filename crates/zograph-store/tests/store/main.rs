@@ -1,0 +1,13 @@
+//! Integration tests of the store crate.
+
+#![allow(clippy::unwrap_used, clippy::expect_used, reason = "test helpers")]
+#![allow(clippy::disallowed_methods, reason = "these tests do not run in the simulator")]
+
+mod codec;
+mod contract;
+mod directory;
+mod faulty_backend;
+mod probe;
+mod requests;
+mod runtime;
+mod s3;

@@ -1,0 +1,220 @@
+//! The S3 backend against a scripted HTTP server on loopback.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::{TcpListener, TcpStream};
+use zograph_store::{
+    Backend, ETag, Runtime, S3Backend, StoreError, StoreOptions, SwapOutcome, Task,
+};
+
+/// Returns `AWS_*` variables with the dummy keys that `scripts/with-minio` configures.
+pub(crate) fn create_variables(endpoint: &str) -> Vec<(String, String)> {
+    let variables = [
+        ("AWS_ENDPOINT_URL", endpoint),
+        ("AWS_ACCESS_KEY_ID", "zograph-test"),
+        ("AWS_SECRET_ACCESS_KEY", "zograph-test"),
+    ];
+    variables.map(|(name, value)| (name.to_owned(), value.to_owned())).to_vec()
+}
+
+/// Answers each request with the next scripted response, and then closes the connection.
+struct MockServer {
+    endpoint: String,
+    /// The request line and headers of each request, in lower case.
+    requests: Arc<Mutex<Vec<String>>>,
+    _task: Task<()>,
+}
+
+impl MockServer {
+    async fn start(responses: impl Into<VecDeque<String>>) -> Self {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let endpoint = format!("http://{}", listener.local_addr().unwrap());
+        let requests = Arc::new(Mutex::new(Vec::new()));
+        let (received, mut responses) = (requests.clone(), responses.into());
+        let task = Runtime::system().spawn(async move {
+            loop {
+                let mut stream = BufReader::new(listener.accept().await.unwrap().0);
+                let request = read_request(&mut stream).await;
+                received.lock().push(request);
+                let response = responses.pop_front().unwrap_or_default();
+                stream.write_all(response.as_bytes()).await.unwrap();
+            }
+        });
+        Self { endpoint, requests, _task: task }
+    }
+
+    fn create_backend(&self) -> S3Backend {
+        S3Backend::new(
+            "s3://bucket/db/",
+            create_variables(&self.endpoint),
+            &StoreOptions::default(),
+        )
+        .unwrap()
+    }
+}
+
+async fn read_request(stream: &mut BufReader<TcpStream>) -> String {
+    let mut head = String::new();
+    while !head.ends_with("\r\n\r\n") && stream.read_line(&mut head).await.unwrap() > 0 {}
+    let head = head.to_lowercase();
+    let length = head.lines().find_map(|line| line.strip_prefix("content-length: "));
+    stream.read_exact(&mut vec![0; length.map_or(0, |text| text.parse().unwrap())]).await.unwrap();
+    head
+}
+
+fn format_response(status: u16, headers: &str, body: &str) -> String {
+    let length = body.len();
+    format!(
+        "HTTP/1.1 {status} X\r\nconnection: close\r\ncontent-length: {length}\r\n{headers}\r\n{body}"
+    )
+}
+
+fn format_error(status: u16, code: &str) -> String {
+    format_response(status, "", &format!("<Error><Code>{code}</Code></Error>"))
+}
+
+fn format_listing(keys: &[&str], trailer: &str) -> String {
+    let format_entry = |key: &&str| {
+        let size = u8::from(!key.ends_with('/'));
+        format!(
+            "<Contents><Key>{key}</Key><Size>{size}</Size>\
+             <LastModified>2027-01-01T00:00:00.000Z</LastModified></Contents>"
+        )
+    };
+    let entries: String = keys.iter().map(format_entry).collect();
+    format_response(200, "", &format!("<ListBucketResult>{entries}{trailer}</ListBucketResult>"))
+}
+
+#[tokio::test]
+async fn a_conditional_put_is_one_request_with_an_exact_outcome() {
+    use SwapOutcome::{Applied, Rejected, Throttled, Unknown};
+    let cases = [
+        (format_response(200, "etag: \"new\"\r\n", ""), Applied(ETag("\"new\"".into()))),
+        (format_response(200, "", ""), Unknown),
+        (format_error(412, "PreconditionFailed"), Rejected),
+        (format_error(404, "NoSuchKey"), Rejected),
+        (format_error(404, "NoSuchBucket"), Unknown),
+        (format_error(409, "ConditionalRequestConflict"), Unknown),
+        (format_error(403, "AccessDenied"), Unknown),
+        (format_error(500, "InternalError"), Unknown),
+        (format_error(503, "SlowDown"), Throttled),
+        (format_error(429, "TooManyRequests"), Throttled),
+        (format_response(303, "location: /other\r\n", ""), Unknown),
+        (format_response(307, "location: /other\r\n", ""), Unknown),
+        (String::new(), Unknown),
+    ];
+    let old_etag = ETag("\"old\"".into());
+    for (response, expected) in cases {
+        for (etag, header) in [(None, "if-none-match: *"), (Some(&old_etag), "if-match: \"old\"")] {
+            let server = MockServer::start([response.clone()]).await;
+            let outcome = server.create_backend().put_if("a=1/head", "body".into(), etag).await;
+            assert_eq!(outcome, expected, "{response:?}");
+            let requests = server.requests.lock();
+            assert_eq!(requests.len(), 1, "{response:?}");
+            assert!(requests[0].starts_with("put /bucket/db/a%3d1/head "), "{requests:?}");
+            assert!(requests[0].contains(header), "{requests:?}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn only_no_such_key_means_a_missing_object() {
+    let cases = [
+        (format_error(404, "NoSuchKey"), "object key does not exist"),
+        (format_error(404, "NoSuchBucket"), "configuration: the bucket bucket does not exist"),
+        (format_response(404, "", "<html>no route</html>"), "unavailable"),
+        (format_error(403, "AccessDenied"), "configuration: GET s3://bucket/db/key: HTTP 403"),
+        (format_error(301, "PermanentRedirect"), "set AWS_REGION"),
+        (format_error(400, "RequestTimeout"), "unavailable"),
+        (format_error(503, "SlowDown"), "unavailable"),
+        (
+            format_response(200, "etag: \"a\"\r\n", "truncated").replace("truncated", "t"),
+            "unavailable",
+        ),
+    ];
+    for (response, expected) in cases {
+        let server = MockServer::start([response]).await;
+        let error = server.create_backend().get("key").await.unwrap_err();
+        assert!(error.to_string().contains(expected), "{error}");
+        assert_eq!(server.requests.lock().len(), 1, "{error}");
+    }
+}
+
+#[tokio::test]
+async fn an_incomplete_listing_is_an_error() {
+    for response in [
+        format_error(200, "InternalError"),
+        format_response(200, "", "<html></html>"),
+        format_response(200, "", "<ListBucketResult>"),
+        format_listing(&["db/a"], "<IsTruncated>true</IsTruncated>"),
+        format_listing(&["db/b", "db/a"], ""),
+    ] {
+        let server = MockServer::start([response.clone()]).await;
+        assert!(server.create_backend().list_page("", None, 10).await.is_err(), "{response}");
+    }
+}
+
+#[tokio::test]
+async fn a_listing_skips_empty_pages_and_foreign_keys() {
+    let trailer = "<IsTruncated>true</IsTruncated><NextContinuationToken>t</NextContinuationToken>";
+    let first = format_listing(&["db/data/", "db/data/a b"], trailer);
+    let server = MockServer::start([first, format_listing(&["db/data/b"], trailer)]).await;
+    let page = server.create_backend().list_page("data/", None, 10).await.unwrap();
+    assert_eq!(Vec::from_iter(page.objects.iter().map(|object| &object.key)), ["data/b"]);
+    assert!(page.is_truncated);
+    assert!(server.requests.lock()[1].contains("continuation-token=t"));
+}
+
+#[tokio::test]
+async fn a_partial_batch_delete_is_a_transient_error() {
+    let body = "<DeleteResult><Deleted><Key>db/a</Key></Deleted><Error><Key>db/b</Key>\
+                <Code>InternalError</Code><Message>m</Message></Error></DeleteResult>";
+    for response in [format_response(200, "", body), format_error(200, "InternalError")] {
+        let server = MockServer::start([response]).await;
+        let result = server.create_backend().delete(&["a".into(), "b".into()]).await;
+        assert!(result.unwrap_err().is_transient());
+    }
+}
+
+#[tokio::test]
+async fn the_metadata_service_needs_the_flag() {
+    let credentials = r#"{"AccessKeyId": "instance", "SecretAccessKey": "secret",
+        "Token": "token", "Expiration": "2100-01-01T00:00:00Z"}"#;
+    let mut responses =
+        ["token", "role", credentials].map(|body| format_response(200, "", body)).to_vec();
+    responses.push(format_error(404, "NoSuchKey"));
+    let server = MockServer::start(responses).await;
+    let create_backend = |instance_credentials| {
+        let variables = [
+            ("AWS_ENDPOINT_URL", server.endpoint.as_str()),
+            ("AWS_METADATA_ENDPOINT", &server.endpoint),
+            // Neither an empty key nor half of a web identity counts as credentials.
+            ("AWS_ACCESS_KEY_ID", ""),
+            ("AWS_ROLE_ARN", "role"),
+        ];
+        let variables = variables.map(|(name, value)| (name.to_owned(), value.to_owned()));
+        S3Backend::new("s3://bucket", variables, &StoreOptions { instance_credentials })
+    };
+    assert!(create_backend(false).err().unwrap().to_string().contains("--instance-credentials"));
+    assert!(server.requests.lock().is_empty());
+
+    let error = create_backend(true).unwrap().get("key").await.unwrap_err();
+    assert_eq!(error, StoreError::not_found("key"));
+    assert!(server.requests.lock()[3].contains("credential=instance/"));
+}
+
+#[test]
+fn refuses_invalid_urls_and_endpoints() {
+    let create_error = |url, endpoint| {
+        let backend = S3Backend::new(url, create_variables(endpoint), &StoreOptions::default());
+        backend.err().unwrap().to_string()
+    };
+    for url in ["s3://", "s3:///db", "s3://b?x", "s3://b/a//b", "s3://b/../a", "s3://b--az1--x-s3"]
+    {
+        assert!(create_error(url, "http://127.0.0.1:0").contains("invalid store URL"), "{url}");
+    }
+    assert!(create_error("s3://bucket", "localhost:0").contains("AWS_ENDPOINT_URL"));
+}

@@ -17,7 +17,7 @@ use zograph_emulator::{DEFAULT_BUCKET, EmulatorClient, Operation, Profile};
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-/// Keeps each prefix below the rate limits of the `s3` profile up to 500,000 requests/s.
+/// Keeps each prefix below the rate limits of the `s3` profile up to 400,000 requests/s.
 const PREFIX_COUNT: u64 = 64;
 const LIST_PAGE_KEYS: usize = 10;
 const PRELOAD_CONCURRENCY: usize = 256;
@@ -125,9 +125,9 @@ fn report_operation(
 
 #[tokio::main(worker_threads = 4)]
 async fn main() -> Result<()> {
-    rlimit::increase_nofile_limit(u64::MAX)?;
+    zograph_emulator::reserve_file_descriptors()?;
     let arguments = Arguments::parse();
-    let (profile, object_count) = (arguments.profile, arguments.object_count);
+    let Arguments { profile, object_count, requests_per_second, .. } = arguments;
     let emulator = EmulatorClient::new(&arguments.endpoint)?;
     let client = reqwest::Client::builder().no_proxy().timeout(Duration::from_secs(60)).build()?;
     let workload = Arc::new(Workload { arguments, client });
@@ -151,6 +151,11 @@ async fn main() -> Result<()> {
     let samples = workload.measure_latencies().await?;
     let total = emulator.get_statistics().await?.total;
     println!("{} of {} responses were overdue", total.overdue_response_count, total.request_count);
+    // A stall of the machine or a wave of new connections shows as one outlier here.
+    let means_ms = samples.chunks(requests_per_second as usize).map(|chunk| {
+        chunk.iter().map(|sample| sample.1).sum::<Duration>().as_millis() / chunk.len() as u128
+    });
+    println!("mean latency in ms, by second: {:?}", means_ms.collect::<Vec<_>>());
     let results = [Operation::Put, Operation::Get, Operation::List]
         .map(|operation| report_operation(&samples, operation, profile));
     ensure!(!results.contains(&false), "the latencies do not match the profile");

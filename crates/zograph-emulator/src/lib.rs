@@ -31,6 +31,7 @@ mod storage;
 pub use admin::EmulatorClient;
 pub use emulator::{DEFAULT_BUCKET, Emulator, EmulatorArguments, run};
 pub use faults::{Fault, Faults, Outage};
+pub use listener::reserve_file_descriptors;
 pub use operation::Operation;
 pub use profile::{Latency, Profile, ProfileParameters};
 pub use proxy::{Proxy, ProxyFaults, ProxyOptions, ProxyStatistics};

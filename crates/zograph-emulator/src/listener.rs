@@ -20,6 +20,8 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 /// The kernel lowers this to its own maximum. The default of 128 or 1,024 drops connection attempts
 /// when hundreds of processes start together, and each drop costs a retransmission after 1 s.
 const BACKLOG: u32 = 65_535;
+/// Costs 8 bytes of kernel memory each.
+const MAX_RESERVED_DESCRIPTORS: u64 = 65_536;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(10);
 
 /// Ends a connection without a response.
@@ -51,9 +53,8 @@ impl Listener {
         shutdown: CancellationToken,
         handler: impl Fn(Request<Incoming>) -> F + Clone + Send + Sync + 'static,
     ) -> Result<Self> {
-        // The usual soft limit of 1,024 descriptors is less than one connection per client thread.
-        if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {
-            tracing::warn!(%error, "cannot raise the file descriptor limit");
+        if let Err(error) = reserve_file_descriptors() {
+            tracing::warn!(%error, "cannot reserve file descriptors");
         }
         let listener =
             bind_socket(address).with_context(|| format!("cannot listen on {address}"))?;
@@ -75,6 +76,17 @@ impl Listener {
         });
         Ok(Self { address, _shutdown_guard: shutdown.drop_guard() })
     }
+}
+
+/// Raises the process's file descriptor limit to its maximum, and grows the descriptor table now.
+///
+/// Linux doubles the table on demand. In a process with several threads, each doubling blocks the
+/// threads that open sockets for tens of milliseconds on a busy machine (`journal/emulator.md`).
+pub fn reserve_file_descriptors() -> io::Result<()> {
+    let count = rlimit::increase_nofile_limit(u64::MAX)?.min(MAX_RESERVED_DESCRIPTORS);
+    let (reader, _writer) = io::pipe()?;
+    rustix::io::fcntl_dupfd_cloexec(reader, count as i32 - 1)?;
+    Ok(())
 }
 
 fn bind_socket(address: SocketAddr) -> io::Result<TcpListener> {

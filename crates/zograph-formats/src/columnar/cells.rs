@@ -1,0 +1,142 @@
+//! Reads the cells of an Arrow array as values, exactly or not at all.
+
+use std::fmt::Display;
+
+use arrow_array::cast::AsArray;
+use arrow_array::types::{
+    Date32Type, Date64Type, Float32Type, Float64Type, Int8Type, Int16Type, Int32Type, Int64Type,
+    TimestampMicrosecondType, TimestampMillisecondType, TimestampNanosecondType,
+    TimestampSecondType, UInt8Type, UInt16Type, UInt32Type, UInt64Type,
+};
+use arrow_array::{Array, ArrayAccessor, ArrowPrimitiveType, GenericListArray, OffsetSizeTrait};
+use arrow_schema::{DataType, TimeUnit};
+use zograph_graph::Value;
+
+const MILLISECONDS_PER_DAY: i64 = 86_400_000;
+
+/// Returns the value at an index, or the reason why no value represents it.
+pub(super) type CellReader<'a> = Box<dyn Fn(usize) -> Result<Value, String> + 'a>;
+
+/// Returns a reader of `array`, or the reason why its type is not supported.
+pub(super) fn create_cell_reader(
+    array: &dyn Array,
+    assume_utc: bool,
+) -> Result<CellReader<'_>, String> {
+    let to_string = |text: &str| Ok(text.into());
+    let to_bytes = |bytes: &[u8]| Ok(Value::Bytes(bytes.to_vec()));
+    let read_valid: CellReader<'_> = match array.data_type() {
+        DataType::Null => Box::new(|_| Ok(Value::Null)),
+        DataType::Boolean => map_cells(array.as_boolean(), |flag| Ok(flag.into())),
+        DataType::Int8 => read_integers::<Int8Type>(array),
+        DataType::Int16 => read_integers::<Int16Type>(array),
+        DataType::Int32 => read_integers::<Int32Type>(array),
+        DataType::Int64 => read_integers::<Int64Type>(array),
+        DataType::UInt8 => read_integers::<UInt8Type>(array),
+        DataType::UInt16 => read_integers::<UInt16Type>(array),
+        DataType::UInt32 => read_integers::<UInt32Type>(array),
+        DataType::UInt64 => read_integers::<UInt64Type>(array),
+        DataType::Float32 => {
+            map_cells(array.as_primitive::<Float32Type>(), |float| Ok(f64::from(float).into()))
+        }
+        DataType::Float64 => {
+            map_cells(array.as_primitive::<Float64Type>(), |float| Ok(float.into()))
+        }
+        DataType::Utf8 => map_cells(array.as_string::<i32>(), to_string),
+        DataType::LargeUtf8 => map_cells(array.as_string::<i64>(), to_string),
+        DataType::Utf8View => map_cells(array.as_string_view(), to_string),
+        DataType::Binary => map_cells(array.as_binary::<i32>(), to_bytes),
+        DataType::LargeBinary => map_cells(array.as_binary::<i64>(), to_bytes),
+        DataType::BinaryView => map_cells(array.as_binary_view(), to_bytes),
+        DataType::FixedSizeBinary(_) => map_cells(array.as_fixed_size_binary(), to_bytes),
+        DataType::Date32 => {
+            map_cells(array.as_primitive::<Date32Type>(), |days| Ok(Value::Date(days)))
+        }
+        DataType::Date64 => map_cells(array.as_primitive::<Date64Type>(), convert_date),
+        DataType::Timestamp(_, None) if !assume_utc => {
+            return Err(
+                "the timestamps have no time zone; pass --assume-utc if they are UTC".into()
+            );
+        }
+        DataType::Timestamp(unit, _) => match unit {
+            TimeUnit::Second => read_timestamps::<TimestampSecondType>(array, 1_000_000_000),
+            TimeUnit::Millisecond => read_timestamps::<TimestampMillisecondType>(array, 1_000_000),
+            TimeUnit::Microsecond => read_timestamps::<TimestampMicrosecondType>(array, 1_000),
+            TimeUnit::Nanosecond => read_timestamps::<TimestampNanosecondType>(array, 1),
+        },
+        DataType::List(_) => read_lists(array.as_list::<i32>(), assume_utc)?,
+        DataType::LargeList(_) => read_lists(array.as_list::<i64>(), assume_utc)?,
+        DataType::FixedSizeList(_, length) => {
+            let read_element = create_cell_reader(array.as_fixed_size_list().values(), assume_utc)?;
+            let length = *length as usize;
+            Box::new(move |index| collect_list(&read_element, index * length..(index + 1) * length))
+        }
+        DataType::Dictionary(..) => {
+            let dictionary = array.as_any_dictionary();
+            let read_value = create_cell_reader(dictionary.values(), assume_utc)?;
+            let has_values = !dictionary.values().is_empty();
+            let keys = if has_values { dictionary.normalized_keys() } else { Vec::new() };
+            Box::new(move |index| read_value(keys[index]))
+        }
+        other => return Err(format!("the type {other} matches no column type; cast it first")),
+    };
+    if array.null_count() == 0 {
+        return Ok(read_valid);
+    }
+    Ok(Box::new(
+        move |index| if array.is_null(index) { Ok(Value::Null) } else { read_valid(index) },
+    ))
+}
+
+fn map_cells<'a, A: ArrayAccessor + 'a>(
+    array: A,
+    convert: impl Fn(A::Item) -> Result<Value, String> + 'a,
+) -> CellReader<'a> {
+    Box::new(move |index| convert(array.value(index)))
+}
+
+fn read_integers<T: ArrowPrimitiveType<Native: TryInto<i64> + Display>>(
+    array: &dyn Array,
+) -> CellReader<'_> {
+    map_cells(array.as_primitive::<T>(), |integer| {
+        let converted = integer.try_into().map(Value::Int);
+        converted.map_err(|_| format!("integer {integer} is outside the range of int64"))
+    })
+}
+
+fn read_timestamps<T: ArrowPrimitiveType<Native = i64>>(
+    array: &dyn Array,
+    nanoseconds_per_unit: i128,
+) -> CellReader<'_> {
+    map_cells(array.as_primitive::<T>(), move |unit_count| {
+        let nanoseconds = i128::from(unit_count) * nanoseconds_per_unit;
+        let microseconds =
+            i64::try_from(nanoseconds / 1_000).ok().filter(|_| nanoseconds % 1_000 == 0);
+        microseconds.map(Value::Timestamp).ok_or_else(|| {
+            format!("the timestamp of {nanoseconds} ns is not a 64-bit count of whole microseconds")
+        })
+    })
+}
+
+fn convert_date(milliseconds: i64) -> Result<Value, String> {
+    let days = i32::try_from(milliseconds / MILLISECONDS_PER_DAY).ok();
+    let date = days.filter(|_| milliseconds % MILLISECONDS_PER_DAY == 0).map(Value::Date);
+    date.ok_or_else(|| format!("the date of {milliseconds} ms is not a 32-bit count of whole days"))
+}
+
+fn read_lists<O: OffsetSizeTrait>(
+    lists: &GenericListArray<O>,
+    assume_utc: bool,
+) -> Result<CellReader<'_>, String> {
+    let read_element = create_cell_reader(lists.values(), assume_utc)?;
+    let offsets = lists.value_offsets();
+    Ok(Box::new(move |index| {
+        collect_list(&read_element, offsets[index].as_usize()..offsets[index + 1].as_usize())
+    }))
+}
+
+fn collect_list(
+    read_element: &CellReader<'_>,
+    indexes: std::ops::Range<usize>,
+) -> Result<Value, String> {
+    indexes.map(read_element).collect::<Result<_, _>>().map(Value::List)
+}

@@ -1,0 +1,10 @@
+//! Arrow batches and Parquet files.
+
+mod batches;
+mod cells;
+mod parquet_reader;
+mod parquet_writer;
+
+pub(crate) use batches::{BatchReader, hash_batches};
+pub(crate) use parquet_reader::ParquetReader;
+pub(crate) use parquet_writer::ParquetWriter;

@@ -1,0 +1,96 @@
+//! Matching the fields of an input to the columns of its table.
+
+use std::sync::Arc;
+
+use zograph_commit::{Error, Result};
+use zograph_graph::{ColumnType, Row, ScalarType, TableSchema, Value};
+
+use crate::location::{Locator, invalid_request, quote_excerpt};
+use crate::options::ReadOptions;
+
+/// What every chunk of one input needs for decoding.
+pub(crate) struct Target {
+    pub(crate) table: Arc<TableSchema>,
+    pub(crate) locator: Locator,
+    pub(crate) options: ReadOptions,
+}
+
+impl Target {
+    /// Returns the position of the column `name`, or of the only one that differs from it in case.
+    pub(crate) fn find_column(&self, name: &str) -> Option<usize> {
+        self.table.find_column(name).or_else(|| {
+            let columns = self.table.columns.iter().enumerate();
+            let mut matches = columns.filter(|(_, column)| column.name.eq_ignore_ascii_case(name));
+            matches.next().filter(|_| matches.next().is_none()).map(|(position, _)| position)
+        })
+    }
+
+    /// Returns the column position of each field. An unnamed or ignored field has none.
+    pub(crate) fn match_fields<'a>(
+        &self,
+        names: impl IntoIterator<Item = &'a str>,
+    ) -> Result<Vec<Option<usize>>> {
+        let mut is_given = vec![false; self.table.columns.len()];
+        let mut positions = Vec::new();
+        for name in names {
+            let position = self.find_column(name);
+            match position {
+                Some(position) if std::mem::replace(&mut is_given[position], true) => {
+                    let name = quote_excerpt(name);
+                    return Err(invalid_request(format!("column {name} is given twice")));
+                }
+                None if !name.is_empty() && !self.options.ignore_unknown_columns => {
+                    return Err(self.reject_unknown_column(name));
+                }
+                _ => positions.push(position),
+            }
+        }
+        for (position, column) in self.table.columns.iter().enumerate() {
+            if !is_given[position] {
+                self.table.convert_value(position, column.default.clone())?;
+            }
+        }
+        Ok(positions)
+    }
+
+    fn reject_unknown_column(&self, name: &str) -> Error {
+        invalid_request(format!(
+            "table {:?} has no column {}; its columns are {}. Rename the column, or pass \
+             --ignore-unknown-columns",
+            self.table.name,
+            quote_excerpt(name),
+            self.format_column_names(),
+        ))
+    }
+
+    pub(crate) fn format_column_names(&self) -> String {
+        let names = self.table.columns.iter().map(|column| format!("{:?}", column.name));
+        names.collect::<Vec<_>>().join(", ")
+    }
+
+    /// Returns a row of every column's default, which the given fields then overwrite.
+    pub(crate) fn create_default_row(&self) -> Row {
+        self.table.columns.iter().map(|column| column.default.clone()).collect()
+    }
+
+    /// Applies the option `assume_utc` to `value`, which is meant for the column at `position`.
+    pub(crate) fn add_utc_offset(&self, position: usize, value: &mut Value) {
+        let (ColumnType::Scalar(scalar) | ColumnType::List(scalar)) =
+            self.table.columns[position].column_type;
+        if !self.options.assume_utc || scalar != ScalarType::Timestamp {
+            return;
+        }
+        match value {
+            Value::List(elements) => {
+                elements.iter_mut().for_each(|element| self.add_utc_offset(position, element));
+            }
+            // Text that already has an offset does not parse with a second one.
+            Value::String(text) => {
+                if let Ok(timestamp) = ColumnType::Scalar(scalar).parse_text(&format!("{text}Z")) {
+                    *value = timestamp;
+                }
+            }
+            _ => {}
+        }
+    }
+}

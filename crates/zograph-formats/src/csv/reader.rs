@@ -1,0 +1,216 @@
+//! Reads the header and the typed rows of a CSV file.
+
+use std::sync::Arc;
+
+use zograph_commit::Result;
+use zograph_graph::{ColumnType, Row, ScalarType, Value};
+
+use super::tokenizer::{Dialect, Field, Tokenizer};
+use super::{DELIMITERS, needs_apostrophe};
+use crate::columns::Target;
+use crate::input::{Chunk, ChunkReader, RowSink};
+use crate::location::{invalid_request, quote_excerpt};
+use crate::text::{TextChunk, TextReader};
+
+/// What the header determines.
+struct Layout {
+    target: Target,
+    dialect: Dialect,
+    /// The column position of each field.
+    positions: Vec<Option<usize>>,
+    header: Option<String>,
+}
+
+pub(crate) struct CsvReader {
+    text: TextReader,
+    layout: Arc<Layout>,
+}
+
+impl CsvReader {
+    pub(crate) fn open(mut text: TextReader, target: Target) -> Result<Self> {
+        let mut delimiter = match target.options.delimiter {
+            Some(character) if !character.is_ascii() || "\"\r\n".contains(character) => {
+                let reason = "the delimiter must be ASCII, and neither a quote nor a line break";
+                return Err(target.locator.reject_input(reason));
+            }
+            character => character.map(|character| character as u8),
+        };
+        // Excel names the delimiter in a first line of this form.
+        if let [b's', b'e', b'p', b'=', declared] = *text.peek_line()?.trim_ascii_end() {
+            delimiter = delimiter.or(Some(declared).filter(|byte| DELIMITERS.contains(byte)));
+            text.skip_line()?;
+        }
+        let (terminator, trim) = (text.terminator, target.options.trim);
+        let dialect = Dialect { delimiter: delimiter.unwrap_or(b','), terminator, trim };
+        let positions = (0..target.table.columns.len()).map(Some).collect();
+        let mut layout = Layout { target, dialect, positions, header: None };
+        if !layout.target.options.no_header {
+            let locator = layout.target.locator.clone();
+            let find_line_end = |bytes: &[u8]| Some(memchr::memchr(terminator, bytes)? + 1);
+            let line = text.read_chunk(0, find_line_end)?;
+            let line = line.ok_or_else(|| locator.reject_input("the file has no header line"))?;
+            let result = layout.read_header(line.get_text(&locator)?, delimiter.is_some());
+            result.map_err(|error| locator.locate_error(line.first_line_number, error))?;
+        }
+        Ok(Self { text, layout: Arc::new(layout) })
+    }
+}
+
+impl ChunkReader for CsvReader {
+    fn read_chunk(&mut self, target_bytes: usize) -> Result<Option<Box<dyn Chunk>>> {
+        let dialect = self.layout.dialect;
+        let text = self.text.read_chunk(target_bytes, |bytes| dialect.find_last_boundary(bytes))?;
+        Ok(text.map(|text| Box::new(CsvChunk { text, layout: self.layout.clone() }) as _))
+    }
+}
+
+impl Layout {
+    fn split_header<'a>(&self, line: &'a str, delimiter: u8) -> Result<Vec<Field<'a>>> {
+        let mut fields = Vec::new();
+        Tokenizer::new(Dialect { delimiter, ..self.dialect }, line, 0).read_record(&mut fields)?;
+        Ok(fields)
+    }
+
+    fn count_column_names(&self, fields: &[Field<'_>]) -> usize {
+        let names = fields.iter().map(|field| self.unescape_text(field.text.trim()));
+        names.filter_map(|name| self.target.find_column(name)).count()
+    }
+
+    fn read_header(&mut self, line: &str, is_delimiter_known: bool) -> Result<()> {
+        if !is_delimiter_known {
+            let count_matches = |&delimiter: &u8| {
+                let fields = self.split_header(line, delimiter);
+                fields.map_or(0, |fields| self.count_column_names(&fields))
+            };
+            // Among equal counts the last wins, which after the reversal is the comma.
+            let best = DELIMITERS.into_iter().rev().max_by_key(count_matches);
+            self.dialect.delimiter = best.unwrap_or(b',');
+        }
+        let fields = self.split_header(line, self.dialect.delimiter)?;
+        if self.count_column_names(&fields) == 0 {
+            let advice = match line.contains('\0') {
+                true => "The line has zero bytes: for UTF-16, pass --encoding utf-16le",
+                false => "Pass --skip-lines N, --no-header or --delimiter, whichever applies",
+            };
+            return Err(invalid_request(format!(
+                "expected a header with columns of table {:?} ({}), found {}. {advice}",
+                self.target.table.name,
+                self.target.format_column_names(),
+                quote_excerpt(line.trim_end()),
+            )));
+        }
+        let names = fields.iter().map(|field| self.unescape_text(&field.text));
+        let is_padded = |name: &&str| {
+            self.target.find_column(name).is_none()
+                && self.target.find_column(name.trim()).is_some()
+        };
+        if let Some(name) = names.clone().find(is_padded) {
+            return Err(invalid_request(format!(
+                "the column name {} has spaces around it; remove them, or pass --trim to remove \
+                 the spaces around every field",
+                quote_excerpt(name)
+            )));
+        }
+        self.positions = self.target.match_fields(names)?;
+        self.header = Some(line.trim_end_matches(['\r', '\n']).to_owned());
+        Ok(())
+    }
+
+    fn unescape_text<'a>(&self, text: &'a str) -> &'a str {
+        let is_escaped =
+            |rest: &&str| self.target.options.escape_formulas && needs_apostrophe(rest);
+        text.strip_prefix('\'').filter(is_escaped).unwrap_or(text)
+    }
+
+    /// Overwrites the columns of `row` that the file has. Returns false for a blank record.
+    fn parse_record(&self, record: &str, fields: &[Field<'_>], row: &mut Row) -> Result<bool> {
+        let is_blank = |field: &Field<'_>| !field.is_quoted && field.text.trim_ascii().is_empty();
+        if fields.iter().all(is_blank) {
+            return Ok(false);
+        }
+        if self.header.as_deref() == Some(record.trim_end_matches('\r')) {
+            return Err(invalid_request("the line repeats the header; remove it"));
+        }
+        let expected_count = self.positions.len();
+        if fields.len() != expected_count {
+            return Err(invalid_request(format!(
+                "expected {expected_count} fields separated by {:?}, found {} in {}",
+                char::from(self.dialect.delimiter),
+                fields.len(),
+                quote_excerpt(record)
+            )));
+        }
+        for (index, (field, position)) in fields.iter().zip(&self.positions).enumerate() {
+            match *position {
+                Some(position) => self.parse_field(field, position, &mut row[position])?,
+                None if field.text.is_empty() || self.target.options.ignore_unknown_columns => {}
+                None => {
+                    return Err(invalid_request(format!(
+                        "field {} has the value {}, but no name in the header; name it, or pass \
+                         --ignore-unknown-columns",
+                        index + 1,
+                        quote_excerpt(&field.text)
+                    )));
+                }
+            }
+        }
+        Ok(true)
+    }
+
+    fn parse_field(&self, field: &Field<'_>, position: usize, value: &mut Value) -> Result<()> {
+        let Target { table, options, .. } = &self.target;
+        let column = &table.columns[position];
+        let is_string = column.column_type == ColumnType::Scalar(ScalarType::String);
+        let is_bytes = column.column_type == ColumnType::Scalar(ScalarType::Bytes);
+        let text =
+            self.unescape_text(if is_string { &field.text } else { field.text.trim_ascii() });
+        // Where null is not allowed, an empty field can only be the empty value. A key is the
+        // exception: a blank cell there is far more often a mistake.
+        let is_empty_value = (is_string || is_bytes)
+            && (field.is_quoted || (!column.nullable && position >= table.key_column_count));
+        let is_null = (text.is_empty() && !is_empty_value)
+            || (!field.is_quoted && options.null_value.as_deref() == Some(text));
+        match value {
+            _ if is_null => *value = table.convert_value(position, Value::Null)?,
+            // Reuses the allocation of the previous row.
+            Value::String(previous) if is_string => text.clone_into(previous),
+            _ => {
+                *value = table.parse_value(position, text).or_else(|error| {
+                    let mut value = serde_json::from_str(text).unwrap_or_else(|_| text.into());
+                    let original = Value::clone(&value);
+                    self.target.add_utc_offset(position, &mut value);
+                    if value == original {
+                        Err(error)
+                    } else {
+                        table.convert_value(position, value)
+                    }
+                })?;
+            }
+        }
+        Ok(())
+    }
+}
+
+struct CsvChunk {
+    text: TextChunk,
+    layout: Arc<Layout>,
+}
+
+impl Chunk for CsvChunk {
+    fn decode_rows(self: Box<Self>, sink: &mut RowSink<'_>) -> Result<()> {
+        let Layout { target, dialect, .. } = &*self.layout;
+        let text = self.text.get_text(&target.locator)?;
+        let mut tokenizer = Tokenizer::new(*dialect, text, self.text.first_line_number);
+        let (mut fields, mut row) = (Vec::new(), target.create_default_row());
+        loop {
+            let line_number = tokenizer.line_number;
+            let locate = |error| target.locator.locate_error(line_number, error);
+            let Some(record) = tokenizer.read_record(&mut fields).map_err(locate)? else {
+                return Ok(());
+            };
+            if self.layout.parse_record(record, &fields, &mut row).map_err(locate)? {
+                sink(line_number, &row).map_err(locate)?;
+            }
+        }
+    }
+}

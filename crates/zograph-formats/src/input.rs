@@ -1,0 +1,255 @@
+//! Inputs, and the choice of their decompressor and format.
+
+use std::fs::File;
+use std::io::{self, BufReader, Cursor, Read};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use arrow_array::RecordBatch;
+use arrow_schema::ArrowError;
+use zograph_commit::Result;
+use zograph_graph::{Row, TableSchema, Value};
+
+use crate::columnar::{self, BatchReader, ParquetReader};
+use crate::columns::Target;
+use crate::csv::CsvReader;
+use crate::digest::{HashingReader, InputDigest, SharedHasher};
+use crate::json_lines::JsonLinesReader;
+use crate::location::Locator;
+use crate::options::{Format, ReadOptions};
+use crate::rows::{self, RowReader};
+use crate::text::TextReader;
+
+pub(crate) type ByteStream = Box<dyn Read + Send>;
+pub(crate) type RowStream = Box<dyn Iterator<Item = Row> + Send>;
+pub(crate) type BatchStream = Box<dyn Iterator<Item = Result<RecordBatch, ArrowError>> + Send>;
+
+/// Where the rows of an input come from. Every source is read once, from start to end.
+pub enum Source {
+    /// A file or a named pipe, plain or compressed with gzip or zstd.
+    Path(PathBuf),
+    /// The same, already open and positioned at its start.
+    File(File),
+    /// The bytes of such a file.
+    Reader(ByteStream),
+    /// Rows with a value for every column of the table, key columns first.
+    Rows(RowStream),
+    /// Arrow batches, whose fields are matched to columns by name.
+    Arrow(BatchStream),
+}
+
+/// Rows for one table.
+pub struct Input {
+    /// Identifies the input in error messages.
+    pub name: String,
+    /// The rows.
+    pub source: Source,
+    /// How to read `source`.
+    pub options: ReadOptions,
+}
+
+/// Receives a record's number and its values, which have the types of the table's columns.
+pub type RowSink<'a> = dyn FnMut(u64, &[Value]) -> Result<()> + 'a;
+
+/// Consecutive records of an input, not yet parsed.
+pub trait Chunk: Send {
+    /// Passes every row to `sink`. Errors, those of `sink` included, name the input and the record.
+    fn decode_rows(self: Box<Self>, sink: &mut RowSink<'_>) -> Result<()>;
+}
+
+/// Splits an input of one format into chunks.
+pub(crate) trait ChunkReader: Send {
+    fn read_chunk(&mut self, target_bytes: usize) -> Result<Option<Box<dyn Chunk>>>;
+}
+
+/// An open [`Input`].
+pub struct InputReader {
+    chunks: Box<dyn ChunkReader>,
+    hasher: SharedHasher,
+    locator: Locator,
+}
+
+impl InputReader {
+    /// Returns records that decode to about `target_bytes`, or `None` at the end. May block.
+    ///
+    /// A Parquet row group is never split, but is decoded in small batches.
+    pub fn read_chunk(&mut self, target_bytes: usize) -> Result<Option<Box<dyn Chunk>>> {
+        self.chunks.read_chunk(target_bytes)
+    }
+
+    /// Returns the number of bytes read from the source so far.
+    pub fn get_byte_count(&self) -> u64 {
+        self.hasher.get_byte_count()
+    }
+
+    /// Returns the digest of the input, once [`Self::read_chunk`] has returned `None`.
+    pub fn get_digest(&self) -> InputDigest {
+        self.hasher.get_digest()
+    }
+
+    /// Returns what names the input's records in errors.
+    pub fn get_locator(&self) -> &Locator {
+        &self.locator
+    }
+}
+
+impl Input {
+    /// Creates an input with default options.
+    pub fn new(name: impl Into<String>, source: Source) -> Self {
+        Self { name: name.into(), source, options: ReadOptions::default() }
+    }
+
+    /// Creates an input of the file `path`, with default options.
+    pub fn from_path(path: impl AsRef<Path>) -> Self {
+        Self::new(path.as_ref().display().to_string(), Source::Path(path.as_ref().to_owned()))
+    }
+
+    /// Starts reading rows of `table`. May block.
+    ///
+    /// Parquet that is not in a plain file is first copied to `temporary_directory`.
+    pub fn open(self, table: Arc<TableSchema>, temporary_directory: &Path) -> Result<InputReader> {
+        let hasher = SharedHasher::default();
+        let locator = Locator::for_rows(&self.name);
+        let mut target = Target { table, locator: locator.clone(), options: self.options };
+        let reject = |error| locator.reject_input(error);
+        let bytes = match self.source.attach_hasher(&hasher).map_err(reject)? {
+            HashedSource::Bytes(bytes) => bytes,
+            HashedSource::Rows(rows) => {
+                let chunks = Box::new(RowReader::new(rows, target));
+                return Ok(InputReader { chunks, hasher, locator });
+            }
+            HashedSource::Arrow(batches) => {
+                let chunks = Box::new(BatchReader::new(batches, target));
+                return Ok(InputReader { chunks, hasher, locator });
+            }
+        };
+        let (signature, bytes) = bytes.decompress().map_err(reject)?;
+        let is_parquet = match target.options.format {
+            Some(format) => format == Format::Parquet,
+            None => signature.starts_with(b"PAR1"),
+        };
+        if is_parquet {
+            let file = bytes.into_file(temporary_directory).map_err(reject)?;
+            let chunks = Box::new(ParquetReader::open(file, target)?);
+            return Ok(InputReader { chunks, hasher, locator });
+        }
+        target.locator = Locator::for_lines(&self.name);
+        let locator = target.locator.clone();
+        let mut text = TextReader::open(bytes.stream, &target)?;
+        let is_json = match target.options.format {
+            Some(format) => format == Format::Jsonl,
+            None => match text.peek_line()?.trim_ascii_start().first() {
+                Some(first_byte) => matches!(first_byte, b'{' | b'['),
+                // An empty file is valid JSON Lines, but more often the output of a failed command.
+                None => self.name.contains(".jsonl"),
+            },
+        };
+        let chunks: Box<dyn ChunkReader> = match is_json {
+            true => Box::new(JsonLinesReader::new(text, target)),
+            false => Box::new(CsvReader::open(text, target)?),
+        };
+        Ok(InputReader { chunks, hasher, locator })
+    }
+
+    /// Returns a file with the decompressed bytes of the input, and the input's digest.
+    pub(crate) fn into_file(self, temporary_directory: &Path) -> io::Result<(File, InputDigest)> {
+        let hasher = SharedHasher::default();
+        let HashedSource::Bytes(bytes) = self.source.attach_hasher(&hasher)? else {
+            return Err(io::Error::other("the source must be a file or a byte stream"));
+        };
+        Ok((bytes.decompress()?.1.into_file(temporary_directory)?, hasher.get_digest()))
+    }
+
+    /// Reads the input to its end without parsing it, and returns its digest.
+    pub fn compute_digest(self) -> Result<InputDigest> {
+        let hasher = SharedHasher::default();
+        let consume_source = || match self.source.attach_hasher(&hasher)? {
+            HashedSource::Bytes(mut bytes) => discard_bytes(&mut bytes.stream),
+            HashedSource::Rows(rows) => {
+                rows.for_each(drop);
+                Ok(())
+            }
+            HashedSource::Arrow(mut batches) => {
+                batches.try_for_each(|batch| batch.map(drop)).map_err(io::Error::other)
+            }
+        };
+        consume_source().map_err(|error| Locator::for_rows(&self.name).reject_input(error))?;
+        Ok(hasher.get_digest())
+    }
+}
+
+/// A source that feeds a hasher while it is consumed.
+enum HashedSource {
+    Bytes(ByteSource),
+    Rows(RowStream),
+    Arrow(BatchStream),
+}
+
+impl Source {
+    fn attach_hasher(self, hasher: &SharedHasher) -> io::Result<HashedSource> {
+        let (reader, file): (ByteStream, _) = match self {
+            Self::Path(path) => return Self::File(File::open(path)?).attach_hasher(hasher),
+            Self::File(file) => {
+                let copy = file.metadata()?.is_file().then(|| file.try_clone()).transpose()?;
+                (Box::new(file), copy)
+            }
+            Self::Reader(reader) => (reader, None),
+            Self::Rows(rows) => return Ok(HashedSource::Rows(rows::hash_rows(rows, hasher))),
+            Self::Arrow(batches) => {
+                return Ok(HashedSource::Arrow(columnar::hash_batches(batches, hasher)));
+            }
+        };
+        let stream = Box::new(HashingReader { reader, hasher: hasher.clone() });
+        Ok(HashedSource::Bytes(ByteSource { stream, file }))
+    }
+}
+
+struct ByteSource {
+    stream: ByteStream,
+    /// A regular file with the same bytes as `stream`.
+    file: Option<File>,
+}
+
+impl ByteSource {
+    /// Returns the first bytes of the decompressed content, and a source of all of it.
+    fn decompress(mut self) -> io::Result<(Vec<u8>, Self)> {
+        let signature;
+        (signature, self.stream) = peek_signature(self.stream)?;
+        let unsupported = |name| {
+            let advice = "convert it to CSV, JSON Lines or Parquet, plain or with gzip or zstd";
+            Err(io::Error::other(format!("the file is {name}; {advice}")))
+        };
+        let stream: ByteStream = match signature[..] {
+            [0x1f, 0x8b, ..] => Box::new(flate2::read::MultiGzDecoder::new(self.stream)),
+            [0x28, 0xb5, 0x2f, 0xfd, ..] | [0x50..=0x5f, 0x2a, 0x4d, 0x18, ..] => {
+                Box::new(zstd::Decoder::new(self.stream)?)
+            }
+            [b'P', b'K', 3, 4, ..] => return unsupported("a ZIP archive or a workbook"),
+            [0xfd, b'7', b'z', b'X', ..] => return unsupported("compressed with xz"),
+            [b'B', b'Z', b'h', _, b'1', b'A'] => return unsupported("compressed with bzip2"),
+            _ => return Ok((signature, self)),
+        };
+        let (signature, stream) = peek_signature(stream)?;
+        Ok((signature, Self { stream, file: None }))
+    }
+
+    /// Consumes the stream, which completes the digest, and returns a file with its bytes.
+    fn into_file(mut self, temporary_directory: &Path) -> io::Result<File> {
+        if let Some(file) = self.file {
+            return discard_bytes(&mut self.stream).map(|()| file);
+        }
+        let mut file = tempfile::tempfile_in(temporary_directory)?;
+        io::copy(&mut BufReader::with_capacity(1 << 20, self.stream), &mut file)?;
+        Ok(file)
+    }
+}
+
+fn peek_signature(mut stream: ByteStream) -> io::Result<(Vec<u8>, ByteStream)> {
+    let mut signature = Vec::new();
+    stream.by_ref().take(6).read_to_end(&mut signature)?;
+    Ok((signature.clone(), Box::new(Cursor::new(signature).chain(stream))))
+}
+
+fn discard_bytes(stream: &mut ByteStream) -> io::Result<()> {
+    io::copy(&mut BufReader::with_capacity(1 << 20, stream), &mut io::sink()).map(drop)
+}

@@ -1,0 +1,23 @@
+//! File formats of bulk loads and exports: CSV, JSON Lines, Parquet, Arrow and SCIP.
+//!
+//! An [`Input`] is read sequentially into [`Chunk`]s, which is cheap. The chunks are then decoded
+//! into typed rows on any number of threads. This crate starts no thread itself.
+
+mod columnar;
+mod columns;
+mod csv;
+mod digest;
+mod input;
+mod json_lines;
+mod location;
+mod options;
+mod output;
+mod rows;
+pub mod scip;
+mod text;
+
+pub use digest::{InputDigest, PART_BYTES, PartId};
+pub use input::{Chunk, Input, InputReader, RowSink, Source};
+pub use location::Locator;
+pub use options::{Format, ReadOptions};
+pub use output::{TableWriter, WriteOptions, create_table_writer};

@@ -1,0 +1,65 @@
+//! The options of one input.
+
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// A file format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Format {
+    /// RFC 4180, with any one-byte delimiter.
+    Csv,
+    /// One JSON object per line.
+    Jsonl,
+    /// Apache Parquet.
+    Parquet,
+}
+
+impl Format {
+    /// Returns the file name extension, without the dot.
+    pub fn get_extension(self) -> &'static str {
+        match self {
+            Self::Csv => "csv",
+            Self::Jsonl => "jsonl",
+            Self::Parquet => "parquet",
+        }
+    }
+}
+
+impl FromStr for Format {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let mut formats = [Self::Csv, Self::Jsonl, Self::Parquet].into_iter();
+        let format = formats.find(|format| format.get_extension() == text);
+        format.ok_or_else(|| "expected csv, jsonl or parquet".to_owned())
+    }
+}
+
+/// How to read one input. The defaults read what an export writes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct ReadOptions {
+    /// By default the first bytes decide: `PAR1` is Parquet, `{` is JSON Lines, all else is CSV.
+    pub format: Option<Format>,
+    /// The WHATWG label of a text file's encoding. By default UTF-8, or what a byte-order mark names.
+    pub encoding: Option<String>,
+    /// The number of lines to ignore at the start of a text file.
+    pub skip_lines: u64,
+    /// Ignores the columns that the table does not have, instead of refusing the input.
+    pub ignore_unknown_columns: bool,
+    /// Reads a timestamp without an offset as UTC, instead of refusing it.
+    pub assume_utc: bool,
+    /// CSV: the field delimiter. By default the one of `,`, `;`, tab and `|` that the header uses.
+    pub delimiter: Option<char>,
+    /// CSV: there is no header, and the fields are the table's columns, key columns first.
+    pub no_header: bool,
+    /// CSV: unquoted text that means null, besides the empty field.
+    pub null_value: Option<String>,
+    /// CSV: removes the spaces around fields, outside their quotes.
+    pub trim: bool,
+    /// CSV: removes the apostrophe that an export with `escape_formulas` added.
+    pub escape_formulas: bool,
+}

@@ -1,0 +1,263 @@
+//! The rows that one document contributes to the graph.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use scip::symbol::is_local_symbol;
+use scip::types::occurrence::{Typed_enclosing_range, Typed_range};
+use scip::types::symbol_information::Kind;
+use scip::types::{
+    Document, MultiLineRange, Occurrence, SingleLineRange, SymbolInformation, SymbolRole,
+};
+use xxhash_rust::xxh3::xxh3_128;
+use zograph_graph::limits::MAX_ROW_BYTES;
+use zograph_graph::{Record, Value};
+
+use super::schema::ScipTable;
+use super::symbol::{SymbolNode, convert_optional_text};
+
+/// Longer documentation and signatures are truncated, so that both fit one row.
+const MAX_TEXT_BYTES: usize = MAX_ROW_BYTES / 4;
+
+/// One file, the edges that it owns, and their endpoints.
+///
+/// A file owns the edges that start at it, and the edges between symbols whose `file` is its path.
+/// Each of the latter starts at a symbol that the file defines or, in `Contains`, ends at one.
+#[derive(Debug)]
+pub struct FileGraph {
+    /// The `File` row. Its `content_hash` covers every other row.
+    pub file: Record,
+    /// The `Symbol` rows.
+    pub symbols: Vec<Record>,
+    /// The edges.
+    pub edges: Vec<(ScipTable, Record)>,
+}
+
+/// A zero-based line and column.
+type Position = (i32, i32);
+
+/// A half-open range of positions.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Span {
+    start: Position,
+    end: Position,
+}
+
+impl Span {
+    fn from_integers(integers: &[i32]) -> Result<Option<Self>, String> {
+        match *integers {
+            [] => Ok(None),
+            [line, column, end_column] => {
+                Ok(Some(Self { start: (line, column), end: (line, end_column) }))
+            }
+            [line, column, end_line, end_column] => {
+                Ok(Some(Self { start: (line, column), end: (end_line, end_column) }))
+            }
+            _ => Err(format!("a range has {} integers; expected 3 or 4", integers.len())),
+        }
+    }
+
+    fn from_single_line(range: &SingleLineRange) -> Self {
+        Self { start: (range.line, range.start_character), end: (range.line, range.end_character) }
+    }
+
+    fn from_multiple_lines(range: &MultiLineRange) -> Self {
+        let start = (range.start_line, range.start_character);
+        Self { start, end: (range.end_line, range.end_character) }
+    }
+}
+
+/// An occurrence of a global symbol. The order is that of the source text.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct GlobalOccurrence<'a> {
+    span: Span,
+    symbol: &'a str,
+    roles: i32,
+    body: Option<Span>,
+}
+
+impl<'a> GlobalOccurrence<'a> {
+    fn parse(occurrence: &'a Occurrence) -> Result<Self, String> {
+        let span = match &occurrence.typed_range {
+            Some(Typed_range::SingleLineRange(range)) => Some(Span::from_single_line(range)),
+            Some(Typed_range::MultiLineRange(range)) => Some(Span::from_multiple_lines(range)),
+            _ => Span::from_integers(&occurrence.range)?,
+        };
+        let body = match &occurrence.typed_enclosing_range {
+            Some(Typed_enclosing_range::SingleLineEnclosingRange(range)) => {
+                Some(Span::from_single_line(range))
+            }
+            Some(Typed_enclosing_range::MultiLineEnclosingRange(range)) => {
+                Some(Span::from_multiple_lines(range))
+            }
+            _ => Span::from_integers(&occurrence.enclosing_range)?,
+        };
+        let span = span.ok_or("an occurrence has no range")?;
+        Ok(Self { span, symbol: &occurrence.symbol, roles: occurrence.symbol_roles, body })
+    }
+
+    fn has_role(&self, role: SymbolRole) -> bool {
+        self.roles & role as i32 != 0
+    }
+}
+
+fn is_global_symbol(text: &str) -> bool {
+    !text.is_empty() && !is_local_symbol(text)
+}
+
+struct Mapper<'a> {
+    path: &'a str,
+    /// By the symbol's text in the index.
+    nodes: BTreeMap<&'a str, SymbolNode>,
+    descriptions: BTreeMap<&'a str, &'a SymbolInformation>,
+    /// Endpoints that do not occur in the document.
+    related_nodes: Vec<SymbolNode>,
+    edges: Vec<(ScipTable, Record)>,
+}
+
+pub(super) fn map_document(
+    repository: &str,
+    path: &str,
+    document: &Document,
+) -> Result<FileGraph, String> {
+    let global =
+        document.occurrences.iter().filter(|occurrence| is_global_symbol(&occurrence.symbol));
+    let occurrences = global.map(GlobalOccurrence::parse).collect::<Result<BTreeSet<_>, _>>()?;
+    let texts: BTreeSet<&str> = occurrences.iter().map(|occurrence| occurrence.symbol).collect();
+    let descriptions = document.symbols.iter().rev();
+    let mut mapper = Mapper {
+        path,
+        nodes: texts.into_iter().map(|text| (text, SymbolNode::parse(text))).collect(),
+        descriptions: descriptions.map(|information| (&*information.symbol, information)).collect(),
+        related_nodes: Vec::new(),
+        edges: Vec::new(),
+    };
+    mapper.add_occurrences(&occurrences);
+    mapper.add_calls(&occurrences);
+    mapper.add_hierarchy(&occurrences);
+
+    let nodes = mapper.nodes.values().chain(&mapper.related_nodes);
+    let nodes: BTreeMap<&str, &SymbolNode> = nodes.map(|node| (&*node.id, node)).collect();
+    let edges = mapper.edges.iter().map(|(table, edge)| (*table as u8, edge));
+    let content = postcard::to_vec(&(&document.language, edges.collect::<Vec<_>>()));
+    let content_hash = xxh3_128(&content.map_err(|error| error.to_string())?);
+    let file = Record::from_iter([
+        ("path", path.into()),
+        ("repository", repository.into()),
+        ("language", convert_optional_text(Some(&document.language))),
+        ("content_hash", format!("{content_hash:032x}").into()),
+    ]);
+    let symbols = nodes.into_values().map(SymbolNode::to_record).collect();
+    Ok(FileGraph { file, symbols, edges: mapper.edges })
+}
+
+impl<'a> Mapper<'a> {
+    fn add_occurrences(&mut self, occurrences: &BTreeSet<GlobalOccurrence<'a>>) {
+        let mut counts: BTreeMap<(ScipTable, &str), i64> = BTreeMap::new();
+        for occurrence in occurrences {
+            let is_definition = occurrence.has_role(SymbolRole::Definition);
+            let table = if is_definition { ScipTable::Defines } else { ScipTable::References };
+            let id = self.nodes[occurrence.symbol].id.as_str();
+            let count = counts.entry((table, id)).or_default();
+            let Span { start, end } = occurrence.span;
+            let mut fields: Vec<(&str, Value)> = vec![
+                ("from", self.path.into()),
+                ("to", id.into()),
+                ("ordinal", (*count).into()),
+                ("line", start.0.into()),
+                ("column", start.1.into()),
+                ("end_line", end.0.into()),
+                ("end_column", end.1.into()),
+                ("roles", occurrence.roles.into()),
+            ];
+            if let Some(body) = occurrence.body.filter(|_| is_definition) {
+                fields.extend([
+                    ("body_line", body.start.0.into()),
+                    ("body_end_line", body.end.0.into()),
+                ]);
+            }
+            if is_definition && *count == 0 {
+                let information = self.descriptions.get(occurrence.symbol);
+                fields.extend(
+                    information
+                        .into_iter()
+                        .flat_map(|information| describe_definition(information)),
+                );
+            }
+            *count += 1;
+            self.edges.push((table, Record::from_iter(fields)));
+        }
+    }
+
+    /// Attributes each reference to a function to the innermost definition around it.
+    fn add_calls(&mut self, occurrences: &BTreeSet<GlobalOccurrence<'a>>) {
+        let definitions =
+            occurrences.iter().filter(|occurrence| occurrence.has_role(SymbolRole::Definition));
+        let mut bodies: Vec<(Span, &str)> = definitions
+            .filter_map(|definition| Some((definition.body?, definition.symbol)))
+            .collect();
+        bodies.sort_by_key(|(body, _)| (body.start, Reverse(body.end)));
+        let mut bodies = bodies.into_iter().peekable();
+        let mut open_bodies = Vec::new();
+        let mut counts: BTreeMap<(&str, &str), i64> = BTreeMap::new();
+        for occurrence in occurrences {
+            let (callee, position) = (&self.nodes[occurrence.symbol], occurrence.span.start);
+            let is_use = !occurrence.has_role(SymbolRole::Definition)
+                && !occurrence.has_role(SymbolRole::Import);
+            open_bodies
+                .extend(std::iter::from_fn(|| bodies.next_if(|(body, _)| body.start <= position)));
+            while open_bodies.pop_if(|(body, _)| body.end <= position).is_some() {}
+            if let Some((_, caller)) = open_bodies.last().filter(|_| is_use && callee.is_callable())
+            {
+                *counts.entry((&self.nodes[caller].id, &callee.id)).or_default() += 1;
+            }
+        }
+        for ((caller, callee), count) in counts {
+            let edge = create_symbol_edge(caller, callee, self.path).with("count", count);
+            self.edges.push((ScipTable::Calls, edge));
+        }
+    }
+
+    fn add_hierarchy(&mut self, occurrences: &BTreeSet<GlobalOccurrence<'a>>) {
+        let definitions =
+            occurrences.iter().filter(|occurrence| occurrence.has_role(SymbolRole::Definition));
+        let mut edges = BTreeSet::new();
+        for text in definitions.map(|definition| definition.symbol).collect::<BTreeSet<_>>() {
+            let node = &self.nodes[text];
+            if let Some(parent) = node.find_parent() {
+                edges.insert((ScipTable::Contains, parent.id.clone(), node.id.clone()));
+                self.related_nodes.push(parent);
+            }
+            let relationships = self
+                .descriptions
+                .get(text)
+                .into_iter()
+                .flat_map(|information| &information.relationships);
+            for relationship in relationships {
+                if relationship.is_implementation && is_global_symbol(&relationship.symbol) {
+                    let base = SymbolNode::parse(&relationship.symbol);
+                    edges.insert((ScipTable::Implements, node.id.clone(), base.id.clone()));
+                    self.related_nodes.push(base);
+                }
+            }
+        }
+        for (table, from, to) in edges {
+            self.edges.push((table, create_symbol_edge(&from, &to, self.path)));
+        }
+    }
+}
+
+fn create_symbol_edge(from: &str, to: &str, path: &str) -> Record {
+    Record::from_iter([("from", from), ("to", to), ("file", path)])
+}
+
+fn describe_definition(information: &SymbolInformation) -> [(&'static str, Value); 3] {
+    let convert =
+        |text: &str| convert_optional_text(Some(&text[..text.floor_char_boundary(MAX_TEXT_BYTES)]));
+    let kind = information.kind.enum_value().ok().filter(|&kind| kind != Kind::UnspecifiedKind);
+    [
+        ("kind", kind.map(|kind| format!("{kind:?}").into()).unwrap_or_default()),
+        ("signature", convert(&information.signature_documentation.text)),
+        ("documentation", convert(&information.documentation.join("\n\n"))),
+    ]
+}

@@ -1,0 +1,10 @@
+//! Maps a SCIP code index to a graph of files and symbols. `docs/scip.md` describes the schema.
+
+mod index;
+mod mapping;
+mod schema;
+mod symbol;
+
+pub use index::{DocumentLocation, ScipIndex};
+pub use mapping::FileGraph;
+pub use schema::ScipTable;

@@ -1,0 +1,88 @@
+//! The key and the properties of a symbol.
+
+use scip::symbol::{SymbolFormatOptions, format_symbol_with, parse_symbol};
+use scip::types::Symbol;
+use scip::types::descriptor::Suffix;
+use xxhash_rust::xxh3::xxh3_128;
+use zograph_graph::limits::MAX_KEY_VALUE_BYTES;
+use zograph_graph::{Record, Value};
+
+/// A global symbol.
+pub(super) struct SymbolNode {
+    pub(super) id: String,
+    /// `None` if the text does not follow the symbol grammar, as happens with some indexers.
+    parsed: Option<Symbol>,
+}
+
+impl SymbolNode {
+    pub(super) fn parse(text: &str) -> Self {
+        match parse_symbol(text) {
+            Ok(symbol) if !symbol.descriptors.is_empty() => Self::from_symbol(symbol),
+            _ => Self { id: shorten_id(text.to_owned()), parsed: None },
+        }
+    }
+
+    /// The key omits the package version, so that references survive a release.
+    fn from_symbol(symbol: Symbol) -> Self {
+        let options = SymbolFormatOptions {
+            include_scheme: true,
+            include_package_manager: true,
+            include_package_name: true,
+            include_package_version: false,
+            include_descriptor: true,
+        };
+        Self { id: shorten_id(format_symbol_with(symbol.clone(), options)), parsed: Some(symbol) }
+    }
+
+    /// Returns the symbol without its last descriptor.
+    pub(super) fn find_parent(&self) -> Option<Self> {
+        let mut symbol = self.parsed.clone()?;
+        symbol.descriptors.pop();
+        (!symbol.descriptors.is_empty()).then(|| Self::from_symbol(symbol))
+    }
+
+    fn get_kind(&self) -> Option<&'static str> {
+        Some(match self.parsed.as_ref()?.descriptors.last()?.suffix.enum_value().ok()? {
+            Suffix::Namespace | Suffix::Package => "namespace",
+            Suffix::Type => "type",
+            Suffix::Term => "term",
+            Suffix::Method => "method",
+            Suffix::TypeParameter => "type_parameter",
+            Suffix::Parameter => "parameter",
+            Suffix::Meta => "meta",
+            Suffix::Macro => "macro",
+            Suffix::Local | Suffix::UnspecifiedSuffix => return None,
+        })
+    }
+
+    pub(super) fn is_callable(&self) -> bool {
+        matches!(self.get_kind(), Some("method" | "macro"))
+    }
+
+    pub(super) fn to_record(&self) -> Record {
+        let symbol = self.parsed.as_ref();
+        let name = symbol.and_then(|symbol| symbol.descriptors.last()).map(|last| &last.name);
+        let name = name.map(|name| &name[..name.floor_char_boundary(MAX_KEY_VALUE_BYTES)]);
+        let package = symbol.map(|symbol| symbol.package.name.as_str());
+        Record::from_iter([
+            ("id", self.id.as_str().into()),
+            ("name", convert_optional_text(name)),
+            ("kind", convert_optional_text(self.get_kind())),
+            ("package", convert_optional_text(package)),
+        ])
+    }
+}
+
+/// SCIP writes an absent string as the empty one.
+pub(super) fn convert_optional_text(text: Option<&str>) -> Value {
+    text.filter(|text| !text.is_empty()).map(Value::from).unwrap_or_default()
+}
+
+/// Replaces the end of an ID that exceeds the key limit with a hash of the whole ID.
+fn shorten_id(id: String) -> String {
+    if id.len() <= MAX_KEY_VALUE_BYTES {
+        return id;
+    }
+    let suffix = format!("...{:032x}", xxh3_128(id.as_bytes()));
+    format!("{}{suffix}", &id[..id.floor_char_boundary(MAX_KEY_VALUE_BYTES - suffix.len())])
+}

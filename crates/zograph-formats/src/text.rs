@@ -1,0 +1,163 @@
+//! Splits a text stream at record boundaries, and counts its lines.
+
+use std::io::Read;
+
+use encoding_rs::{Encoding, UTF_8};
+use encoding_rs_io::DecodeReaderBytesBuilder;
+use zograph_commit::{Error, ErrorCode, Result};
+
+use crate::columns::Target;
+use crate::input::ByteStream;
+use crate::location::{Locator, invalid_request, quote_excerpt};
+
+/// The longest record. It holds the largest row even if JSON escapes every byte of it.
+const MAX_RECORD_BYTES: usize = 8 << 20;
+const MIN_READ_BYTES: usize = 8 << 10;
+
+/// Whole records.
+pub(crate) struct TextChunk {
+    bytes: Vec<u8>,
+    pub(crate) first_line_number: u64,
+    pub(crate) terminator: u8,
+}
+
+impl TextChunk {
+    pub(crate) fn get_text(&self, locator: &Locator) -> Result<&str> {
+        str::from_utf8(&self.bytes).map_err(|error| {
+            let offset = error.valid_up_to();
+            let line_count = memchr::memchr_iter(self.terminator, &self.bytes[..offset]).count();
+            let message = format!(
+                "byte 0x{:02x} is not valid UTF-8; name the file's encoding, as in \
+                 --encoding windows-1252",
+                self.bytes[offset]
+            );
+            let line_number = self.first_line_number + line_count as u64;
+            locator.locate_error(line_number, invalid_request(message))
+        })
+    }
+}
+
+pub(crate) struct TextReader {
+    stream: ByteStream,
+    locator: Locator,
+    buffer: Vec<u8>,
+    /// The start of the unread bytes in `buffer`.
+    offset: usize,
+    is_at_end: bool,
+    /// The number of the line at `offset`.
+    pub(crate) line_number: u64,
+    /// A line feed, unless the first line ends with a carriage return alone.
+    pub(crate) terminator: u8,
+}
+
+impl TextReader {
+    /// Positions the reader after the skipped lines and any blank lines that follow them.
+    pub(crate) fn open(stream: ByteStream, target: &Target) -> Result<Self> {
+        let Target { locator, options, .. } = target;
+        let encoding = options.encoding.as_deref().map(|label| {
+            Encoding::for_label_no_replacement(label.as_bytes()).ok_or_else(|| {
+                locator.reject_input(format!("unknown encoding {}", quote_excerpt(label)))
+            })
+        });
+        // UTF-8 passes through, because the decoder would replace invalid bytes silently.
+        let stream = DecodeReaderBytesBuilder::new()
+            .encoding(encoding.transpose()?.filter(|&encoding| encoding != UTF_8))
+            .utf8_passthru(true)
+            .strip_bom(true)
+            .build(stream);
+        let mut reader = Self {
+            stream: Box::new(stream),
+            locator: locator.clone(),
+            buffer: Vec::new(),
+            offset: 0,
+            is_at_end: false,
+            line_number: 1,
+            terminator: b'\n',
+        };
+        let length = reader.find_end(0, |bytes| {
+            let start = memchr::memchr2(b'\n', b'\r', bytes)?;
+            Some(start + bytes[start..].iter().position(|&byte| byte != b'\r')? + 1)
+        })?;
+        if reader.buffer[..length].contains(&b'\r') && reader.buffer[length - 1] != b'\n' {
+            reader.terminator = b'\r';
+        }
+        loop {
+            let is_skipped = reader.line_number <= options.skip_lines;
+            let line = reader.peek_line()?;
+            if line.is_empty() || !(is_skipped || line.trim_ascii().is_empty()) {
+                return Ok(reader);
+            }
+            reader.skip_line()?;
+        }
+    }
+
+    /// Returns the next line with its terminator; nothing at the end of the stream.
+    pub(crate) fn peek_line(&mut self) -> Result<&[u8]> {
+        let terminator = self.terminator;
+        let length = self.find_end(0, |bytes| Some(memchr::memchr(terminator, bytes)? + 1))?;
+        Ok(&self.buffer[self.offset..][..length])
+    }
+
+    pub(crate) fn skip_line(&mut self) -> Result<()> {
+        self.offset += self.peek_line()?.len();
+        self.line_number += 1;
+        Ok(())
+    }
+
+    /// Returns the next records. `find_boundary` gets about `target_bytes` that start with a record,
+    /// and returns the end of a complete record in them, or `None` to get more.
+    pub(crate) fn read_chunk(
+        &mut self,
+        target_bytes: usize,
+        find_boundary: impl Fn(&[u8]) -> Option<usize>,
+    ) -> Result<Option<TextChunk>> {
+        let length = self.find_end(target_bytes, find_boundary)?;
+        if length == 0 {
+            return Ok(None);
+        }
+        let remainder = self.buffer.split_off(self.offset + length);
+        let mut bytes = std::mem::replace(&mut self.buffer, remainder);
+        bytes.drain(..std::mem::take(&mut self.offset));
+        let first_line_number = self.line_number;
+        self.line_number += memchr::memchr_iter(self.terminator, &bytes).count() as u64;
+        Ok(Some(TextChunk { bytes, first_line_number, terminator: self.terminator }))
+    }
+
+    /// Returns a length of the unread bytes that `find_boundary` accepts, or all at the end.
+    fn find_end(
+        &mut self,
+        mut window_bytes: usize,
+        find_boundary: impl Fn(&[u8]) -> Option<usize>,
+    ) -> Result<usize> {
+        loop {
+            self.fill_buffer(window_bytes)?;
+            let unread = &self.buffer[self.offset..];
+            if let Some(length) = find_boundary(&unread[..window_bytes.min(unread.len())]) {
+                return Ok(length);
+            } else if self.is_at_end && unread.len() <= window_bytes {
+                return Ok(unread.len());
+            } else if window_bytes >= MAX_RECORD_BYTES {
+                let message = format!(
+                    "the record is longer than the limit of {MAX_RECORD_BYTES} bytes; a closing \
+                     quote or the line breaks may be missing"
+                );
+                let error = Error::new(ErrorCode::LimitExceeded, message);
+                return Err(self.locator.locate_error(self.line_number, error));
+            }
+            window_bytes = (window_bytes * 2).clamp(256, MAX_RECORD_BYTES);
+        }
+    }
+
+    /// Reads until `byte_count` bytes are unread, or the stream ends.
+    fn fill_buffer(&mut self, byte_count: usize) -> Result<()> {
+        let missing_bytes = byte_count.saturating_sub(self.buffer.len() - self.offset);
+        if missing_bytes > 0 && !self.is_at_end {
+            self.buffer.drain(..std::mem::take(&mut self.offset));
+            let limit = missing_bytes.max(MIN_READ_BYTES);
+            self.buffer.reserve_exact(limit);
+            let result = self.stream.by_ref().take(limit as u64).read_to_end(&mut self.buffer);
+            self.is_at_end = result.map_err(|error| self.locator.reject_input(error))? < limit;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,72 @@
+use arrow_array::types::Int8Type;
+use arrow_array::{
+    ArrayRef, DictionaryArray, Float64Array, Int32Array, Int64Array, RecordBatch, StringArray,
+    TimestampNanosecondArray, UInt64Array,
+};
+use parquet::arrow::ArrowWriter;
+use parquet::file::properties::WriterProperties;
+use zograph_graph::Value;
+
+use crate::*;
+
+fn create_batch(values: ArrayRef) -> RecordBatch {
+    let keys = Int32Array::from_iter_values(0..values.len() as i32);
+    RecordBatch::try_from_iter([("value", values), ("key", Arc::new(keys))]).unwrap()
+}
+
+fn encode_parquet(batch: &RecordBatch) -> Vec<u8> {
+    let properties = WriterProperties::builder().set_max_row_group_row_count(Some(7)).build();
+    let mut writer = ArrowWriter::try_new(Vec::new(), batch.schema(), Some(properties)).unwrap();
+    writer.write(batch).unwrap();
+    writer.into_inner().unwrap()
+}
+
+/// Reads `values` as Arrow and as Parquet, which must agree.
+fn read_column(type_name: &str, values: impl arrow_array::Array + 'static) -> Result<Vec<Row>> {
+    let table = define_table(&[("key", "int64"), ("value", type_name)]);
+    let batch = create_batch(Arc::new(values));
+    let from_parquet =
+        read_rows(&table, create_input(encode_parquet(&batch), ReadOptions::default()));
+    let source = Source::Arrow(Box::new([Ok(batch)].into_iter()));
+    assert_eq!(read_rows(&table, Input::new("input", source)), from_parquet);
+    from_parquet
+}
+
+#[test]
+fn exact_conversions_are_applied() {
+    let dictionary: DictionaryArray<Int8Type> = [Some("x"), None].into_iter().collect();
+    let rows = read_column("string?", dictionary).unwrap();
+    assert_eq!(rows, [vec![0.into(), "x".into()], vec![1.into(), Value::Null]]);
+    assert_eq!(read_column("float64", Int64Array::from(vec![3])).unwrap()[0][1], 3.0.into());
+    assert_eq!(
+        read_column("date", StringArray::from(vec!["1970-01-02"])).unwrap()[0][1],
+        Value::Date(1)
+    );
+    let times = TimestampNanosecondArray::from(vec![-2_000]).with_timezone("+02:00");
+    assert_eq!(read_column("timestamp", times).unwrap()[0][1], Value::Timestamp(-2));
+}
+
+#[test]
+fn lossy_conversions_name_the_row() {
+    let integers = UInt64Array::from_iter_values((0..500).chain([u64::MAX]));
+    assert_refused(read_column("int64", integers), &["row 501", "range of int64"]);
+    assert_refused(
+        read_column("int64", Float64Array::from(vec![1.5])),
+        &["row 1", "expected int64"],
+    );
+    assert_refused(read_column("string", Int64Array::from(vec![1])), &["expected string"]);
+    assert_refused(read_column("int64", Int64Array::from(vec![None])), &["required"]);
+    let times = TimestampNanosecondArray::from(vec![1]);
+    assert_refused(read_column("timestamp", times.clone()), &["--assume-utc"]);
+    assert_refused(read_column("timestamp", times.with_timezone("UTC")), &["whole microseconds"]);
+}
+
+#[test]
+fn a_truncated_parquet_file_is_refused() {
+    let table = define_table(&[("key", "int64"), ("value", "int64")]);
+    let bytes = encode_parquet(&create_batch(Arc::new(Int64Array::from_iter_values(0..20))));
+    for length in (4..bytes.len()).step_by(13) {
+        let input = create_input(&bytes[..length], ReadOptions::default());
+        assert_refused(read_rows(&table, input), &["not valid Parquet"]);
+    }
+}

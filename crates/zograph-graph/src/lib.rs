@@ -24,17 +24,3 @@ pub use row::Row;
 pub use schema::{ColumnDefinition, Schema, TableDefinition, TableKind};
 pub use table::{ColumnId, ColumnSchema, Direction, Endpoints, TableId, TableSchema};
 pub use value::Value;
-
-// Placeholders until the table crate exists.
-extern crate self as zograph_table;
-#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
-pub struct TreeId(pub u64);
-pub struct KeyRange {
-    pub start: bytes::Bytes,
-    pub end: Option<bytes::Bytes>,
-}
-impl KeyRange {
-    pub fn with_prefix(_: &[u8]) -> Self {
-        unimplemented!()
-    }
-}

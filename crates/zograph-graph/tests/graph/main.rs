@@ -1,0 +1,5 @@
+//! Tests of the data model.
+#![allow(clippy::unwrap_used)]
+
+mod encoding;
+mod values;

@@ -1,0 +1,75 @@
+//! The payloads that a write sends to the committer, and their evaluation there.
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use zograph_commit::{Error, ErrorCode, Evaluator, Result, Transaction};
+
+use crate::{CommitKind, branches, history::CommitDetails, load, maintenance, query};
+
+/// The first byte of a payload, which selects the module that evaluates the rest.
+#[derive(Clone, Copy)]
+pub(crate) enum PayloadKind {
+    Mutations = 1,
+    Query = 2,
+    Load = 3,
+    Branches = 4,
+    Maintenance = 5,
+}
+
+impl PayloadKind {
+    const ALL: [Self; 5] =
+        [Self::Mutations, Self::Query, Self::Load, Self::Branches, Self::Maintenance];
+
+    /// Encodes `body` as a payload of this kind.
+    pub(crate) fn encode_payload(self, body: &impl Serialize) -> Result<Bytes> {
+        let mut payload = vec![self as u8];
+        postcard::to_extend(body, &mut payload).map_err(|error| {
+            Error::new(ErrorCode::InvalidRequest, format!("cannot encode the request: {error}"))
+        })?;
+        Ok(payload.into())
+    }
+}
+
+/// Decodes the body of a payload from [`PayloadKind::encode_payload`].
+pub(crate) fn decode_payload<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<T> {
+    postcard::from_bytes(body).map_err(|error| {
+        Error::new(ErrorCode::InvalidRequest, format!("cannot decode the request: {error}"))
+    })
+}
+
+/// Evaluates the writes of a [`Database`](crate::Database) in the committer of their branch.
+#[derive(Clone, Copy, Debug)]
+pub struct PayloadEvaluator;
+
+#[async_trait]
+impl Evaluator for PayloadEvaluator {
+    async fn evaluate(&self, payload: &Bytes, transaction: &mut Transaction) -> Result<Bytes> {
+        let kind =
+            PayloadKind::ALL.into_iter().find(|kind| payload.first() == Some(&(*kind as u8)));
+        // The rarer kinds are boxed to keep the future of a small commit small.
+        match kind {
+            Some(PayloadKind::Mutations) => {
+                let tables = zograph_graph::evaluate_batch(&payload[1..], transaction).await?;
+                CommitDetails::new(CommitKind::Commit, tables).attach(transaction)?;
+                Ok(Bytes::new())
+            }
+            Some(PayloadKind::Query) => {
+                Box::pin(query::evaluate(payload.slice(1..), transaction)).await
+            }
+            Some(PayloadKind::Load) => {
+                Box::pin(load::evaluate(payload.slice(1..), transaction)).await
+            }
+            Some(PayloadKind::Branches) => {
+                Box::pin(branches::evaluate(payload.slice(1..), transaction)).await
+            }
+            Some(PayloadKind::Maintenance) => {
+                Box::pin(maintenance::evaluate(payload.slice(1..), transaction)).await
+            }
+            None => Err(Error::new(
+                ErrorCode::InvalidRequest,
+                "the committer runs a release that does not know this kind of write",
+            )),
+        }
+    }
+}

@@ -1,0 +1,232 @@
+//! Reads of rows and of table definitions.
+
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use bytes::Bytes;
+use zograph_commit::{Error, ErrorCode, Result, Snapshot};
+use zograph_graph::{Direction, Row, Schema, TableSchema, Value, run_concurrently};
+use zograph_table::{KeyRange, Layer, ScanOptions, TreeId};
+
+use crate::{
+    Database, IndexInfo, ReadOperation, ReadRequest, ReadResponse, ReadResult, TableInfo,
+    TablesRequest, TablesResponse,
+    cursor::{decode_cursor, encode_cursor},
+    limits::{
+        DEFAULT_ROW_PAGE_LENGTH, MAX_READ_OPERATION_COUNT, MAX_RESPONSE_BYTES, resolve_page_length,
+    },
+};
+
+/// The version of a paged read, and the last key that it returned.
+type PagePosition = (u64, Bytes);
+
+impl ReadOperation {
+    /// Identifies the pages of this read, whatever their `limit`.
+    fn get_cursor_scope<'a>(&'a self, branch: &'a str) -> impl serde::Serialize + Sync {
+        match self {
+            Self::Get { table, .. } | Self::Scan { table, .. } => (branch, table, &None, &None),
+            Self::Edges { table, from, to, .. } => (branch, table, from, to),
+        }
+    }
+
+    fn decode_position(&self, branch: &str) -> Result<Option<PagePosition>> {
+        let (Self::Edges { cursor, .. } | Self::Scan { cursor, .. }) = self else {
+            return Ok(None);
+        };
+        decode_cursor(&self.get_cursor_scope(branch), cursor.as_deref())
+    }
+}
+
+/// Estimates the memory of `row` in a response.
+pub(crate) fn estimate_row_bytes(row: &[Value]) -> usize {
+    let estimate = |value: &Value| match value {
+        Value::String(text) => text.len(),
+        Value::Bytes(bytes) => bytes.len(),
+        Value::List(elements) => estimate_row_bytes(elements),
+        _ => 0,
+    };
+    row.iter().map(|value| 56 + estimate(value)).sum()
+}
+
+/// Fails unless the branch `name` exists at the version of `snapshot`.
+pub(crate) fn require_live(snapshot: &Snapshot, name: &str) -> Result<()> {
+    if snapshot.is_live() {
+        return Ok(());
+    }
+    let message = format!("branch {name:?} does not exist at version {}", snapshot.version());
+    Err(Error::new(ErrorCode::NotFound, message))
+}
+
+/// The state that the operations of one read share.
+struct Reader<'a> {
+    request: &'a ReadRequest,
+    snapshot: &'a Snapshot,
+    schema: &'a Schema,
+    response_bytes: AtomicUsize,
+}
+
+impl Reader<'_> {
+    async fn read(
+        &self,
+        operation: &ReadOperation,
+        position: Option<&PagePosition>,
+    ) -> Result<ReadResult> {
+        let (table, direction, range, limit) = match operation {
+            ReadOperation::Get { table, key } => {
+                let table = self.schema.get_table(table)?;
+                let key = table.convert_key(key.clone())?;
+                let cell = self.snapshot.get(table.get_primary_tree(), &key).await?;
+                let mut rows = Vec::new();
+                if let Some(value) = cell.and_then(|cell| cell.value) {
+                    let (row, _) = self.decode_row(table, Direction::Outgoing, &key, &value)?;
+                    rows.push(table.to_record(row));
+                }
+                return Ok(ReadResult { rows, next_cursor: None });
+            }
+            ReadOperation::Edges { table, from, to, limit, .. } => {
+                let table = self.schema.get_table(table)?;
+                let (direction, prefix) = table.convert_edge_prefix(from.clone(), to.clone())?;
+                (table, direction, KeyRange::with_prefix(&prefix), limit)
+            }
+            ReadOperation::Scan { table, limit, .. } => {
+                (self.schema.get_table(table)?, Direction::Outgoing, KeyRange::all(), limit)
+            }
+        };
+        let limit = resolve_page_length(*limit, DEFAULT_ROW_PAGE_LENGTH)?;
+        let range = match position {
+            Some((_, last_key)) => range.after(last_key),
+            None => range,
+        };
+        let options = ScanOptions { limit_hint: Some(limit + 1), ..ScanOptions::default() };
+        let mut scanner = self.snapshot.scan(table.get_tree(direction), range, options);
+        // Equal shares keep the page boundaries independent of the order in which reads complete.
+        let max_page_bytes = MAX_RESPONSE_BYTES / self.request.requests.len();
+        let (mut rows, mut page_bytes, mut last_key) = (Vec::new(), 0, Bytes::new());
+        while let Some(entry) = scanner.next().await? {
+            if rows.len() == limit || page_bytes >= max_page_bytes {
+                let scope = operation.get_cursor_scope(&self.request.branch);
+                let cursor = encode_cursor(&scope, &(self.snapshot.version(), last_key))?;
+                return Ok(ReadResult { rows, next_cursor: Some(cursor) });
+            }
+            let value = entry.value.unwrap_or_default();
+            let (row, row_bytes) = self.decode_row(table, direction, &entry.key, &value)?;
+            rows.push(table.to_record(row));
+            page_bytes += row_bytes;
+            last_key = entry.key;
+        }
+        Ok(ReadResult { rows, next_cursor: None })
+    }
+
+    /// Decodes a row and counts its size. Every operation may pass its share by one row, so the
+    /// total has a limit of its own.
+    fn decode_row(
+        &self,
+        table: &TableSchema,
+        direction: Direction,
+        key: &[u8],
+        value: &[u8],
+    ) -> Result<(Row, usize)> {
+        let row = table.decode_row(direction, key, value)?;
+        let row_bytes = estimate_row_bytes(&row);
+        if self.response_bytes.fetch_add(row_bytes, Ordering::Relaxed) > 2 * MAX_RESPONSE_BYTES {
+            let message = format!(
+                "the rows of the response exceed {} bytes; send fewer `requests`",
+                2 * MAX_RESPONSE_BYTES
+            );
+            return Err(Error::new(ErrorCode::LimitExceeded, message));
+        }
+        Ok((row, row_bytes))
+    }
+}
+
+impl Database {
+    /// Runs the reads of `request` on one snapshot.
+    pub async fn read(&self, request: ReadRequest) -> Result<ReadResponse> {
+        let operation_count = request.requests.len();
+        if operation_count > MAX_READ_OPERATION_COUNT {
+            let message = format!(
+                "`requests` has {operation_count} elements; the limit is {MAX_READ_OPERATION_COUNT}"
+            );
+            return Err(Error::new(ErrorCode::LimitExceeded, message));
+        }
+        let branch = self.get_branch(&request.branch)?;
+        let tag = request.tag.as_deref();
+        let mut version = self.resolve_version(&request.branch, request.version, tag).await?;
+        let mut positions = Vec::with_capacity(operation_count);
+        for operation in &request.requests {
+            let position = operation.decode_position(&request.branch)?;
+            if let Some((cursor_version, _)) = position {
+                let version = *version.get_or_insert(cursor_version);
+                if version != cursor_version {
+                    let message = format!(
+                        "`cursor` reads version {cursor_version}, but the request reads version {version}"
+                    );
+                    return Err(Error::new(ErrorCode::InvalidRequest, message));
+                }
+            }
+            positions.push(position);
+        }
+        let (request, positions) = (&request, &positions);
+        let read_snapshot = |snapshot: Snapshot| async move {
+            require_live(&snapshot, &request.branch)?;
+            let schema = Schema::read_snapshot(&snapshot).await?;
+            let response_bytes = AtomicUsize::new(0);
+            let reader = Reader { request, snapshot: &snapshot, schema: &schema, response_bytes };
+            let reads = (0..operation_count)
+                .map(|index| reader.read(&request.requests[index], positions[index].as_ref()));
+            Ok(ReadResponse {
+                version: snapshot.version(),
+                results: run_concurrently(reads).await?,
+            })
+        };
+        branch.read(version, read_snapshot).await
+    }
+
+    /// Lists the tables of a branch with their definitions and storage.
+    pub async fn list_tables(&self, request: TablesRequest) -> Result<TablesResponse> {
+        let branch = self.get_branch(&request.branch)?;
+        let snapshot = branch.get_exact_snapshot(request.version).await?;
+        require_live(&snapshot, &request.branch)?;
+        let schema = Schema::read_snapshot(&snapshot).await?;
+        let mut tables = Vec::new();
+        for table in schema.list_tables() {
+            tables.push(describe_table(&snapshot, &schema, table).await?);
+        }
+        Ok(TablesResponse { version: snapshot.version(), tables })
+    }
+}
+
+/// Lists the runs of `tree`, newest first.
+pub(crate) fn list_runs(snapshot: &Snapshot, tree: TreeId) -> Vec<&zograph_table::Run> {
+    let layers = snapshot.get_layers(tree).iter();
+    layers.filter_map(|layer| if let Layer::Run(run) = layer { Some(run) } else { None }).collect()
+}
+
+async fn describe_table(
+    snapshot: &Snapshot,
+    schema: &Schema,
+    table: &TableSchema,
+) -> Result<TableInfo> {
+    let definition = schema.describe_table(table)?;
+    let indexes = table.indexes.iter().map(|index| {
+        let positions = index.columns.iter().filter_map(|id| table.find_column_by_id(*id));
+        let columns = positions.map(|position| table.columns[position].name.to_string()).collect();
+        IndexInfo { name: index.name.clone(), columns, state: index.state }
+    });
+    let indexes = indexes.collect();
+    let version = table.read_change_version(snapshot).await?;
+    let primary_runs = list_runs(snapshot, table.get_primary_tree());
+    let runs = table.list_trees().into_iter().flat_map(|tree| list_runs(snapshot, tree));
+    Ok(TableInfo {
+        name: definition.table,
+        kind: definition.kind,
+        primary_key: definition.primary_key,
+        from: definition.from,
+        to: definition.to,
+        key_columns: table.is_edge().then_some(definition.key_columns),
+        columns: definition.columns,
+        indexes,
+        version,
+        fragment_count: primary_runs.iter().map(|run| run.fragment_count() as u64).sum(),
+        stored_bytes: runs.map(|run| run.stored_bytes()).sum(),
+    })
+}

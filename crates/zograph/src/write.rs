@@ -1,0 +1,99 @@
+//! Commits, and the path that every kind of write takes to the committer.
+
+use bytes::Bytes;
+use zograph_commit::{Error, ErrorCode, JobId, Result, Write};
+use zograph_graph::MutationBatch;
+
+use crate::{
+    CommitRequest, Database, WriteResponse, WriteStatus, WriteStatusRequest,
+    limits::MAX_PAYLOAD_BYTES, payload::PayloadKind,
+};
+
+/// Everything about a write except its payload.
+#[derive(Clone, Default)]
+pub(crate) struct WriteOptions {
+    pub(crate) branch: String,
+    /// Generated if absent.
+    pub(crate) write_id: Option<String>,
+    pub(crate) message: Option<String>,
+    /// Identifies the client's request, `message` aside; see [`compute_digest`].
+    pub(crate) digest: [u8; 16],
+    pub(crate) job: Option<JobId>,
+    pub(crate) creates_branch: bool,
+}
+
+/// Hashes the canonical encoding of a request, which must start with its [`PayloadKind`].
+pub(crate) fn compute_digest(request: &[u8]) -> [u8; 16] {
+    let mut digest = [0; 16];
+    digest.copy_from_slice(&blake3::hash(request).as_bytes()[..16]);
+    digest
+}
+
+impl CommitRequest {
+    /// Encodes the guards and mutations as the payload that
+    /// [`PayloadEvaluator`](crate::PayloadEvaluator) takes. Requests that differ only in the order
+    /// of fields or in omitted defaults have equal payloads.
+    pub fn into_payload(self) -> Result<Bytes> {
+        let Self { expected_version, preconditions, mutations, .. } = self;
+        let mut payload = Vec::with_capacity(mutations.len().min(1_000) * 192 + 16);
+        payload.push(PayloadKind::Mutations as u8);
+        MutationBatch { expected_version, preconditions, mutations }.encode(&mut payload)?;
+        Ok(payload.into())
+    }
+}
+
+impl Database {
+    /// Applies the mutations of `request` as one commit.
+    pub async fn commit(&self, mut request: CommitRequest) -> Result<WriteResponse> {
+        let branch = std::mem::take(&mut request.branch);
+        let (write_id, message) = (request.write_id.take(), request.message.take());
+        let payload = request.into_payload()?;
+        let digest = compute_digest(&payload);
+        let options = WriteOptions { branch, write_id, message, digest, ..WriteOptions::default() };
+        Ok(self.submit_write(options, payload).await?.0)
+    }
+
+    /// Decides whether a write ID is committed. If it is not, it never will be.
+    pub async fn get_write_status(&self, request: WriteStatusRequest) -> Result<WriteStatus> {
+        let branch = self.get_branch(&request.branch)?;
+        let version = branch.resolve_write(&request.write_id, request.cancel).await?;
+        Ok(version.map_or(WriteStatus::NotCommitted, |version| WriteStatus::Committed { version }))
+    }
+
+    /// Returns a random write ID of 128 bits.
+    pub fn generate_write_id(&self) -> String {
+        let runtime = self.store().runtime();
+        format!("{:016x}{:016x}", runtime.generate_u64(), runtime.generate_u64())
+    }
+
+    /// Commits `payload`, and returns the receipt and the evaluator's result.
+    pub(crate) async fn submit_write(
+        &self,
+        options: WriteOptions,
+        payload: Bytes,
+    ) -> Result<(WriteResponse, Bytes)> {
+        if payload.len() > MAX_PAYLOAD_BYTES {
+            let message = format!(
+                "the encoded write has {} bytes; the limit is {MAX_PAYLOAD_BYTES}",
+                payload.len()
+            );
+            return Err(Error::new(ErrorCode::LimitExceeded, message));
+        }
+        let WriteOptions { branch, write_id, message, digest, job, creates_branch } = options;
+        let write_id = write_id.unwrap_or_else(|| self.generate_write_id());
+        let author = self.author().map(str::to_owned);
+        let write = Write {
+            write_id: write_id.clone(),
+            digest,
+            author,
+            message,
+            payload,
+            creates_branch,
+            job,
+        };
+        let receipt = self.get_branch(&branch)?.write(write).await?;
+        let response =
+            WriteResponse { version: receipt.version, write_id, replayed: receipt.replayed };
+        Ok((response, receipt.result))
+    }
+}

@@ -24,6 +24,7 @@ pub use cache::CacheStatistics;
 pub use entry::{Cell, Entry, KeyRange, Layer, TreeId};
 pub use file_id::{FileId, FileKind, FileNamer, OwnerId};
 pub use memtable::Memtable;
+pub use merge::TombstonePolicy;
 pub use run::{Run, RunId};
 pub use scan::{ScanOptions, Scanner};
 pub use table_store::{TableOptions, TableStore};

@@ -6,6 +6,7 @@ use std::task::{Context, Poll, Waker};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 
+use crate::entry::RowRef;
 use crate::format::describe_write_failure;
 use crate::run::{ManifestEntry, ManifestLocation};
 use crate::scan::{Cursor, Merger, ReadPolicy};
@@ -20,11 +21,32 @@ const METADATA_CONCURRENCY: usize = 32;
 /// Split keys are chosen among this many samples per part and run.
 const SAMPLES_PER_PART: u64 = 32;
 
+/// Which tombstones a merge leaves out. Dropping one is correct only if no layer beneath the
+/// inputs has its key. `true` converts to dropping all, `false` to keeping all.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TombstonePolicy {
+    Keep,
+    /// Drops those up to this version, and keeps newer ones for `changed_after` scans.
+    DropUpTo(u64),
+}
+
+impl From<bool> for TombstonePolicy {
+    fn from(drop_tombstones: bool) -> Self {
+        if drop_tombstones { Self::DropUpTo(u64::MAX) } else { Self::Keep }
+    }
+}
+
+impl TombstonePolicy {
+    fn drops_row(self, row: RowRef<'_>) -> bool {
+        row.value.is_none() && matches!(self, Self::DropUpTo(version) if row.version <= version)
+    }
+}
+
 /// The merge of one key range.
 struct MergePart {
     merger: Merger,
     writer: RunWriter,
-    drop_tombstones: bool,
+    tombstones: TombstonePolicy,
 }
 
 impl MergePart {
@@ -34,7 +56,7 @@ impl MergePart {
         for _ in 0..STEP_ROW_COUNT {
             match self.merger.poll_row(&mut context)? {
                 Poll::Ready(None) => return Ok(true),
-                Poll::Ready(Some(row)) if self.drop_tombstones && row.value.is_none() => {}
+                Poll::Ready(Some(row)) if self.tombstones.drops_row(row) => {}
                 Poll::Ready(Some(row)) if !self.writer.has_upload_backlog() => {
                     self.writer.push_row(row)?;
                 }
@@ -71,9 +93,10 @@ impl TableStore {
         namer: &FileNamer,
         runs: &[Run],
         range: KeyRange,
-        drop_tombstones: bool,
+        tombstones: impl Into<TombstonePolicy>,
         parallelism: usize,
     ) -> Result<Option<Run>> {
+        let tombstones = tombstones.into();
         let row_count: u64 = runs.iter().map(Run::row_count).sum();
         let stored_bytes: u64 = runs.iter().map(Run::stored_bytes).sum();
         let fragment_rows = self.0.options.fragment_rows;
@@ -100,7 +123,7 @@ impl TableStore {
             });
             let merger = Merger::new(cursors.collect());
             let writer = self.create_filling_writer(namer, fill_bytes);
-            let part = MergePart { merger, writer, drop_tombstones }.write_fragments(self.clone());
+            let part = MergePart { merger, writer, tombstones }.write_fragments(self.clone());
             self.runtime().spawn(async move { part.await.map(|it| (part_index, it)) })
         };
         let mut parts: Vec<_> = stream::iter(ranges.into_iter().enumerate())

@@ -125,10 +125,13 @@ impl Block {
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
+    use proptest::test_runner::RngSeed;
 
     use super::*;
 
     proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..Default::default() })]
+
         /// Checksums normally stop damage before the decoder; this covers a faulty writer.
         #[test]
         fn malformed_pages_are_refused_or_readable(

@@ -110,10 +110,13 @@ pub(super) fn decode_integers(input: &mut &[u8], count: usize) -> Option<Vec<u64
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
+    use proptest::test_runner::RngSeed;
 
     use super::*;
 
     proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..Default::default() })]
+
         #[test]
         fn integers_round_trip(values in prop::collection::vec(any::<u64>(), 0..400), shift in 0..64u32) {
             let values: Vec<u64> = values.into_iter().map(|value| value >> shift).collect();

@@ -1,0 +1,9 @@
+//! Tests of the public interface, against a `BTreeMap` model and a store that counts requests.
+#![allow(clippy::unwrap_used)]
+
+mod damage;
+mod fixture;
+mod memtable;
+mod model;
+mod requests;
+mod runs;

@@ -1,0 +1,228 @@
+//! Calls of the HTTP API that are retried on other servers until they are decided.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use bytes::Bytes;
+use hyper::Method;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+use crate::cluster::Cluster;
+use crate::http::{
+    HttpClient, PROXY_TIMEOUT, RequestError, Response, encode_body, encode_query_value,
+};
+
+const LOG_PAGE_SIZE: usize = 1000;
+
+#[derive(Clone)]
+pub(crate) struct Api {
+    pub cluster: Arc<Cluster>,
+    pub client: Arc<HttpClient>,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct RetryPolicy {
+    pub attempt_timeout: Duration,
+    /// No attempt starts later than this after the first.
+    pub total_timeout: Duration,
+    /// Whether to resend after a 429 or 503. Resending multiplies the offered load of an overload.
+    pub retries_refusals: bool,
+    /// The server of the first attempt; `None` chooses one at random.
+    pub first_server: Option<usize>,
+}
+
+impl Default for RetryPolicy {
+    fn default() -> Self {
+        let total_timeout = Duration::from_secs(90);
+        Self {
+            attempt_timeout: PROXY_TIMEOUT,
+            total_timeout,
+            retries_refusals: true,
+            first_server: None,
+        }
+    }
+}
+
+/// The last response to a request, and what happened to the attempts before it.
+pub(crate) struct Exchange {
+    pub result: Result<Response, RequestError>,
+    pub attempts: Attempts,
+}
+
+impl Exchange {
+    /// Parses a successful response; anything else is an error.
+    pub(crate) fn parse<T: DeserializeOwned>(self) -> Result<T> {
+        self.result?.parse()
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Attempts {
+    pub count: u16,
+    /// Attempts answered with 429 or 503.
+    pub refusal_count: u16,
+    /// Attempts that may have taken effect without a success response.
+    pub unknown_count: u16,
+    pub is_retry_after_missing: bool,
+}
+
+#[derive(Deserialize)]
+pub(crate) struct Receipt {
+    pub version: u64,
+    pub write_id: String,
+}
+
+/// One commit of a branch's log.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct LogEntry {
+    pub version: u64,
+    pub write_id: String,
+}
+
+#[derive(Deserialize)]
+pub(crate) struct ReadResponse<Row> {
+    pub version: u64,
+    pub results: Vec<Page<Row>>,
+}
+
+#[derive(Deserialize)]
+pub(crate) struct Page<Row> {
+    pub rows: Vec<Row>,
+    pub next_cursor: Option<String>,
+}
+
+impl Api {
+    pub(crate) fn new(cluster: Arc<Cluster>, use_http2: bool) -> Self {
+        let client = Arc::new(HttpClient::new(use_http2, cluster.get_token()));
+        Self { cluster, client }
+    }
+
+    /// Sends one request to one server, and resends the same bytes to other servers.
+    pub(crate) async fn send(
+        &self,
+        method: Method,
+        path: &str,
+        body: Bytes,
+        policy: RetryPolicy,
+    ) -> Exchange {
+        let start = Instant::now();
+        let server_count = self.cluster.get_server_count();
+        let mut server_index =
+            policy.first_server.unwrap_or_else(|| rand::random_range(0..server_count));
+        let mut attempts = Attempts::default();
+        loop {
+            let url = self.cluster.build_url(server_index, path);
+            let result =
+                self.client.send(method.clone(), url, body.clone(), policy.attempt_timeout).await;
+            attempts.count = attempts.count.saturating_add(1);
+            let backoff = Duration::from_millis(5 << attempts.count.min(7));
+            let delay = match &result {
+                Ok(response) if matches!(response.status, 429 | 503) => {
+                    attempts.refusal_count += 1;
+                    attempts.is_retry_after_missing |= response.retry_after.is_none();
+                    policy.retries_refusals.then(|| response.retry_after.unwrap_or(backoff))
+                }
+                Ok(response) if !response.is_retryable() => None,
+                Err(RequestError::NotSent(_)) => Some(backoff),
+                Ok(_) | Err(RequestError::NoResponse(_)) => {
+                    attempts.unknown_count += 1;
+                    Some(backoff)
+                }
+            };
+            match delay {
+                Some(delay) if start.elapsed() + delay < policy.total_timeout => {
+                    tokio::time::sleep(delay.max(backoff)).await;
+                }
+                _ => return Exchange { result, attempts },
+            }
+            server_index =
+                (server_index + rand::random_range(1..server_count.max(2))) % server_count;
+        }
+    }
+
+    async fn call<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &str,
+        body: Bytes,
+    ) -> Result<T> {
+        let exchange = self.send(method.clone(), path, body, RetryPolicy::default()).await;
+        exchange.parse().with_context(|| format!("{method} {path} failed"))
+    }
+
+    pub(crate) async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
+        self.call(Method::GET, path, Bytes::new()).await
+    }
+
+    pub(crate) async fn post<T: DeserializeOwned>(&self, path: &str, body: &Value) -> Result<T> {
+        self.post_bytes(path, encode_body(body)).await
+    }
+
+    pub(crate) async fn post_bytes<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        body: Bytes,
+    ) -> Result<T> {
+        self.call(Method::POST, path, body).await
+    }
+
+    /// Returns the whole log of `branch`, oldest first.
+    pub(crate) async fn read_log(&self, branch: &str) -> Result<Vec<LogEntry>> {
+        #[derive(Deserialize)]
+        struct LogPage {
+            commits: Vec<LogEntry>,
+            next_cursor: Option<String>,
+        }
+        let first_path =
+            format!("/v1/log?branch={}&limit={LOG_PAGE_SIZE}", encode_query_value(branch));
+        let mut path = first_path.clone();
+        let mut entries = Vec::new();
+        loop {
+            let page: LogPage = self.get(&path).await?;
+            entries.extend(page.commits);
+            let Some(cursor) = page.next_cursor else { break };
+            path = format!("{first_path}&cursor={}", encode_query_value(&cursor));
+        }
+        entries.reverse();
+        Ok(entries)
+    }
+
+    /// Appends the pages after `page` of one read `request` to its rows.
+    pub(crate) async fn read_remaining_pages<Row: DeserializeOwned>(
+        &self,
+        branch: &str,
+        version: u64,
+        request: &Value,
+        mut page: Page<Row>,
+    ) -> Result<Vec<Row>> {
+        while let Some(cursor) = page.next_cursor.take() {
+            let mut request = request.clone();
+            request["cursor"] = cursor.into();
+            let body =
+                serde_json::json!({"branch": branch, "version": version, "requests": [request]});
+            let mut response: ReadResponse<Row> = self.post("/v1/read", &body).await?;
+            let next_page = response.results.pop().context("a read returned no result")?;
+            page.rows.extend(next_page.rows);
+            page.next_cursor = next_page.next_cursor;
+        }
+        Ok(page.rows)
+    }
+
+    /// Starts a job with a request to `path`, and returns its description once it has succeeded.
+    pub(crate) async fn run_job(&self, path: &str, body: &Value) -> Result<Value> {
+        let accepted: Value = self.post(path, body).await?;
+        let job_id = accepted["job_id"].as_str().context("the response has no job_id")?;
+        let job_path = format!("/v1/jobs/{}", encode_query_value(job_id));
+        loop {
+            let job: Value = self.get(&job_path).await?;
+            match job["state"].as_str() {
+                Some("succeeded") => return Ok(job),
+                Some("running") => tokio::time::sleep(Duration::from_millis(100)).await,
+                _ => bail!("the job of POST {path} did not succeed: {job}"),
+            }
+        }
+    }
+}

@@ -1,0 +1,113 @@
+//! The object store of a cluster: an emulator process, or a running S3 endpoint.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use tokio::process::Command;
+use zograph_emulator::{EmulatorClient, Faults, Operation, Statistics};
+
+use super::ClusterOptions;
+use super::process::{Process, Usage, create_command};
+
+/// Cumulative counters of an emulator, by name.
+pub(crate) type StoreCounts = BTreeMap<&'static str, u64>;
+
+pub(crate) struct ObjectStore {
+    /// `s3://bucket/prefix`.
+    pub url: String,
+    /// `None` if only the servers were given.
+    endpoint: Option<String>,
+    process: Option<Process>,
+}
+
+impl ObjectStore {
+    pub(super) async fn start(options: &ClusterOptions, log_directory: &Path) -> Result<Self> {
+        let mut endpoint =
+            options.store_endpoint.as_ref().map(|url| url.trim_end_matches('/').into());
+        let mut process = None;
+        if endpoint.is_none() && options.server_urls.is_empty() {
+            let mut command = create_command(&options.find_executable()?);
+            command.args(["emulator", "--listen", "127.0.0.1:0", "--profile", &options.profile]);
+            if let Some(directory) = &options.emulator_data_dir {
+                command.arg("--data-dir").arg(directory);
+            }
+            let emulator = Process::start(command, &log_directory.join("emulator.log")).await?;
+            endpoint = Some(format!("http://{}", emulator.address));
+            process = Some(emulator);
+        }
+        let create_url = || format!("s3://zograph/bench-{:016x}", rand::random::<u64>());
+        let url = options.store_url.clone().unwrap_or_else(create_url);
+        Ok(Self { url, endpoint, process })
+    }
+
+    fn get_endpoint(&self) -> Result<&str> {
+        self.endpoint.as_deref().context("this needs --store-endpoint in addition to --server-urls")
+    }
+
+    /// Returns `HOST:PORT`.
+    pub(super) fn get_address(&self) -> Result<&str> {
+        self.get_endpoint()?
+            .strip_prefix("http://")
+            .context("--store-endpoint must start with http://")
+    }
+
+    /// Returns the S3 environment variables of a client. Credentials come from this process's
+    /// environment only for a store that the user named.
+    pub(crate) fn list_variables(&self) -> Result<Vec<(&'static str, String)>> {
+        let mut variables = vec![
+            ("AWS_ENDPOINT_URL", self.get_endpoint()?.to_owned()),
+            ("AWS_ALLOW_HTTP", "true".to_owned()),
+        ];
+        for (name, default) in [
+            ("AWS_ACCESS_KEY_ID", "emulator"),
+            ("AWS_SECRET_ACCESS_KEY", "emulator"),
+            ("AWS_REGION", "us-east-1"),
+        ] {
+            let inherited = std::env::var(name).ok().filter(|_| self.process.is_none());
+            variables.push((name, inherited.unwrap_or_else(|| default.to_owned())));
+        }
+        Ok(variables)
+    }
+
+    pub(super) fn configure_command(&self, command: &mut Command) -> Result<()> {
+        // An inherited setting must not direct a child at another store or server.
+        for (name, _) in std::env::vars_os() {
+            if ["AWS_", "ZOGRAPH_"].iter().any(|prefix| name.to_string_lossy().starts_with(prefix))
+            {
+                command.env_remove(name);
+            }
+        }
+        command.args(["--store", &self.url]).envs(self.list_variables()?);
+        Ok(())
+    }
+
+    pub(crate) fn read_usage(&self) -> Option<Usage> {
+        self.process.as_ref()?.read_usage()
+    }
+
+    /// Returns the emulator's statistics, or `None` if the store is not an emulator.
+    pub(crate) async fn read_statistics(&self) -> Option<Statistics> {
+        EmulatorClient::new(self.endpoint.as_ref()?).ok()?.get_statistics().await.ok()
+    }
+
+    pub(crate) async fn read_counts(&self) -> Option<StoreCounts> {
+        let statistics = self.read_statistics().await?;
+        Some(StoreCounts::from([
+            ("requests", statistics.total.request_count),
+            ("puts", statistics.get_request_count(Operation::Put)),
+            ("gets", statistics.get_request_count(Operation::Get)),
+            ("lists", statistics.get_request_count(Operation::List)),
+            ("swaps", statistics.total.conditional_put_count),
+            ("failed_swaps", statistics.total.failed_conditional_put_count),
+            ("overdue_responses", statistics.total.overdue_response_count),
+            ("bytes_written", statistics.total.request_bytes),
+            ("bytes_read", statistics.total.response_bytes),
+        ]))
+    }
+
+    /// Replaces the emulator's fault settings.
+    pub(crate) async fn set_faults(&self, faults: Faults) -> Result<()> {
+        EmulatorClient::new(self.get_endpoint()?)?.set_faults(faults).await
+    }
+}

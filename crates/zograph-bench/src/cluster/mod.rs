@@ -1,0 +1,278 @@
+//! The system under test: server processes, a store, and the network links between them.
+
+mod emulator;
+mod options;
+mod process;
+mod proxy;
+
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::{Mutex, RwLock};
+use rustix::process::Signal;
+use tempfile::TempDir;
+use tokio::process::Command;
+
+pub(crate) use self::emulator::{ObjectStore, StoreCounts};
+pub(crate) use self::options::ClusterOptions;
+use self::process::{Process, create_command};
+pub(crate) use self::process::{Usage, read_usage};
+pub(crate) use self::proxy::LinkState;
+use self::proxy::Proxy;
+use crate::http::HttpClient;
+
+const START_CONCURRENCY: usize = 16;
+
+/// The network links of one server that can fail.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Link {
+    FromClients,
+    FromPeers,
+    ToStore,
+}
+
+pub(crate) struct Cluster {
+    options: ClusterOptions,
+    proxied_links: Vec<Link>,
+    servers: Vec<RwLock<Server>>,
+    pub store: ObjectStore,
+    client: HttpClient,
+    log_directory: PathBuf,
+    temporary_directory: Mutex<Option<TempDir>>,
+    started_count: AtomicUsize,
+    /// Final usage of the servers that were killed.
+    retired_usage: Mutex<Vec<Usage>>,
+    unexpected_exits: Mutex<Vec<String>>,
+}
+
+#[derive(Default)]
+pub(crate) struct Server {
+    /// The URL that clients use.
+    pub url: String,
+    process: Option<Process>,
+    proxies: Vec<(Link, Proxy)>,
+}
+
+impl Cluster {
+    /// Starts the store and the servers that `options` does not name, with a proxy on each of
+    /// `proxied_links`.
+    pub(crate) async fn start(options: &ClusterOptions, proxied_links: &[Link]) -> Result<Self> {
+        let cluster = Self::start_store(options, proxied_links).await?;
+        if cluster.owns_servers() {
+            cluster.restart_all_servers().await?;
+        }
+        Ok(cluster)
+    }
+
+    /// Starts the store only; `restart_all_servers` starts the servers.
+    pub(crate) async fn start_store(options: &ClusterOptions, links: &[Link]) -> Result<Self> {
+        let temporary_directory = tempfile::Builder::new().prefix("zograph-bench-").tempdir()?;
+        let log_directory =
+            options.log_directory.clone().unwrap_or_else(|| temporary_directory.path().into());
+        std::fs::create_dir_all(&log_directory)?;
+        let mut servers = Vec::new();
+        for url in &options.server_urls {
+            ensure!(url.starts_with("http://"), "server URL {url:?} must start with http://");
+            let url = url.trim_end_matches('/').to_owned();
+            servers.push(RwLock::new(Server { url, ..Server::default() }));
+        }
+        if servers.is_empty() {
+            servers.resize_with(options.server_count.into(), RwLock::default);
+        }
+        Ok(Self {
+            store: ObjectStore::start(options, &log_directory).await?,
+            client: HttpClient::new(false, options.token.as_deref()),
+            options: options.clone(),
+            proxied_links: links.to_vec(),
+            servers,
+            log_directory,
+            temporary_directory: Mutex::new(Some(temporary_directory)),
+            started_count: AtomicUsize::new(0),
+            retired_usage: Mutex::default(),
+            unexpected_exits: Mutex::default(),
+        })
+    }
+
+    /// Whether this process started the servers, and can therefore inject faults.
+    pub(crate) fn owns_servers(&self) -> bool {
+        self.options.server_urls.is_empty()
+    }
+
+    pub(crate) fn get_server_count(&self) -> usize {
+        self.servers.len()
+    }
+
+    pub(crate) fn get_token(&self) -> Option<&str> {
+        self.options.token.as_deref()
+    }
+
+    pub(crate) fn build_url(&self, server_index: usize, path: &str) -> String {
+        [&self.servers[server_index].read().url, path].concat()
+    }
+
+    pub(crate) fn get_log_directory(&self) -> &Path {
+        &self.log_directory
+    }
+
+    /// Keeps the logs after this process exits, and returns their directory.
+    pub(crate) fn keep_logs(&self) -> &Path {
+        if self.options.log_directory.is_none() {
+            let _ = self.temporary_directory.lock().take().map(TempDir::keep);
+        }
+        &self.log_directory
+    }
+
+    /// Creates the command `zograph SUBCOMMAND`, directed at the store, or at a server if the
+    /// store is unknown.
+    pub(crate) fn create_command(&self, subcommand: &str) -> Result<Command> {
+        let mut command = create_command(&self.options.find_executable()?);
+        command.arg(subcommand);
+        if self.owns_servers() || self.options.store_url.is_some() {
+            self.store.configure_command(&mut command)?;
+        } else {
+            command.args(["--server", &self.build_url(0, "")]);
+        }
+        Ok(command)
+    }
+
+    /// Starts a server that receives no traffic from `build_url`.
+    pub(crate) async fn start_server(&self) -> Result<Server> {
+        let mut command = self.create_command("serve")?;
+        command.args(["--listen", "127.0.0.1:0"]).args(&self.options.server_arguments);
+        let default_threads = (self.servers.len() > 32).then_some(2);
+        if let Some(thread_count) = self.options.server_threads.or(default_threads) {
+            command.args(["--threads", &thread_count.to_string()]);
+        }
+        if self.options.store_only {
+            command.arg("--store-only");
+        }
+        let mut proxies = Vec::new();
+        for &link in &self.proxied_links {
+            let proxy = Proxy::start().await?;
+            if link == Link::ToStore {
+                proxy.set_target(self.store.get_address()?);
+                command.env("AWS_ENDPOINT_URL", format!("http://{}", proxy.address));
+            } else if link == Link::FromPeers && !self.options.store_only {
+                command.args(["--advertise", &proxy.address]);
+            }
+            proxies.push((link, proxy));
+        }
+        let ordinal = self.started_count.fetch_add(1, Ordering::Relaxed);
+        let log_path = self.log_directory.join(format!("server-{ordinal}.log"));
+        let process = Process::start(command, &log_path).await?;
+        let mut url = format!("http://{}", process.address);
+        for (link, proxy) in proxies.iter().filter(|(link, _)| *link != Link::ToStore) {
+            proxy.set_target(&process.address);
+            if *link == Link::FromClients {
+                url = format!("http://{}", proxy.address);
+            }
+        }
+        self.wait_until_ready(&process.address).await?;
+        Ok(Server { url, process: Some(process), proxies })
+    }
+
+    async fn wait_until_ready(&self, address: &str) -> Result<()> {
+        let deadline = tokio::time::Instant::now() + Duration::from_secs(60);
+        while tokio::time::Instant::now() < deadline {
+            let response = self.client.get(format!("http://{address}/readyz")).await;
+            if response.with_context(|| format!("the server at {address} failed"))?.is_success() {
+                return Ok(());
+            }
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        bail!("the server at {address} was not ready within 60 s")
+    }
+
+    /// Kills a server with SIGKILL. Clients continue to send to its address.
+    pub(crate) fn kill_server(&self, server_index: usize) {
+        let mut server = self.servers[server_index].write();
+        self.record_unexpected_exit(&mut server);
+        if let Some(process) = server.process.take() {
+            self.retired_usage.lock().extend(process.read_usage());
+        }
+        server.proxies.clear();
+    }
+
+    /// Kills a server if it runs, and starts a new process in its stead.
+    pub(crate) async fn restart_server(&self, server_index: usize) -> Result<()> {
+        self.kill_server(server_index);
+        let server = self.start_server().await?;
+        *self.servers[server_index].write() = server;
+        Ok(())
+    }
+
+    /// Kills every server first, so that no state in memory survives, and then starts new ones.
+    pub(crate) async fn restart_all_servers(&self) -> Result<()> {
+        ensure!(self.owns_servers(), "servers given by --server-urls cannot be restarted");
+        (0..self.servers.len()).for_each(|index| self.kill_server(index));
+        stream::iter(0..self.servers.len())
+            .map(|index| self.restart_server(index))
+            .buffer_unordered(START_CONCURRENCY)
+            .try_collect()
+            .await
+    }
+
+    pub(crate) fn set_paused(&self, server_index: usize, is_paused: bool) {
+        if let Some(process) = &self.servers[server_index].read().process {
+            process.send_signal(if is_paused { Signal::STOP } else { Signal::CONT });
+        }
+    }
+
+    pub(crate) fn set_link_state(&self, server_index: usize, link: Link, state: LinkState) {
+        let server = self.servers[server_index].read();
+        if let Some((_, proxy)) = server.proxies.iter().find(|(kind, _)| *kind == link) {
+            proxy.set_state(state);
+        }
+    }
+
+    /// Returns the value of a Prometheus metric on one server, summed over its labels.
+    pub(crate) async fn read_metric(&self, server_index: usize, name: &str) -> Option<f64> {
+        let request = self.client.get(self.build_url(server_index, "/metrics"));
+        let response = tokio::time::timeout(Duration::from_secs(1), request).await.ok()?.ok()?;
+        let text = String::from_utf8_lossy(&response.body);
+        let samples = text.lines().filter(|line| line.split([' ', '{']).next() == Some(name));
+        samples.filter_map(|line| line.rsplit(' ').next()?.parse().ok()).reduce(|a, b| a + b)
+    }
+
+    /// Returns the servers that consider themselves the committer of some branch.
+    pub(crate) async fn find_committers(&self) -> Vec<usize> {
+        let read_gauge = async |index| {
+            let branch_count = self.read_metric(index, "zograph_committer_branches").await?;
+            (branch_count > 0.0).then_some(index)
+        };
+        let indexes = futures::future::join_all((0..self.servers.len()).map(read_gauge)).await;
+        indexes.into_iter().flatten().collect()
+    }
+
+    /// Returns the usage of every server process, including those that were killed.
+    pub(crate) fn read_server_usage(&self) -> Vec<Usage> {
+        let read = |server: &RwLock<Server>| server.read().process.as_ref()?.read_usage();
+        let mut usage: Vec<Usage> = self.servers.iter().filter_map(read).collect();
+        usage.extend(self.retired_usage.lock().iter());
+        usage
+    }
+
+    fn record_unexpected_exit(&self, server: &mut Server) {
+        if let Some(status) = server.process.as_mut().and_then(Process::get_exit_status) {
+            self.unexpected_exits.lock().push(format!("server {} exited: {status}", server.url));
+            server.process = None;
+        }
+    }
+
+    /// Describes each server that exited without being killed, and each panic in a log.
+    pub(crate) fn list_crashes(&self) -> Vec<String> {
+        self.servers.iter().for_each(|server| self.record_unexpected_exit(&mut server.write()));
+        let mut crashes = self.unexpected_exits.lock().clone();
+        for entry in std::fs::read_dir(&self.log_directory).into_iter().flatten().flatten() {
+            if entry.path().extension().is_some_and(|extension| extension == "log") {
+                let log = std::fs::read_to_string(entry.path()).unwrap_or_default();
+                let panic = log.lines().find(|line| line.contains("panicked at"));
+                crashes.extend(panic.map(|line| format!("{}: {line}", entry.path().display())));
+            }
+        }
+        crashes
+    }
+}

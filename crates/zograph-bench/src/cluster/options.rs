@@ -1,0 +1,60 @@
+//! Command-line options that describe the system under test.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+
+/// The servers and the store to start, or to use.
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "Cluster")]
+pub(crate) struct ClusterOptions {
+    /// Number of server processes to start.
+    #[arg(long = "servers", default_value_t = 8, value_parser = clap::value_parser!(u16).range(1..))]
+    pub server_count: u16,
+    /// Worker threads of each server [default: 2 above 32 servers, else one per core].
+    #[arg(long)]
+    pub server_threads: Option<usize>,
+    /// Start the servers with no connections between them.
+    #[arg(long)]
+    pub store_only: bool,
+    /// An extra argument for `zograph serve`; repeatable.
+    #[arg(long = "server-argument", allow_hyphen_values = true)]
+    pub server_arguments: Vec<String>,
+    /// Use these running servers instead of starting any; comma-separated.
+    #[arg(long = "server-urls", value_delimiter = ',')]
+    pub server_urls: Vec<String>,
+    /// Bearer token for the servers.
+    #[arg(long, env = "ZOGRAPH_TOKEN", hide_env_values = true)]
+    pub token: Option<String>,
+    /// Latency profile of the emulator.
+    #[arg(long, default_value = "s3")]
+    pub profile: String,
+    /// Keep the emulator's objects in this directory instead of in memory.
+    #[arg(long)]
+    pub emulator_data_dir: Option<PathBuf>,
+    /// Use this running S3 endpoint (http://HOST:PORT) instead of starting an emulator.
+    #[arg(long)]
+    pub store_endpoint: Option<String>,
+    /// Location of the database [default: a new prefix in the bucket `zograph`].
+    #[arg(long = "store")]
+    pub store_url: Option<String>,
+    /// The `zograph` executable [default: the one beside this executable].
+    #[arg(long = "zograph")]
+    pub executable: Option<PathBuf>,
+    /// Directory for the logs of child processes [default: temporary, kept after a violation].
+    #[arg(long)]
+    pub log_directory: Option<PathBuf>,
+}
+
+impl ClusterOptions {
+    pub(super) fn find_executable(&self) -> Result<PathBuf> {
+        let path = match &self.executable {
+            Some(path) => path.clone(),
+            None => std::env::current_exe()
+                .context("cannot locate this executable")?
+                .with_file_name("zograph"),
+        };
+        ensure!(path.is_file(), "{} does not exist: build it or pass --zograph", path.display());
+        Ok(path)
+    }
+}

@@ -1,0 +1,69 @@
+//! The command line of `zograph-bench`.
+
+use anyhow::Result;
+
+use crate::check::{CheckOptions, run_check};
+use crate::report::Report;
+use crate::scenarios::{branches, bulk, cold_start, commits, compaction, day, naive, reads};
+
+/// Benchmarks and a history checker for zograph. Exits with status 1 after any wrong answer.
+#[derive(Debug, clap::Parser)]
+#[command(name = "zograph-bench", version)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    /// Print the report as one JSON object.
+    #[arg(long, global = true)]
+    pub json: bool,
+    /// Worker threads of the load generator [default: one per core, at most 8].
+    #[arg(long, global = true)]
+    pub generator_threads: Option<std::num::NonZeroUsize>,
+}
+
+#[derive(Debug, clap::Subcommand)]
+enum Command {
+    /// Open-loop commits on one branch, with optional reads, committer faults and overload.
+    Commits(commits::CommitsOptions),
+    /// The same load on the naive design: one swap per commit, with jittered retries.
+    Naive(naive::NaiveOptions),
+    /// Open-loop reads with warm caches, of the latest version or a stated one.
+    Reads(reads::ReadsOptions),
+    /// The first answer and cold reads of new server processes.
+    ColdStart(cold_start::ColdStartOptions),
+    /// Commit latency and cold starts, before and after a long history.
+    History(cold_start::HistoryOptions),
+    /// A write and a status call to idle branches, on servers that have never seen them.
+    Idle(branches::IdleOptions),
+    /// Forks of `main` and merges into it, under commits.
+    Branches(branches::BranchesOptions),
+    /// Bulk loads under commits.
+    Load(bulk::LoadOptions),
+    /// The first import of the whole graph, then a full compaction.
+    Import(bulk::ImportOptions),
+    /// Compaction of one table under commits that update and delete its rows.
+    Compaction(compaction::CompactionOptions),
+    /// Everything at once, with faults and the history checker.
+    Day(day::DayOptions),
+    /// Records what clients send and receive under faults, and checks every promise.
+    Check(CheckOptions),
+}
+
+impl Arguments {
+    /// Runs the chosen benchmark or check. It needs a multi-threaded Tokio runtime.
+    pub async fn run(self) -> Result<Report> {
+        match self.command {
+            Command::Commits(options) => commits::run_commits(options).await,
+            Command::Naive(options) => naive::run_naive(options).await,
+            Command::Reads(options) => reads::run_reads(options).await,
+            Command::ColdStart(options) => cold_start::run_cold_start(options).await,
+            Command::History(options) => cold_start::run_history(options).await,
+            Command::Idle(options) => branches::run_idle(options).await,
+            Command::Branches(options) => branches::run_branches(options).await,
+            Command::Load(options) => bulk::run_load(options).await,
+            Command::Import(options) => bulk::run_import(options).await,
+            Command::Compaction(options) => compaction::run_compaction(options).await,
+            Command::Day(options) => day::run_day(options).await,
+            Command::Check(options) => run_check(options).await,
+        }
+    }
+}

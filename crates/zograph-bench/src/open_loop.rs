@@ -1,0 +1,93 @@
+//! Open-loop load: requests start at Poisson arrival times, whatever happened to earlier ones.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use rand_distr::Exp1;
+use tokio::sync::mpsc;
+use tokio_util::sync::CancellationToken;
+
+#[derive(Clone)]
+pub(crate) struct Schedule {
+    /// Mean requests per second; 0 sends none.
+    pub rate: f64,
+    pub duration: Duration,
+    pub seed: u64,
+    /// Ends the arrivals before `duration` has elapsed.
+    pub stop: CancellationToken,
+}
+
+/// The timing and the result of one request.
+#[derive(Clone)]
+pub(crate) struct Sample<T> {
+    pub scheduled: Instant,
+    /// From the scheduled time to the start of the request: the generator's own delay.
+    pub lag: Duration,
+    /// From the scheduled time to the final response.
+    pub latency: Duration,
+    pub result: T,
+}
+
+impl<T> Sample<T> {
+    pub(crate) fn get_completion_time(&self) -> Instant {
+        self.scheduled + self.latency
+    }
+}
+
+impl<T> Sample<anyhow::Result<T>> {
+    /// Returns the timing of a request that succeeded, or its error.
+    pub(crate) fn require_success(self) -> anyhow::Result<Sample<bool>> {
+        let Self { scheduled, lag, latency, result } = self;
+        result.map(|_| Sample { scheduled, lag, latency, result: true })
+    }
+}
+
+/// Runs `operation` as a sample that was scheduled for `scheduled`.
+pub(crate) async fn measure<T>(
+    scheduled: Instant,
+    operation: impl Future<Output = T>,
+) -> Sample<T> {
+    let lag = scheduled.elapsed();
+    let result = operation.await;
+    Sample { scheduled, lag, latency: scheduled.elapsed(), result }
+}
+
+/// Calls `operation` with a new seed at each arrival, and returns once every call has finished.
+pub(crate) async fn run_open_loop<T, F>(
+    schedule: Schedule,
+    operation: impl Fn(u64) -> F + Send + Sync + 'static,
+) -> Vec<Sample<T>>
+where
+    T: Send + 'static,
+    F: Future<Output = T> + Send + 'static,
+{
+    let (sender, mut receiver) = mpsc::unbounded_channel();
+    let (runtime, operation) = (tokio::runtime::Handle::current(), Arc::new(operation));
+    // A thread of its own, because Tokio's timers round up to a millisecond.
+    std::thread::spawn(move || {
+        let mut random = SmallRng::seed_from_u64(schedule.seed);
+        let (start, mut offset_s) = (Instant::now(), 0.0);
+        loop {
+            offset_s += random.sample::<f64, _>(Exp1) / schedule.rate;
+            if offset_s >= schedule.duration.as_secs_f64() || sender.is_closed() {
+                return;
+            }
+            let scheduled = start + Duration::from_secs_f64(offset_s);
+            std::thread::sleep(scheduled.saturating_duration_since(Instant::now()));
+            if schedule.stop.is_cancelled() {
+                return;
+            }
+            let (seed, sender, operation) = (random.random(), sender.clone(), operation.clone());
+            runtime.spawn(async move {
+                // The receiver is closed only if the benchmark has failed.
+                let _ = sender.send(measure(scheduled, operation(seed)).await);
+            });
+        }
+    });
+    let mut samples = Vec::new();
+    while receiver.recv_many(&mut samples, 4096).await > 0 {}
+    samples.sort_by_key(|sample| sample.scheduled);
+    samples
+}

@@ -1,0 +1,99 @@
+//! One module per benchmark, and the steps that they share.
+
+pub(crate) mod branches;
+pub(crate) mod bulk;
+pub(crate) mod cold_start;
+pub(crate) mod commits;
+pub(crate) mod compaction;
+pub(crate) mod day;
+pub(crate) mod naive;
+pub(crate) mod reads;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+
+use crate::api::RetryPolicy;
+use crate::open_loop::Sample;
+use crate::report::Report;
+use crate::session::{ReadKind, Session, WriteResult};
+use crate::workload::WriteKind;
+
+const DEFAULT_WARM_UP: Duration = Duration::from_secs(3);
+/// The duration of a schedule that only its `stop` token ends.
+const UNLIMITED_DURATION: Duration = Duration::from_secs(1 << 30);
+
+pub(crate) fn parse_rate(text: &str) -> Result<f64> {
+    let rate: f64 = text.parse()?;
+    ensure!((0.0..=1e7).contains(&rate), "a rate must be between 0 and 10,000,000 per second");
+    Ok(rate)
+}
+
+pub(crate) fn parse_seconds(text: &str) -> Result<Duration> {
+    let seconds: f64 = text.parse()?;
+    ensure!((0.0..=1e6).contains(&seconds), "a duration must be between 0 and 1,000,000 seconds");
+    Ok(Duration::from_secs_f64(seconds))
+}
+
+/// Runs unmeasured writes and reads, so that connections are open and caches are filled.
+async fn warm_up(
+    session: &Arc<Session>,
+    kind: WriteKind,
+    write_rate: f64,
+    read_rate: f64,
+    duration: Duration,
+) {
+    let policy = RetryPolicy::default();
+    tokio::join!(
+        session.run_writes(kind, session.create_schedule(write_rate, duration), policy),
+        session.run_reads(
+            ReadKind::Mixed,
+            None,
+            session.create_schedule(read_rate, duration),
+            policy
+        ),
+    );
+    eprintln!("measuring");
+}
+
+/// Runs `work` while `main` takes `rate` commits of `kind` per second, and reports both.
+async fn run_under_commits(
+    session: &Arc<Session>,
+    kind: WriteKind,
+    rate: f64,
+    work: impl AsyncFnOnce(&mut Report) -> Result<()>,
+) -> Result<Report> {
+    if rate > 0.0 {
+        warm_up(session, kind, rate, 0.0, DEFAULT_WARM_UP).await;
+    }
+    let mut report = Report::default();
+    let schedule = session.create_schedule(rate, UNLIMITED_DURATION);
+    let stop_guard = schedule.stop.clone().drop_guard();
+    let run_work = async {
+        let _stop_guard = stop_guard;
+        work(&mut report).await
+    };
+    let (result, writes) =
+        tokio::join!(run_work, session.run_writes(kind, schedule, RetryPolicy::default()));
+    // The answers so far are still worth verifying.
+    report.violations.extend(result.err().map(|error| format!("failed operation: {error:#}")));
+    add_writes(&mut report, "commit", &writes);
+    session.finish(report).await
+}
+
+/// Reports a stream of commits under `name`.
+fn add_writes(report: &mut Report, name: &str, writes: &[Sample<WriteResult>]) {
+    if writes.is_empty() {
+        return;
+    }
+    report.add_stream(name, writes);
+    let attempts = || writes.iter().map(|write| write.result.attempts);
+    let refusal_count: u64 = attempts().map(|attempts| u64::from(attempts.refusal_count)).sum();
+    report.add(format!("{name}_refusals"), refusal_count);
+    report.add(
+        format!("{name}_resends"),
+        attempts().map(|attempts| u64::from(attempts.count - 1)).sum::<u64>(),
+    );
+    report.add_headlines(&["commit_worst_minute_p99_ms", "commit_failures", "commit_refusals"]);
+}

@@ -1,0 +1,375 @@
+//! A populated database under test. Every read and write through it is recorded for verification.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use hyper::Method;
+use parking_lot::Mutex;
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use serde_json::json;
+use tokio_util::sync::CancellationToken;
+
+use crate::api::{Api, Attempts, Exchange, ReadResponse, Receipt, RetryPolicy};
+use crate::cluster::{Cluster, ClusterOptions, Link};
+use crate::dataset::populate::{self, LoadInput, LoadResult};
+use crate::dataset::{Dataset, Group, JsonRow};
+use crate::http::{Response, encode_body};
+use crate::open_loop::{Sample, Schedule, run_open_loop};
+use crate::report::Report;
+use crate::statistics::Outcome;
+use crate::verify::{Observations, digest_rows, verify_database};
+use crate::workload::{Change, Workload, Write, WriteKind};
+
+/// The row limit of a read of edges.
+pub(crate) const PAGE_SIZE: usize = 100;
+/// Above this request rate HTTP/1.1 needs more connections than a process may open.
+const HTTP2_RATE: f64 = 2500.0;
+/// Larger datasets are written by `zograph load` instead of by commits.
+const MAXIMUM_COMMITTED_SCALE: f64 = 0.001;
+
+/// Options of every benchmark that runs on the generated graph.
+#[derive(Clone, Debug, clap::Args)]
+pub(crate) struct SessionOptions {
+    #[command(flatten)]
+    pub cluster: ClusterOptions,
+    /// Size of the graph; 1 is 960 million rows. A populated database keeps its own scale.
+    #[arg(long, default_value_t = 0.001, help_heading = "Data")]
+    pub scale: f64,
+    /// Seed of the data and the load [default: random].
+    #[arg(long, help_heading = "Data")]
+    pub seed: Option<u64>,
+    /// Read back at most this many changed rows, chosen at random.
+    #[arg(long, default_value_t = 2_000_000, help_heading = "Data")]
+    pub verify_row_limit: usize,
+    /// Kill every server and start new ones before the verification.
+    #[arg(long, help_heading = "Data")]
+    pub restart: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum WriteOutcome {
+    Committed(u64),
+    /// Every attempt was refused or never sent.
+    Refused,
+    Unknown,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct WriteResult {
+    pub outcome: WriteOutcome,
+    pub attempts: Attempts,
+}
+
+impl Outcome for WriteResult {
+    fn is_success(&self) -> bool {
+        matches!(self.outcome, WriteOutcome::Committed(_))
+    }
+}
+
+pub(crate) struct ReadRecord {
+    pub group: Group,
+    pub version: u64,
+    pub digest: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub(crate) enum ReadKind {
+    /// One symbol by key.
+    Point,
+    /// The first 100 references of a file that has at least 100.
+    Page,
+    /// Either, with equal probability.
+    Mixed,
+}
+
+pub(crate) struct Session {
+    pub api: Api,
+    pub workload: Arc<Workload>,
+    options: SessionOptions,
+    seed: u64,
+    random: Mutex<SmallRng>,
+    observations: Mutex<Observations>,
+    /// The highest version of `main` that any response has named.
+    observed_version: AtomicU64,
+    is_populated: bool,
+}
+
+impl Session {
+    /// Starts the cluster and populates its database, unless an earlier run did.
+    pub(crate) async fn start(
+        options: &SessionOptions,
+        links: &[Link],
+        peak_rate: f64,
+    ) -> Result<Arc<Self>> {
+        let session = Self::connect(options, links, peak_rate).await?;
+        if !session.is_populated {
+            if options.scale <= MAXIMUM_COMMITTED_SCALE {
+                populate::create_tables(&session.api, &session.workload.dataset).await?;
+                populate::commit_initial_rows(&session.api, &session.workload).await?;
+                populate::mark_populated(&session.api, &session.workload.dataset).await?;
+            } else {
+                let LoadResult { row_count, duration, .. } = session.import_dataset(true).await?;
+                eprintln!("loaded {row_count} rows in {duration:.1?}");
+            }
+        }
+        Ok(session)
+    }
+
+    /// Starts the cluster and writes nothing.
+    pub(crate) async fn connect(
+        options: &SessionOptions,
+        links: &[Link],
+        peak_rate: f64,
+    ) -> Result<Arc<Self>> {
+        let seed = options.seed.unwrap_or_else(rand::random);
+        let new_dataset = Dataset::new(options.scale, seed)?;
+        let cluster = Arc::new(Cluster::start(&options.cluster, links).await?);
+        eprintln!("seed {seed}, {} servers ready", cluster.get_server_count());
+        let api = Api::new(cluster, peak_rate > HTTP2_RATE);
+        let existing_dataset = populate::find_dataset(&api).await?;
+        Ok(Arc::new(Self {
+            api,
+            is_populated: existing_dataset.is_some(),
+            workload: Arc::new(Workload::new(existing_dataset.unwrap_or(new_dataset))?),
+            options: options.clone(),
+            seed,
+            random: Mutex::new(SmallRng::seed_from_u64(seed)),
+            observations: Mutex::default(),
+            observed_version: AtomicU64::new(0),
+        }))
+    }
+
+    /// Creates the tables and loads all initial rows with one `zograph load`.
+    pub(crate) async fn import_dataset(&self, uses_pipes: bool) -> Result<LoadResult> {
+        anyhow::ensure!(!self.is_populated, "the database is populated already: use a new --store");
+        populate::create_tables(&self.api, &self.workload.dataset).await?;
+        let inputs = populate::list_initial_inputs(&self.workload);
+        let result =
+            populate::run_load(self.cluster(), &self.workload, "setup-import", inputs, uses_pipes)
+                .await?;
+        populate::mark_populated(&self.api, &self.workload.dataset).await?;
+        Ok(result)
+    }
+
+    pub(crate) fn cluster(&self) -> &Arc<Cluster> {
+        &self.api.cluster
+    }
+
+    pub(crate) fn generate_seed(&self) -> u64 {
+        self.random.lock().random()
+    }
+
+    pub(crate) fn generate_write(&self, kind: WriteKind) -> Write {
+        Write { kind, seed: self.generate_seed() }
+    }
+
+    pub(crate) fn create_schedule(&self, rate: f64, duration: Duration) -> Schedule {
+        Schedule { rate, duration, seed: self.generate_seed(), stop: CancellationToken::new() }
+    }
+
+    pub(crate) fn add_violation(&self, violation: String) {
+        self.observations.lock().violations.push(violation);
+    }
+
+    fn record_write(&self, write: Write, outcome: WriteOutcome) {
+        if let WriteOutcome::Committed(version) = outcome {
+            self.observed_version.fetch_max(version, Ordering::SeqCst);
+        }
+        self.observations.lock().writes.push((write, outcome));
+    }
+
+    /// Records the answer to `write` on `main`. No write of a benchmark is invalid or conflicts.
+    pub(crate) fn record_exchange(&self, write: Write, exchange: Exchange) -> WriteResult {
+        let Exchange { result, attempts } = exchange;
+        let mut outcome =
+            if attempts.unknown_count == 0 { WriteOutcome::Refused } else { WriteOutcome::Unknown };
+        if let Some(response) = result.ok().filter(|response| !response.is_retryable()) {
+            let write_id = write.format_id();
+            match response.parse::<Receipt>() {
+                Ok(receipt) if receipt.write_id == write_id => {
+                    outcome = WriteOutcome::Committed(receipt.version);
+                }
+                _ => {
+                    self.add_violation(format!("wrong answer: {write_id}: {}", response.describe()))
+                }
+            }
+        }
+        if attempts.is_retry_after_missing {
+            self.add_violation(format!("no Retry-After: in a refusal of {}", write.format_id()));
+        }
+        self.record_write(write, outcome);
+        WriteResult { outcome, attempts }
+    }
+
+    pub(crate) async fn send_write(&self, write: Write, policy: RetryPolicy) -> WriteResult {
+        let body = self.workload.encode_commit(
+            "main",
+            &write.format_id(),
+            &self.workload.generate_changes(write),
+        );
+        self.record_exchange(write, self.api.send(Method::POST, "/v1/commit", body, policy).await)
+    }
+
+    pub(crate) async fn run_writes(
+        self: &Arc<Self>,
+        kind: WriteKind,
+        schedule: Schedule,
+        policy: RetryPolicy,
+    ) -> Vec<Sample<WriteResult>> {
+        let session = self.clone();
+        run_open_loop(schedule, move |seed| {
+            let session = session.clone();
+            async move { session.send_write(Write { kind, seed }, policy).await }
+        })
+        .await
+    }
+
+    /// Applies `write`, which consists of upserts, with `zograph load`.
+    pub(crate) async fn run_load(&self, write: Write) -> Result<LoadResult> {
+        let mut inputs = std::collections::BTreeMap::<_, Vec<_>>::new();
+        for change in self.workload.generate_changes(write) {
+            if let Change::Upsert(group, member) = change {
+                inputs.entry(group.table).or_default().push((group, vec![member]));
+            }
+        }
+        let build_input = |(table, groups): (_, Vec<_>)| LoadInput {
+            table,
+            groups: Box::new(groups.into_iter()),
+        };
+        let inputs = inputs.into_iter().map(build_input).collect();
+        let result =
+            populate::run_load(self.cluster(), &self.workload, &write.format_id(), inputs, false)
+                .await?;
+        self.record_write(write, WriteOutcome::Committed(result.version));
+        Ok(result)
+    }
+
+    /// Chooses the rows of one read: a Zipf key, or with `is_uniform` a probably cold one.
+    pub(crate) fn choose_group(&self, kind: ReadKind, is_uniform: bool, seed: u64) -> Group {
+        let Workload { dataset, symbol, references, .. } = &*self.workload;
+        let random = &mut SmallRng::seed_from_u64(seed);
+        let is_point = kind == ReadKind::Point || (kind == ReadKind::Mixed && random.random());
+        let sample = if is_uniform { Dataset::sample_uniform } else { Dataset::sample_popular };
+        let first = sample(dataset, if is_point { *symbol } else { *references }, random);
+        let group_count = dataset.count_groups(first.table);
+        let mut candidates = (0..group_count)
+            .map(|offset| Group { index: (first.index + offset) % group_count, ..first });
+        candidates
+            .find(|group| is_point || dataset.get_degree(*group) >= PAGE_SIZE)
+            .unwrap_or(first)
+    }
+
+    pub(crate) fn encode_read(&self, group: Group, version: Option<u64>) -> bytes::Bytes {
+        let mut body =
+            json!({"requests": [self.workload.dataset.build_read_request(group, PAGE_SIZE)]});
+        if let Some(version) = version {
+            body["version"] = version.into();
+        }
+        encode_body(&body)
+    }
+
+    /// Returns a version of `main` that includes every acknowledged write.
+    pub(crate) async fn read_latest_version(&self) -> Result<u64> {
+        let body = self.encode_read(self.choose_group(ReadKind::Point, false, 0), None);
+        Ok(self.api.post_bytes::<ReadResponse<JsonRow>>("/v1/read", body).await?.version)
+    }
+
+    /// Returns the versions that a read which starts now may answer with.
+    pub(crate) fn get_allowed_versions(
+        &self,
+        version: Option<u64>,
+    ) -> std::ops::RangeInclusive<u64> {
+        version.map_or(self.observed_version.load(Ordering::SeqCst)..=u64::MAX, |version| {
+            version..=version
+        })
+    }
+
+    /// Records the answer to a read of `group`, and returns whether it succeeded.
+    pub(crate) fn record_read(
+        &self,
+        group: Group,
+        allowed_versions: std::ops::RangeInclusive<u64>,
+        response: &Response,
+    ) -> bool {
+        match response.parse::<ReadResponse<JsonRow>>() {
+            Ok(ReadResponse { version, results }) if results.len() == 1 => {
+                if !allowed_versions.contains(&version) {
+                    self.add_violation(format!(
+                        "stale read: version {version} is outside {allowed_versions:?}"
+                    ));
+                }
+                self.observed_version.fetch_max(version, Ordering::SeqCst);
+                self.record_rows(group, version, &results[0].rows);
+                return true;
+            }
+            _ if response.is_retryable() => {}
+            _ => self
+                .add_violation(format!("wrong answer: read of {group:?}: {}", response.describe())),
+        }
+        false
+    }
+
+    /// Records that `group` had `rows` at `version` of `main`.
+    pub(crate) fn record_rows(&self, group: Group, version: u64, rows: &[JsonRow]) {
+        let record = ReadRecord { group, version, digest: digest_rows(rows) };
+        self.observations.lock().reads.push(record);
+    }
+
+    /// Reads at `version`, or the latest version. A sample's latency ends when the response has
+    /// arrived, before it is parsed.
+    pub(crate) async fn run_reads(
+        self: &Arc<Self>,
+        kind: ReadKind,
+        version: Option<u64>,
+        schedule: Schedule,
+        policy: RetryPolicy,
+    ) -> Vec<Sample<bool>> {
+        let session = self.clone();
+        let read = move |seed| {
+            let session = session.clone();
+            async move {
+                let group = session.choose_group(kind, false, seed);
+                let allowed_versions = session.get_allowed_versions(version);
+                let body = session.encode_read(group, version);
+                let result = session.api.send(Method::POST, "/v1/read", body, policy).await.result;
+                let completed = Instant::now();
+                (
+                    result.is_ok_and(|response| {
+                        session.record_read(group, allowed_versions, &response)
+                    }),
+                    completed,
+                )
+            }
+        };
+        let end_at_response =
+            |Sample { scheduled, lag, result: (result, completed), .. }: Sample<(
+                bool,
+                Instant,
+            )>| { Sample { scheduled, lag, latency: completed - scheduled, result } };
+        run_open_loop(schedule, read).await.into_iter().map(end_at_response).collect()
+    }
+
+    /// Verifies everything that was recorded, and completes `report`.
+    pub(crate) async fn finish(&self, mut report: Report) -> Result<Report> {
+        let cluster = self.cluster();
+        if self.options.restart {
+            eprintln!("killing every server and starting new ones");
+            cluster.restart_all_servers().await?;
+        }
+        eprintln!("verifying");
+        let observations = std::mem::take(&mut *self.observations.lock());
+        let row_limit = self.options.verify_row_limit;
+        if let Err(error) =
+            verify_database(&self.api, &self.workload, observations, row_limit, &mut report).await
+        {
+            report.violations.push(format!("verification failed: {error:#}"));
+        }
+        report.add("scale", self.workload.dataset.scale);
+        report.add("seed", self.seed);
+        report.add_cluster(cluster);
+        Ok(report)
+    }
+}

@@ -75,7 +75,7 @@ impl Fork {
         let path = format!("/v1/log?branch={}", fork.name);
         let log: Value =
             session.api.send(Method::GET, &path, Default::default(), policy).await.parse()?;
-        let source_version = log["commits"][0]["source"]["version"].as_u64();
+        let source_version = log["commits"][0]["source_version"].as_u64();
         let source_version = source_version.filter(|version| allowed_versions.contains(version));
         let source_version = source_version.with_context(|| {
             format!("the fork's source version is not in {allowed_versions:?}: {log}")

@@ -104,6 +104,16 @@ impl Input {
         Self::new(path.as_ref().display().to_string(), Source::Path(path.as_ref().to_owned()))
     }
 
+    /// Returns the size of the source, if it is a regular file.
+    pub fn measure_file(&self) -> Option<u64> {
+        let metadata = match &self.source {
+            Source::Path(path) => path.metadata().ok()?,
+            Source::File(file) => file.metadata().ok()?,
+            _ => return None,
+        };
+        metadata.is_file().then_some(metadata.len())
+    }
+
     /// Starts reading rows of `table`. May block.
     ///
     /// Parquet that is not in a plain file is first copied to `temporary_directory`.

@@ -63,7 +63,9 @@ impl Workload {
                 .client
                 .get(format!("{bucket_url}?list-type=2&max-keys={LIST_PAGE_KEYS}&prefix={prefix}")),
         };
-        let body = request.send().await?.error_for_status()?.bytes().await?;
+        let response = request.send().await?;
+        let (status, body) = (response.status(), response.bytes().await?);
+        ensure!(status.is_success(), "{operation:?} returned {status}: {body:?}");
         let is_correct = match operation {
             Operation::Put => body.is_empty(),
             Operation::Get => body == content,
@@ -104,17 +106,20 @@ impl Workload {
 fn report_operation(
     samples: &[(Operation, Duration)],
     operation: Operation,
-    profile: Profile,
+    arguments: &Arguments,
 ) -> bool {
     let mut latencies: Vec<_> =
         samples.iter().filter(|sample| sample.0 == operation).map(|sample| sample.1).collect();
     latencies.sort();
-    let expected = profile.get_latency(operation);
+    let expected = arguments.profile.get_latency(operation);
+    let body_bytes = if operation == Operation::List { 0 } else { arguments.object_bytes as u64 };
+    let transfer_ms = arguments.profile.compute_transfer_time(body_bytes).as_secs_f64() * 1000.0;
     let mut is_within_tolerance = true;
     print!("{operation:?}: {} requests", latencies.len());
     for (percentile, expected_ms) in [(50, expected.p50_ms), (99, expected.p99_ms)] {
+        let expected_ms = expected_ms + transfer_ms;
         let actual_ms = latencies[latencies.len() * percentile / 100].as_secs_f64() * 1000.0;
-        print!(", p{percentile} {actual_ms:.1} ms (profile {expected_ms})");
+        print!(", p{percentile} {actual_ms:.1} ms (profile {expected_ms:.0})");
         let margin_ms = expected_ms * RELATIVE_TOLERANCE;
         is_within_tolerance &=
             (-margin_ms..=margin_ms + ABSOLUTE_TOLERANCE_MS).contains(&(actual_ms - expected_ms));
@@ -148,7 +153,7 @@ async fn main() -> Result<()> {
 
     emulator.set_profile(profile).await?;
     emulator.reset_statistics().await?;
-    let samples = workload.measure_latencies().await?;
+    let samples = workload.clone().measure_latencies().await?;
     let total = emulator.get_statistics().await?.total;
     println!("{} of {} responses were overdue", total.overdue_response_count, total.request_count);
     // A stall of the machine or a wave of new connections shows as one outlier here.
@@ -157,7 +162,7 @@ async fn main() -> Result<()> {
     });
     println!("mean latency in ms, by second: {:?}", means_ms.collect::<Vec<_>>());
     let results = [Operation::Put, Operation::Get, Operation::List]
-        .map(|operation| report_operation(&samples, operation, profile));
+        .map(|operation| report_operation(&samples, operation, &workload.arguments));
     ensure!(!results.contains(&false), "the latencies do not match the profile");
     Ok(())
 }

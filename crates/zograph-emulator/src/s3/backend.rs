@@ -247,7 +247,7 @@ impl S3 for Backend {
         self.apply_effect(&extensions, move |storage| {
             let bucket = storage.get_bucket(&input.bucket)?;
             bucket.delete_object(&input.key, input.if_match)?;
-            bucket.sync_directory()?;
+            bucket.sync_keys(&[&input.key])?;
             Ok(DeleteObjectOutput::default())
         })
         .await
@@ -271,13 +271,13 @@ impl S3 for Backend {
         self.apply_effect(&extensions, move |storage| {
             let bucket = storage.get_bucket(&input.bucket)?;
             let (mut deleted, mut errors) = (Vec::new(), Vec::new());
-            for (index, object) in objects.into_iter().enumerate() {
+            for (index, object) in objects.iter().enumerate() {
                 let result = if execution.is_partial_delete && index % 2 == 0 {
                     Err(s3_error!(InternalError, "injected partial delete"))
                 } else {
-                    bucket.delete_object(&object.key, object.e_tag.map(ETagCondition::ETag))
+                    bucket.delete_object(&object.key, object.e_tag.clone().map(ETagCondition::ETag))
                 };
-                let key = Some(object.key);
+                let key = Some(object.key.clone());
                 match result {
                     Ok(()) if quiet == Some(true) => {}
                     Ok(()) => deleted.push(DeletedObject { key, ..DeletedObject::default() }),
@@ -289,7 +289,8 @@ impl S3 for Backend {
                     }),
                 }
             }
-            bucket.sync_directory()?;
+            let keys: Vec<_> = objects.iter().map(|object| object.key.as_str()).collect();
+            bucket.sync_keys(&keys)?;
             let (deleted, errors) = (Some(deleted), Some(errors));
             Ok(DeleteObjectsOutput { deleted, errors, request_charged: None })
         })
@@ -334,8 +335,9 @@ impl S3 for Backend {
     ) -> Reply<UploadPartOutput> {
         let Payload { bytes, md5 } = get_extension(&extensions)?;
         let bucket = self.storage.get_bucket(&input.bucket)?;
-        let staging_bucket = bucket.clone();
-        let part = self.prepare_effect(move |_| staging_bucket.stage_part(bytes, md5)).await?;
+        let (staging_bucket, key) = (bucket.clone(), input.key.clone());
+        let part =
+            self.prepare_effect(move |_| staging_bucket.stage_part(&key, bytes, md5)).await?;
         self.apply_effect(&extensions, move |_| {
             bucket.add_part(&input.key, &input.upload_id, input.part_number, part)?;
             let e_tag = Some(ETag::Strong(hex::encode(md5)));

@@ -129,7 +129,7 @@ impl Bucket {
         Ok(StagedObject { bucket: self, key, object: StoredObject { description, bytes }, path })
     }
 
-    /// Deletes `key`. The deletion is durable after [`Self::sync_directory`].
+    /// Deletes `key`. The deletion is durable after [`Self::sync_keys`].
     pub(crate) fn delete_object(&self, key: &str, if_match: Option<ETagCondition>) -> S3Result {
         let _guard = self.get_key_lock(key).write();
         let current = self.find_object(key);
@@ -141,11 +141,9 @@ impl Bucket {
         Ok(())
     }
 
-    pub(crate) fn sync_directory(&self) -> S3Result {
-        self.directory
-            .as_ref()
-            .map_or(Ok(()), BucketDirectory::sync_entries)
-            .map_err(convert_io_error)
+    pub(crate) fn sync_keys(&self, keys: &[&str]) -> S3Result {
+        let Some(directory) = &self.directory else { return Ok(()) };
+        directory.sync_keys(keys).map_err(convert_io_error)
     }
 
     /// Returns the first `limit` entries under `prefix` whose name is greater than `marker`.
@@ -195,7 +193,7 @@ impl StagedObject {
             directory.publish_file(path, &key).map_err(convert_io_error)?;
         }
         // After the rename the index must change too, even if the fsync fails.
-        let sync_result = bucket.sync_directory();
+        let sync_result = bucket.sync_keys(&[&key]);
         bucket.index.write().replace_object(&key, Some(object));
         sync_result
     }

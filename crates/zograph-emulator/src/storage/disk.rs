@@ -1,8 +1,9 @@
-//! The layout of the data directory: `NAME.bucket/HASH.object`, one file per object.
+//! The layout of the data directory: `NAME.bucket/SHARD/HASH.object`, one file per object.
 //!
 //! A file holds the content, a JSON footer with the key and the description, and the footer's length
 //! as a little-endian `u32`. Its name is a hash, so no key can act as a path or be too long for one.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
@@ -19,7 +20,8 @@ const STAGED_EXTENSION: &str = "staged";
 const COPY_CHUNK_BYTES: u64 = 8 << 20;
 /// A footer holds request headers, which the HTTP server limits to less than half of this.
 const MAX_FOOTER_BYTES: u32 = 4 << 20;
-const LOAD_THREAD_COUNT: usize = 16;
+/// Creating or renaming a file locks its directory, and waiting threads spin on that lock.
+const SHARD_COUNT: u8 = 64;
 
 /// The root directory, locked against a second emulator.
 pub(super) struct DataDirectory {
@@ -55,58 +57,55 @@ impl DataDirectory {
     /// Opens or creates the directory of a bucket. `s3s` has validated `name`, so it has no slash.
     pub(super) fn open_bucket(&self, name: &str) -> io::Result<BucketDirectory> {
         let path = self.path.join(format!("{name}{BUCKET_SUFFIX}"));
-        fs::create_dir_all(&path)?;
+        let shards: Vec<_> =
+            (0..SHARD_COUNT).map(|index| path.join(format!("{index:02}"))).collect();
+        shards.iter().try_for_each(fs::create_dir_all)?;
+        File::open(&path)?.sync_all()?;
         self.locked_handle.sync_all()?;
-        Ok(BucketDirectory { handle: File::open(&path)?, path })
+        Ok(BucketDirectory { shards })
     }
 }
 
 pub(super) struct BucketDirectory {
-    path: PathBuf,
-    handle: File,
+    shards: Vec<PathBuf>,
 }
 
 impl BucketDirectory {
     /// Reads the footer of every object, and removes the staged files of an earlier process.
     pub(super) fn load_descriptions(&self) -> io::Result<Vec<(String, Description)>> {
-        let mut paths = Vec::new();
-        for entry in fs::read_dir(&self.path)? {
-            let path = entry?.path();
-            match path.extension().and_then(|extension| extension.to_str()) {
-                Some(OBJECT_EXTENSION) => paths.push(path),
-                Some(STAGED_EXTENSION) => fs::remove_file(path)?,
-                _ => {}
-            }
-        }
-        let load_footer = |path: &PathBuf| {
-            read_footer(path).map_err(|error| {
-                io::Error::other(format!("cannot read the footer of {}: {error}", path.display()))
-            })
-        };
         std::thread::scope(|scope| {
-            let threads: Vec<_> = paths
-                .chunks(paths.len().div_ceil(LOAD_THREAD_COUNT).max(1))
-                .map(|paths| scope.spawn(move || paths.iter().map(load_footer).collect::<Vec<_>>()))
-                .collect();
-            let results = threads.into_iter().map(|thread| thread.join());
-            results
-                .flat_map(|result| result.unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
-                .collect()
+            let threads: Vec<_> =
+                self.shards.iter().map(|shard| scope.spawn(|| load_shard(shard))).collect();
+            let mut descriptions = Vec::new();
+            for thread in threads {
+                descriptions.extend(
+                    thread.join().map_err(|_| io::Error::other("a loading thread panicked"))??,
+                );
+            }
+            Ok(descriptions)
         })
+    }
+
+    fn get_shard_path(&self, key: &str) -> &Path {
+        &self.shards[usize::from(blake3::hash(key.as_bytes()).as_bytes()[0] % SHARD_COUNT)]
     }
 
     fn get_object_path(&self, key: &str) -> PathBuf {
         let hash = blake3::hash(key.as_bytes()).to_hex();
-        self.path.join(format!("{}.{OBJECT_EXTENSION}", &hash[..32]))
+        self.get_shard_path(key).join(format!("{}.{OBJECT_EXTENSION}", &hash[..32]))
     }
 
-    fn create_staged_file(&self) -> io::Result<NamedTempFile> {
+    fn create_staged_file(&self, key: &str) -> io::Result<NamedTempFile> {
         let suffix = format!(".{STAGED_EXTENSION}");
-        tempfile::Builder::new().prefix("").rand_bytes(16).suffix(&suffix).tempfile_in(&self.path)
+        tempfile::Builder::new()
+            .prefix("")
+            .rand_bytes(16)
+            .suffix(&suffix)
+            .tempfile_in(self.get_shard_path(key))
     }
 
-    pub(super) fn write_part(&self, bytes: &[u8]) -> io::Result<TempPath> {
-        let mut file = self.create_staged_file()?;
+    pub(super) fn write_part(&self, key: &str, bytes: &[u8]) -> io::Result<TempPath> {
+        let mut file = self.create_staged_file(key)?;
         file.write_all(bytes)?;
         Ok(file.into_temp_path())
     }
@@ -118,7 +117,7 @@ impl BucketDirectory {
         description: &Description,
         sources: &[Reader],
     ) -> S3Result<TempPath> {
-        let mut file = self.create_staged_file().map_err(convert_io_error)?;
+        let mut file = self.create_staged_file(key).map_err(convert_io_error)?;
         for source in sources {
             let size = source.get_size();
             for start in (0..size).step_by(COPY_CHUNK_BYTES as usize) {
@@ -142,10 +141,26 @@ impl BucketDirectory {
         fs::remove_file(self.get_object_path(key))
     }
 
-    /// Makes all earlier renames and removals durable.
-    pub(super) fn sync_entries(&self) -> io::Result<()> {
-        self.handle.sync_all()
+    /// Makes all earlier renames and removals of `keys` durable.
+    pub(super) fn sync_keys(&self, keys: &[&str]) -> io::Result<()> {
+        let shards: BTreeSet<_> = keys.iter().map(|key| self.get_shard_path(key)).collect();
+        shards.into_iter().try_for_each(|shard| File::open(shard)?.sync_all())
     }
+}
+
+fn load_shard(shard: &Path) -> io::Result<Vec<(String, Description)>> {
+    let mut descriptions = Vec::new();
+    for entry in fs::read_dir(shard)? {
+        let path = entry?.path();
+        match path.extension().and_then(|extension| extension.to_str()) {
+            Some(OBJECT_EXTENSION) => descriptions.push(read_footer(&path).map_err(|error| {
+                io::Error::other(format!("cannot read the footer of {}: {error}", path.display()))
+            })?),
+            Some(STAGED_EXTENSION) => fs::remove_file(path)?,
+            _ => {}
+        }
+    }
+    Ok(descriptions)
 }
 
 fn write_footer(file: &mut File, key: &str, description: &Description) -> io::Result<()> {

@@ -61,12 +61,12 @@ impl Bucket {
         upload_id
     }
 
-    pub(crate) fn stage_part(&self, bytes: Bytes, md5: [u8; 16]) -> S3Result<Part> {
+    pub(crate) fn stage_part(&self, key: &str, bytes: Bytes, md5: [u8; 16]) -> S3Result<Part> {
         let size = bytes.len() as u64;
         let content = match &self.directory {
             None => PartContent::Memory(bytes),
             Some(directory) => {
-                PartContent::Disk(directory.write_part(&bytes).map_err(convert_io_error)?)
+                PartContent::Disk(directory.write_part(key, &bytes).map_err(convert_io_error)?)
             }
         };
         Ok(Part { md5, size, content })

@@ -177,8 +177,8 @@ async fn data_directory_survives_a_restart() {
     assert!(get_start_error().await.contains("another emulator"));
 
     drop(fixture);
-    let bucket_path = directory.path().join("zograph.bucket");
-    std::fs::write(bucket_path.join("interrupted.staged"), "partial").unwrap();
+    let shard_path = directory.path().join("zograph.bucket/00");
+    std::fs::write(shard_path.join("interrupted.staged"), "partial").unwrap();
     let mut fixture = None;
     wait_until(async || {
         fixture = try_start().await.ok();
@@ -192,9 +192,10 @@ async fn data_directory_survives_a_restart() {
     assert_eq!(object.bytes().await.unwrap(), "hello");
     assert_eq!(fixture.get_text("deleted").await, None);
     assert_eq!(fixture.get_text("..%2Foutside").await.unwrap(), "..%2Foutside");
-    assert_eq!(std::fs::read_dir(&bucket_path).unwrap().count(), 2);
+    assert!(!shard_path.join("interrupted.staged").exists());
+    assert_eq!(fixture.emulator.get_statistics().object_count, 2);
 
     drop(fixture);
-    std::fs::write(bucket_path.join("damaged.object"), "not an object").unwrap();
+    std::fs::write(shard_path.join("damaged.object"), "not an object").unwrap();
     wait_until(async || get_start_error().await.contains("damaged.object")).await;
 }

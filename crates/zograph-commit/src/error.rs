@@ -1,6 +1,7 @@
 //! The error type of every public operation.
 
 use serde::{Deserialize, Serialize};
+use zograph_store::StoreError;
 
 /// The result of a public operation.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -72,5 +73,18 @@ impl Error {
     pub fn get_details(&self) -> serde_json::Value {
         let parsed = self.details.as_deref().and_then(|text| serde_json::from_str(text).ok());
         parsed.unwrap_or_else(|| serde_json::json!({}))
+    }
+}
+
+impl From<StoreError> for Error {
+    fn from(error: StoreError) -> Self {
+        let code = match error {
+            StoreError::NotFound { .. }
+            | StoreError::Damaged { .. }
+            | StoreError::UnsupportedFormat { .. } => ErrorCode::Damaged,
+            StoreError::Unavailable { .. } => ErrorCode::Unavailable,
+            StoreError::Configuration { .. } => ErrorCode::InvalidRequest,
+        };
+        Self::new(code, error.to_string())
     }
 }

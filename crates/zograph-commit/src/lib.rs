@@ -1,5 +1,46 @@
-//! The zograph commit protocol.
+//! The zograph commit protocol: versioned, atomic changes to a set of trees on an object store.
+//!
+//! Each branch has one *head*, which only a compare-and-swap advances. The process that last won a
+//! swap is the branch's *committer* for one *epoch*. It evaluates requests in order, writes them
+//! to durable *intents*, and publishes many of them with each swap. Any other process forwards its
+//! requests to it, and takes the role over if the head stops advancing.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `format` | The stored objects |
+//! | `state` | Snapshots and transactions: the result of applying the log |
+//! | `routing` | Delivers a request to the committer, and takes over from a failed one |
+//! | `committer` | Orders, publishes and checkpoints requests |
+//! | `reader` | Follows the head, and reconstructs earlier versions |
+//!
+//! This crate knows nothing of graphs: an [`Evaluator`] gives payloads their meaning.
 
+mod branch;
+mod committer;
 mod error;
+pub mod format;
+mod jobs;
+mod name;
+mod node;
+mod peer;
+mod pins;
+mod reader;
+mod request;
+mod routing;
+mod state;
+mod statistics;
 
+pub use branch::Branch;
 pub use error::{Error, ErrorCode, Result};
+pub use format::{
+    BulkEdit, CATALOG_TREE, Claim, JobId, JobProgress, LogEntry, MAX_TREE_COUNT, Pin, PinHolder,
+    Rewrite,
+};
+pub use jobs::{Job, JobRequest, JobStart, JobState, JobStatus};
+pub use name::{BranchName, MAIN_BRANCH};
+pub use node::{BranchInfo, Node, NodeOptions};
+pub use peer::{Transport, TransportError};
+pub use reader::Commit;
+pub use request::{Evaluator, MAX_RESULT_BYTES, MAX_WRITE_ID_BYTES, Receipt, Write};
+pub use state::{Snapshot, Transaction};
+pub use statistics::{BATCH_SIZE_BOUNDS, Counter, NodeStatistics};

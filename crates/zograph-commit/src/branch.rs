@@ -1,0 +1,229 @@
+//! The public operations on one branch.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::time::{sleep, timeout};
+use zograph_store::{Runtime, Store};
+use zograph_table::{FileNamer, KeyRange};
+
+use crate::committer::MaintenanceOperation;
+use crate::format::{
+    Bounds, LOG_TREE, LogEntry, StoredHead, WRITE_ID_TREE, WriteRecord, decode_row,
+};
+use crate::node::Context;
+use crate::reader::{Coalescer, HeadTracker, View};
+use crate::request::{Request, validate_write_id};
+use crate::routing::{Link, RoleSlot, Shedder};
+use crate::{BranchName, Counter, Error, ErrorCode, Receipt, Result, Snapshot, Write};
+
+/// Leaves the HTTP layer time to answer within 25 s.
+pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(22);
+
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+/// How often a read resolves its version again after meeting a missing file.
+const MAX_READ_RETRIES: usize = 2;
+
+/// One process's state for one branch name. All of it is a cache.
+pub(crate) struct BranchState {
+    pub(crate) context: Arc<Context>,
+    pub(crate) name: BranchName,
+    pub(crate) heads: HeadTracker,
+    pub(crate) view: View,
+    /// Coalesces the head reads of default reads, which may go through the committer.
+    pub(crate) synchronizer: Coalescer,
+    /// Held while an earlier version is reconstructed, so that concurrent readers share the work.
+    pub(crate) history_lock: tokio::sync::Mutex<()>,
+    pub(crate) role: RoleSlot,
+    pub(crate) link: Link,
+    pub(crate) shedder: Shedder,
+}
+
+/// A handle to one branch name. Cheap to clone. Dropping a call's future is safe, though a write
+/// may then still take effect.
+#[derive(Clone)]
+pub struct Branch(pub(crate) Arc<BranchState>);
+
+impl Branch {
+    pub(crate) fn new(context: Arc<Context>, name: BranchName) -> Self {
+        Self(Arc::new(BranchState {
+            context,
+            name,
+            heads: HeadTracker::default(),
+            view: View::default(),
+            synchronizer: Coalescer::default(),
+            history_lock: tokio::sync::Mutex::default(),
+            role: RoleSlot::default(),
+            link: Link::default(),
+            shedder: Shedder::default(),
+        }))
+    }
+
+    /// The name of the branch.
+    pub fn name(&self) -> &BranchName {
+        &self.0.name
+    }
+
+    /// The object store.
+    pub fn store(&self) -> &Store {
+        &self.0.context.store
+    }
+
+    pub(crate) fn runtime(&self) -> &Runtime {
+        self.store().runtime()
+    }
+
+    pub(crate) fn count(&self, counter: Counter) {
+        self.0.context.counters.increment(counter);
+    }
+
+    /// Commits `write`, or returns the receipt of the commit that already has its write ID.
+    pub async fn write(&self, write: Write) -> Result<Receipt> {
+        write.validate()?;
+        self.submit(Request::Write { write, nonce: self.runtime().generate_u64() }).await
+    }
+
+    /// Returns the version committed under `write_id`, or makes sure that there will never be one.
+    ///
+    /// It waits for a job that holds the ID, unless `cancel` is set, which aborts the job.
+    pub async fn resolve_write(&self, write_id: &str, cancel: bool) -> Result<Option<u64>> {
+        validate_write_id(write_id)?;
+        let message = format!("the status of write {write_id:?} was not decided in time");
+        let mut last_error = Error::new(ErrorCode::OutcomeUnknown, message);
+        let polling = async {
+            loop {
+                match self.submit(Request::Status { write_id: write_id.to_owned(), cancel }).await {
+                    Err(error) if error.code == ErrorCode::WriteInProgress => last_error = error,
+                    outcome => return outcome,
+                }
+                sleep(POLL_INTERVAL).await;
+            }
+        };
+        let receipt = timeout(REQUEST_TIMEOUT, polling).await.unwrap_or(Err(last_error))?;
+        Ok((receipt.version > 0).then_some(receipt.version))
+    }
+
+    /// Returns the decision on `write_id` so far, without fencing it.
+    pub async fn find_write(&self, write_id: &str) -> Result<Option<WriteRecord>> {
+        self.read_system_trees(|snapshot| async move {
+            snapshot.get_row(WRITE_ID_TREE, write_id.as_bytes()).await
+        })
+        .await
+    }
+
+    /// Runs `reader` on `version`, or on a state that has every commit acknowledged before this
+    /// call. It runs `reader` again if the collector has deleted a file that it needed.
+    pub async fn read<T, F>(&self, version: Option<u64>, reader: impl Fn(Snapshot) -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        self.retry_read(|| async {
+            reader(self.check_live(self.resolve_snapshot(version).await?)?).await
+        })
+        .await
+    }
+
+    /// The snapshot that [`read`](Self::read) would use.
+    pub async fn get_snapshot(&self, version: Option<u64>) -> Result<Snapshot> {
+        self.read(version, |snapshot| async { Ok(snapshot) }).await
+    }
+
+    /// A snapshot whose layers are exactly those at its position, so that a pin or a job that
+    /// protects the position protects its files. An earlier version is reconstructed every time.
+    pub async fn get_exact_snapshot(&self, version: Option<u64>) -> Result<Snapshot> {
+        self.check_live(self.retry_read(|| self.resolve_exact_snapshot(version)).await?)
+    }
+
+    /// Like [`read`](Self::read) of the latest state, but also for a deleted branch.
+    pub async fn read_system_trees<T, F>(&self, reader: impl Fn(Snapshot) -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        self.retry_read(|| async { reader(self.resolve_snapshot(None).await?).await }).await
+    }
+
+    /// The latest head and the exact snapshot at its position, also for a deleted branch.
+    pub async fn read_state(&self) -> Result<(Arc<StoredHead>, Snapshot)> {
+        let latest = self.retry_read(|| self.synchronize()).await?;
+        Ok((latest.head.clone(), latest.get_exact_snapshot()))
+    }
+
+    /// Returns up to `limit` log entries below `before_version`, newest first. The log continues
+    /// across deletion and re-creation of the name.
+    pub async fn read_log(&self, before_version: Option<u64>, limit: usize) -> Result<Vec<LogEntry>> {
+        let range = before_version
+            .map_or_else(KeyRange::all, |version| KeyRange::all().after(&LogEntry::encode_key(version)));
+        self.read_system_trees(|snapshot| {
+            let range = range.clone();
+            async move { snapshot.scan_rows(LOG_TREE, range, limit).await }
+        })
+        .await
+    }
+
+    /// Names the files of a write without a job; see [`Transaction::require_files`](crate::Transaction).
+    pub async fn create_namer(&self) -> Result<FileNamer> {
+        let sequence = self.read_head().await?.map_or(0, |stored| stored.head.sequence);
+        Ok(FileNamer { owner: self.name().owner(), sequence })
+    }
+
+    /// Returns once a checkpoint holds every commit acknowledged before this call.
+    pub async fn checkpoint(&self) -> Result<()> {
+        let mut first_position = None;
+        loop {
+            // Repeated, because the request alone does not keep a committer alive.
+            self.submit(Request::Maintenance(MaintenanceOperation::RequestCheckpoint)).await?;
+            for _ in 0..25 {
+                let stored = self.read_head().await?.ok_or_else(|| self.create_not_found_error())?;
+                let control = &stored.head.state.control;
+                let position = *first_position.get_or_insert(control.requested_position);
+                if control.get_checkpoint_position() >= position {
+                    return Ok(());
+                }
+                sleep(self.store().get_median_put_latency().max(POLL_INTERVAL / 10)).await;
+            }
+        }
+    }
+
+    /// Raises the collector's fence as far towards `bounds` as open jobs allow, and returns it.
+    /// `min_position` and `min_version` must be those of one checkpoint.
+    pub async fn raise_bounds(&self, bounds: Bounds) -> Result<Bounds> {
+        let operation = MaintenanceOperation::RaiseBounds(bounds);
+        Ok(decode_row("reply", &self.submit(Request::Maintenance(operation)).await?.result)?)
+    }
+
+    /// Deletes rows of the segment tree, which must be below the bounds and not pinned.
+    pub async fn delete_segments(&self, keys: Vec<Bytes>) -> Result<()> {
+        let operation = MaintenanceOperation::DeleteSegments(keys);
+        self.submit(Request::Maintenance(operation)).await.map(drop)
+    }
+
+    pub(crate) fn create_not_found_error(&self) -> Error {
+        Error::new(ErrorCode::NotFound, format!("branch {:?} does not exist", self.name().as_str()))
+    }
+
+    fn check_live(&self, snapshot: Snapshot) -> Result<Snapshot> {
+        if snapshot.is_live() { Ok(snapshot) } else { Err(self.create_not_found_error()) }
+    }
+
+    /// A missing file is damage only if the latest state still refers to it.
+    pub(crate) async fn retry_read<T, F>(&self, read: impl Fn() -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        for _ in 0..MAX_READ_RETRIES {
+            match read().await {
+                Err(error) if error.code == ErrorCode::Damaged => {
+                    self.count(Counter::MissingFileRetries);
+                    self.0.context.history.remove_branch(self.name().owner());
+                    // If this fails too, the next read reports it.
+                    let _ = Box::pin(self.synchronize()).await;
+                    self.0.view.apply_deferred_edits().await;
+                }
+                result => return result,
+            }
+        }
+        read().await
+    }
+}

@@ -1,0 +1,60 @@
+//! Writes the memtables to runs, so that readers need only the log after them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::sleep;
+use zograph_store::{compute_backoff, encode_object};
+use zograph_table::{FileKind, FileNamer, Layer};
+
+use super::{Committer, MaintenanceOperation};
+use crate::format::{Checkpoint, CheckpointRef, Segment};
+use crate::request::Request;
+use crate::{Counter, Result, Snapshot};
+
+const BASE_BACKOFF: Duration = Duration::from_millis(100);
+const MAX_BACKOFF: Duration = Duration::from_secs(5);
+
+/// Seals the memtables and retries until they are in an installed checkpoint.
+pub(super) async fn take_checkpoint(committer: Arc<Committer>) {
+    let seal = committer.submit_own(Request::Maintenance(MaintenanceOperation::Seal)).await;
+    let (Ok(_), Some(sealed)) = (seal, committer.sealed.lock().take()) else { return };
+    let branch = &committer.branch;
+    for retry_index in 0.. {
+        match write_checkpoint(&committer, &sealed).await {
+            Ok(()) => return branch.count(Counter::Checkpoints),
+            Err(error) => tracing::warn!(branch = %branch.name(), %error, "checkpoint failed"),
+        }
+        sleep(compute_backoff(branch.runtime(), retry_index, BASE_BACKOFF, MAX_BACKOFF)).await;
+    }
+}
+
+/// The seal is already published, so the object's modification time is a time, on the store's own
+/// clock, by which every earlier version had been superseded. Retention relies on that.
+async fn write_checkpoint(committer: &Arc<Committer>, sealed: &Snapshot) -> Result<()> {
+    let branch = &committer.branch;
+    let stored = branch.0.heads.get_latest().ok_or_else(|| branch.create_not_found_error())?;
+    let namer = FileNamer { owner: branch.name().owner(), sequence: stored.head.sequence };
+    let trees = sealed.flush_trees(&namer, |_| true).await?;
+    let mut runs = Vec::new();
+    for (stored_tree, tree) in trees.iter().zip(sealed.layout.trees.values()) {
+        let layers = tree.layers.iter().zip(&tree.orders);
+        for (_, order) in layers.filter(|(layer, _)| matches!(layer, Layer::Memory(_))) {
+            let flushed = stored_tree.runs.iter().find(|run| run.order == *order);
+            runs.extend(flushed.map(|run| (stored_tree.id, run.clone())));
+        }
+    }
+    let file = namer.generate(branch.runtime(), FileKind::Checkpoint);
+    let dropped_version = sealed.layout.dropped_version;
+    let checkpoint = Checkpoint { state: sealed.state.clone(), trees, dropped_version };
+    branch.store().put_immutable(&file.to_key(), encode_object(&checkpoint)).await?;
+    let control = sealed.control();
+    let segment = Box::new(Segment {
+        base: control.checkpoint,
+        end: CheckpointRef { file, position: sealed.position(), version: sealed.version() },
+        intents: stored.head.intents.select(control.get_checkpoint_position(), sealed.position()),
+        added_runs: sealed.layout.added_runs.iter().map(|(_, run)| run.clone()).collect(),
+    });
+    let installation = MaintenanceOperation::InstallCheckpoint { segment, runs };
+    committer.submit_own(Request::Maintenance(installation)).await.map(drop)
+}

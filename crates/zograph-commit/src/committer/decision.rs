@@ -1,0 +1,156 @@
+//! Decides one request against one snapshot.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use futures::FutureExt;
+
+use crate::format::{
+    CommitInfo, Edit, MAX_TREE_COUNT, WRITE_ID_TREE, WriteRecord, encode_row, is_system_tree,
+};
+use crate::jobs::{self, JobState};
+use crate::request::{MAX_RESULT_BYTES, Request, check_length};
+use crate::{Branch, Error, ErrorCode, Receipt, Result, Transaction, Write};
+
+/// Leaves the effects of `request` in `transaction`. The sequencer sets a new commit's version.
+pub(super) async fn decide_request(
+    branch: &Branch,
+    request: &Request,
+    transaction: &mut Transaction,
+) -> Result<Receipt> {
+    let now_ms = branch.store().estimate_clock_ms();
+    let result = match request {
+        Request::Write { write, nonce } => {
+            return decide_write(branch, write, *nonce, transaction, now_ms).await;
+        }
+        Request::Status { write_id, cancel } => {
+            return decide_status(branch, write_id, *cancel, transaction, now_ms).await;
+        }
+        Request::Job(operation) => Box::pin(operation.decide(branch, transaction, now_ms)).await?,
+        Request::Pin(operation) => Box::pin(operation.decide(transaction)).await?,
+        Request::Maintenance(operation) => operation.decide(transaction)?,
+    };
+    Ok(Receipt { result, ..Receipt::default() })
+}
+
+async fn decide_write(
+    branch: &Branch,
+    write: &Write,
+    nonce: u64,
+    transaction: &mut Transaction,
+    now_ms: u64,
+) -> Result<Receipt> {
+    let key = write.write_id.as_bytes();
+    // If the index is cold, its blocks load while the payload is evaluated.
+    let cached = transaction.get_row(WRITE_ID_TREE, key).now_or_never().transpose()?;
+    if let Some(Some(record)) = cached {
+        return replay_write(write, nonce, record);
+    }
+    transaction.seed = nonce;
+    let result = evaluate_write(branch, write, transaction, now_ms).await;
+    if cached.is_none()
+        && let Some(record) = transaction.get_row(WRITE_ID_TREE, key).await?
+    {
+        transaction.discard_effects();
+        return replay_write(write, nonce, record);
+    }
+    let result = result?;
+    transaction.commit = Some(CommitInfo {
+        write_id: write.write_id.clone(),
+        digest: write.digest,
+        request_nonce: nonce,
+        author: write.author.clone(),
+        message: write.message.clone(),
+        time_ms: now_ms,
+        details: std::mem::take(&mut transaction.log_details),
+        result: result.clone(),
+    });
+    Ok(Receipt { version: 0, replayed: false, result })
+}
+
+fn replay_write(write: &Write, nonce: u64, record: WriteRecord) -> Result<Receipt> {
+    let write_id = &write.write_id;
+    match record {
+        WriteRecord::Committed { version, digest, request_nonce, result } if digest == write.digest => {
+            Ok(Receipt { version, replayed: request_nonce != nonce, result })
+        }
+        WriteRecord::Committed { version, .. } => {
+            let message = format!("write_id {write_id:?} committed another payload at version {version}");
+            Err(Error::new(ErrorCode::WriteIdReused, message)
+                .with_details(serde_json::json!({ "write_id": write_id, "version": version })))
+        }
+        WriteRecord::Fenced => Err(jobs::create_fenced_error(write_id)),
+    }
+}
+
+async fn evaluate_write(
+    branch: &Branch,
+    write: &Write,
+    transaction: &mut Transaction,
+    now_ms: u64,
+) -> Result<Bytes> {
+    if !transaction.snapshot().is_live() && !write.creates_branch {
+        return Err(branch.create_not_found_error());
+    }
+    match write.job {
+        Some(id) => {
+            jobs::require_open_job(transaction, id).await?;
+        }
+        None => jobs::free_write_id(branch, transaction, &write.write_id, false, now_ms)?,
+    }
+    let result = branch.0.context.evaluator.evaluate(&write.payload, transaction).await?;
+    check_length("the result of the write", result.len(), MAX_RESULT_BYTES)?;
+    check_tree_count(transaction)?;
+    let adds_runs = |edit: &Edit| matches!(edit, Edit::Bulk(bulk) if !bulk.runs.is_empty());
+    if write.job.is_none() && !transaction.has_checked_files && transaction.edits.iter().any(adds_runs) {
+        let message = "a write that adds runs needs a job or Transaction::require_files";
+        return Err(Error::new(ErrorCode::InvalidRequest, message));
+    }
+    if let Some(id) = write.job {
+        let write_id = Some(write.write_id.clone());
+        jobs::close_job(transaction, id, JobState::Succeeded { write_id, result: result.clone() });
+    }
+    if transaction.edits.iter().any(|edit| matches!(edit, Edit::SetLive(false))) {
+        jobs::abort_all_jobs(transaction, "the branch was deleted");
+    }
+    Ok(result)
+}
+
+fn check_tree_count(transaction: &Transaction) -> Result<()> {
+    let snapshot = transaction.snapshot();
+    let edited = transaction.edits.iter().filter_map(|edit| match edit {
+        Edit::Bulk(bulk) if !bulk.runs.is_empty() => Some(bulk.tree),
+        _ => None,
+    });
+    let new_trees: BTreeSet<_> = (transaction.list_written_trees().chain(edited))
+        .filter(|&tree| !is_system_tree(tree) && !snapshot.layout.trees.contains_key(&tree))
+        .collect();
+    if !new_trees.is_empty() && snapshot.list_trees().len() + new_trees.len() > MAX_TREE_COUNT {
+        let message = format!(
+            "a branch holds at most {MAX_TREE_COUNT} trees; a node table or an index takes one, and \
+             an edge table two"
+        );
+        return Err(Error::new(ErrorCode::LimitExceeded, message));
+    }
+    Ok(())
+}
+
+/// "Not committed" is itself a write, so that a request delayed in a proxy can never land later.
+async fn decide_status(
+    branch: &Branch,
+    write_id: &str,
+    cancel: bool,
+    transaction: &mut Transaction,
+    now_ms: u64,
+) -> Result<Receipt> {
+    match transaction.get_row(WRITE_ID_TREE, write_id.as_bytes()).await? {
+        Some(WriteRecord::Committed { version, .. }) => return Ok(Receipt { version, ..Receipt::default() }),
+        Some(WriteRecord::Fenced) => {}
+        None => {
+            jobs::free_write_id(branch, transaction, write_id, cancel, now_ms)?;
+            let key = Bytes::copy_from_slice(write_id.as_bytes());
+            transaction.put(WRITE_ID_TREE, key, encode_row(&WriteRecord::Fenced));
+        }
+    }
+    Ok(Receipt::default())
+}

@@ -1,0 +1,174 @@
+//! Receives the requests that processes without a network route submit through the store.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::time::{Instant, sleep_until};
+use zograph_store::{ObjectInfo, StoreError, Task, decode_object};
+
+use super::Committer;
+use super::ledger::Admission;
+use super::sequencer::Input;
+use crate::request::{Attempt, AttemptId, Reply};
+
+/// A listing is billed like a put, so the inbox is listed slowly until it is used.
+const IDLE_LIST_INTERVAL: Duration = Duration::from_millis(250);
+const MIN_LIST_INTERVAL: Duration = Duration::from_millis(5);
+const BUSY_PERIOD: Duration = Duration::from_secs(5);
+const MAX_CONCURRENT_LISTINGS: usize = 8;
+
+const DELETE_INTERVAL: Duration = Duration::from_millis(200);
+
+/// A listing that began before a deletion may show the key for this long. Reading a submission
+/// twice is harmless, so this only saves requests.
+const SEEN_KEY_RETENTION: Duration = Duration::from_secs(3);
+
+/// A committer that cannot list for this long gives up the role, rather than starve submitters.
+const LIST_FAILURE_TIMEOUT: Duration = Duration::from_secs(8);
+
+enum Event {
+    Listed(Result<Vec<ObjectInfo>, StoreError>),
+    /// The key, and whether it needs no further get.
+    Received(String, bool),
+    Deleted(Vec<String>),
+}
+
+struct Inbox {
+    committer: Arc<Committer>,
+    requests: FuturesUnordered<Task<Event>>,
+    listing_count: usize,
+    last_listing_success: Instant,
+    last_submission: Option<Instant>,
+    seen_keys: BTreeSet<String>,
+    received_keys: Vec<String>,
+    deleted_keys: VecDeque<(Instant, Vec<String>)>,
+}
+
+pub(super) async fn run(committer: Arc<Committer>) {
+    let start = Instant::now();
+    let mut inbox = Inbox {
+        committer,
+        requests: FuturesUnordered::new(),
+        listing_count: 0,
+        last_listing_success: start,
+        last_submission: None,
+        seen_keys: BTreeSet::new(),
+        received_keys: Vec::new(),
+        deleted_keys: VecDeque::new(),
+    };
+    let (mut last_listing, mut next_deletion) = (start, start);
+    loop {
+        let next_listing = last_listing + inbox.get_list_interval();
+        tokio::select! {
+            biased;
+            Some(event) = inbox.requests.next() => inbox.handle_event(event),
+            () = sleep_until(next_listing) => {
+                // A longer gap means that this process was paused, not that listings failed.
+                if last_listing.elapsed() > IDLE_LIST_INTERVAL * 4 {
+                    inbox.last_listing_success = Instant::now();
+                }
+                last_listing = Instant::now();
+                inbox.start_listing();
+                if last_listing >= next_deletion {
+                    next_deletion = last_listing + DELETE_INTERVAL;
+                    inbox.start_deletion();
+                }
+            }
+        }
+    }
+}
+
+impl Inbox {
+    fn get_list_interval(&self) -> Duration {
+        if self.last_submission.is_none_or(|time| time.elapsed() > BUSY_PERIOD) {
+            return IDLE_LIST_INTERVAL;
+        }
+        let interval = self.committer.branch.store().get_median_put_latency() * 2 / 5;
+        interval.clamp(MIN_LIST_INTERVAL, IDLE_LIST_INTERVAL)
+    }
+
+    fn start_request(&mut self, request: impl Future<Output = Event> + Send + 'static) {
+        self.requests.push(self.committer.branch.runtime().spawn(request));
+    }
+
+    fn start_listing(&mut self) {
+        if self.last_listing_success.elapsed() > LIST_FAILURE_TIMEOUT {
+            self.committer.begin_release();
+        }
+        if self.listing_count < MAX_CONCURRENT_LISTINGS {
+            self.listing_count += 1;
+            let store = self.committer.branch.store().clone();
+            let prefix = self.committer.branch.name().format_inbox_prefix(self.committer.epoch);
+            self.start_request(async move { Event::Listed(store.list(&prefix).await) });
+        }
+    }
+
+    fn start_deletion(&mut self) {
+        while let Some((_, keys)) =
+            self.deleted_keys.pop_front_if(|(time, _)| time.elapsed() > SEEN_KEY_RETENTION)
+        {
+            keys.iter().for_each(|key| drop(self.seen_keys.take(key)));
+        }
+        if !self.received_keys.is_empty() {
+            let keys = std::mem::take(&mut self.received_keys);
+            let store = self.committer.branch.store().clone();
+            self.start_request(async move {
+                // A key that remains is received and deleted again.
+                let _ = store.delete(keys.clone()).await;
+                Event::Deleted(keys)
+            });
+        }
+    }
+
+    fn handle_event(&mut self, event: Event) {
+        match event {
+            Event::Listed(listing) => {
+                self.listing_count -= 1;
+                let Ok(objects) = listing else { return };
+                self.last_listing_success = Instant::now();
+                for ObjectInfo { key, .. } in objects {
+                    if self.seen_keys.insert(key.clone()) {
+                        self.last_submission = Some(Instant::now());
+                        self.start_request(receive_submission(self.committer.clone(), key));
+                    }
+                }
+            }
+            Event::Received(key, true) => self.received_keys.push(key),
+            Event::Received(key, false) => drop(self.seen_keys.take(&key)),
+            Event::Deleted(keys) => self.deleted_keys.push_back((Instant::now(), keys)),
+        }
+    }
+}
+
+async fn receive_submission(committer: Arc<Committer>, key: String) -> Event {
+    let object = committer.branch.store().get(&key).await;
+    match object.and_then(|object| decode_object::<Attempt>(&key, &object.bytes)) {
+        Ok(attempt) => admit_submission(&committer, attempt),
+        Err(error) if error.is_transient() => return Event::Received(key, false),
+        Err(error) => tracing::debug!(%error, "cannot read a submitted request"),
+    }
+    Event::Received(key, true)
+}
+
+fn admit_submission(committer: &Arc<Committer>, attempt: Attempt) {
+    let id = attempt.id;
+    committer.record_remote_request();
+    match committer.admit(attempt, true) {
+        Admission::New(_) | Admission::Closed => {}
+        Admission::Settled(reply) => echo_reply(committer, id, reply),
+        Admission::Duplicate(receiver) => {
+            let owner = committer.clone();
+            let echo = async move { receiver.await.map(|reply| echo_reply(&owner, id, reply)) };
+            committer.branch.runtime().spawn(echo).detach();
+        }
+    }
+}
+
+fn echo_reply(committer: &Committer, id: AttemptId, reply: Reply) {
+    if !committer.ledger.lock().is_backlogged {
+        let _ = committer.sequencer.send(Input::Echo(id, reply));
+    }
+}

@@ -1,0 +1,193 @@
+//! Admits attempts, and decides each at most once however many copies arrive.
+//!
+//! Decisions cannot be kept forever, and no clock may bound a copy's delay. So they are kept in
+//! numbered generations, and each attempt names a generation that was current before it was sent.
+//! An attempt is admitted only while that generation, and so every later one, is still kept.
+
+use std::collections::{BTreeMap, HashMap, VecDeque};
+
+use tokio::sync::oneshot;
+use tokio::time::Instant;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::request::{Attempt, AttemptId, Reply, Request};
+use crate::{Error, ErrorCode};
+
+const GENERATION_COUNT: usize = 4;
+const GENERATION_BYTES: usize = 6 << 20;
+const DECISION_BYTES: usize = 112;
+
+const MAX_PENDING_BYTES: usize = 192 << 20;
+
+pub(super) enum Admission {
+    /// The caller must evaluate the attempt. The channel closes if the epoch ends first.
+    New(oneshot::Receiver<Reply>),
+    /// Another copy is being evaluated or published.
+    Duplicate(oneshot::Receiver<Reply>),
+    Settled(Reply),
+    Closed,
+}
+
+struct Pending {
+    waiters: Vec<oneshot::Sender<Reply>>,
+    byte_count: usize,
+    author_hash: Option<u64>,
+}
+
+pub(super) struct Ledger {
+    pending: BTreeMap<AttemptId, Pending>,
+    pending_bytes: usize,
+    pending_by_author: HashMap<u64, usize>,
+    max_pending_count: usize,
+    /// Newest first.
+    decisions: VecDeque<HashMap<AttemptId, Reply>>,
+    generation: u64,
+    generation_bytes: usize,
+    is_closed: bool,
+    /// Checkpoints have fallen behind, so the log must not grow.
+    pub(super) is_backlogged: bool,
+    /// When a request other than maintenance last arrived.
+    pub(super) last_request: Instant,
+}
+
+impl Ledger {
+    pub(super) fn new(max_pending_count: usize) -> Self {
+        Self {
+            pending: BTreeMap::new(),
+            pending_bytes: 0,
+            pending_by_author: HashMap::new(),
+            max_pending_count,
+            decisions: VecDeque::from([HashMap::new()]),
+            generation: 0,
+            generation_bytes: 0,
+            is_closed: false,
+            is_backlogged: false,
+            last_request: Instant::now(),
+        }
+    }
+
+    pub(super) fn get_generation(&self) -> u64 {
+        self.generation
+    }
+
+    pub(super) fn count_pending(&self) -> usize {
+        self.pending.len()
+    }
+
+    /// Whether every admitted attempt is answered and no other will be admitted.
+    pub(super) fn is_drained(&self) -> bool {
+        self.is_closed && self.pending.is_empty()
+    }
+
+    pub(super) fn admit(&mut self, attempt: &Attempt) -> Admission {
+        let (sender, receiver) = oneshot::channel();
+        if let Some(pending) = self.pending.get_mut(&attempt.id) {
+            pending.waiters.push(sender);
+            return Admission::Duplicate(receiver);
+        }
+        if let Some(reply) = self.decisions.iter().find_map(|replies| replies.get(&attempt.id)) {
+            return Admission::Settled(reply.clone());
+        }
+        if self.is_closed {
+            return Admission::Closed;
+        }
+        if self.generation.saturating_sub(attempt.generation) >= GENERATION_COUNT as u64 {
+            return Admission::Settled(Reply::Expired);
+        }
+        let request = &attempt.request;
+        if !matches!(**request, Request::Maintenance(_)) {
+            self.last_request = Instant::now();
+        }
+        let author = request.get_write().and_then(|write| write.author.as_ref());
+        let author_hash = author.map(|author| xxh3_64(author.as_bytes()));
+        if let Some(cause) = self.find_overload(attempt, author_hash) {
+            // Remembered, so that no other copy of the attempt commits after this refusal.
+            let reply = Reply::Decided(Err(Error::new(ErrorCode::Throttled, cause)));
+            self.remember(attempt.id, reply.clone());
+            return Admission::Settled(reply);
+        }
+        let byte_count = request.get_payload_bytes();
+        self.pending_bytes += byte_count;
+        if let Some(hash) = author_hash {
+            *self.pending_by_author.entry(hash).or_default() += 1;
+        }
+        self.pending.insert(attempt.id, Pending { waiters: vec![sender], byte_count, author_hash });
+        Admission::New(receiver)
+    }
+
+    /// Records the published `reply`, and returns the channels that wait for it.
+    pub(super) fn settle(&mut self, id: AttemptId, reply: &Reply) -> Vec<oneshot::Sender<Reply>> {
+        let Some(pending) = self.pending.remove(&id) else { return Vec::new() };
+        self.pending_bytes -= pending.byte_count;
+        if let Some(hash) = pending.author_hash
+            && let Some(count) = self.pending_by_author.get_mut(&hash)
+        {
+            *count -= 1;
+            if *count == 0 {
+                self.pending_by_author.remove(&hash);
+            }
+        }
+        self.remember(id, reply.clone());
+        pending.waiters
+    }
+
+    pub(super) fn close(&mut self) {
+        self.is_closed = true;
+    }
+
+    /// Refuses every pending attempt. Only correct if none has been, or will be, sequenced.
+    pub(super) fn refuse_all(&mut self, error: &Error) {
+        self.close();
+        let reply = Reply::Decided(Err(error.clone()));
+        while let Some((&id, _)) = self.pending.first_key_value() {
+            for waiter in self.settle(id, &reply) {
+                let _ = waiter.send(reply.clone());
+            }
+        }
+    }
+
+    /// Leaves every pending attempt without an outcome.
+    pub(super) fn abandon(&mut self) {
+        self.close();
+        self.pending.clear();
+    }
+
+    fn find_overload(&self, attempt: &Attempt, author_hash: Option<u64>) -> Option<&'static str> {
+        if matches!(&*attempt.request, Request::Maintenance(operation) if operation.is_internal()) {
+            return None;
+        }
+        if self.is_backlogged {
+            return Some("the branch's checkpoints have fallen behind its commits");
+        }
+        let factor = if attempt.is_repeated || attempt.request.has_priority() { 2 } else { 1 };
+        let free_count = (self.max_pending_count * factor).saturating_sub(self.pending.len());
+        if free_count == 0 || self.pending_bytes >= MAX_PENDING_BYTES * factor {
+            return Some("the branch's commit queue is full");
+        }
+        // One author alone gets four fifths of the queue, and always leaves room for the next.
+        let author_count = author_hash.and_then(|hash| self.pending_by_author.get(&hash));
+        author_count
+            .is_some_and(|&count| count >= free_count * 4)
+            .then_some("this client has used its share of the branch's commit queue")
+    }
+
+    fn remember(&mut self, id: AttemptId, reply: Reply) {
+        if self.generation_bytes >= GENERATION_BYTES {
+            self.generation += 1;
+            self.generation_bytes = 0;
+            let mut replies = match self.decisions.len() {
+                GENERATION_COUNT => self.decisions.pop_back().unwrap_or_default(),
+                _ => HashMap::new(),
+            };
+            replies.clear();
+            self.decisions.push_front(replies);
+        }
+        self.generation_bytes += DECISION_BYTES
+            + match &reply {
+                Reply::Decided(Ok(receipt)) => receipt.result.len(),
+                Reply::Decided(Err(error)) => error.message.len() * 2,
+                Reply::Expired | Reply::NotCommitter => 0,
+            };
+        self.decisions[0].insert(id, reply);
+    }
+}

@@ -1,0 +1,193 @@
+//! Schedules the committer's background work, and gives up the role when there is none left.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::time::{Instant, sleep};
+use zograph_store::Task;
+use zograph_table::{Run, RunId};
+
+use super::merger::{MergePlan, plan_merges, run_merge};
+use super::{Committer, checkpointer};
+use crate::format::JobId;
+use crate::jobs::JobOperation;
+use crate::reader::Published;
+use crate::request::Request;
+use crate::{ErrorCode, Result};
+
+const TICK_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The role is kept this long after the last request. Longer than a job's heartbeat interval.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(3);
+
+const CHECKPOINT_BYTES: u64 = 96 << 20;
+
+/// A committer leaves at most this much log behind, which bounds the cost of opening a quiet branch.
+const IDLE_TAIL_INTENTS: usize = 16;
+const IDLE_TAIL_BYTES: u64 = 1 << 20;
+
+/// Large merges have their own slot, so that they never keep small ones waiting.
+const LARGE_MERGE_ROWS: u64 = 2_000_000;
+const MAX_SMALL_MERGES: usize = 6;
+const MERGE_FAILURE_DELAY: Duration = Duration::from_secs(5);
+
+/// After an outage, a job has this long to send a heartbeat before the committer aborts it.
+const JOB_GRACE_PERIOD: Duration = Duration::from_millis(1500);
+
+enum Event {
+    CheckpointTaken,
+    MergeEnded(MergePlan, Result<()>),
+    JobChecked(JobId),
+}
+
+struct Maintenance {
+    committer: Arc<Committer>,
+    tasks: FuturesUnordered<Task<Event>>,
+    is_checkpointing: bool,
+    busy_runs: BTreeSet<RunId>,
+    /// The running small and large merges.
+    merge_counts: [usize; 2],
+    next_merge_at: Instant,
+    /// When to abort each job that has missed its deadline; `None` once that is under way.
+    overdue_jobs: BTreeMap<JobId, Option<Instant>>,
+}
+
+pub(super) async fn run(committer: Arc<Committer>) {
+    let mut maintenance = Maintenance {
+        committer: committer.clone(),
+        tasks: FuturesUnordered::new(),
+        is_checkpointing: false,
+        busy_runs: BTreeSet::new(),
+        merge_counts: [0; 2],
+        next_merge_at: Instant::now(),
+        overdue_jobs: BTreeMap::new(),
+    };
+    loop {
+        tokio::select! {
+            biased;
+            Some(event) = maintenance.tasks.next() => maintenance.handle_event(event),
+            () = committer.maintenance_wakeup.notified() => {}
+            () = sleep(TICK_INTERVAL) => {}
+        }
+        let is_loaded = committer.speculative.borrow().is_some();
+        if let Some(published) = committer.branch.0.view.get_published().filter(|_| is_loaded)
+            && maintenance.schedule(&published)
+        {
+            return committer.begin_release();
+        }
+    }
+}
+
+impl Maintenance {
+    /// Starts the work that is due, and returns whether to give up the role.
+    fn schedule(&mut self, published: &Published) -> bool {
+        let committer = &self.committer;
+        let is_exiting = committer.branch.0.context.is_shut_down.load(Ordering::SeqCst);
+        if is_exiting && committer.is_contended() {
+            // The successor will do the remaining work, and other processes are waiting.
+            return true;
+        }
+        let (is_idle, pending_count) = {
+            let ledger = committer.ledger.lock();
+            (ledger.last_request.elapsed() > IDLE_TIMEOUT, ledger.count_pending())
+        };
+        self.schedule_checkpoint(published, is_idle || is_exiting);
+        self.schedule_merges(published, is_exiting);
+        self.schedule_aborts(published);
+        if is_exiting {
+            return !self.is_checkpointing && self.merge_counts[0] == 0;
+        }
+        is_idle && pending_count == 0 && self.tasks.is_empty()
+    }
+
+    fn start_task(&mut self, task: impl Future<Output = Event> + Send + 'static) {
+        self.tasks.push(self.committer.branch.runtime().spawn(task));
+    }
+
+    fn schedule_checkpoint(&mut self, published: &Published, is_leaving: bool) {
+        let intent_limit = self.committer.branch.0.context.options.checkpoint_intent_count;
+        let (intent_limit, byte_limit) = match is_leaving {
+            true => (intent_limit.min(IDLE_TAIL_INTENTS), IDLE_TAIL_BYTES),
+            false => (intent_limit, CHECKPOINT_BYTES),
+        };
+        let control = published.snapshot.control();
+        // A checkpoint's own records never justify the next one.
+        let is_due = published.head.head.count_tail_intents() >= intent_limit.max(4)
+            || published.snapshot.layout.count_memtable_bytes() >= byte_limit
+            || control.requested_position > control.get_checkpoint_position();
+        if is_due && !self.is_checkpointing {
+            self.is_checkpointing = true;
+            let checkpoint = checkpointer::take_checkpoint(self.committer.clone());
+            self.start_task(async move {
+                checkpoint.await;
+                Event::CheckpointTaken
+            });
+        }
+    }
+
+    fn schedule_merges(&mut self, published: &Published, is_exiting: bool) {
+        let mut plans = plan_merges(&self.committer.branch, &published.snapshot, &self.busy_runs);
+        let planned_count: usize = plans.iter().map(|plan| plan.runs.len()).sum();
+        self.committer.unmerged_run_count.store(planned_count + self.busy_runs.len(), Ordering::Relaxed);
+        if Instant::now() < self.next_merge_at {
+            return;
+        }
+        plans.sort_by_key(|plan| std::cmp::Reverse(plan.runs.len()));
+        let limits = [MAX_SMALL_MERGES, usize::from(!is_exiting)];
+        for plan in plans {
+            let slot = get_merge_slot(&plan);
+            if self.merge_counts[slot] < limits[slot] {
+                self.merge_counts[slot] += 1;
+                self.busy_runs.extend(plan.runs.iter().map(Run::id));
+                let committer = self.committer.clone();
+                self.start_task(async move {
+                    let result = run_merge(&committer, &plan).await;
+                    Event::MergeEnded(plan, result)
+                });
+            }
+        }
+    }
+
+    fn schedule_aborts(&mut self, published: &Published) {
+        let now_ms = self.committer.branch.store().estimate_clock_ms();
+        let jobs = published.snapshot.control().jobs.iter();
+        let overdue: Vec<_> = jobs.filter(|job| job.deadline_ms < now_ms).map(|job| job.id).collect();
+        self.overdue_jobs.retain(|id, _| overdue.contains(id));
+        for id in overdue {
+            let abort_at = self.overdue_jobs.entry(id).or_insert(Some(Instant::now() + JOB_GRACE_PERIOD));
+            if abort_at.take_if(|time| *time <= Instant::now()).is_some() {
+                let committer = self.committer.clone();
+                self.start_task(async move {
+                    // A failure leaves the job overdue, and so it is tried again.
+                    let _ = committer.submit_own(Request::Job(JobOperation::AbortIfOverdue(id))).await;
+                    Event::JobChecked(id)
+                });
+            }
+        }
+    }
+
+    fn handle_event(&mut self, event: Event) {
+        match event {
+            Event::CheckpointTaken => self.is_checkpointing = false,
+            Event::JobChecked(id) => drop(self.overdue_jobs.remove(&id)),
+            Event::MergeEnded(plan, result) => {
+                self.merge_counts[get_merge_slot(&plan)] -= 1;
+                self.busy_runs.retain(|id| plan.runs.iter().all(|run| run.id() != *id));
+                if let Err(error) = result.as_ref()
+                    && error.code != ErrorCode::Conflict
+                {
+                    tracing::warn!(branch = %self.committer.branch.name(), %error, "merge failed");
+                    self.next_merge_at = Instant::now() + MERGE_FAILURE_DELAY;
+                }
+            }
+        }
+    }
+}
+
+fn get_merge_slot(plan: &MergePlan) -> usize {
+    usize::from(plan.count_rows() > LARGE_MERGE_ROWS)
+}

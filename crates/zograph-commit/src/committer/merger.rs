@@ -1,0 +1,121 @@
+//! Merges runs of similar size in the background, so that a tree has a logarithmic number of them.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Arc;
+
+use zograph_table::{FileNamer, KeyRange, Layer, Run, RunId, TreeId};
+
+use super::{Committer, MaintenanceOperation, RewriteWriter};
+use crate::format::Rewrite;
+use crate::request::Request;
+use crate::{Branch, Counter, MAIN_BRANCH, Result, Snapshot};
+
+/// A run joins a merge if it has at most this many times the rows of the newer runs in it.
+const SIZE_RATIO: u64 = 2;
+const MIN_MERGE_WIDTH: usize = 4;
+
+/// Runs below this size always count as similar: rewriting them costs less than searching them.
+const SMALL_RUN_ROWS: u64 = 16 * 1024;
+
+/// A fork rewrites its source's runs only if a tree has more layers than this.
+const MAX_INHERITED_LAYERS: usize = 32;
+
+/// Adjacent runs of one tree that are worth merging.
+pub(super) struct MergePlan {
+    pub(super) tree: TreeId,
+    /// Newest first.
+    pub(super) runs: Vec<Run>,
+    /// Nothing lies beneath the runs, so their tombstones hide nothing.
+    is_bottom: bool,
+}
+
+impl MergePlan {
+    pub(super) fn count_rows(&self) -> u64 {
+        self.runs.iter().map(Run::row_count).sum()
+    }
+}
+
+/// Plans at most one merge per tree, among the runs that no job and no running merge has claimed.
+pub(super) fn plan_merges(branch: &Branch, snapshot: &Snapshot, busy: &BTreeSet<RunId>) -> Vec<MergePlan> {
+    let name = branch.name();
+    let trees = snapshot.layout.trees.iter().filter(|(_, tree)| tree.layers.len() >= MIN_MERGE_WIDTH);
+    let plans = trees.filter_map(|(&id, tree)| {
+        // Otherwise 1,500 forks would become 1,500 copies.
+        let may_rewrite_inherited = name.as_str() == MAIN_BRANCH || tree.layers.len() > MAX_INHERITED_LAYERS;
+        let candidates = tree.layers.iter().zip(&tree.orders).map(|(layer, &order)| {
+            let Layer::Run(run) = layer else { return None };
+            let is_free = !busy.contains(&run.id()) && !snapshot.control().is_claimed(id, order);
+            (is_free && (may_rewrite_inherited || run.owner() == name.owner())).then_some(run)
+        });
+        let candidates: Vec<_> = candidates.collect();
+        let row_counts: Vec<_> = candidates.iter().map(|run| run.map(Run::row_count)).collect();
+        let range = choose_runs(&row_counts)?;
+        let is_bottom = range.end == tree.layers.len();
+        Some(MergePlan { tree: id, runs: candidates[range].iter().flatten().copied().cloned().collect(), is_bottom })
+    });
+    plans.collect()
+}
+
+/// The newest range of similar runs that is wide enough. `None` marks a layer that must stay.
+fn choose_runs(row_counts: &[Option<u64>]) -> Option<Range<usize>> {
+    (0..row_counts.len()).find_map(|start| {
+        let mut total = row_counts[start]?;
+        let similar = row_counts[start + 1..].iter().map_while(|row_count| {
+            let row_count = row_count.filter(|&rows| rows <= (total * SIZE_RATIO).max(SMALL_RUN_ROWS))?;
+            total += row_count;
+            Some(())
+        });
+        let width = 1 + similar.count();
+        (width >= MIN_MERGE_WIDTH).then_some(start..start + width)
+    })
+}
+
+pub(super) async fn run_merge(committer: &Arc<Committer>, plan: &MergePlan) -> Result<()> {
+    let branch = &committer.branch;
+    let file_sequence = branch.0.heads.get_latest().map_or(0, |stored| stored.head.sequence);
+    let namer = FileNamer { owner: branch.name().owner(), sequence: file_sequence };
+    // Two ranges at a time leave the other cores to commits.
+    let tables = &branch.0.context.tables;
+    let output = tables.merge_runs(&namer, &plan.runs, KeyRange::all(), plan.is_bottom, 2).await?;
+    let max_version = plan.runs.iter().map(Run::max_version).max().unwrap_or(0);
+    let rewrite = Rewrite {
+        tree: plan.tree,
+        inputs: plan.runs.iter().map(Run::id).collect(),
+        outputs: output.into_iter().collect(),
+        purged_version: if plan.is_bottom { max_version } else { 0 },
+    };
+    let writer = RewriteWriter::Committer { file_sequence };
+    committer.submit_own(Request::Maintenance(MaintenanceOperation::Rewrite { rewrite, writer })).await?;
+    branch.count(Counter::Merges);
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn run_count_and_write_amplification_stay_logarithmic() {
+        const FLUSH_ROWS: u64 = 5000;
+        const FLUSH_COUNT: u64 = 100_000;
+        let (mut runs, mut written_rows, mut max_run_count) = (Vec::new(), 0, 0);
+        for _ in 0..FLUSH_COUNT {
+            runs.insert(0, Some(FLUSH_ROWS));
+            while let Some(range) = choose_runs(&runs) {
+                let merged: u64 = runs[range.clone()].iter().flatten().sum();
+                written_rows += merged;
+                runs.splice(range, [Some(merged)]);
+            }
+            max_run_count = max_run_count.max(runs.len());
+        }
+        assert!(max_run_count <= 20, "{max_run_count} runs");
+        assert!(written_rows <= 12 * FLUSH_ROWS * FLUSH_COUNT, "{written_rows} rows written");
+    }
+
+    #[test]
+    fn a_merge_never_spans_a_layer_that_must_stay() {
+        let runs = [Some(1), Some(1), Some(1), None, Some(1), Some(1), Some(1), Some(1)];
+        assert_eq!(choose_runs(&runs), Some(4..8));
+    }
+}

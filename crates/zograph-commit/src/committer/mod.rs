@@ -1,0 +1,234 @@
+//! The committer of one branch for one epoch.
+//!
+//! ```text
+//! peers, inbox -> ledger -> evaluation (concurrent) -> sequencer -> intents -> swap -> ledger
+//! ```
+//!
+//! Every outcome, refusals and replays included, waits for the swap that publishes its record. A
+//! deposed committer therefore never answers from a state that did not become history.
+
+mod checkpointer;
+mod decision;
+mod inbox;
+mod intents;
+mod ledger;
+mod maintenance;
+mod merger;
+mod operations;
+mod publisher;
+mod sequencer;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::{Notify, mpsc, watch};
+use tokio::time::Instant;
+
+pub(crate) use operations::{MaintenanceOperation, RewriteWriter};
+
+use crate::format::{EncodedBatch, Epoch, StoredHead};
+use crate::request::{Attempt, AttemptId, Reply, Request};
+use crate::{Branch, Counter, Error, ErrorCode, Receipt, Result, Snapshot};
+use ledger::{Admission, Ledger};
+use publisher::Ending;
+use sequencer::{Input, Work};
+
+/// Durable batches are kept in memory for followers, up to these limits.
+const MAX_RECENT_BATCH_BYTES: usize = 32 << 20;
+const MAX_RECENT_BATCH_COUNT: usize = 1024;
+
+/// A branch counts as contended for this long after a request from another process.
+const CONTENTION_PERIOD: Duration = Duration::from_secs(1);
+
+pub(crate) struct Committer {
+    branch: Branch,
+    epoch: Epoch,
+    ledger: Mutex<Ledger>,
+    sequencer: mpsc::UnboundedSender<Input>,
+    /// The state after every sequenced record, published or not; `None` while it loads.
+    speculative: watch::Sender<Option<Snapshot>>,
+    /// The state at the last seal, until the checkpointer takes it.
+    sealed: Mutex<Option<Snapshot>>,
+    recent_batches: Mutex<(VecDeque<EncodedBatch>, usize)>,
+    last_remote_request: Mutex<Option<Instant>>,
+    unmerged_run_count: AtomicUsize,
+    publisher_wakeup: Notify,
+    maintenance_wakeup: Notify,
+    has_ended: watch::Sender<bool>,
+}
+
+impl Committer {
+    /// Starts the committer of the epoch that `stored` begins.
+    pub(crate) fn start(branch: Branch, stored: Arc<StoredHead>) {
+        let (sequencer, inputs) = mpsc::unbounded_channel();
+        let committer = Arc::new(Self {
+            epoch: stored.head.epoch,
+            ledger: Mutex::new(Ledger::new(branch.0.context.options.max_pending_requests)),
+            sequencer,
+            speculative: watch::Sender::new(None),
+            sealed: Mutex::default(),
+            recent_batches: Mutex::default(),
+            last_remote_request: Mutex::default(),
+            unmerged_run_count: AtomicUsize::new(0),
+            publisher_wakeup: Notify::new(),
+            maintenance_wakeup: Notify::new(),
+            has_ended: watch::Sender::new(false),
+            branch: branch.clone(),
+        });
+        branch.0.role.install(committer.clone());
+        branch.runtime().spawn(committer.run(stored, inputs)).detach();
+    }
+
+    async fn run(self: Arc<Self>, stored: Arc<StoredHead>, inputs: mpsc::UnboundedReceiver<Input>) {
+        // Dropped on a panic too, so that no request waits for a committer that is gone.
+        let mut guard = EndGuard { committer: self.clone(), ending: Ending::Abandoned };
+        let runtime = self.branch.runtime();
+        let (group_sender, groups) = mpsc::unbounded_channel();
+        let sequencer = runtime.spawn(sequencer::run(self.clone(), stored.clone(), inputs, group_sender));
+        let inbox = runtime.spawn(inbox::run(self.clone()));
+        let maintenance = runtime.spawn(maintenance::run(self.clone()));
+        let stages = async {
+            futures::join!(sequencer, inbox, maintenance);
+            std::future::pending().await
+        };
+        guard.ending = tokio::select! {
+            biased;
+            ending = publisher::run(self.clone(), stored, groups) => ending,
+            ending = stages => ending,
+        };
+    }
+
+    pub(crate) fn get_epoch(&self) -> Epoch {
+        self.epoch
+    }
+
+    pub(crate) fn get_generation(&self) -> u64 {
+        self.ledger.lock().get_generation()
+    }
+
+    pub(crate) fn count_pending(&self) -> usize {
+        self.ledger.lock().count_pending()
+    }
+
+    pub(crate) fn count_unmerged_runs(&self) -> usize {
+        self.unmerged_run_count.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn record_remote_request(&self) {
+        *self.last_remote_request.lock() = Some(Instant::now());
+    }
+
+    pub(crate) fn wake_maintenance(&self) {
+        self.maintenance_wakeup.notify_one();
+    }
+
+    pub(crate) async fn wait_for_end(&self) {
+        let _ = self.has_ended.subscribe().wait_for(|has_ended| *has_ended).await;
+    }
+
+    /// Returns the published outcome of `attempt`.
+    pub(crate) async fn submit(self: &Arc<Self>, attempt: Attempt) -> Reply {
+        let reply = match self.admit(attempt, false) {
+            Admission::New(receiver) | Admission::Duplicate(receiver) => receiver.await.ok(),
+            Admission::Settled(reply) => Some(reply),
+            Admission::Closed => None,
+        };
+        if reply.is_none() {
+            // The sender reads the head next, and should find the role vacant.
+            self.wait_for_end().await;
+        }
+        reply.unwrap_or(Reply::NotCommitter)
+    }
+
+    /// The durable batches that hold the given positions, or none if the first is forgotten.
+    pub(crate) fn list_batches(&self, after_position: u64, last_position: u64) -> Vec<EncodedBatch> {
+        let batches = &self.recent_batches.lock().0;
+        if batches.front().is_none_or(|first| first.previous_position > after_position) {
+            return Vec::new();
+        }
+        let start = batches.partition_point(|batch| batch.last_position <= after_position);
+        batches.range(start..).take_while(|batch| batch.last_position <= last_position).cloned().collect()
+    }
+
+    fn remember_batch(&self, batch: EncodedBatch) {
+        let (batches, byte_count) = &mut *self.recent_batches.lock();
+        *byte_count += batch.body.len();
+        batches.push_back(batch);
+        while *byte_count > MAX_RECENT_BATCH_BYTES || batches.len() > MAX_RECENT_BATCH_COUNT {
+            *byte_count -= batches.pop_front().map_or(0, |batch| batch.body.len());
+        }
+    }
+
+    /// Starts the evaluation of `attempt` if it is new. `is_submitted` puts its reply in the log.
+    fn admit(self: &Arc<Self>, attempt: Attempt, is_submitted: bool) -> Admission {
+        if attempt.epoch != self.epoch {
+            return Admission::Closed;
+        }
+        let admission = self.ledger.lock().admit(&attempt);
+        match &admission {
+            Admission::New(_) => {
+                let work = Work { id: attempt.id, request: attempt.request, is_submitted, round: 0 };
+                self.branch.runtime().spawn(sequencer::evaluate_concurrently(self.clone(), work)).detach();
+            }
+            Admission::Settled(Reply::Expired) => self.branch.count(Counter::ExpiredAttempts),
+            Admission::Settled(Reply::Decided(Err(error))) if error.code == ErrorCode::Throttled => {
+                self.branch.count(Counter::Throttled);
+            }
+            Admission::Duplicate(_) | Admission::Settled(_) => self.branch.count(Counter::DuplicateAttempts),
+            Admission::Closed => {}
+        }
+        admission
+    }
+
+    /// Submits a request of the committer itself, which must not outlive the epoch.
+    async fn submit_own(self: &Arc<Self>, request: Request) -> Result<Receipt> {
+        let attempt = Attempt {
+            id: AttemptId::generate(self.branch.runtime()),
+            epoch: self.epoch,
+            generation: u64::MAX,
+            is_repeated: false,
+            request: Arc::new(request),
+        };
+        match self.submit(attempt).await {
+            Reply::Decided(outcome) => outcome,
+            Reply::Expired | Reply::NotCommitter => {
+                Err(Error::new(ErrorCode::Unavailable, "the committer's epoch has ended"))
+            }
+        }
+    }
+
+    /// Stops accepting requests. The publisher gives up the role after answering the others.
+    fn begin_release(&self) {
+        self.ledger.lock().close();
+        self.publisher_wakeup.notify_one();
+    }
+
+    fn is_contended(&self) -> bool {
+        self.last_remote_request.lock().is_some_and(|time| time.elapsed() < CONTENTION_PERIOD)
+    }
+}
+
+struct EndGuard {
+    committer: Arc<Committer>,
+    ending: Ending,
+}
+
+impl Drop for EndGuard {
+    fn drop(&mut self) {
+        let Committer { branch, epoch, ledger, has_ended, .. } = &*self.committer;
+        ledger.lock().abandon();
+        has_ended.send_replace(true);
+        branch.0.view.release(*epoch, self.ending == Ending::Released);
+        branch.0.role.clear(*epoch);
+        if self.ending == Ending::Released {
+            branch.count(Counter::Releases);
+            tracing::debug!(branch = %branch.name(), %epoch, "released the committer role");
+        } else {
+            branch.count(Counter::Depositions);
+            tracing::info!(branch = %branch.name(), %epoch, ending = ?self.ending, "lost the committer role");
+        }
+    }
+}

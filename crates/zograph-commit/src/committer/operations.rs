@@ -1,0 +1,126 @@
+//! Requests that change how a branch is stored, but none of its rows.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use zograph_table::{Run, TreeId};
+
+use crate::format::{
+    Bounds, Control, Edit, JobId, OrderedRun, Rewrite, SEGMENT_TREE, Segment, encode_row,
+};
+use crate::state::compute_order;
+use crate::{Error, ErrorCode, Result, Transaction};
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum MaintenanceOperation {
+    RequestCheckpoint,
+    /// Only the checkpointer seals, and only after its previous checkpoint is decided: otherwise
+    /// two checkpoints would hold different runs for one memtable.
+    Seal,
+    InstallCheckpoint { segment: Box<Segment>, runs: Vec<(TreeId, OrderedRun)> },
+    Rewrite { rewrite: Rewrite, writer: RewriteWriter },
+    RaiseBounds(Bounds),
+    DeleteSegments(Vec<Bytes>),
+}
+
+/// What protects the output files of a rewrite from the collector.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum RewriteWriter {
+    Job(JobId),
+    Committer { file_sequence: u64 },
+}
+
+impl MaintenanceOperation {
+    /// Whether the committer itself makes this request, which it must never throttle.
+    pub(super) fn is_internal(&self) -> bool {
+        matches!(
+            self,
+            Self::Seal
+                | Self::InstallCheckpoint { .. }
+                | Self::Rewrite { writer: RewriteWriter::Committer { .. }, .. }
+        )
+    }
+
+    pub(super) fn decide(&self, transaction: &mut Transaction) -> Result<Bytes> {
+        transaction.watch_position();
+        let control = transaction.snapshot().state.control.clone();
+        match self {
+            Self::RequestCheckpoint => transaction.edits.push(Edit::RequestCheckpoint),
+            Self::Seal => transaction.edits.push(Edit::Seal),
+            Self::InstallCheckpoint { segment, runs } => {
+                let checkpoint = segment.end;
+                if control.sealed_position != checkpoint.position || control.checkpoint != segment.base {
+                    return Err(create_conflict("another checkpoint was started"));
+                }
+                transaction.require_files(checkpoint.file.sequence, None)?;
+                let key = Segment::encode_key(checkpoint.version, checkpoint.position);
+                transaction.put(SEGMENT_TREE, key, encode_row(segment));
+                transaction.edits.push(Edit::InstallCheckpoint { checkpoint, runs: runs.clone() });
+            }
+            Self::Rewrite { rewrite, writer } => decide_rewrite(rewrite, *writer, transaction)?,
+            Self::RaiseBounds(requested) => {
+                let bounds = raise_bounds(&control, *requested);
+                if bounds != control.bounds {
+                    transaction.edits.push(Edit::RaiseBounds(bounds));
+                }
+                return Ok(encode_row(&bounds));
+            }
+            Self::DeleteSegments(keys) => {
+                keys.iter().for_each(|key| transaction.delete(SEGMENT_TREE, key.clone()));
+            }
+        }
+        Ok(Bytes::new())
+    }
+}
+
+impl Control {
+    /// Whether a job has the sole right to rewrite the layer of `tree` with rank `order`.
+    pub(super) fn is_claimed(&self, tree: TreeId, order: u64) -> bool {
+        self.jobs.iter().any(|job| job.claim.contains(tree) && order <= compute_order(job.position, true))
+    }
+}
+
+fn decide_rewrite(rewrite: &Rewrite, writer: RewriteWriter, transaction: &mut Transaction) -> Result<()> {
+    let snapshot = transaction.snapshot().clone();
+    let tree = snapshot.layout.trees.get(&rewrite.tree).cloned().unwrap_or_default();
+    let Some(index) = tree.find_runs(&rewrite.inputs) else {
+        // An earlier attempt of this request may have been published.
+        let outputs: Vec<_> = rewrite.outputs.iter().map(Run::id).collect();
+        let published = tree.find_runs(&outputs).map(drop);
+        return published.ok_or_else(|| create_conflict("the input runs have been replaced"));
+    };
+    match writer {
+        RewriteWriter::Job(id) => {
+            if !snapshot.control().find_job(id).is_some_and(|job| job.claim.contains(rewrite.tree)) {
+                return Err(create_conflict("the job is not open, or has not claimed the tree"));
+            }
+        }
+        RewriteWriter::Committer { file_sequence } => {
+            transaction.require_files(file_sequence, None)?;
+            let oldest_order = tree.orders[index + rewrite.inputs.len() - 1];
+            if snapshot.control().is_claimed(rewrite.tree, oldest_order) {
+                return Err(create_conflict("a job has claimed the input runs"));
+            }
+        }
+    }
+    transaction.edits.push(Edit::Rewrite(rewrite.clone()));
+    Ok(())
+}
+
+/// No bound decreases, and none passes the start of an open job or the checkpoint.
+fn raise_bounds(control: &Control, requested: Bounds) -> Bounds {
+    let mut bounds = control.bounds;
+    let positions = control.jobs.iter().map(|job| job.position);
+    let max_position = positions.fold(control.get_checkpoint_position(), u64::min);
+    if (bounds.min_position + 1..=max_position).contains(&requested.min_position) {
+        bounds.min_position = requested.min_position;
+        bounds.min_version = requested.min_version;
+    }
+    let sequences = control.jobs.iter().map(|job| job.file_sequence);
+    let file_sequence = sequences.fold(requested.min_file_sequence, u64::min);
+    bounds.min_file_sequence = bounds.min_file_sequence.max(file_sequence);
+    bounds
+}
+
+fn create_conflict(message: &str) -> Error {
+    Error::new(ErrorCode::Conflict, message)
+}

@@ -1,0 +1,229 @@
+//! Swaps the head to publish durable records, and then releases their replies.
+//!
+//! A swap's response is only a hint. The publisher acts on heads that the store has held: since
+//! only it writes heads of its epoch, such a head says exactly which records are published. That
+//! makes it safe to race several swaps, with different contents, on one ETag.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep_until};
+use zograph_store::{SwapOutcome, Task, encode_object};
+
+use super::Committer;
+use super::intents::IntentPipeline;
+use super::sequencer::Group;
+use crate::Counter;
+use crate::format::{Head, Role, StoredHead};
+use crate::reader::Published;
+
+/// While requests are pending the head advances this often, so that their senders can tell a slow
+/// request from a failed committer.
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
+const TICK_INTERVAL: Duration = Duration::from_millis(100);
+
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
+
+/// Every request of the epoch has timed out by then.
+const ABANDON_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// New requests are throttled beyond these limits, which bound the head and the memtables.
+const MAX_TAIL_INTENTS: usize = 700;
+const MAX_MEMTABLE_BYTES: u64 = 640 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Ending {
+    /// Every record is published and the role is vacant.
+    Released,
+    Deposed,
+    /// The store has not applied a swap for a long time.
+    Abandoned,
+}
+
+/// The requests that try to replace one head.
+struct SwapRound {
+    start: Instant,
+    swap_count: u32,
+    next_swap_at: Instant,
+    next_probe_at: Instant,
+}
+
+struct Publisher {
+    committer: Arc<Committer>,
+    pipeline: IntentPipeline,
+    /// The newest head that the store is known to have held.
+    current: Arc<StoredHead>,
+    /// `current` plus the durable prefix of the log.
+    next: Head,
+    round: Option<SwapRound>,
+    /// Since when requests have been pending without the head advancing.
+    waiting_since: Option<Instant>,
+    /// Swaps yield the sequence that they tried to replace, and their outcome. Probes yield none.
+    requests: FuturesUnordered<Task<Option<(u64, SwapOutcome)>>>,
+}
+
+pub(super) async fn run(
+    committer: Arc<Committer>,
+    stored: Arc<StoredHead>,
+    mut groups: mpsc::UnboundedReceiver<Group>,
+) -> Ending {
+    let mut heads = committer.branch.0.heads.subscribe();
+    heads.mark_changed();
+    let mut publisher = Publisher {
+        pipeline: IntentPipeline::new(committer.clone()),
+        committer: committer.clone(),
+        next: stored.head.clone(),
+        current: stored,
+        round: None,
+        waiting_since: None,
+        requests: FuturesUnordered::new(),
+    };
+    loop {
+        let now = Instant::now();
+        if publisher.round.as_ref().is_some_and(|round| now > round.start + ABANDON_TIMEOUT) {
+            return Ending::Abandoned;
+        }
+        let deadlines = [publisher.start_swap_requests(now), publisher.pipeline.start_puts(now)];
+        let wakeup = deadlines.into_iter().flatten().fold(now + TICK_INTERVAL, Instant::min);
+        let is_accepting = matches!(publisher.next.role, Role::Held { .. });
+        tokio::select! {
+            biased;
+            Ok(()) = heads.changed() => {
+                let latest = heads.borrow_and_update().clone();
+                if let Some(ending) = latest.and_then(|stored| publisher.handle_head(stored)) {
+                    return ending;
+                }
+            }
+            Some(number) = publisher.pipeline.puts.next() => {
+                number.into_iter().for_each(|number| publisher.pipeline.record_durable(number));
+            }
+            Some(response) = publisher.requests.next() => {
+                response.into_iter().for_each(|(sequence, outcome)| publisher.handle_response(sequence, &outcome));
+            }
+            Some(group) = groups.recv(), if is_accepting => publisher.pipeline.push_group(group),
+            () = committer.publisher_wakeup.notified() => {}
+            () = sleep_until(wakeup) => {}
+        }
+    }
+}
+
+impl Publisher {
+    /// Starts the swaps and probes that are due, and returns when the next may be.
+    fn start_swap_requests(&mut self, now: Instant) -> Option<Instant> {
+        let store = self.committer.branch.store();
+        let put_latency = store.get_median_put_latency().max(Duration::from_millis(10));
+        let probe_interval = (store.get_median_get_latency() / 2).max(Duration::from_millis(2));
+        if self.round.is_none() && self.is_swap_needed(now) {
+            let next_probe_at = now + put_latency * 2 / 5;
+            self.round = Some(SwapRound { start: now, swap_count: 0, next_swap_at: now, next_probe_at });
+        }
+        let mut round = self.round.take()?;
+        if now >= round.next_swap_at {
+            if round.swap_count > 0 {
+                self.committer.branch.count(Counter::HedgedSwaps);
+            }
+            round.swap_count += 1;
+            round.next_swap_at = now + (put_latency * round.swap_count).min(MAX_RETRY_DELAY);
+            self.start_swap();
+        }
+        if now >= round.next_probe_at {
+            round.next_probe_at = now + ((now - round.start) / 8).clamp(probe_interval, MAX_RETRY_DELAY.max(probe_interval));
+            self.start_probe();
+        }
+        let deadline = round.next_swap_at.min(round.next_probe_at);
+        self.round = Some(round);
+        Some(deadline)
+    }
+
+    fn is_swap_needed(&mut self, now: Instant) -> bool {
+        self.pipeline.extend_head(&mut self.next);
+        if self.next.state.position > self.current.head.state.position {
+            return true;
+        }
+        let ledger = self.committer.ledger.lock();
+        if ledger.is_drained() && self.pipeline.is_empty() {
+            self.next.role = Role::Vacant { is_contended: self.committer.is_contended() };
+            return true;
+        }
+        self.waiting_since = (ledger.count_pending() > 0).then(|| self.waiting_since.unwrap_or(now));
+        self.waiting_since.is_some_and(|start| now >= start + HEARTBEAT_INTERVAL)
+    }
+
+    fn start_swap(&mut self) {
+        self.pipeline.extend_head(&mut self.next);
+        self.next.sequence = self.current.head.sequence + 1;
+        if let Role::Held { generation, .. } = &mut self.next.role {
+            *generation = self.committer.get_generation();
+        }
+        let (branch, current, head) = (self.committer.branch.clone(), self.current.clone(), self.next.clone());
+        self.requests.push(self.committer.branch.runtime().spawn(async move {
+            let bytes = encode_object(&head);
+            let key = branch.name().head_key();
+            let outcome = branch.store().swap(key, bytes.clone(), Some(&current.etag)).await;
+            if let SwapOutcome::Applied(etag) = &outcome {
+                branch.0.heads.observe(Arc::new(StoredHead { head, etag: etag.clone(), bytes }));
+            }
+            Some((current.head.sequence, outcome))
+        }));
+    }
+
+    /// A get is faster than a put, so it often reveals a swap's success before the response does.
+    fn start_probe(&mut self) {
+        let branch = self.committer.branch.clone();
+        self.requests.push(self.committer.branch.runtime().spawn(async move {
+            let object = branch.store().get_once(branch.name().head_key()).await.ok()?;
+            branch.observe_head_object(object.bytes, object.etag).ok().and(None)
+        }));
+    }
+
+    fn handle_response(&mut self, sequence: u64, outcome: &SwapOutcome) {
+        let Some(round) = self.round.as_mut().filter(|_| sequence == self.current.head.sequence) else {
+            return;
+        };
+        if matches!(outcome, SwapOutcome::Applied(_)) {
+            return;
+        }
+        self.committer.branch.count(Counter::UnknownSwaps);
+        let now = Instant::now();
+        round.next_probe_at = now;
+        if matches!(outcome, SwapOutcome::Throttled) {
+            // Some stores accept one write per key and second: try again soon, but not at once.
+            round.next_swap_at = now + TICK_INTERVAL;
+        }
+    }
+
+    fn handle_head(&mut self, stored: Arc<StoredHead>) -> Option<Ending> {
+        if stored.head.sequence <= self.current.head.sequence {
+            return None;
+        }
+        if stored.head.epoch != self.committer.epoch {
+            return Some(Ending::Deposed);
+        }
+        let previous = std::mem::replace(&mut self.current, stored.clone());
+        let head = &stored.head;
+        (self.round, self.waiting_since) = (None, None);
+        let is_released = !head.is_held_by(self.committer.epoch);
+        let batches = self.pipeline.take_published(head.state.position);
+        if !is_released {
+            // Answering thousands of requests takes milliseconds, which the next swap overlaps.
+            self.start_swap_requests(Instant::now());
+        }
+        let branch = &self.committer.branch;
+        branch.0.context.counters.record_swap(head.state.version - previous.head.state.version);
+        if let Some(last) = batches.last() {
+            let snapshot = last.snapshot.clone();
+            self.committer.ledger.lock().is_backlogged = head.count_tail_intents() > MAX_TAIL_INTENTS
+                || snapshot.layout.count_memtable_bytes() > MAX_MEMTABLE_BYTES;
+            branch.0.view.adopt(self.committer.epoch, Published { head: stored.clone(), snapshot });
+        }
+        for batch in batches {
+            let committer = self.committer.clone();
+            // Freeing the records is as expensive as answering them, so neither delays this task.
+            branch.runtime().spawn(async move { batch.send_replies(&committer) }).detach();
+        }
+        is_released.then_some(Ending::Released)
+    }
+}

@@ -1,0 +1,198 @@
+//! The head: the one mutable object of a branch, and its only commit point.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::fmt;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use zograph_store::{ETag, StoreError, decode_object};
+use zograph_table::TreeId;
+
+use super::{Batch, Edit, IntentIndex, IntentRef, LogState, Record, is_system_tree};
+use crate::request::{AttemptId, Receipt, Reply};
+
+/// The limits on trees, jobs, replies and intents together keep a head below this size.
+pub const MAX_HEAD_BYTES: usize = 64 * 1024;
+
+const MAX_REPLY_COUNT: usize = 640;
+
+/// A reply stays in the head for this many swaps. A submitter that misses it submits again.
+const REPLY_RETENTION_SWAPS: u64 = 48;
+
+/// Intents kept in the index from before the checkpoint, so that a follower that is slightly
+/// behind need not load the checkpoint.
+const CHECKPOINT_OVERLAP_INTENTS: usize = 32;
+
+/// One committer's term.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Epoch {
+    /// The sequence of the swap that started the epoch.
+    pub sequence: u64,
+    /// Distinguishes the processes that attempted that swap.
+    pub nonce: u64,
+}
+
+/// Who, if anyone, commits to the branch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Role {
+    /// The epoch has ended with no unpublished intent.
+    Vacant {
+        /// Many processes are expected to want the role, so they must stagger their swaps.
+        is_contended: bool,
+    },
+    /// The owner of the epoch accepts requests.
+    Held {
+        /// `None` if the committer is reachable only through the store.
+        address: Option<String>,
+        /// The generation that new attempts must name.
+        generation: u64,
+    },
+}
+
+/// The reply to a request that was submitted through the store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum ShortReply {
+    /// A new commit without a result: the usual case needs no further request.
+    Committed { version: u64 },
+    /// The reply is in the record at this position.
+    InRecord { position: u64 },
+}
+
+/// The contents of a head object. No two are equal, because `sequence` and `epoch` never repeat.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Head {
+    /// The number of swaps applied to this head.
+    pub sequence: u64,
+    pub epoch: Epoch,
+    pub role: Role,
+    pub state: LogState,
+    /// The version of the last change of every user tree.
+    pub tree_versions: BTreeMap<TreeId, u64>,
+    /// The published intents since the checkpoint.
+    pub intents: IntentIndex,
+    /// No intent of `epoch` with a lower number holds an unpublished record.
+    pub next_intent_number: u64,
+    /// The swap sequence, the attempt's tag and the reply, oldest first.
+    replies: VecDeque<(u64, u64, ShortReply)>,
+}
+
+/// A head as it was read from, or written to, the store.
+#[derive(Debug)]
+pub struct StoredHead {
+    pub head: Head,
+    pub etag: ETag,
+    /// The encoded object, to pass on to peers.
+    pub bytes: Bytes,
+}
+
+impl fmt::Display for Epoch {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:020}-{:016x}", self.sequence, self.nonce)
+    }
+}
+
+impl StoredHead {
+    /// Decodes the object at `key`.
+    pub fn decode(key: &str, bytes: Bytes, etag: ETag) -> Result<Self, StoreError> {
+        Ok(Self { head: decode_object(key, &bytes)?, etag, bytes })
+    }
+}
+
+impl Default for Head {
+    /// The state of a branch name that has no head yet.
+    fn default() -> Self {
+        Self {
+            sequence: 0,
+            epoch: Epoch::default(),
+            role: Role::Vacant { is_contended: false },
+            state: LogState::default(),
+            tree_versions: BTreeMap::new(),
+            intents: IntentIndex::default(),
+            next_intent_number: 0,
+            replies: VecDeque::new(),
+        }
+    }
+}
+
+impl Head {
+    /// Whether the committer of `epoch` still holds the role.
+    pub(crate) fn is_held_by(&self, epoch: Epoch) -> bool {
+        self.epoch == epoch && matches!(self.role, Role::Held { .. })
+    }
+
+    /// The number of intents that a new reader must fetch.
+    pub(crate) fn count_tail_intents(&self) -> usize {
+        self.intents.count_after(self.state.control.get_checkpoint_position())
+    }
+
+    pub(crate) fn find_reply(&self, attempt: AttemptId) -> Option<ShortReply> {
+        self.replies.iter().rev().find(|entry| entry.1 == attempt.get_tag()).map(|entry| entry.2)
+    }
+
+    /// Publishes `intent`, whose `batches` must include the record after this head's position.
+    pub(crate) fn append_intent<'a>(
+        &mut self,
+        intent: IntentRef,
+        batches: impl IntoIterator<Item = &'a Batch>,
+    ) {
+        self.intents.push(intent);
+        let checkpoint = self.state.control.checkpoint;
+        for batch in batches {
+            assert!(batch.previous_position <= self.state.position, "the log has a gap");
+            for (_, record) in batch.list_records_after(self.state.position) {
+                self.append_record(record);
+            }
+        }
+        assert_eq!(self.state.position, intent.last_position, "the intent ends elsewhere");
+        if self.state.control.checkpoint != checkpoint {
+            self.trim_intents();
+        }
+        while self.replies.len() > MAX_REPLY_COUNT
+            || self.replies.front().is_some_and(|old| old.0 + REPLY_RETENTION_SWAPS < self.sequence)
+        {
+            self.replies.pop_front();
+        }
+    }
+
+    fn append_record(&mut self, record: &Record) {
+        self.state.advance(record);
+        let LogState { position, version, .. } = self.state;
+        for edit in &record.edits {
+            match edit {
+                Edit::SetLive(false) => self.tree_versions.clear(),
+                Edit::Bulk(bulk) if bulk.runs.is_empty() => {
+                    self.tree_versions.remove(&bulk.tree);
+                }
+                Edit::Bulk(bulk) => {
+                    self.tree_versions.insert(bulk.tree, version);
+                }
+                _ => {}
+            }
+        }
+        for changes in record.changes.iter().filter(|changes| !is_system_tree(changes.tree)) {
+            self.tree_versions.insert(changes.tree, version);
+        }
+        if let Some((attempt, reply)) = &record.reply {
+            let short_reply = match reply {
+                Reply::Decided(Ok(Receipt { version, replayed: false, result }))
+                    if result.is_empty() =>
+                {
+                    ShortReply::Committed { version: *version }
+                }
+                _ => ShortReply::InRecord { position },
+            };
+            self.replies.push_back((self.sequence, attempt.get_tag(), short_reply));
+        }
+    }
+
+    fn trim_intents(&mut self) {
+        let checkpoint_position = self.state.control.get_checkpoint_position();
+        let superseded: Vec<u64> = (self.intents.list_references())
+            .map(|intent| intent.last_position)
+            .take_while(|&position| position <= checkpoint_position)
+            .collect();
+        if let Some(&position) = superseded.iter().rev().nth(CHECKPOINT_OVERLAP_INTENTS) {
+            self.intents = self.intents.select(position, u64::MAX);
+        }
+    }
+}

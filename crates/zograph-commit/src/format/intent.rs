@@ -1,0 +1,152 @@
+//! Intents: the immutable objects that hold the log, and the head's index of them.
+
+use std::io::Read;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use zograph_store::StoreError;
+
+use super::{Epoch, Record, decode_row, encode_row};
+
+/// Keys repeat heavily within a batch, so the fastest standard level already gains the most.
+const COMPRESSION_LEVEL: i32 = 1;
+
+/// Far above what the committer's queue can hold.
+const MAX_BATCH_BYTES: u64 = 1 << 30;
+
+/// Consecutive records of the log.
+#[derive(Clone, Debug, Default)]
+pub struct Batch {
+    /// The position of the record before the first one.
+    pub previous_position: u64,
+    pub records: Vec<Record>,
+}
+
+/// A compressed [`Batch`], as intents and peer messages carry it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct EncodedBatch {
+    pub previous_position: u64,
+    pub last_position: u64,
+    pub body: Bytes,
+}
+
+/// One or more consecutive batches. An intent repeats earlier batches that are not yet durable, so
+/// that one slow put delays nothing. It has no effect until a head refers to it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Intent {
+    pub epoch: Epoch,
+    pub number: u64,
+    /// When the oldest batch was evaluated, on the store's clock.
+    pub time_ms: u64,
+    pub batches: Vec<EncodedBatch>,
+}
+
+/// Names a published intent. It supplies the positions after the previous reference's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct IntentRef {
+    pub epoch: Epoch,
+    pub number: u64,
+    pub last_position: u64,
+}
+
+/// The intents that hold a range of the log, in order.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IntentIndex {
+    /// The index covers the positions after this one.
+    previous_position: u64,
+    /// Grouped by epoch for size: the number and last position of each intent.
+    epochs: Vec<(Epoch, Vec<(u64, u64)>)>,
+}
+
+impl Batch {
+    pub(crate) fn get_last_position(&self) -> u64 {
+        self.previous_position + self.records.len() as u64
+    }
+
+    /// The records after `position`, each with its own position.
+    pub fn list_records_after(&self, position: u64) -> impl Iterator<Item = (u64, &Record)> {
+        let records = (self.previous_position + 1..).zip(&self.records);
+        records.skip(position.saturating_sub(self.previous_position) as usize)
+    }
+
+    pub(crate) fn encode(&self) -> EncodedBatch {
+        let body = zstd::bulk::compress(&encode_row(&self.records), COMPRESSION_LEVEL)
+            .unwrap_or_else(|error| panic!("zstd cannot compress a batch in memory: {error}"));
+        EncodedBatch {
+            previous_position: self.previous_position,
+            last_position: self.get_last_position(),
+            // The buffer has the capacity of the uncompressed size.
+            body: Bytes::copy_from_slice(&body),
+        }
+    }
+}
+
+impl EncodedBatch {
+    /// Decompresses and decodes the batch; `source` names it in an error.
+    pub fn decode(&self, source: &str) -> Result<Batch, StoreError> {
+        let mut buffer = Vec::with_capacity(self.body.len() * 4);
+        zstd::Decoder::with_buffer(&self.body[..])
+            .and_then(|decoder| decoder.take(MAX_BATCH_BYTES).read_to_end(&mut buffer))
+            .map_err(|error| StoreError::damaged(source, error))?;
+        let records: Vec<Record> = decode_row(source, &buffer)?;
+        if self.last_position.checked_sub(self.previous_position) != Some(records.len() as u64) {
+            return Err(StoreError::damaged(source, "a batch has the wrong number of records"));
+        }
+        Ok(Batch { previous_position: self.previous_position, records })
+    }
+}
+
+impl Intent {
+    /// The position of the last record, if the intent holds the record after `position`.
+    pub(crate) fn find_extension(&self, position: u64) -> Option<u64> {
+        let (first, last) = (self.batches.first()?, self.batches.last()?);
+        (first.previous_position <= position && position < last.last_position)
+            .then_some(last.last_position)
+    }
+}
+
+impl IntentIndex {
+    /// The references in log order.
+    pub fn list_references(&self) -> impl Iterator<Item = IntentRef> + '_ {
+        self.epochs.iter().flat_map(|(epoch, intents)| {
+            intents.iter().map(|&(number, last_position)| IntentRef {
+                epoch: *epoch,
+                number,
+                last_position,
+            })
+        })
+    }
+
+    /// The position before the first one covered.
+    pub fn get_previous_position(&self) -> u64 {
+        self.previous_position
+    }
+
+    /// The number of intents that hold positions after `position`.
+    pub(crate) fn count_after(&self, position: u64) -> usize {
+        self.list_references().filter(|intent| intent.last_position > position).count()
+    }
+
+    pub(crate) fn push(&mut self, intent: IntentRef) {
+        let entry = (intent.number, intent.last_position);
+        match self.epochs.last_mut() {
+            Some((epoch, intents)) if *epoch == intent.epoch => intents.push(entry),
+            _ => self.epochs.push((intent.epoch, vec![entry])),
+        }
+    }
+
+    /// The part of the index that holds the positions after `after` up to `through`.
+    pub(crate) fn select(&self, after: u64, through: u64) -> Self {
+        let mut selection = Self { previous_position: self.previous_position, epochs: Vec::new() };
+        let mut previous_position = self.previous_position;
+        for intent in self.list_references() {
+            if intent.last_position <= after {
+                selection.previous_position = intent.last_position;
+            } else if previous_position < through {
+                selection.push(intent);
+            }
+            previous_position = intent.last_position;
+        }
+        selection
+    }
+}

@@ -1,0 +1,19 @@
+//! The stored objects and system rows. Field and variant order is part of the format.
+
+mod checkpoint;
+mod control;
+mod head;
+mod intent;
+mod record;
+mod system;
+
+pub use checkpoint::{Checkpoint, CheckpointRef, CheckpointTree, OrderedRun};
+pub use control::{Bounds, Claim, Control, JobId, JobProgress, LogState, OpenJob};
+pub(crate) use head::ShortReply;
+pub use head::{Epoch, Head, MAX_HEAD_BYTES, Role, StoredHead};
+pub use intent::{Batch, EncodedBatch, Intent, IntentIndex, IntentRef};
+pub use record::{BulkEdit, Changes, CommitInfo, Edit, Record, Rewrite};
+pub use system::{
+    CATALOG_TREE, JOB_TREE, LOG_TREE, LogEntry, MAX_TREE_COUNT, PIN_TREE, Pin, PinHolder,
+    SEGMENT_TREE, Segment, WRITE_ID_TREE, WriteRecord, decode_row, encode_row, is_system_tree,
+};

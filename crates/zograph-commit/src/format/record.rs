@@ -1,0 +1,150 @@
+//! One entry of a branch's log: the effects of one evaluated request.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use zograph_store::StoreError;
+use zograph_table::{Run, RunId, TreeId};
+
+use super::{Bounds, CheckpointRef, JobId, JobProgress, OpenJob, OrderedRun};
+use crate::request::{AttemptId, Reply};
+
+/// The effects of one request. A refusal has none, but still waits for its record to be published.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Record {
+    /// Present if the record takes a version.
+    pub commit: Option<CommitInfo>,
+    /// Applied before `changes`.
+    pub edits: Vec<Edit>,
+    pub changes: Vec<Changes>,
+    /// The reply to a request that was submitted through the store.
+    pub(crate) reply: Option<(AttemptId, Reply)>,
+}
+
+/// What the write-ID index and the commit log keep of a commit.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CommitInfo {
+    pub write_id: String,
+    pub digest: [u8; 16],
+    /// Identifies the client's request, so that its own retry is not reported as a replay.
+    pub request_nonce: u64,
+    pub author: Option<String>,
+    pub message: Option<String>,
+    pub time_ms: u64,
+    pub details: Bytes,
+    pub result: Bytes,
+}
+
+/// Row changes of one tree, kept encoded so that memtables can share one buffer.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Changes {
+    pub tree: TreeId,
+    /// Concatenated `(key, optional value)` pairs in key order.
+    rows: Bytes,
+}
+
+/// Runs that a commit adds to a tree by reference.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BulkEdit {
+    pub tree: TreeId,
+    /// Newest first.
+    pub runs: Vec<Run>,
+    /// Whether the earlier contents of the tree are discarded.
+    pub is_replacement: bool,
+}
+
+/// Replaces adjacent runs of a tree by runs with the same contents.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Rewrite {
+    pub tree: TreeId,
+    /// Newest first.
+    pub inputs: Vec<RunId>,
+    /// Newest first.
+    pub outputs: Vec<Run>,
+    /// The highest version of a tombstone that may have been dropped, or 0.
+    pub purged_version: u64,
+}
+
+/// A change to anything other than individual rows.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Edit {
+    Bulk(BulkEdit),
+    /// Creates or deletes the branch. Deleting drops every user tree.
+    SetLive(bool),
+    Rewrite(Rewrite),
+    /// Asks the committer for a checkpoint at a later position.
+    RequestCheckpoint,
+    /// Freezes the memtables: the next checkpoint is taken at this position.
+    Seal,
+    /// Replaces the sealed memtables by `runs`.
+    InstallCheckpoint { checkpoint: CheckpointRef, runs: Vec<(TreeId, OrderedRun)> },
+    OpenJob(OpenJob),
+    RenewJob { id: JobId, deadline_ms: u64, progress: JobProgress },
+    CloseJob(JobId),
+    RaiseBounds(Bounds),
+}
+
+impl Edit {
+    /// Whether an evaluation that began before this edit may have a different result after it.
+    pub(crate) fn invalidates_evaluations(&self) -> bool {
+        matches!(
+            self,
+            Self::Bulk(_)
+                | Self::SetLive(_)
+                | Self::OpenJob(_)
+                | Self::CloseJob(_)
+                | Self::RaiseBounds(_)
+        )
+    }
+
+    /// Whether the edit changes rows without leaving their earlier versions in a memtable.
+    pub(crate) fn is_bulk(&self) -> bool {
+        matches!(self, Self::Bulk(_) | Self::SetLive(_))
+    }
+}
+
+impl Record {
+    /// An estimate of the encoded size before compression.
+    pub(crate) fn estimate_bytes(&self) -> usize {
+        const EDIT_BYTES: usize = 512;
+        let commit_bytes = self.commit.as_ref().map_or(0, |commit| {
+            let message_bytes = commit.message.as_ref().map_or(0, String::len);
+            commit.write_id.len() + message_bytes + commit.details.len() + commit.result.len()
+        });
+        let row_bytes: usize = self.changes.iter().map(|changes| changes.rows.len()).sum();
+        64 + commit_bytes + row_bytes + self.edits.len() * EDIT_BYTES
+    }
+}
+
+impl Changes {
+    pub(crate) fn encode<'a>(
+        tree: TreeId,
+        rows: impl Iterator<Item = (&'a Bytes, &'a Option<Bytes>)> + Clone,
+    ) -> Self {
+        let measure_row = |(key, value): (&Bytes, &Option<Bytes>)| {
+            key.len() + value.as_ref().map_or(0, Bytes::len) + 6
+        };
+        let mut buffer = Vec::with_capacity(rows.clone().map(measure_row).sum());
+        for row in rows {
+            // Extending a vector with byte strings cannot fail.
+            let _ = postcard::to_extend(&row, &mut buffer);
+        }
+        Self { tree, rows: buffer.into() }
+    }
+
+    /// Calls `visitor` with each key and its value, or `None` for a deletion, without copying.
+    pub fn visit_rows(
+        &self,
+        mut visitor: impl FnMut(Bytes, Option<Bytes>),
+    ) -> Result<(), StoreError> {
+        let mut remainder = &self.rows[..];
+        while !remainder.is_empty() {
+            let ((key, value), rest) =
+                postcard::take_from_bytes::<(&[u8], Option<&[u8]>)>(remainder).map_err(|error| {
+                    StoreError::damaged("intent", format!("cannot decode a row: {error:?}"))
+                })?;
+            visitor(self.rows.slice_ref(key), value.map(|value| self.rows.slice_ref(value)));
+            remainder = rest;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,119 @@
+//! The system trees. They belong to the branch name: a fork does not inherit them, and deleting
+//! the branch keeps them. Their rows are stamped with positions rather than versions.
+
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use zograph_store::StoreError;
+use zograph_table::{Run, TreeId};
+
+use super::{CheckpointRef, IntentIndex};
+
+/// Maps a write ID to its [`WriteRecord`].
+pub const WRITE_ID_TREE: TreeId = TreeId(1);
+/// Holds a [`LogEntry`] for every version, newest first.
+pub const LOG_TREE: TreeId = TreeId(2);
+/// Holds a [`Segment`] for every checkpoint, oldest first.
+pub const SEGMENT_TREE: TreeId = TreeId(3);
+/// Holds each [`Pin`] by ID, and an index by version.
+pub const PIN_TREE: TreeId = TreeId(4);
+/// Holds the final status of every job.
+pub const JOB_TREE: TreeId = TreeId(5);
+/// The first user tree, reserved for the schema.
+pub const CATALOG_TREE: TreeId = TreeId(16);
+
+/// The limit on user trees per branch, which bounds the size of the head.
+pub const MAX_TREE_COUNT: usize = 2000;
+
+/// Whether `tree` belongs to the branch name rather than to a version.
+pub fn is_system_tree(tree: TreeId) -> bool {
+    tree < CATALOG_TREE
+}
+
+/// The final decision on a write ID.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum WriteRecord {
+    Committed { version: u64, digest: [u8; 16], request_nonce: u64, result: Bytes },
+    /// A status call reported the ID as not committed.
+    Fenced,
+}
+
+/// The description of one commit. It outlives the retention of the commit's data.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogEntry {
+    pub version: u64,
+    /// The position of the commit's record in the log.
+    pub position: u64,
+    pub write_id: String,
+    pub author: Option<String>,
+    pub message: Option<String>,
+    /// Unix time on the store's clock, as the committer estimated it. It never decreases.
+    pub time_ms: u64,
+    /// What the evaluator passed to [`Transaction::set_log_details`](crate::Transaction).
+    pub details: Bytes,
+}
+
+/// The log between two checkpoints. It reconstructs every state from `base` up to, but not
+/// including, `end`, and those states refer only to the runs of `base` and `added_runs`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Segment {
+    /// `None` for the first segment, which starts from nothing.
+    pub base: Option<CheckpointRef>,
+    pub end: CheckpointRef,
+    pub intents: IntentIndex,
+    /// The runs that bulk edits and rewrites introduced.
+    pub added_runs: Vec<Run>,
+}
+
+/// Why a pin exists, and so who may release it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PinHolder {
+    /// A client, until the pin expires.
+    User,
+    /// A named version.
+    Tag,
+    /// Another branch, whose commit `write_id` refers to the pinned files.
+    Branch { name: String, write_id: String },
+}
+
+/// Keeps one version readable, with the exact files that it had at `position`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pin {
+    pub id: String,
+    /// Distinguishes this pin from earlier and later pins with the same ID.
+    pub nonce: u64,
+    pub version: u64,
+    /// The pin protects the whole segment that contains this position.
+    pub position: u64,
+    /// Unix time on the store's clock.
+    pub expires_at_ms: Option<u64>,
+    pub holder: PinHolder,
+}
+
+impl LogEntry {
+    pub(crate) fn encode_key(version: u64) -> Bytes {
+        Bytes::copy_from_slice(&(!version).to_be_bytes())
+    }
+}
+
+impl Segment {
+    /// The key of the segment that ends at `version` and `position`.
+    pub fn encode_key(version: u64, position: u64) -> Bytes {
+        [version.to_be_bytes(), position.to_be_bytes()].concat().into()
+    }
+}
+
+/// Encodes a system row. The object that holds it supplies the checksum.
+pub fn encode_row<T: Serialize + ?Sized>(value: &T) -> Bytes {
+    let mut buffer = Vec::with_capacity(96);
+    postcard::to_extend(value, &mut buffer).unwrap_or_else(|error| {
+        panic!("postcard cannot serialize {}: {error:?}", std::any::type_name::<T>())
+    });
+    buffer.into()
+}
+
+/// The inverse of [`encode_row`]; `source` names the row in an error.
+pub fn decode_row<T: DeserializeOwned>(source: &str, bytes: &[u8]) -> Result<T, StoreError> {
+    postcard::from_bytes_exact(bytes)
+        .map_err(|error| StoreError::damaged(source, format!("cannot decode a row: {error:?}")))
+}

@@ -1,0 +1,210 @@
+//! The side of a job that runs it, and the calls by which any process observes or cancels it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep_until, timeout_at};
+use zograph_store::Task;
+use zograph_table::{FileNamer, Layer, Run, TreeId};
+
+use super::{JobOperation, JobRequest, JobStart, JobState, JobStatus};
+use crate::committer::{MaintenanceOperation, RewriteWriter};
+use crate::format::{JOB_TREE, JobId, JobProgress, OpenJob, Rewrite, decode_row};
+use crate::request::{MAX_RESULT_BYTES, Request, check_length, generate_u128, validate_write_id};
+use crate::state::compute_order;
+use crate::{Branch, Error, ErrorCode, Result, Snapshot};
+
+const HEARTBEATS_PER_TIMEOUT: u32 = 4;
+const MAX_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(2);
+const MAX_LABEL_BYTES: usize = 32;
+
+/// An open job. It sends heartbeats until it is dropped, which leaves it open until its timeout.
+///
+/// A [`Write`](crate::Write) that names the job publishes and closes it.
+pub struct Job {
+    branch: Branch,
+    entry: OpenJob,
+    namer: FileNamer,
+    base: Snapshot,
+    progress: Arc<Mutex<Option<JobProgress>>>,
+    /// Why the job is no longer open, once a heartbeat has found out.
+    ending: watch::Receiver<Option<Error>>,
+    _heartbeats: Task<()>,
+}
+
+impl Job {
+    /// The ID within the branch.
+    pub fn id(&self) -> JobId {
+        self.entry.id
+    }
+
+    /// The ID that clients see.
+    pub fn format_id(&self) -> String {
+        self.entry.id.to_text(self.branch.name())
+    }
+
+    /// The branch that the job runs on.
+    pub fn branch(&self) -> &Branch {
+        &self.branch
+    }
+
+    /// Names the job's files.
+    pub fn namer(&self) -> &FileNamer {
+        &self.namer
+    }
+
+    /// An exact snapshot from after the job was opened. The job protects it and every later one.
+    pub fn base(&self) -> &Snapshot {
+        &self.base
+    }
+
+    /// Sets the progress that the next heartbeat publishes. `phase` is cut to 32 bytes.
+    pub fn set_progress(&self, phase: &str, completed: u64, total: Option<u64>) {
+        let phase = phase[..phase.floor_char_boundary(MAX_LABEL_BYTES)].to_owned();
+        *self.progress.lock() = Some(JobProgress { phase, completed, total });
+    }
+
+    /// Resolves when a heartbeat finds that the job is no longer open, so that work can stop.
+    pub async fn wait_for_abort(&self) -> Error {
+        let mut ending = self.ending.clone();
+        let error = ending.wait_for(Option::is_some).await.ok().and_then(|error| error.clone());
+        error.unwrap_or_else(|| Error::new(ErrorCode::Conflict, "the job's heartbeats have stopped"))
+    }
+
+    /// The runs of `tree` that this job has claimed, newest first; nothing lies beneath them.
+    /// `snapshot` must be exact. After [`Branch::checkpoint`] they hold every earlier commit.
+    pub fn list_claimed_runs(&self, snapshot: &Snapshot, tree: TreeId) -> Vec<Run> {
+        let Some(tree) = snapshot.layout.trees.get(&tree).filter(|_| self.entry.claim.contains(tree)) else {
+            return Vec::new();
+        };
+        let max_order = compute_order(self.entry.position, true);
+        let claimed = tree.layers.iter().zip(&tree.orders).rev().map_while(|(layer, &order)| match layer {
+            Layer::Run(run) if order <= max_order => Some(run.clone()),
+            _ => None,
+        });
+        let mut runs: Vec<_> = claimed.collect();
+        runs.reverse();
+        runs
+    }
+
+    /// Publishes a rewrite of claimed runs, and leaves the job open.
+    pub async fn publish_rewrite(&self, rewrite: Rewrite) -> Result<()> {
+        let operation = MaintenanceOperation::Rewrite { rewrite, writer: RewriteWriter::Job(self.id()) };
+        self.branch.submit(Request::Maintenance(operation)).await.map(drop)
+    }
+
+    /// Closes a job that makes no commit.
+    pub async fn succeed(&self, result: Bytes) -> Result<()> {
+        check_length("the result of the job", result.len(), MAX_RESULT_BYTES)?;
+        self.branch.close_job(self.id(), JobState::Succeeded { write_id: None, result }).await
+    }
+
+    /// Closes the job as failed, unless it has ended. Afterwards it can no longer publish.
+    pub async fn fail(&self, error: Error) -> Result<()> {
+        self.branch.close_job(self.id(), JobState::Failed(error)).await
+    }
+}
+
+impl Branch {
+    /// Registers a job in the head.
+    pub async fn open_job(&self, request: JobRequest) -> Result<JobStart> {
+        check_length("the job's kind", request.kind.len(), MAX_LABEL_BYTES)?;
+        request.write_id.as_deref().map(validate_write_id).transpose()?;
+        let (id, timeout) = (JobId(generate_u128(self.runtime())), request.timeout);
+        let file_sequence = self.create_namer().await?.sequence;
+        let receipt = self.submit(Request::Job(JobOperation::Open { id, request, file_sequence })).await?;
+        Ok(match decode_row("reply", &receipt.result)? {
+            Some(version) => JobStart::AlreadyCommitted { version },
+            None => JobStart::Opened(self.create_handle(id, timeout).await?),
+        })
+    }
+
+    /// Continues a job that another process opened. It renews the job for `timeout` first.
+    pub async fn attach_job(&self, id: JobId, timeout: Duration) -> Result<Job> {
+        self.renew_job(id, timeout, None).await?;
+        self.create_handle(id, timeout).await
+    }
+
+    /// Returns the status of a job, after aborting it if it has missed its heartbeats.
+    pub async fn get_job(&self, id: JobId) -> Result<JobStatus> {
+        let stored = self.read_shared_head().await?;
+        if let Some(job) = stored.as_ref().and_then(|stored| stored.head.state.control.find_job(id)) {
+            if job.deadline_ms >= self.store().estimate_clock_ms() {
+                return Ok(describe_open_job(job));
+            }
+            self.submit(Request::Job(JobOperation::AbortIfOverdue(id))).await?;
+        }
+        let status = self.read_system_trees(|snapshot| async move {
+            match snapshot.control().find_job(id) {
+                Some(job) => Ok(Some(describe_open_job(job))),
+                None => snapshot.get_row(JOB_TREE, &id.encode_key()).await,
+            }
+        });
+        let message = format!("job {} does not exist", id.to_text(self.name()));
+        status.await?.ok_or_else(|| Error::new(ErrorCode::NotFound, message))
+    }
+
+    /// Aborts a job unless it has ended.
+    pub async fn abort_job(&self, id: JobId) -> Result<()> {
+        let error = Error::new(ErrorCode::Conflict, "the job was aborted because it was cancelled");
+        self.close_job(id, JobState::Failed(error)).await
+    }
+
+    async fn close_job(&self, id: JobId, state: JobState) -> Result<()> {
+        self.submit(Request::Job(JobOperation::Close { id, state })).await.map(drop)
+    }
+
+    async fn renew_job(&self, id: JobId, timeout: Duration, progress: Option<JobProgress>) -> Result<()> {
+        let operation = JobOperation::Renew { id, timeout_ms: timeout.as_millis() as u64, progress };
+        self.submit(Request::Job(operation)).await.map(drop)
+    }
+
+    async fn create_handle(&self, id: JobId, timeout: Duration) -> Result<Job> {
+        let progress = Arc::default();
+        let (sender, ending) = watch::channel(None);
+        let heartbeats = self.clone().send_heartbeats(id, timeout, Arc::clone(&progress), sender);
+        let heartbeats = self.runtime().spawn(heartbeats);
+        let (_, base) = self.read_state().await?;
+        let message = "the job was aborted before it started";
+        let entry = base.control().find_job(id).ok_or_else(|| Error::new(ErrorCode::Conflict, message))?;
+        Ok(Job {
+            branch: self.clone(),
+            namer: FileNamer { owner: self.name().owner(), sequence: entry.file_sequence },
+            entry: entry.clone(),
+            base,
+            progress,
+            ending,
+            _heartbeats: heartbeats,
+        })
+    }
+
+    async fn send_heartbeats(
+        self,
+        id: JobId,
+        timeout: Duration,
+        progress: Arc<Mutex<Option<JobProgress>>>,
+        ending: watch::Sender<Option<Error>>,
+    ) {
+        let interval = (timeout / HEARTBEATS_PER_TIMEOUT).min(MAX_HEARTBEAT_INTERVAL);
+        let mut next_start = Instant::now() + interval;
+        loop {
+            sleep_until(next_start).await;
+            next_start = Instant::now() + interval;
+            let renewal = self.renew_job(id, timeout, progress.lock().clone());
+            // Long enough for a takeover, which the heartbeat itself may have to make.
+            if let Ok(Err(error)) = timeout_at(next_start + interval * 2, renewal).await
+                && matches!(error.code, ErrorCode::Conflict | ErrorCode::NotFound)
+            {
+                ending.send_replace(Some(error));
+                return;
+            }
+        }
+    }
+}
+
+fn describe_open_job(job: &OpenJob) -> JobStatus {
+    JobStatus { kind: job.kind.clone(), state: JobState::Running, progress: job.progress.clone() }
+}

@@ -1,0 +1,97 @@
+//! Jobs: long operations that upload files first and publish them by reference.
+//!
+//! An open job protects its files and its base from the collector, and blocks no other writer. Any
+//! process may abort a job that has missed its heartbeats, after which it can never publish.
+
+mod handle;
+mod operations;
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+pub use handle::Job;
+pub(crate) use operations::{
+    JobOperation, abort_all_jobs, close_job, create_fenced_error, free_write_id, require_open_job,
+};
+
+use crate::format::{Claim, JobId, JobProgress};
+use crate::{BranchName, Error, ErrorCode, Result};
+
+/// What a job will do.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct JobRequest {
+    /// A short name such as `load`.
+    pub kind: String,
+    /// The ID that the job will commit under. Until it ends, other uses of the ID must wait.
+    pub write_id: Option<String>,
+    /// The trees that the job will rewrite. An overlap with another job is `WriteInProgress`.
+    pub claim: Claim,
+    /// How long after its last heartbeat the job may be aborted.
+    pub timeout: Duration,
+    /// Whether the job may run on a branch that is deleted or does not exist yet.
+    pub creates_branch: bool,
+}
+
+/// The answer to [`Branch::open_job`](crate::Branch).
+#[must_use]
+pub enum JobStart {
+    Opened(Job),
+    /// The write ID is already committed. A write under it is a replay or `WriteIdReused`.
+    AlreadyCommitted { version: u64 },
+}
+
+/// Where a job stands.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum JobState {
+    Running,
+    /// `write_id` is that of the job's commit, if it made one.
+    Succeeded { write_id: Option<String>, result: Bytes },
+    Failed(Error),
+}
+
+/// What any process can tell about a job.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JobStatus {
+    pub kind: String,
+    pub state: JobState,
+    pub progress: JobProgress,
+}
+
+impl JobRequest {
+    /// A job with no write ID and no claim, whose process stays alive to send heartbeats.
+    pub fn new(kind: &str) -> Self {
+        Self {
+            kind: kind.to_owned(),
+            write_id: None,
+            claim: Claim::None,
+            timeout: Duration::from_secs(5),
+            creates_branch: false,
+        }
+    }
+}
+
+impl JobId {
+    /// The ID that clients see. It includes the branch, so that any server can find the job.
+    pub fn to_text(self, branch: &BranchName) -> String {
+        let name: String = branch.as_str().bytes().map(|byte| format!("{byte:02x}")).collect();
+        format!("{:032x}{name}", self.0)
+    }
+
+    /// The inverse of [`to_text`](Self::to_text).
+    pub fn parse_text(text: &str) -> Result<(BranchName, Self)> {
+        let parse = || {
+            let (id, name) = text.split_at_checked(32)?;
+            let parse_byte = |digits| u8::from_str_radix(str::from_utf8(digits).ok()?, 16).ok();
+            let name: Vec<u8> = name.as_bytes().chunks(2).map(parse_byte).collect::<Option<_>>()?;
+            let branch = BranchName::new(str::from_utf8(&name).ok()?).ok()?;
+            Some((branch, Self(u128::from_str_radix(id, 16).ok()?)))
+        };
+        parse().ok_or_else(|| Error::new(ErrorCode::NotFound, format!("job {text:?} does not exist")))
+    }
+
+    fn encode_key(self) -> Bytes {
+        Bytes::copy_from_slice(&self.0.to_be_bytes())
+    }
+}

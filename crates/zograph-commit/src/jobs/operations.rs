@@ -1,0 +1,187 @@
+//! How the committer opens, renews and closes jobs.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::{JobRequest, JobState, JobStatus};
+use crate::format::{
+    Edit, JOB_TREE, JobId, JobProgress, OpenJob, WRITE_ID_TREE, WriteRecord, encode_row,
+};
+use crate::name::hash_text;
+use crate::{Branch, Counter, Error, ErrorCode, Result, Transaction};
+
+/// The share of the head that open jobs may take, and what each may grow by as it reports progress.
+const MAX_JOB_BYTES: usize = 14 * 1024;
+const PROGRESS_BYTES: usize = 64;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum JobOperation {
+    /// Answers with the version committed under the write ID, if there is one.
+    Open { id: JobId, request: JobRequest, file_sequence: u64 },
+    Renew { id: JobId, timeout_ms: u64, progress: Option<JobProgress> },
+    Close { id: JobId, state: JobState },
+    AbortIfOverdue(JobId),
+}
+
+impl JobOperation {
+    pub(crate) fn creates_head(&self) -> bool {
+        matches!(self, Self::Open { request, .. } if request.creates_branch)
+    }
+
+    pub(crate) async fn decide(
+        &self,
+        branch: &Branch,
+        transaction: &mut Transaction,
+        now_ms: u64,
+    ) -> Result<Bytes> {
+        match self {
+            Self::Open { id, request, file_sequence } => {
+                let version = open_job(branch, transaction, *id, request, *file_sequence, now_ms);
+                return Ok(encode_row(&version.await?));
+            }
+            Self::Renew { id, timeout_ms, progress } => {
+                let job = require_open_job(transaction, *id).await?;
+                let progress = progress.clone().unwrap_or(job.progress);
+                let deadline_ms = now_ms.saturating_add(*timeout_ms);
+                transaction.edits.push(Edit::RenewJob { id: *id, deadline_ms, progress });
+            }
+            Self::Close { id, state } => close_job(transaction, *id, state.clone()),
+            Self::AbortIfOverdue(id) => {
+                transaction.watch_position();
+                let job = transaction.snapshot().control().find_job(*id);
+                if job.is_some_and(|job| job.deadline_ms < now_ms) {
+                    abort_overdue_job(branch, transaction, *id);
+                }
+            }
+        }
+        Ok(Bytes::new())
+    }
+}
+
+async fn open_job(
+    branch: &Branch,
+    transaction: &mut Transaction,
+    id: JobId,
+    request: &JobRequest,
+    file_sequence: u64,
+    now_ms: u64,
+) -> Result<Option<u64>> {
+    let control = transaction.snapshot().state.control.clone();
+    // An earlier attempt of this request may have been published.
+    if control.find_job(id).is_some() || transaction.contains(JOB_TREE, &id.encode_key()).await? {
+        return require_open_job(transaction, id).await.map(|_| None);
+    }
+    if let Some(write_id) = &request.write_id {
+        match transaction.get_row(WRITE_ID_TREE, write_id.as_bytes()).await? {
+            Some(WriteRecord::Committed { version, .. }) => return Ok(Some(version)),
+            Some(WriteRecord::Fenced) => return Err(create_fenced_error(write_id)),
+            None => free_write_id(branch, transaction, write_id, false, now_ms)?,
+        }
+    }
+    if !control.is_live && !request.creates_branch {
+        return Err(branch.create_not_found_error());
+    }
+    for rival in control.jobs.iter().filter(|job| job.claim.overlaps(&request.claim)) {
+        displace_job(branch, transaction, rival, now_ms, "has claimed the same tables")?;
+    }
+    let job = OpenJob {
+        id,
+        kind: request.kind.clone(),
+        write_id_hash: request.write_id.as_deref().map(hash_text),
+        position: 0,
+        file_sequence: file_sequence.max(control.bounds.min_file_sequence),
+        claim: request.claim.clone(),
+        deadline_ms: now_ms.saturating_add(request.timeout.as_millis() as u64),
+        progress: JobProgress::default(),
+    };
+    let jobs = control.jobs.iter().chain([&job]);
+    if jobs.map(|job| encode_row(job).len() + PROGRESS_BYTES).sum::<usize>() > MAX_JOB_BYTES {
+        let message = format!("the branch has {} running jobs, and room for no more", control.jobs.len());
+        return Err(Error::new(ErrorCode::Throttled, message));
+    }
+    transaction.edits.push(Edit::OpenJob(job));
+    Ok(None)
+}
+
+/// Fails with the reason why the job ended, unless it is open.
+pub(crate) async fn require_open_job(transaction: &Transaction, id: JobId) -> Result<OpenJob> {
+    if let Some(job) = transaction.snapshot().control().find_job(id) {
+        return Ok(job.clone());
+    }
+    Err(match transaction.get_row::<JobStatus>(JOB_TREE, &id.encode_key()).await? {
+        Some(JobStatus { state: JobState::Failed(error), .. }) => {
+            Error::new(ErrorCode::Conflict, format!("the job has ended: {error}"))
+        }
+        Some(_) => Error::new(ErrorCode::Conflict, "the job has already succeeded"),
+        None => Error::new(ErrorCode::NotFound, "the job does not exist"),
+    })
+}
+
+/// Ends the job if it is open and this transaction has not ended it already.
+pub(crate) fn close_job(transaction: &mut Transaction, id: JobId, state: JobState) {
+    let is_closing = transaction.edits.iter().any(|edit| matches!(edit, Edit::CloseJob(other) if *other == id));
+    if let Some(job) = transaction.snapshot().control().find_job(id).filter(|_| !is_closing) {
+        let status = JobStatus { kind: job.kind.clone(), state, progress: job.progress.clone() };
+        transaction.put(JOB_TREE, id.encode_key(), encode_row(&status));
+        transaction.edits.push(Edit::CloseJob(id));
+    }
+}
+
+pub(crate) fn abort_all_jobs(transaction: &mut Transaction, reason: &str) {
+    for job in &transaction.snapshot().state.control.clone().jobs {
+        abort_job(transaction, job.id, reason);
+    }
+}
+
+/// Aborts the job that holds `write_id` if it is overdue or `cancel` is set, and fails otherwise.
+pub(crate) fn free_write_id(
+    branch: &Branch,
+    transaction: &mut Transaction,
+    write_id: &str,
+    cancel: bool,
+    now_ms: u64,
+) -> Result<()> {
+    let jobs = &transaction.snapshot().control().jobs;
+    let hash = (!jobs.is_empty()).then(|| hash_text(write_id));
+    match jobs.iter().find(|job| job.write_id_hash == hash).cloned() {
+        None => Ok(()),
+        Some(job) if cancel => {
+            abort_job(transaction, job.id, "it was cancelled");
+            Ok(())
+        }
+        Some(job) => displace_job(branch, transaction, &job, now_ms, &format!("holds write_id {write_id:?}")),
+    }
+}
+
+pub(crate) fn create_fenced_error(write_id: &str) -> Error {
+    let message = format!("write_id {write_id:?} was reported as not committed; use a new ID");
+    Error::new(ErrorCode::WriteIdFenced, message).with_details(serde_json::json!({ "write_id": write_id }))
+}
+
+fn displace_job(
+    branch: &Branch,
+    transaction: &mut Transaction,
+    job: &OpenJob,
+    now_ms: u64,
+    obstruction: &str,
+) -> Result<()> {
+    if job.deadline_ms < now_ms {
+        transaction.watch_position();
+        abort_overdue_job(branch, transaction, job.id);
+        return Ok(());
+    }
+    let job_id = job.id.to_text(branch.name());
+    Err(Error::new(ErrorCode::WriteInProgress, format!("{} job {job_id} {obstruction}", job.kind))
+        .with_details(serde_json::json!({ "job_id": job_id })))
+}
+
+fn abort_overdue_job(branch: &Branch, transaction: &mut Transaction, id: JobId) {
+    branch.count(Counter::JobsAborted);
+    tracing::info!(job = id.to_text(branch.name()), "aborting a job that has missed its heartbeats");
+    abort_job(transaction, id, "it missed its heartbeats");
+}
+
+fn abort_job(transaction: &mut Transaction, id: JobId, reason: &str) {
+    let error = Error::new(ErrorCode::Conflict, format!("the job was aborted because {reason}"));
+    close_job(transaction, id, JobState::Failed(error));
+}

@@ -1,0 +1,240 @@
+//! One process's access to a database: its branches, caches and roles.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::{join_all, try_join_all};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+use zograph_store::Store;
+use zograph_table::TableStore;
+
+use crate::format::StoredHead;
+use crate::name::HEAD_PREFIX;
+use crate::reader::HistoryCache;
+use crate::statistics::Counters;
+use crate::{Branch, BranchName, Evaluator, NodeStatistics, Result, Transport, peer};
+
+/// The memory that the states of unused branches may hold.
+const MAX_IDLE_BRANCH_BYTES: u64 = 192 << 20;
+
+const EVICTION_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The largest page of a store's listing.
+const LIST_PAGE_SIZE: usize = 1000;
+
+/// The settings of a [`Node`].
+#[derive(Clone)]
+pub struct NodeOptions {
+    /// Where peers reach this process. Without it, they submit their requests through the store.
+    pub address: Option<String>,
+    /// How this process reaches peers. Without it, it submits its requests through the store.
+    pub transport: Option<Arc<dyn Transport>>,
+    /// The capacity of the block cache.
+    pub cache_bytes: u64,
+    /// A checkpoint is taken after this many intents, which a new reader would have to fetch.
+    pub checkpoint_intent_count: usize,
+    /// The number of requests that this process queues as the committer of one branch.
+    pub max_pending_requests: usize,
+}
+
+impl Default for NodeOptions {
+    fn default() -> Self {
+        Self {
+            address: None,
+            transport: None,
+            cache_bytes: 256 << 20,
+            checkpoint_intent_count: 128,
+            max_pending_requests: 24_576,
+        }
+    }
+}
+
+/// What all branches of a node share.
+pub(crate) struct Context {
+    pub(crate) store: Store,
+    pub(crate) tables: TableStore,
+    pub(crate) evaluator: Arc<dyn Evaluator>,
+    pub(crate) options: NodeOptions,
+    pub(crate) counters: Counters,
+    pub(crate) history: HistoryCache,
+    /// Identifies this process.
+    pub(crate) nonce: u64,
+    pub(crate) is_shut_down: AtomicBool,
+}
+
+/// A branch that exists.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct BranchInfo {
+    pub name: String,
+    /// The latest version.
+    pub version: u64,
+    /// The time of the latest commit.
+    pub time_ms: u64,
+}
+
+struct OpenBranches {
+    /// Each branch with the time of its last use.
+    by_name: BTreeMap<String, (Branch, Instant)>,
+    next_eviction: Instant,
+}
+
+/// A process's handle to one database. Cheap to clone.
+#[derive(Clone)]
+pub struct Node {
+    context: Arc<Context>,
+    branches: Arc<Mutex<OpenBranches>>,
+}
+
+impl Node {
+    /// Creates a node. It makes no request until a branch is used.
+    pub fn new(store: Store, evaluator: Arc<dyn Evaluator>, options: NodeOptions) -> Self {
+        let tables = TableStore::new(store.clone(), options.cache_bytes);
+        Self::with_tables(tables, evaluator, options)
+    }
+
+    /// Like [`new`](Self::new), on a table store with its own cache and size limits.
+    pub fn with_tables(
+        tables: TableStore,
+        evaluator: Arc<dyn Evaluator>,
+        options: NodeOptions,
+    ) -> Self {
+        let store = tables.store().clone();
+        let context = Context {
+            nonce: store.runtime().generate_u64(),
+            store,
+            tables,
+            evaluator,
+            options,
+            counters: Counters::default(),
+            history: HistoryCache::default(),
+            is_shut_down: AtomicBool::new(false),
+        };
+        let branches = OpenBranches { by_name: BTreeMap::new(), next_eviction: Instant::now() };
+        Self { context: Arc::new(context), branches: Arc::new(Mutex::new(branches)) }
+    }
+
+    /// The object store.
+    pub fn store(&self) -> &Store {
+        &self.context.store
+    }
+
+    /// The reader and writer of runs.
+    pub fn tables(&self) -> &TableStore {
+        &self.context.tables
+    }
+
+    /// Returns the handle of a branch name, whether or not the branch exists.
+    pub fn get_branch(&self, name: &str) -> Result<Branch> {
+        let now = Instant::now();
+        let mut branches = self.branches.lock();
+        if now >= branches.next_eviction {
+            branches.next_eviction = now + EVICTION_INTERVAL;
+            branches.evict_idle_branches();
+        }
+        if let Some((branch, last_use)) = branches.by_name.get_mut(name) {
+            *last_use = now;
+            return Ok(branch.clone());
+        }
+        let branch = Branch::new(self.context.clone(), BranchName::new(name)?);
+        branches.by_name.insert(name.to_owned(), (branch.clone(), now));
+        Ok(branch)
+    }
+
+    /// Lists up to `limit` names that have a head, including deleted branches, in key order.
+    pub async fn list_branch_names(
+        &self,
+        after: Option<&str>,
+        limit: usize,
+    ) -> Result<Vec<BranchName>> {
+        let mut start_after = after.map(BranchName::format_head_key);
+        let mut names = Vec::new();
+        while names.len() < limit {
+            let page_size = (limit - names.len()).min(LIST_PAGE_SIZE);
+            let mut page =
+                self.store().list_page(HEAD_PREFIX, start_after.as_deref(), page_size).await?;
+            names.extend(page.iter().filter_map(|object| BranchName::parse_head_key(&object.key)));
+            if page.len() < page_size {
+                break;
+            }
+            start_after = page.pop().map(|object| object.key);
+        }
+        Ok(names)
+    }
+
+    /// Lists up to `limit` existing branches after `after`; fewer only at the end.
+    pub async fn list_branches(&self, after: Option<&str>, limit: usize) -> Result<Vec<BranchInfo>> {
+        let mut after = after.map(str::to_owned);
+        let mut branches = Vec::new();
+        while branches.len() < limit {
+            // Read ahead, or a run of deleted branches would cost two round trips each.
+            let page_size = (limit - branches.len()).clamp(100, LIST_PAGE_SIZE);
+            let names = self.list_branch_names(after.as_deref(), page_size).await?;
+            let described = try_join_all(names.iter().map(|name| self.describe_branch(name)));
+            branches.extend(described.await?.into_iter().flatten());
+            if names.len() < page_size {
+                break;
+            }
+            after = names.last().map(BranchName::to_string);
+        }
+        branches.truncate(limit);
+        Ok(branches)
+    }
+
+    async fn describe_branch(&self, name: &BranchName) -> Result<Option<BranchInfo>> {
+        let object = self.store().get(name.head_key()).await?;
+        let state = StoredHead::decode(name.head_key(), object.bytes, object.etag)?.head.state;
+        let info = BranchInfo { name: name.to_string(), version: state.version, time_ms: state.time_ms };
+        Ok(state.control.is_live.then_some(info))
+    }
+
+    /// Answers a message that a peer's [`Transport`] sent.
+    pub async fn handle_peer_request(&self, request: Bytes) -> Bytes {
+        let find_branch = |name: &str| Some(self.branches.lock().by_name.get(name)?.0.clone());
+        peer::handle_request(&request, find_branch).await
+    }
+
+    /// Finishes the accepted requests and gives up every committer role, so that other processes
+    /// need not wait for a timeout. Later writes only succeed through another committer.
+    pub async fn shut_down(&self) {
+        self.context.is_shut_down.store(true, Ordering::SeqCst);
+        join_all(self.list_open_branches().iter().map(Branch::release_role)).await;
+    }
+
+    /// Returns the counters and the present roles.
+    pub fn get_statistics(&self) -> NodeStatistics {
+        let mut statistics = self.context.counters.read();
+        for branch in self.list_open_branches() {
+            if let Some(committer) = branch.0.role.get_committer() {
+                statistics.committer_branches.push(branch.name().to_string());
+                statistics.pending_request_count += committer.count_pending() as u64;
+                statistics.compaction_backlog += committer.count_unmerged_runs() as u64;
+            }
+        }
+        statistics
+    }
+
+    fn list_open_branches(&self) -> Vec<Branch> {
+        self.branches.lock().by_name.values().map(|(branch, _)| branch.clone()).collect()
+    }
+}
+
+impl OpenBranches {
+    /// Drops the least recently used branches that nothing refers to, beyond the memory limit.
+    fn evict_idle_branches(&mut self) {
+        let idle = self.by_name.iter().filter(|(_, (branch, _))| Arc::strong_count(&branch.0) == 1);
+        let mut idle: Vec<_> = idle.collect();
+        idle.sort_by_key(|(_, (_, last_use))| std::cmp::Reverse(*last_use));
+        let mut total_bytes = 0;
+        let evicted = idle.into_iter().enumerate().filter_map(|(index, (name, (branch, _)))| {
+            total_bytes += branch.0.view.get_byte_count();
+            (index > 0 && total_bytes > MAX_IDLE_BRANCH_BYTES).then(|| name.clone())
+        });
+        for name in evicted.collect::<Vec<_>>() {
+            self.by_name.remove(&name);
+        }
+    }
+}

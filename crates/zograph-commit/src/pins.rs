@@ -1,0 +1,155 @@
+//! Pins: versions that the collector must keep.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use zograph_table::KeyRange;
+
+use crate::format::{PIN_TREE, Pin, PinHolder, decode_row, encode_row};
+use crate::request::{Request, check_length};
+use crate::{Branch, Error, ErrorCode, Result, Snapshot, Transaction};
+
+const MAX_PIN_ID_BYTES: usize = 1024;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum PinOperation {
+    Create(Pin),
+    /// Replaces the pin with the same ID and nonce.
+    Renew(Pin),
+    /// Removes the pin only if it is unchanged, so that a concurrent renewal wins over expiry.
+    Release(Pin),
+}
+
+fn encode_id_key(id: &str) -> Bytes {
+    [b"i", id.as_bytes()].concat().into()
+}
+
+fn encode_version_prefix(version: u64) -> Vec<u8> {
+    [&b"v"[..], &version.to_be_bytes()].concat()
+}
+
+fn encode_position_prefix(pin: &Pin) -> Vec<u8> {
+    [&encode_version_prefix(pin.version)[..], &pin.position.to_be_bytes()].concat()
+}
+
+fn encode_version_key(pin: &Pin) -> Bytes {
+    [&encode_position_prefix(pin), pin.id.as_bytes()].concat().into()
+}
+
+impl PinOperation {
+    /// Answers with whether the stored pin is now as requested.
+    pub(crate) async fn decide(&self, transaction: &mut Transaction) -> Result<Bytes> {
+        let (Self::Create(pin) | Self::Renew(pin) | Self::Release(pin)) = self;
+        let key = encode_id_key(&pin.id);
+        let existing: Option<Pin> = transaction.get_row(PIN_TREE, &key).await?;
+        let is_same_pin = existing.as_ref().is_some_and(|existing| existing.nonce == pin.nonce);
+        match self {
+            Self::Create(_) if is_same_pin => {}
+            Self::Create(_) if existing.is_some() => {
+                return Err(Error::new(ErrorCode::Conflict, format!("{:?} already exists", pin.id)));
+            }
+            Self::Create(_) => {
+                check_retained(pin, transaction).await?;
+                transaction.put(PIN_TREE, key, encode_row(pin));
+                transaction.put(PIN_TREE, encode_version_key(pin), encode_row(&pin.position));
+            }
+            Self::Renew(_) if is_same_pin => transaction.put(PIN_TREE, key, encode_row(pin)),
+            Self::Renew(_) => {
+                return Err(Error::new(ErrorCode::NotFound, format!("pin {:?} does not exist", pin.id)));
+            }
+            Self::Release(_) if existing.as_ref() == Some(pin) => {
+                transaction.delete(PIN_TREE, key);
+                transaction.delete(PIN_TREE, encode_version_key(pin));
+            }
+            Self::Release(_) => return Ok(encode_row(&!is_same_pin)),
+        }
+        Ok(encode_row(&true))
+    }
+}
+
+/// A position below the bounds is still whole only while another pin protects it.
+async fn check_retained(pin: &Pin, transaction: &Transaction) -> Result<()> {
+    let siblings = KeyRange::with_prefix(&encode_position_prefix(pin));
+    if pin.position >= transaction.snapshot().control().bounds.min_position
+        || !transaction.scan(PIN_TREE, siblings, 1).await?.is_empty()
+    {
+        return Ok(());
+    }
+    let message = format!("version {} expired before it could be pinned", pin.version);
+    Err(Error::new(ErrorCode::VersionExpired, message))
+}
+
+impl Snapshot {
+    /// Returns the pin with `id`, also if it has expired and is not yet collected.
+    pub async fn get_pin(&self, id: &str) -> Result<Option<Pin>> {
+        self.get_row(PIN_TREE, &encode_id_key(id)).await
+    }
+
+    /// Returns up to `limit` pins whose IDs start with `prefix` and follow `after`, in ID order.
+    pub async fn list_pins(&self, prefix: &str, after: Option<&str>, limit: usize) -> Result<Vec<Pin>> {
+        let range = KeyRange::with_prefix(&encode_id_key(prefix));
+        let range = after.into_iter().fold(range, |range, id| range.after(&encode_id_key(id)));
+        self.scan_rows(PIN_TREE, range, limit).await
+    }
+
+    pub(crate) async fn find_pinned_position(&self, version: u64) -> Result<Option<u64>> {
+        let range = KeyRange::with_prefix(&encode_version_prefix(version));
+        Ok(self.scan_rows(PIN_TREE, range, 1).await?.pop())
+    }
+}
+
+impl Branch {
+    /// Pins `version`, or the latest, and returns the exact snapshot whose files the pin protects.
+    ///
+    /// `retention` counts from now on the store's clock; without it the pin never expires. An `id`
+    /// that is in use is a `Conflict`.
+    pub async fn create_pin(
+        &self,
+        id: &str,
+        version: Option<u64>,
+        retention: Option<Duration>,
+        holder: PinHolder,
+    ) -> Result<(Pin, Snapshot)> {
+        check_length("the pin's ID", id.len(), MAX_PIN_ID_BYTES)?;
+        let mut previous_position = None;
+        loop {
+            let (snapshot, expires_at_ms) =
+                futures::try_join!(self.get_exact_snapshot(version), self.compute_expiry(retention))?;
+            let pin = Pin {
+                id: id.to_owned(),
+                nonce: self.runtime().generate_u64(),
+                version: snapshot.version(),
+                position: snapshot.position(),
+                expires_at_ms,
+                holder: holder.clone(),
+            };
+            match self.submit(Request::Pin(PinOperation::Create(pin.clone()))).await {
+                // The bounds passed the position, but a later one may still have the version.
+                Err(error)
+                    if error.code == ErrorCode::VersionExpired
+                        && previous_position.replace(pin.position) != Some(pin.position) => {}
+                result => return result.map(|_| (pin, snapshot)),
+            }
+        }
+    }
+
+    /// Makes `pin` expire `retention` from now.
+    pub async fn renew_pin(&self, pin: &Pin, retention: Duration) -> Result<Pin> {
+        let pin = Pin { expires_at_ms: self.compute_expiry(Some(retention)).await?, ..pin.clone() };
+        self.submit(Request::Pin(PinOperation::Renew(pin.clone()))).await?;
+        Ok(pin)
+    }
+
+    /// Removes `pin` unless it has been renewed since it was read. Returns whether it is gone.
+    pub async fn release_pin(&self, pin: &Pin) -> Result<bool> {
+        let receipt = self.submit(Request::Pin(PinOperation::Release(pin.clone()))).await?;
+        Ok(decode_row("reply", &receipt.result)?)
+    }
+
+    async fn compute_expiry(&self, retention: Option<Duration>) -> Result<Option<u64>> {
+        let Some(retention) = retention else { return Ok(None) };
+        let retention_ms = u64::try_from(retention.as_millis()).unwrap_or(u64::MAX);
+        Ok(Some(self.store().read_clock_ms().await?.saturating_add(retention_ms)))
+    }
+}

@@ -1,0 +1,115 @@
+//! The newest head that this process has seen, and the ways to refresh it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::{Instant, timeout};
+use zograph_store::{ETag, StoreError};
+
+use super::Coalescer;
+use crate::format::StoredHead;
+use crate::peer::{PeerRequest, PeerResponse};
+use crate::{Branch, Result};
+
+/// Overlapping head reads start this many times per median GET latency.
+const READS_PER_ROUND_TRIP: u32 = 5;
+
+#[derive(Default)]
+pub(crate) struct HeadTracker {
+    latest: watch::Sender<Option<Arc<StoredHead>>>,
+    reads: Coalescer,
+    /// When the latest-started successful read from the store began.
+    last_read_start: Mutex<Option<Instant>>,
+}
+
+impl HeadTracker {
+    pub(crate) fn get_latest(&self) -> Option<Arc<StoredHead>> {
+        self.latest.borrow().clone()
+    }
+
+    pub(crate) fn subscribe(&self) -> watch::Receiver<Option<Arc<StoredHead>>> {
+        self.latest.subscribe()
+    }
+
+    /// Records a head that the store has held.
+    pub(crate) fn observe(&self, stored: Arc<StoredHead>) {
+        self.latest.send_if_modified(|latest| {
+            let is_newer = latest.as_ref().is_none_or(|old| old.head.sequence < stored.head.sequence);
+            if is_newer {
+                *latest = Some(stored);
+            }
+            is_newer
+        });
+    }
+}
+
+impl Branch {
+    /// Returns a head at least as new as the store's at the time of this call, or `None` if the
+    /// name has never been used.
+    pub async fn read_head(&self) -> Result<Option<Arc<StoredHead>>> {
+        let create_read = || self.clone().fetch_head();
+        self.0.heads.reads.refresh(self.runtime(), self.get_read_spacing(), create_read).await?;
+        Ok(self.0.heads.get_latest())
+    }
+
+    /// Returns a head at least as new as the store's `max_age` ago.
+    pub(crate) async fn read_recent_head(&self, max_age: Duration) -> Result<Option<Arc<StoredHead>>> {
+        if self.0.heads.last_read_start.lock().is_some_and(|start| start.elapsed() < max_age) {
+            return Ok(self.0.heads.get_latest());
+        }
+        self.read_head().await
+    }
+
+    /// Like [`read_head`](Self::read_head), but through the committer if there is one, because
+    /// hundreds of servers reading one key would exceed the store's request limit.
+    pub(crate) async fn read_shared_head(&self) -> Result<Option<Arc<StoredHead>>> {
+        let known = self.0.heads.get_latest().filter(|stored| self.can_call_committer(&stored.head));
+        let Some(known) = known else { return self.read_head().await };
+        let create_read = || self.clone().fetch_head_from_committer(known);
+        self.0.synchronizer.refresh(self.runtime(), self.get_read_spacing(), create_read).await?;
+        Ok(self.0.heads.get_latest())
+    }
+
+    pub(crate) fn observe_head_object(&self, bytes: Bytes, etag: ETag) -> Result<()> {
+        if self.0.heads.get_latest().is_none_or(|latest| latest.bytes != bytes) {
+            self.0.heads.observe(Arc::new(StoredHead::decode(self.name().head_key(), bytes, etag)?));
+        }
+        Ok(())
+    }
+
+    fn get_read_spacing(&self) -> Duration {
+        self.store().get_median_get_latency() / READS_PER_ROUND_TRIP
+    }
+
+    async fn fetch_head(self) -> Result<()> {
+        let start = Instant::now();
+        match self.store().get(self.name().head_key()).await {
+            Ok(object) => self.observe_head_object(object.bytes, object.etag)?,
+            Err(StoreError::NotFound { .. }) => {}
+            Err(error) => return Err(error.into()),
+        }
+        let mut last_read_start = self.0.heads.last_read_start.lock();
+        *last_read_start = (*last_read_start).max(Some(start));
+        Ok(())
+    }
+
+    async fn fetch_head_from_committer(self, known: Arc<StoredHead>) -> Result<()> {
+        let request = PeerRequest::ReadHead { known_sequence: known.head.sequence };
+        let call = timeout(self.get_peer_read_timeout(), self.call_committer(&known.head, request));
+        match call.await {
+            Ok(Some(Ok(PeerResponse::Head(None)))) => Ok(()),
+            Ok(Some(Ok(PeerResponse::Head(Some((bytes, etag)))))) => {
+                self.observe_head_object(bytes, etag)
+            }
+            _ => self.read_head().await.map(drop),
+        }
+    }
+
+    /// After this time a reader turns from the committer to the store.
+    pub(super) fn get_peer_read_timeout(&self) -> Duration {
+        (self.store().get_median_get_latency() * 5).max(Duration::from_millis(100))
+    }
+}

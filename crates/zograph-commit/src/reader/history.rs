@@ -1,0 +1,192 @@
+//! Resolves a version to a snapshot, reconstructing it from a segment of the log if necessary.
+
+use std::collections::VecDeque;
+
+use parking_lot::Mutex;
+use zograph_store::StoreError;
+use zograph_table::{KeyRange, OwnerId};
+
+use super::Published;
+use crate::format::{Batch, CheckpointRef, IntentIndex, SEGMENT_TREE, Segment};
+use crate::state::Layout;
+use crate::{Branch, Counter, Error, ErrorCode, Result, Snapshot};
+
+const MAX_CACHED_BYTES: u64 = 128 << 20;
+const MAX_CACHED_SNAPSHOTS: usize = 256;
+
+/// Reconstructed snapshots of all branches with their sizes, most recently used first.
+#[derive(Default)]
+pub(crate) struct HistoryCache(Mutex<VecDeque<(OwnerId, Snapshot, u64)>>);
+
+/// A retained part of the log, and the checkpoint that it starts from.
+pub(super) struct LogRange {
+    base: Option<CheckpointRef>,
+    pub(super) intents: IntentIndex,
+    pub(super) last_position: u64,
+}
+
+impl HistoryCache {
+    fn find_snapshot(&self, owner: OwnerId, version: u64) -> Option<Snapshot> {
+        let mut entries = self.0.lock();
+        let mut candidates = entries.iter().enumerate().filter(|(_, entry)| entry.0 == owner);
+        let (index, snapshot) =
+            candidates.find_map(|(index, entry)| Some((index, entry.1.rewind(version)?)))?;
+        entries.make_contiguous()[..=index].rotate_right(1);
+        Some(snapshot)
+    }
+
+    fn insert(&self, owner: OwnerId, snapshot: Snapshot) {
+        let byte_count = snapshot.estimate_memory_bytes();
+        let mut entries = self.0.lock();
+        entries.push_front((owner, snapshot, byte_count));
+        entries.truncate(MAX_CACHED_SNAPSHOTS);
+        while entries.len() > 1 && entries.iter().map(|entry| entry.2).sum::<u64>() > MAX_CACHED_BYTES {
+            entries.pop_back();
+        }
+    }
+
+    pub(crate) fn remove_branch(&self, owner: OwnerId) {
+        self.0.lock().retain(|entry| entry.0 != owner);
+    }
+}
+
+impl Branch {
+    pub(crate) async fn resolve_snapshot(&self, version: Option<u64>) -> Result<Snapshot> {
+        let Some(version) = version else {
+            return Ok(Box::pin(self.synchronize()).await?.snapshot);
+        };
+        match self.find_cached_snapshot(version) {
+            Some(snapshot) => Ok(snapshot),
+            None => Box::pin(self.limit_read_time(self.load_snapshot(version))).await,
+        }
+    }
+
+    pub(crate) async fn resolve_exact_snapshot(&self, version: Option<u64>) -> Result<Snapshot> {
+        let latest = self.synchronize().await?;
+        let Some(version) = version.filter(|&version| version != latest.snapshot.version()) else {
+            return Ok(latest.get_exact_snapshot());
+        };
+        self.limit_read_time(async {
+            let (range, pinned_position) = self.locate_version(&latest, version).await?;
+            let (mut snapshot, batches) = self.fetch_range(&range).await?;
+            let position = pinned_position
+                .or_else(|| find_commit_position(&snapshot, &batches, |other, _| other == version))
+                .unwrap_or(snapshot.position());
+            snapshot.replay(&batches, position)?;
+            Layout::apply_deferred_edits(&mut snapshot.layout);
+            self.check_version(Some(snapshot).filter(|found| found.version() == version), version)
+        })
+        .await
+    }
+
+    fn find_cached_snapshot(&self, version: u64) -> Option<Snapshot> {
+        let history = &self.0.context.history;
+        self.0.view.rewind(version).or_else(|| history.find_snapshot(self.name().owner(), version))
+    }
+
+    async fn load_snapshot(&self, version: u64) -> Result<Snapshot> {
+        let latest = self.synchronize().await?;
+        if let Some(snapshot) = latest.snapshot.rewind(version) {
+            return Ok(snapshot);
+        }
+        let (range, _) = self.locate_version(&latest, version).await?;
+        let _guard = self.0.history_lock.lock().await;
+        if let Some(snapshot) = self.find_cached_snapshot(version) {
+            return Ok(snapshot);
+        }
+        let (mut snapshot, batches) = self.fetch_range(&range).await?;
+        // Continue beyond `version` while the layers can still answer for it, so that the cached
+        // snapshot serves the following versions too.
+        let bulk_position =
+            find_commit_position(&snapshot, &batches, |other, is_bulk| is_bulk && other > version);
+        let last_position = bulk_position.map_or(u64::MAX, |position| position - 1);
+        snapshot.replay(&batches, last_position.min(range.last_position))?;
+        self.0.context.history.insert(self.name().owner(), snapshot.clone());
+        self.check_version(snapshot.rewind(version), version)
+    }
+
+    /// Finds the range of the log that reconstructs `version`, and the position of the pin that
+    /// retains it if the bounds do not.
+    async fn locate_version(&self, latest: &Published, version: u64) -> Result<(LogRange, Option<u64>)> {
+        self.check_version_exists(latest, version)?;
+        if version >= latest.snapshot.control().bounds.min_version {
+            return Ok((self.locate_range(latest, version + 1, 0).await?, None));
+        }
+        let position = latest.snapshot.find_pinned_position(version).await?;
+        let position = position.ok_or_else(|| self.create_expired_error(latest, version))?;
+        Ok((self.locate_range(latest, version, position + 1).await?, Some(position)))
+    }
+
+    /// The first segment that ends at or after `version` and `position`, or else the tail.
+    pub(super) async fn locate_range(
+        &self,
+        latest: &Published,
+        version: u64,
+        position: u64,
+    ) -> Result<LogRange> {
+        let checkpoint = latest.snapshot.control().checkpoint;
+        if checkpoint.is_none_or(|end| (end.version, end.position) < (version, position)) {
+            let intents = latest.head.head.intents.clone();
+            return Ok(LogRange { base: checkpoint, intents, last_position: latest.snapshot.position() });
+        }
+        let range = KeyRange { start: Segment::encode_key(version, position), end: None };
+        let segment = latest.snapshot.scan_rows::<Segment>(SEGMENT_TREE, range, 1).await?.pop();
+        let Segment { base, end, intents, .. } = self.check_version(segment, version)?;
+        Ok(LogRange { base, intents, last_position: end.position })
+    }
+
+    async fn fetch_range(&self, range: &LogRange) -> Result<(Snapshot, Vec<Batch>)> {
+        self.count(Counter::HistoryLoads);
+        let base_position = range.base.map_or(0, |base| base.position);
+        futures::try_join!(
+            self.load_checkpoint(range.base),
+            self.read_batches(&range.intents, base_position, range.last_position),
+        )
+    }
+
+    fn check_version_exists(&self, latest: &Published, version: u64) -> Result<()> {
+        let latest_version = latest.snapshot.version();
+        if (1..=latest_version).contains(&version) {
+            return Ok(());
+        }
+        let name = self.name().as_str();
+        let message = format!("branch {name:?} has no version {version}; its latest is {latest_version}");
+        Err(Error::new(ErrorCode::NotFound, message))
+    }
+
+    pub(super) fn create_expired_error(&self, latest: &Published, version: u64) -> Error {
+        let min_version = latest.snapshot.control().bounds.min_version;
+        let name = self.name().as_str();
+        let message = format!(
+            "version {version} of branch {name:?} has expired; the oldest retained is {min_version}"
+        );
+        Error::new(ErrorCode::VersionExpired, message)
+            .with_details(serde_json::json!({ "min_retained_version": min_version }))
+    }
+
+    fn check_version<T>(&self, found: Option<T>, version: u64) -> Result<T> {
+        let reason = || format!("its history does not contain version {version}");
+        Ok(found.ok_or_else(|| StoreError::damaged(self.name().head_key(), reason()))?)
+    }
+}
+
+/// The position of the first commit after `base` for which `predicate(version, is_bulk)` holds.
+fn find_commit_position(
+    base: &Snapshot,
+    batches: &[Batch],
+    predicate: impl Fn(u64, bool) -> bool,
+) -> Option<u64> {
+    let (mut version, mut last_position) = (base.version(), base.position());
+    for batch in batches {
+        for (position, record) in batch.list_records_after(last_position) {
+            last_position = position;
+            if record.commit.is_some() {
+                version += 1;
+                if predicate(version, record.edits.iter().any(|edit| edit.is_bulk())) {
+                    return Some(position);
+                }
+            }
+        }
+    }
+    None
+}

@@ -1,0 +1,122 @@
+//! Fetches checkpoints and published batches.
+
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio::time::timeout;
+use zograph_store::{Runtime, StoreError, decode_object};
+
+use crate::format::{
+    Batch, Checkpoint, CheckpointRef, EncodedBatch, Head, Intent, IntentIndex, IntentRef,
+};
+use crate::peer::{PeerRequest, PeerResponse};
+use crate::{Branch, Result, Snapshot};
+
+/// Enough to fetch the intents between two checkpoints in one round trip.
+const MAX_CONCURRENT_FETCHES: usize = 256;
+
+/// Batches above this size are encoded and decoded off the async threads.
+pub(crate) const BLOCKING_BATCH_BYTES: usize = 128 * 1024;
+
+/// Decodes those of `batches` that have records after `after_position`.
+pub(crate) async fn decode_batches(
+    runtime: &Runtime,
+    source: String,
+    mut batches: Vec<EncodedBatch>,
+    after_position: u64,
+) -> Result<Vec<Batch>> {
+    batches.retain(|batch| batch.last_position > after_position);
+    let byte_count: usize = batches.iter().map(|batch| batch.body.len()).sum();
+    let decode = move || batches.iter().map(|batch| Ok(batch.decode(&source)?)).collect();
+    if byte_count > BLOCKING_BATCH_BYTES { runtime.run_blocking(decode).await } else { decode() }
+}
+
+/// Whether `batches` hold every record after `after_position` up to `last_position`.
+fn is_complete(batches: &[Batch], after_position: u64, last_position: u64) -> bool {
+    let end = batches.iter().try_fold(after_position, |position, batch| {
+        (batch.previous_position <= position).then(|| position.max(batch.get_last_position()))
+    });
+    end.is_some_and(|end| end >= last_position)
+}
+
+impl Branch {
+    /// Reads a checkpoint object of this branch.
+    pub async fn read_checkpoint(&self, reference: CheckpointRef) -> Result<Checkpoint> {
+        let key = reference.file.to_key();
+        let checkpoint: Checkpoint = decode_object(&key, &self.store().get(&key).await?.bytes)?;
+        if checkpoint.state.position != reference.position {
+            return Err(StoreError::damaged(key, "it holds another checkpoint").into());
+        }
+        Ok(checkpoint)
+    }
+
+    /// Returns batches that hold the records after `after_position` up to `last_position`. They
+    /// may overlap each other and extend beyond both ends.
+    pub async fn read_batches(
+        &self,
+        index: &IntentIndex,
+        after_position: u64,
+        last_position: u64,
+    ) -> Result<Vec<Batch>> {
+        if after_position >= last_position {
+            return Ok(Vec::new());
+        }
+        let selection = index.select(after_position, last_position);
+        let mut position = after_position;
+        let fetches = selection.list_references().map(|intent| {
+            self.fetch_intent(intent, std::mem::replace(&mut position, intent.last_position))
+        });
+        let fetches: Vec<_> = fetches.collect();
+        let batches = stream::iter(fetches).buffered(MAX_CONCURRENT_FETCHES).try_concat().await?;
+        if !is_complete(&batches, after_position, last_position) {
+            let reason = format!("positions {after_position} to {last_position} have a gap");
+            return Err(StoreError::damaged(self.name().format_intent_prefix(), reason).into());
+        }
+        Ok(batches)
+    }
+
+    pub(super) async fn load_checkpoint(&self, reference: Option<CheckpointRef>) -> Result<Snapshot> {
+        let checkpoint = match reference {
+            Some(reference) => self.read_checkpoint(reference).await?,
+            None => Checkpoint::default(),
+        };
+        Ok(Snapshot::from_checkpoint(self.0.context.tables.clone(), checkpoint))
+    }
+
+    /// The batches from `after_position` to `head`, from the committer's memory if possible.
+    pub(super) async fn fetch_tail(&self, head: &Head, after_position: u64) -> Result<Vec<Batch>> {
+        let last_position = head.state.position;
+        if self.can_call_committer(head) {
+            let request = PeerRequest::ReadBatches { after_position, last_position };
+            let call = timeout(self.get_peer_read_timeout(), self.call_committer(head, request));
+            if let Ok(Some(Ok(PeerResponse::Batches(batches)))) = call.await
+                && let Ok(batches) =
+                    decode_batches(self.runtime(), "peer".into(), batches, after_position).await
+                && is_complete(&batches, after_position, last_position)
+            {
+                return Ok(batches);
+            }
+        }
+        self.read_batches(&head.intents, after_position, last_position).await
+    }
+
+    async fn fetch_intent(&self, reference: IntentRef, after_position: u64) -> Result<Vec<Batch>> {
+        let key = self.name().format_intent_key(reference.epoch, reference.number);
+        let intent: Intent = decode_object(&key, &self.store().get(&key).await?.bytes)?;
+        if (intent.epoch, intent.number) != (reference.epoch, reference.number) {
+            return Err(StoreError::damaged(key, "it holds another intent").into());
+        }
+        decode_batches(self.runtime(), key, intent.batches, after_position).await
+    }
+}
+
+impl Snapshot {
+    /// Applies the records of `batches` after this snapshot's position, up to `last_position`.
+    pub(super) fn replay(&mut self, batches: &[Batch], last_position: u64) -> Result<()> {
+        for batch in batches {
+            let records = batch.list_records_after(self.position());
+            for (_, record) in records.take_while(|(position, _)| *position <= last_position) {
+                self.apply(record)?;
+            }
+        }
+        Ok(())
+    }
+}

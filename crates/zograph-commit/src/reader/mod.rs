@@ -1,0 +1,15 @@
+//! Reads: learning the latest head, following the log, and reconstructing earlier versions.
+
+mod coalescer;
+mod commits;
+mod heads;
+mod history;
+mod log;
+mod view;
+
+pub(crate) use coalescer::Coalescer;
+pub use commits::Commit;
+pub(crate) use heads::HeadTracker;
+pub(crate) use history::HistoryCache;
+pub(crate) use log::{BLOCKING_BATCH_BYTES, decode_batches};
+pub(crate) use view::{Published, View};

@@ -1,0 +1,243 @@
+//! The latest published state of a branch that this process holds in memory.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use tokio::sync::watch;
+use tokio::time::timeout;
+
+use crate::branch::REQUEST_TIMEOUT;
+use crate::format::{Epoch, StoredHead};
+use crate::state::Layout;
+use crate::{Branch, Counter, Error, ErrorCode, Result, Snapshot};
+
+/// A follower defers checkpoints and rewrites up to these limits; see `Layout::deferred_edits`.
+const MAX_DEFERRED_EDITS: usize = 64;
+const MAX_DEFERRED_BYTES: u64 = 48 << 20;
+
+/// Estimates of the memory of a branch without rows, and of one layer.
+const BRANCH_BYTES: u64 = 16 * 1024;
+const LAYER_BYTES: u64 = 400;
+
+/// A head and the snapshot at its position.
+#[derive(Clone)]
+pub(crate) struct Published {
+    pub(crate) head: Arc<StoredHead>,
+    pub(crate) snapshot: Snapshot,
+}
+
+/// Who may append to the memtables of the view.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Appender {
+    /// Whichever reader holds the update lock.
+    #[default]
+    Follower,
+    /// The local committer, whose unpublished rows are in them.
+    Committer(Epoch),
+    /// They may hold rows that were never published, so a later state needs new ones.
+    Nobody,
+}
+
+#[derive(Default)]
+struct Current {
+    published: Option<Published>,
+    appender: Appender,
+}
+
+#[derive(Default)]
+pub(crate) struct View {
+    current: watch::Sender<Current>,
+    update_lock: tokio::sync::Mutex<()>,
+    byte_count: AtomicU64,
+}
+
+impl Published {
+    pub(crate) fn get_exact_snapshot(&self) -> Snapshot {
+        let mut snapshot = self.snapshot.clone();
+        Layout::apply_deferred_edits(&mut snapshot.layout);
+        snapshot
+    }
+}
+
+impl Snapshot {
+    pub(super) fn estimate_memory_bytes(&self) -> u64 {
+        let layer_count: usize = self.layout.trees.values().map(|tree| tree.layers.len()).sum();
+        self.layout.count_memtable_bytes() + layer_count as u64 * LAYER_BYTES
+    }
+}
+
+impl Current {
+    fn find_at_least(&self, position: u64) -> Option<&Published> {
+        self.published.as_ref().filter(|published| published.snapshot.position() >= position)
+    }
+}
+
+impl View {
+    pub(crate) fn get_published(&self) -> Option<Published> {
+        self.current.borrow().published.clone()
+    }
+
+    /// The snapshot of `version`, if the view can answer for it without a request.
+    pub(super) fn rewind(&self, version: u64) -> Option<Snapshot> {
+        self.current.borrow().published.as_ref()?.snapshot.rewind(version)
+    }
+
+    pub(crate) fn get_byte_count(&self) -> u64 {
+        BRANCH_BYTES + self.byte_count.load(Ordering::Relaxed)
+    }
+
+    /// Advances the view to a state that the local committer of `epoch` has published.
+    pub(crate) fn adopt(&self, epoch: Epoch, published: Published) {
+        self.byte_count.store(published.snapshot.estimate_memory_bytes(), Ordering::Relaxed);
+        self.current.send_if_modified(|current| {
+            let is_appender = current.appender == Appender::Committer(epoch);
+            if is_appender {
+                current.published = Some(published);
+            }
+            is_appender
+        });
+    }
+
+    /// Ends the appends of the committer of `epoch`. `is_complete` says that it published them all.
+    pub(crate) fn release(&self, epoch: Epoch, is_complete: bool) {
+        self.current.send_if_modified(|current| {
+            let is_appender = current.appender == Appender::Committer(epoch);
+            if is_appender {
+                current.appender = if is_complete { Appender::Follower } else { Appender::Nobody };
+            }
+            is_appender
+        });
+    }
+
+    /// Stops referring to files that checkpoints and rewrites have replaced.
+    pub(crate) async fn apply_deferred_edits(&self) {
+        let _guard = self.update_lock.lock().await;
+        self.current.send_modify(|current| {
+            if let Some(published) = &mut current.published {
+                Layout::apply_deferred_edits(&mut published.snapshot.layout);
+            }
+        });
+    }
+
+    fn replace(&self, published: Published, appender: Appender) {
+        self.byte_count.store(published.snapshot.estimate_memory_bytes(), Ordering::Relaxed);
+        self.current.send_replace(Current { published: Some(published), appender });
+    }
+}
+
+impl Branch {
+    /// Returns a state that has every commit acknowledged before this call.
+    pub(crate) async fn synchronize(&self) -> Result<Published> {
+        self.limit_read_time(async {
+            let head = self.read_shared_head().await?;
+            self.catch_up(head.ok_or_else(|| self.create_not_found_error())?).await
+        })
+        .await
+    }
+
+    pub(super) async fn limit_read_time<T>(&self, read: impl Future<Output = Result<T>>) -> Result<T> {
+        timeout(REQUEST_TIMEOUT, read).await.unwrap_or_else(|_| {
+            let message = format!("cannot read branch {:?} from the store in time", self.name().as_str());
+            Err(Error::new(ErrorCode::Unavailable, message))
+        })
+    }
+
+    /// Returns the state at `head` or a later one.
+    pub(crate) async fn catch_up(&self, head: Arc<StoredHead>) -> Result<Published> {
+        let view = &self.0.view;
+        let position = head.head.state.position;
+        let get_newest_head = || self.0.heads.get_latest().unwrap_or_else(|| head.clone());
+        loop {
+            // The local committer adopts each head of its epoch as soon as this process sees it,
+            // and releases the view as soon as this process sees another epoch.
+            let is_settled = |current: &Current| {
+                current.find_at_least(position).is_some()
+                    || !matches!(current.appender, Appender::Committer(_))
+            };
+            if let Ok(current) = view.current.subscribe().wait_for(is_settled).await
+                && let Some(published) = current.find_at_least(position)
+            {
+                return Ok(published.clone());
+            }
+            let _guard = view.update_lock.lock().await;
+            let is_needed = {
+                let current = view.current.borrow();
+                is_settled(&current) && current.find_at_least(position).is_none()
+            };
+            if is_needed {
+                // The newest head serves the readers queued behind this one too.
+                let published = Box::pin(self.build_state(get_newest_head())).await?;
+                view.replace(published.clone(), Appender::Follower);
+                return Ok(published);
+            }
+        }
+    }
+
+    /// Hands the state at `head`, which starts an epoch, to that epoch's committer.
+    pub(crate) async fn take_state(&self, head: Arc<StoredHead>) -> Result<Snapshot> {
+        let _guard = self.0.view.update_lock.lock().await;
+        let epoch = head.head.epoch;
+        let snapshot = self.build_state(head.clone()).await?.get_exact_snapshot();
+        if snapshot.position() == head.head.state.position {
+            let published = Published { head, snapshot: snapshot.clone() };
+            self.0.view.replace(published, Appender::Committer(epoch));
+            return Ok(snapshot);
+        }
+        Err(Error::new(ErrorCode::Unavailable, "another process has taken the committer role"))
+    }
+
+    /// Builds the state at `stored`, or returns a later one. The caller holds the update lock, and
+    /// must store the result before it awaits anything, because the memtables have advanced.
+    async fn build_state(&self, stored: Arc<StoredHead>) -> Result<Published> {
+        let head = &stored.head;
+        let last_position = head.state.position;
+        let base = {
+            let current = self.0.view.current.borrow();
+            current.published.clone().filter(|published| {
+                current.appender == Appender::Follower || published.snapshot.position() > last_position
+            })
+        };
+        if let Some(base) = base {
+            if base.snapshot.position() >= last_position {
+                return Ok(base);
+            }
+            let mut snapshot = base.snapshot;
+            if snapshot.position() >= head.intents.get_previous_position() {
+                match self.fetch_tail(head, snapshot.position()).await {
+                    Ok(batches) => {
+                        let revision = snapshot.control().revision;
+                        if let Err(error) = snapshot.replay(&batches, last_position) {
+                            self.0.view.current.send_replace(Current::default());
+                            return Err(error);
+                        }
+                        limit_deferred_edits(&mut snapshot, revision);
+                        return Ok(Published { head: stored, snapshot });
+                    }
+                    // The collector may have deleted intents from before the checkpoint.
+                    Err(error) if error.code == ErrorCode::Damaged => {}
+                    Err(error) => return Err(error),
+                }
+            }
+        }
+        self.count(Counter::StateLoads);
+        let control = &head.state.control;
+        let (mut snapshot, batches) = futures::try_join!(
+            self.load_checkpoint(control.checkpoint),
+            self.fetch_tail(head, control.get_checkpoint_position()),
+        )?;
+        snapshot.replay(&batches, last_position)?;
+        Layout::apply_deferred_edits(&mut snapshot.layout);
+        Ok(Published { head: stored, snapshot })
+    }
+}
+
+/// A changed revision may be a finished compaction job, whose result is worth the cache misses.
+fn limit_deferred_edits(snapshot: &mut Snapshot, previous_revision: u64) {
+    let edit_count = snapshot.layout.deferred_edits.len();
+    if edit_count > MAX_DEFERRED_EDITS
+        || snapshot.control().revision != previous_revision
+        || (edit_count > 0 && snapshot.layout.count_memtable_bytes() > MAX_DEFERRED_BYTES)
+    {
+        Layout::apply_deferred_edits(&mut snapshot.layout);
+    }
+}

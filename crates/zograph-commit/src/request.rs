@@ -1,0 +1,162 @@
+//! What a process asks of a committer, and what it gets back.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use zograph_store::Runtime;
+
+use crate::committer::MaintenanceOperation;
+use crate::format::{Epoch, JobId};
+use crate::jobs::JobOperation;
+use crate::pins::PinOperation;
+use crate::{Error, ErrorCode, Result, Transaction};
+
+/// The limit on the length of a write ID.
+pub const MAX_WRITE_ID_BYTES: usize = 256;
+
+/// The limit on an evaluator's result, which the write-ID index keeps for replays.
+pub const MAX_RESULT_BYTES: usize = 1 << 20;
+
+const MAX_MESSAGE_BYTES: usize = 64 * 1024;
+const MAX_PAYLOAD_BYTES: usize = 64 << 20;
+
+/// Gives payloads their meaning. Every process that opens a store must use the same evaluator.
+#[async_trait]
+pub trait Evaluator: Send + Sync {
+    /// Applies `payload` to `transaction` and returns the result for the client.
+    ///
+    /// It may be called several times for one request, and cancelled at any await, so it must
+    /// have no other effect.
+    async fn evaluate(&self, payload: &Bytes, transaction: &mut Transaction) -> Result<Bytes>;
+}
+
+/// A request that takes one version if it is accepted.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Write {
+    /// The write takes effect at most once under this ID.
+    pub write_id: String,
+    /// Two writes with one ID are the same write if their digests are equal.
+    pub digest: [u8; 16],
+    pub author: Option<String>,
+    pub message: Option<String>,
+    /// The input of the [`Evaluator`].
+    pub payload: Bytes,
+    /// Whether the write is evaluated even if the branch does not exist.
+    pub creates_branch: bool,
+    /// The job that this write publishes and closes. A refusal leaves the job open.
+    pub job: Option<JobId>,
+}
+
+/// The answer to an accepted write.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt {
+    pub version: u64,
+    /// Whether an earlier request made the commit.
+    pub replayed: bool,
+    /// What the evaluator returned.
+    pub result: Bytes,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Request {
+    /// `nonce` is the same in all attempts of one client request.
+    Write { write: Write, nonce: u64 },
+    /// Answers with the committed version, or fences the ID and answers with version 0.
+    Status { write_id: String, cancel: bool },
+    Job(JobOperation),
+    Pin(PinOperation),
+    Maintenance(MaintenanceOperation),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) struct AttemptId(u128);
+
+/// One try of a request. However many copies arrive, by whichever routes, the committer of
+/// `epoch` decides it at most once, and no other committer accepts it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Attempt {
+    pub(crate) id: AttemptId,
+    pub(crate) epoch: Epoch,
+    /// Bounds how long the committer must remember the attempt; see the ledger.
+    pub(crate) generation: u64,
+    /// An earlier attempt has an unknown outcome, so a throttled reply would settle nothing.
+    pub(crate) is_repeated: bool,
+    pub(crate) request: Arc<Request>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Reply {
+    Decided(Result<Receipt>),
+    /// The attempt may have been decided earlier, and will not be decided from now on.
+    Expired,
+    /// The receiver is not, or is no longer, the committer of the attempt's epoch.
+    NotCommitter,
+}
+
+impl AttemptId {
+    pub(crate) fn generate(runtime: &Runtime) -> Self {
+        Self(generate_u128(runtime))
+    }
+
+    /// Enough bits to tell apart the few hundred replies in a head.
+    pub(crate) fn get_tag(self) -> u64 {
+        self.0 as u64
+    }
+}
+
+pub(crate) fn generate_u128(runtime: &Runtime) -> u128 {
+    u128::from(runtime.generate_u64()) << 64 | u128::from(runtime.generate_u64())
+}
+
+impl Request {
+    pub(crate) fn get_write(&self) -> Option<&Write> {
+        match self {
+            Self::Write { write, .. } => Some(write),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn get_payload_bytes(&self) -> usize {
+        self.get_write().map_or(0, |write| write.payload.len())
+    }
+
+    /// Whether refusing the request under overload would waste a job's work or stall maintenance.
+    pub(crate) fn has_priority(&self) -> bool {
+        self.get_write().is_none_or(|write| write.job.is_some())
+    }
+
+    /// Whether the request creates a head for a branch name that has none.
+    pub(crate) fn creates_head(&self) -> bool {
+        match self {
+            Self::Write { write, .. } => write.creates_branch,
+            Self::Status { .. } => true,
+            Self::Job(operation) => operation.creates_head(),
+            Self::Pin(_) | Self::Maintenance(_) => false,
+        }
+    }
+}
+
+impl Write {
+    pub(crate) fn validate(&self) -> Result<()> {
+        validate_write_id(&self.write_id)?;
+        check_length("message", self.message.as_ref().map_or(0, String::len), MAX_MESSAGE_BYTES)?;
+        check_length("the encoded write", self.payload.len(), MAX_PAYLOAD_BYTES)
+    }
+}
+
+pub(crate) fn validate_write_id(write_id: &str) -> Result<()> {
+    if write_id.is_empty() {
+        return Err(Error::new(ErrorCode::InvalidRequest, "write_id must not be empty"));
+    }
+    check_length("write_id", write_id.len(), MAX_WRITE_ID_BYTES)
+}
+
+pub(crate) fn check_length(field: &str, length: usize, limit: usize) -> Result<()> {
+    if length > limit {
+        let message = format!("{field} has {length} bytes; the limit is {limit}");
+        return Err(Error::new(ErrorCode::LimitExceeded, message));
+    }
+    Ok(())
+}

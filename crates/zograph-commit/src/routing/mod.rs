@@ -1,0 +1,150 @@
+//! Delivers a request to whichever process is the committer, until it has a definite outcome.
+
+mod delivery;
+mod link;
+mod role;
+mod shedder;
+mod takeover;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::{sleep, timeout};
+use zograph_store::compute_backoff;
+
+pub(crate) use link::Link;
+pub(crate) use role::RoleSlot;
+pub(crate) use shedder::Shedder;
+
+use crate::branch::REQUEST_TIMEOUT;
+use crate::format::{Role, StoredHead};
+use crate::request::{Attempt, AttemptId, Reply, Request};
+use crate::{Branch, Counter, Error, ErrorCode, Receipt, Result};
+
+const BASE_BACKOFF: Duration = Duration::from_millis(20);
+const MAX_BACKOFF: Duration = Duration::from_millis(500);
+
+/// A head this recent is used to claim a vacant role without reading it again.
+const VACANCY_MAX_AGE: Duration = Duration::from_millis(100);
+
+/// Over this window, processes that wait for a busy branch spread their claims.
+const HANDOVER_WINDOW: Duration = Duration::from_millis(300);
+
+/// Whether a refusal with `code` can be given without consulting the write-ID index, and so says
+/// nothing about earlier attempts.
+fn is_inconclusive(code: ErrorCode) -> bool {
+    matches!(code, ErrorCode::Throttled | ErrorCode::Unavailable | ErrorCode::Damaged)
+}
+
+impl Branch {
+    /// Returns the outcome of `request`, a definite refusal, or `OutcomeUnknown`.
+    pub(crate) async fn submit(&self, request: Request) -> Result<Receipt> {
+        let request = Arc::new(request);
+        let permit = self.0.shedder.admit(&request).inspect_err(|_| self.count(Counter::Throttled))?;
+        let mut may_have_effect = false;
+        let mut last_error = None;
+        let attempts = self.repeat_attempts(&request, &mut may_have_effect, &mut last_error);
+        let Ok(outcome) = timeout(REQUEST_TIMEOUT, attempts).await else {
+            return Err(self.create_timeout_error(&request, may_have_effect, last_error));
+        };
+        if outcome.as_ref().is_err_and(|error| error.code == ErrorCode::Throttled) {
+            permit.record_throttling();
+        }
+        outcome
+    }
+
+    /// A new attempt starts only when no earlier one can still be decided: its epoch has ended, or
+    /// its committer has said so. The new one then finds any earlier commit in the write-ID index.
+    async fn repeat_attempts(
+        &self,
+        request: &Arc<Request>,
+        may_have_effect: &mut bool,
+        last_error: &mut Option<Error>,
+    ) -> Result<Receipt> {
+        let mut failure_count = 0;
+        loop {
+            let is_repeated = *may_have_effect;
+            let outcome = match self.find_committer_head(request.creates_head()).await {
+                Ok(stored) => {
+                    let attempt = Attempt {
+                        id: AttemptId::generate(self.runtime()),
+                        epoch: stored.head.epoch,
+                        generation: self.0.link.get_generation(&stored.head),
+                        is_repeated,
+                        request: request.clone(),
+                    };
+                    *may_have_effect = true;
+                    match self.deliver(&stored, attempt).await {
+                        Reply::Decided(outcome) => outcome,
+                        Reply::Expired | Reply::NotCommitter => {
+                            self.count(Counter::RepeatedAttempts);
+                            continue;
+                        }
+                    }
+                }
+                Err(error) => Err(error),
+            };
+            match outcome {
+                Err(error) if is_repeated && is_inconclusive(error.code) => *last_error = Some(error),
+                outcome => return outcome,
+            }
+            sleep(compute_backoff(self.runtime(), failure_count, BASE_BACKOFF, MAX_BACKOFF)).await;
+            failure_count += 1;
+        }
+    }
+
+    /// Returns a head that names a committer, possibly a stale one, after claiming the role if it
+    /// is vacant.
+    async fn find_committer_head(&self, creates_head: bool) -> Result<Arc<StoredHead>> {
+        let mut latest = self.0.heads.get_latest();
+        loop {
+            match latest {
+                Some(stored) if matches!(stored.head.role, Role::Held { .. }) => return Ok(stored),
+                known => latest = Box::pin(self.fill_vacancy(known, creates_head)).await?,
+            }
+        }
+    }
+
+    async fn fill_vacancy(
+        &self,
+        known: Option<Arc<StoredHead>>,
+        creates_head: bool,
+    ) -> Result<Option<Arc<StoredHead>>> {
+        let mut latest = match known {
+            Some(_) => self.read_recent_head(VACANCY_MAX_AGE).await?,
+            None => self.read_head().await?,
+        };
+        if let Some(stored) = &latest
+            && stored.head.role == (Role::Vacant { is_contended: true })
+        {
+            sleep(self.compute_stagger(stored.head.epoch, HANDOVER_WINDOW)).await;
+            latest = self.read_head().await?;
+        }
+        match &latest {
+            None if !creates_head => return Err(self.create_not_found_error()),
+            Some(stored) if matches!(stored.head.role, Role::Held { .. }) => {}
+            _ => self.acquire_role(latest).await?,
+        }
+        Ok(self.0.heads.get_latest())
+    }
+
+    fn create_timeout_error(
+        &self,
+        request: &Request,
+        may_have_effect: bool,
+        last_error: Option<Error>,
+    ) -> Error {
+        let cause = last_error.map_or(String::new(), |error| format!(" ({error})"));
+        let (name, seconds) = (self.name().as_str(), REQUEST_TIMEOUT.as_secs());
+        let message = format!("no committer of branch {name:?} answered within {seconds} s{cause}");
+        match request.get_write() {
+            _ if !may_have_effect => Error::new(ErrorCode::Unavailable, message),
+            None => Error::new(ErrorCode::OutcomeUnknown, message),
+            Some(write) => {
+                let message = format!("{message}; write {:?} may have committed", write.write_id);
+                Error::new(ErrorCode::OutcomeUnknown, message)
+                    .with_details(serde_json::json!({ "write_id": write.write_id }))
+            }
+        }
+    }
+}

@@ -1,0 +1,11 @@
+//! The state of a branch in memory: the result of applying its log to a checkpoint.
+
+mod layout;
+mod read_set;
+mod snapshot;
+mod transaction;
+
+pub(crate) use layout::{Layout, compute_order};
+pub(crate) use read_set::ReadSet;
+pub use snapshot::Snapshot;
+pub use transaction::Transaction;

@@ -1,0 +1,206 @@
+//! An immutable view of every tree of a branch at one version.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use zograph_table::{
+    Cell, FileNamer, KeyRange, Layer, Run, ScanOptions, Scanner, TableStore, TreeId,
+};
+
+use super::Layout;
+use crate::Result;
+use crate::format::{
+    Checkpoint, CheckpointTree, CommitInfo, Control, LOG_TREE, LogEntry, LogState, OrderedRun,
+    Record, WRITE_ID_TREE, WriteRecord, decode_row, encode_row, is_system_tree,
+};
+
+/// The rows of a branch at one version. Cheap to clone.
+#[derive(Clone)]
+pub struct Snapshot {
+    tables: TableStore,
+    pub(crate) layout: Arc<Layout>,
+    pub(crate) state: LogState,
+}
+
+impl Snapshot {
+    /// A live branch without trees, at version 0.
+    pub fn empty(tables: TableStore) -> Self {
+        let control = Arc::new(Control { is_live: true, ..Control::default() });
+        Self { tables, layout: Arc::default(), state: LogState { control, ..LogState::default() } }
+    }
+
+    pub(crate) fn from_checkpoint(tables: TableStore, checkpoint: Checkpoint) -> Self {
+        let layout = Arc::new(Layout::from_checkpoint(&checkpoint));
+        Self { tables, layout, state: checkpoint.state }
+    }
+
+    /// The version of the last commit in the snapshot.
+    pub fn version(&self) -> u64 {
+        self.state.version
+    }
+
+    /// The position in the log. For an exact snapshot it identifies the files too.
+    pub fn position(&self) -> u64 {
+        self.state.position
+    }
+
+    /// Whether the branch exists at this version.
+    pub fn is_live(&self) -> bool {
+        self.state.control.is_live
+    }
+
+    /// The jobs, retention bounds and checkpoint at [`position`](Self::position).
+    pub fn control(&self) -> &Control {
+        &self.state.control
+    }
+
+    /// The store of the snapshot's runs.
+    pub fn tables(&self) -> &TableStore {
+        &self.tables
+    }
+
+    /// Looks up `key`. A cell without a value is a tombstone.
+    pub async fn get(&self, tree: TreeId, key: &[u8]) -> Result<Option<Cell>> {
+        Ok(self.tables.get(self.get_layers(tree), key, self.get_stamp(tree)).await?)
+    }
+
+    /// Scans `range` in key order.
+    pub fn scan(&self, tree: TreeId, range: KeyRange, options: ScanOptions) -> Scanner {
+        self.tables.scan(self.get_layers(tree), range, self.get_stamp(tree), options)
+    }
+
+    /// The layers of `tree`, newest first. Its memtables may hold later versions too.
+    pub fn get_layers(&self, tree: TreeId) -> &[Layer] {
+        self.layout.trees.get(&tree).map_or(&[], |tree| &tree.layers)
+    }
+
+    /// The version of the last change to `tree`; an upper bound if the tree does not exist.
+    pub fn get_tree_version(&self, tree: TreeId) -> u64 {
+        let stamp = self.get_stamp(tree);
+        let Some(tree) = self.layout.trees.get(&tree) else { return self.layout.dropped_version };
+        let in_memory = tree.list_memtables().find_map(|table| table.get_last_version_at(stamp));
+        in_memory.unwrap_or(0).max(tree.run_version).max(tree.purged_version)
+    }
+
+    /// Rows of `tree` deleted up to this version may have left no tombstone.
+    pub fn get_purged_version(&self, tree: TreeId) -> u64 {
+        self.layout.trees.get(&tree).map_or(self.layout.dropped_version, |tree| tree.purged_version)
+    }
+
+    /// The user trees, including the catalog. Some may be empty at this version.
+    pub fn list_trees(&self) -> Vec<TreeId> {
+        self.layout.trees.keys().copied().filter(|&tree| !is_system_tree(tree)).collect()
+    }
+
+    /// Returns the runs, newest first, that hold each user tree for which `filter` is true. It
+    /// writes the rows that are only in memory, in one object if they are few.
+    pub async fn flush_to_runs(
+        &self,
+        namer: &FileNamer,
+        filter: impl Fn(TreeId) -> bool,
+    ) -> Result<BTreeMap<TreeId, Vec<Run>>> {
+        let trees = self.flush_trees(namer, |tree| !is_system_tree(tree) && filter(tree)).await?;
+        let trees = trees.into_iter().filter(|tree| !tree.runs.is_empty());
+        Ok(trees.map(|tree| (tree.id, tree.runs.into_iter().map(|entry| entry.run).collect())).collect())
+    }
+
+    pub(crate) async fn flush_trees(
+        &self,
+        namer: &FileNamer,
+        filter: impl Fn(TreeId) -> bool,
+    ) -> Result<Vec<CheckpointTree>> {
+        let trees: Vec<_> = self.layout.trees.iter().filter(|(id, _)| filter(**id)).collect();
+        let mut memtables = Vec::new();
+        for (id, tree) in &trees {
+            let stamp = self.get_stamp(**id);
+            memtables.extend(tree.list_memtables().map(|memtable| (memtable.clone(), stamp)));
+        }
+        let mut flushed = self.tables.flush(namer, memtables).await?.into_iter();
+        let mut stored_trees = Vec::with_capacity(trees.len());
+        for (&id, tree) in trees {
+            let runs = tree.layers.iter().zip(&tree.orders).filter_map(|(layer, &order)| {
+                let run = match layer {
+                    Layer::Run(run) => run.clone(),
+                    Layer::Memory(_) => flushed.next().flatten()?,
+                };
+                Some(OrderedRun { order, run })
+            });
+            stored_trees.push(CheckpointTree {
+                id,
+                runs: runs.collect(),
+                version: self.get_tree_version(id),
+                purged_version: tree.purged_version,
+            });
+        }
+        Ok(stored_trees)
+    }
+
+    /// The same layers read at `version`, if they can answer for it.
+    pub(crate) fn rewind(&self, version: u64) -> Option<Self> {
+        (self.layout.min_version..=self.version()).contains(&version).then(|| {
+            let mut snapshot = self.clone();
+            snapshot.state.version = version;
+            snapshot
+        })
+    }
+
+    /// The number that rows of `tree` written by the last record are stamped with.
+    pub(crate) fn get_stamp(&self, tree: TreeId) -> u64 {
+        if is_system_tree(tree) { self.state.position } else { self.state.version }
+    }
+
+    pub(crate) async fn get_row<T: DeserializeOwned>(
+        &self,
+        tree: TreeId,
+        key: &[u8],
+    ) -> Result<Option<T>> {
+        let value = self.get(tree, key).await?.and_then(|cell| cell.value);
+        Ok(value.map(|value| decode_row("system tree", &value)).transpose()?)
+    }
+
+    /// Decodes up to `limit` rows of a system tree.
+    pub async fn scan_rows<T: DeserializeOwned>(
+        &self,
+        tree: TreeId,
+        range: KeyRange,
+        limit: usize,
+    ) -> Result<Vec<T>> {
+        let options = ScanOptions { limit_hint: Some(limit), ..ScanOptions::default() };
+        let entries = self.scan(tree, range, options).next_page(limit).await?;
+        let values = entries.into_iter().filter_map(|entry| entry.value);
+        values.map(|value| Ok(decode_row("system tree", &value)?)).collect()
+    }
+
+    /// Appends `record`. Clones share the memtables, so only one of them may ever call this.
+    pub(crate) fn apply(&mut self, record: &Record) -> Result<()> {
+        self.state.advance(record);
+        for edit in &record.edits {
+            Layout::apply_edit(&mut self.layout, edit, &self.state);
+        }
+        for changes in &record.changes {
+            let memtable = Layout::open_memtable(&mut self.layout, changes.tree, &self.state);
+            let stamp = self.get_stamp(changes.tree);
+            changes.visit_rows(|key, value| memtable.insert(key, value, stamp))?;
+        }
+        if let Some(commit) = &record.commit {
+            self.index_commit(commit.clone());
+        }
+        Ok(())
+    }
+
+    fn index_commit(&mut self, commit: CommitInfo) {
+        let CommitInfo { write_id, digest, request_nonce, author, message, details, result, .. } =
+            commit;
+        let LogState { position, version, time_ms, .. } = self.state;
+        let mut insert_row = |tree, key, value| {
+            Layout::open_memtable(&mut self.layout, tree, &self.state)
+                .insert(key, Some(value), position);
+        };
+        let decision = WriteRecord::Committed { version, digest, request_nonce, result };
+        insert_row(WRITE_ID_TREE, Bytes::copy_from_slice(write_id.as_bytes()), encode_row(&decision));
+        let entry = LogEntry { version, position, write_id, author, message, time_ms, details };
+        insert_row(LOG_TREE, LogEntry::encode_key(version), encode_row(&entry));
+    }
+}

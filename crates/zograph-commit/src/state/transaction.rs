@@ -1,0 +1,275 @@
+//! A snapshot, the writes made on top of it, and the reads that they depend on.
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use zograph_table::{Cell, KeyRange, Layer, Run, ScanOptions, TreeId};
+
+use super::{ReadSet, Snapshot};
+use crate::format::{BulkEdit, Changes, CommitInfo, Edit, Record, decode_row};
+use crate::{Error, ErrorCode, Result};
+
+type Rows = BTreeMap<Bytes, Option<Bytes>>;
+
+/// One evaluation of a request. Reads take `&self`, so that they can run concurrently, and see the
+/// transaction's own writes.
+pub struct Transaction {
+    snapshot: Snapshot,
+    /// `None` in a read-only transaction.
+    read_set: Option<Mutex<ReadSet>>,
+    writes: BTreeMap<TreeId, Rows>,
+    /// The layers of the trees that have bulk edits.
+    edited_layers: BTreeMap<TreeId, Vec<Layer>>,
+    pub(crate) edits: Vec<Edit>,
+    pub(crate) commit: Option<CommitInfo>,
+    pub(crate) log_details: Bytes,
+    pub(crate) seed: u64,
+    /// Whether the evaluator has checked that the collector cannot delete the runs it adds.
+    pub(crate) has_checked_files: bool,
+}
+
+impl Transaction {
+    /// Starts a transaction that records its reads.
+    pub fn new(snapshot: Snapshot) -> Self {
+        Self { read_set: Some(Mutex::default()), ..Self::read_only(snapshot) }
+    }
+
+    /// Starts a transaction that is never committed, and so records no reads.
+    pub fn read_only(snapshot: Snapshot) -> Self {
+        Self {
+            seed: snapshot.position(),
+            snapshot,
+            read_set: None,
+            writes: BTreeMap::new(),
+            edited_layers: BTreeMap::new(),
+            edits: Vec::new(),
+            commit: None,
+            log_details: Bytes::new(),
+            has_checked_files: false,
+        }
+    }
+
+    /// The state before this transaction. Reads through it are not validated at commit, and the
+    /// commit's version may be more than one above its version.
+    pub fn snapshot(&self) -> &Snapshot {
+        &self.snapshot
+    }
+
+    /// Returns the value of `key`.
+    pub async fn get(&self, tree: TreeId, key: &[u8]) -> Result<Option<Bytes>> {
+        if let Some(value) = self.find_write(tree, key) {
+            return Ok(value.clone());
+        }
+        self.record_read(|reads| reads.add_key(tree, key, None));
+        Ok(self.read_cell(tree, key).await?.and_then(|cell| cell.value))
+    }
+
+    /// Whether `key` exists. Concurrent changes to its value do not invalidate the transaction.
+    pub async fn contains(&self, tree: TreeId, key: &[u8]) -> Result<bool> {
+        if let Some(value) = self.find_write(tree, key) {
+            return Ok(value.is_some());
+        }
+        let exists = self.read_cell(tree, key).await?.is_some_and(|cell| cell.value.is_some());
+        self.record_read(|reads| reads.add_key(tree, key, Some(exists)));
+        Ok(exists)
+    }
+
+    /// The version of the last change to `key` before this transaction. For a key without a row
+    /// or a tombstone it is an upper bound.
+    pub async fn get_change_version(&self, tree: TreeId, key: &[u8]) -> Result<u64> {
+        self.record_read(|reads| reads.add_key(tree, key, None));
+        let cell = self.snapshot.get(tree, key).await?;
+        Ok(cell.map_or_else(|| self.snapshot.get_purged_version(tree), |cell| cell.version))
+    }
+
+    /// Returns the first `limit` keys of `range` with their values.
+    pub async fn scan(
+        &self,
+        tree: TreeId,
+        mut range: KeyRange,
+        limit: usize,
+    ) -> Result<Vec<(Bytes, Bytes)>> {
+        if limit == 0 || range.is_empty() {
+            return Ok(Vec::new());
+        }
+        let options = ScanOptions { limit_hint: Some(limit), ..ScanOptions::default() };
+        let stamp = self.snapshot.get_stamp(tree);
+        let tables = self.snapshot.tables();
+        let mut scanner = tables.scan(self.get_layers(tree), range.clone(), stamp, options);
+        let end = range.end.clone().map_or(Bound::Unbounded, Bound::Excluded);
+        let bounds = (Bound::Included(range.start.clone()), end);
+        let writes = self.writes.get(&tree).map(|rows| rows.range(bounds));
+        let mut writes = writes.unwrap_or_default().peekable();
+        let mut rows = Vec::new();
+        while rows.len() < limit {
+            let stored = scanner.next().await?;
+            let mut is_overridden = false;
+            while let Some((key, value)) =
+                writes.next_if(|(key, _)| stored.as_ref().is_none_or(|entry| **key <= entry.key))
+            {
+                is_overridden = stored.as_ref().is_some_and(|entry| entry.key == *key);
+                rows.extend(value.clone().map(|value| (key.clone(), value)));
+                if rows.len() == limit {
+                    break;
+                }
+            }
+            let Some(entry) = stored else { break };
+            if !is_overridden && rows.len() < limit {
+                rows.extend(entry.value.map(|value| (entry.key, value)));
+            }
+        }
+        self.record_read(|reads| {
+            if let Some((last_key, _)) = rows.get(limit - 1) {
+                range.end = Some(KeyRange::all().after(last_key).start);
+            }
+            reads.add_range(tree, range, rows.len());
+        });
+        Ok(rows)
+    }
+
+    /// The version before this transaction. The commit then takes exactly the next version.
+    pub fn read_version(&self) -> u64 {
+        self.record_read(|reads| reads.depends_on_version = true);
+        self.snapshot.version()
+    }
+
+    /// Makes the transaction depend on every key of `tree`.
+    pub fn watch_tree(&self, tree: TreeId) {
+        self.record_read(|reads| reads.add_tree(tree));
+    }
+
+    /// Sets the value of `key`.
+    pub fn put(&mut self, tree: TreeId, key: Bytes, value: Bytes) {
+        self.writes.entry(tree).or_default().insert(key, Some(value));
+    }
+
+    /// Deletes `key`.
+    pub fn delete(&mut self, tree: TreeId, key: Bytes) {
+        self.writes.entry(tree).or_default().insert(key, None);
+    }
+
+    /// Adds the rows of `run` above the stored rows and earlier runs, and beneath this
+    /// transaction's puts. Outside a job it needs [`require_files`](Self::require_files).
+    pub fn add_run(&mut self, tree: TreeId, run: Run) {
+        let mut layers = vec![Layer::Run(run.clone())];
+        layers.extend_from_slice(self.get_layers(tree));
+        self.edited_layers.insert(tree, layers);
+        self.edits.push(Edit::Bulk(BulkEdit { tree, runs: vec![run], is_replacement: false }));
+    }
+
+    /// Replaces `tree`, including this transaction's earlier writes to it, by `runs`, newest
+    /// first. No runs drop the tree.
+    pub fn replace_tree(&mut self, tree: TreeId, runs: Vec<Run>) {
+        self.writes.remove(&tree);
+        self.edited_layers.insert(tree, runs.iter().cloned().map(Layer::Run).collect());
+        self.edits.push(Edit::Bulk(BulkEdit { tree, runs, is_replacement: true }));
+    }
+
+    /// Fails with `Conflict` if the collector may delete the runs that a write without a job adds.
+    ///
+    /// `file_sequence` is that of the namer of the new files. `position` is that of the exact
+    /// snapshot of this branch from which existing runs were taken, if any. Runs of another
+    /// branch need a pin there.
+    pub fn require_files(&mut self, file_sequence: u64, position: Option<u64>) -> Result<()> {
+        let bounds = self.snapshot.control().bounds;
+        if file_sequence < bounds.min_file_sequence
+            || position.is_some_and(|position| position < bounds.min_position)
+        {
+            let message = "garbage collection fenced off the files of this write; send it again";
+            return Err(Error::new(ErrorCode::Conflict, message));
+        }
+        self.has_checked_files = true;
+        Ok(())
+    }
+
+    /// Creates the branch, or deletes it with all its user trees.
+    pub fn set_live(&mut self, is_live: bool) {
+        self.edits.push(Edit::SetLive(is_live));
+    }
+
+    /// Sets the opaque details of the commit's log entry.
+    pub fn set_log_details(&mut self, details: Bytes) {
+        self.log_details = details;
+    }
+
+    /// A random number that is the same in every evaluation of one request.
+    pub fn generate_seed(&self) -> u64 {
+        self.seed
+    }
+
+    /// Applies the writes as the next version, in memory only. For tests of higher layers: it
+    /// shares memtables with the base snapshot, so call it at most once per base.
+    pub fn into_test_snapshot(mut self) -> Snapshot {
+        self.commit = Some(CommitInfo {
+            write_id: self.snapshot.version().to_string(),
+            digest: [0; 16],
+            request_nonce: 0,
+            author: None,
+            message: None,
+            time_ms: 0,
+            details: self.log_details.clone(),
+            result: Bytes::new(),
+        });
+        let mut snapshot = self.snapshot.clone();
+        if let Err(error) = snapshot.apply(&self.finish().0) {
+            panic!("a transaction's own changes do not decode: {error}");
+        }
+        snapshot
+    }
+
+    pub(crate) async fn get_row<T: DeserializeOwned>(
+        &self,
+        tree: TreeId,
+        key: &[u8],
+    ) -> Result<Option<T>> {
+        let value = self.get(tree, key).await?;
+        Ok(value.map(|value| decode_row("system tree", &value)).transpose()?)
+    }
+
+    /// Makes the transaction depend on the exact position, including layers and heartbeats.
+    pub(crate) fn watch_position(&self) {
+        self.record_read(|reads| reads.depends_on_position = true);
+    }
+
+    /// The trees that the transaction writes rows to.
+    pub(crate) fn list_written_trees(&self) -> impl Iterator<Item = TreeId> {
+        self.writes.keys().copied()
+    }
+
+    /// Forgets all effects and keeps the reads.
+    pub(crate) fn discard_effects(&mut self) {
+        self.writes.clear();
+        self.edited_layers.clear();
+        self.edits.clear();
+        self.commit = None;
+    }
+
+    pub(crate) fn finish(self) -> (Record, ReadSet) {
+        let changes = self.writes.iter().map(|(&tree, rows)| Changes::encode(tree, rows.iter()));
+        let record =
+            Record { commit: self.commit, edits: self.edits, changes: changes.collect(), reply: None };
+        (record, self.read_set.map(Mutex::into_inner).unwrap_or_default())
+    }
+
+    fn record_read(&self, update: impl FnOnce(&mut ReadSet)) {
+        if let Some(read_set) = &self.read_set {
+            update(&mut read_set.lock());
+        }
+    }
+
+    fn find_write(&self, tree: TreeId, key: &[u8]) -> Option<&Option<Bytes>> {
+        self.writes.get(&tree)?.get(key)
+    }
+
+    fn get_layers(&self, tree: TreeId) -> &[Layer] {
+        self.edited_layers.get(&tree).map_or_else(|| self.snapshot.get_layers(tree), Vec::as_slice)
+    }
+
+    async fn read_cell(&self, tree: TreeId, key: &[u8]) -> Result<Option<Cell>> {
+        let stamp = self.snapshot.get_stamp(tree);
+        Ok(self.snapshot.tables().get(self.get_layers(tree), key, stamp).await?)
+    }
+}

@@ -1,0 +1,118 @@
+//! Counters of protocol events, for metrics and for proving that rare paths ran.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+
+macro_rules! define_counters {
+    ($($variant:ident $name:literal $description:literal,)*) => {
+        /// A kind of event that a node counts.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+        pub enum Counter {
+            $(#[doc = $description] $variant,)*
+        }
+
+        impl Counter {
+            /// Every counter.
+            pub const ALL: &[Self] = &[$(Self::$variant,)*];
+
+            /// The name in snake case.
+            pub fn get_name(self) -> &'static str {
+                match self { $(Self::$variant => $name,)* }
+            }
+
+            /// One sentence that says what is counted.
+            pub fn get_description(self) -> &'static str {
+                match self { $(Self::$variant => $description,)* }
+            }
+        }
+    };
+}
+
+define_counters! {
+    Commits "commits" "Commits published as committer.",
+    Replays "replays" "Writes answered from the write-ID index.",
+    Conflicts "conflicts" "Requests refused with a conflict or a constraint violation.",
+    Throttled "throttled" "Requests refused because a queue was full.",
+    Reevaluations "reevaluations" "Evaluations repeated because their reads had changed.",
+    ExclusiveEvaluations "exclusive_evaluations" "Evaluations that made other requests wait.",
+    DuplicateAttempts "duplicate_attempts" "Copies of an attempt that was already received.",
+    ExpiredAttempts "expired_attempts" "Attempts too old to be checked for duplicates.",
+    RepeatedAttempts "repeated_attempts" "Attempts sent after one with an unknown outcome.",
+    SubmittedRequests "submitted_requests" "Requests sent to the committer through the store.",
+    Intents "intents" "Intent puts started.",
+    HedgedIntents "hedged_intents" "Intent puts that only repeated earlier batches.",
+    Swaps "swaps" "Head swaps that were applied as committer.",
+    HedgedSwaps "hedged_swaps" "Head swaps started while an earlier one was unresolved.",
+    UnknownSwaps "unknown_swaps" "Head swaps whose response did not tell the outcome.",
+    FailedSwaps "failed_swaps" "Swaps that failed to acquire the committer role.",
+    Claims "claims" "Epochs started on a branch without a committer.",
+    Takeovers "takeovers" "Epochs started by replacing a committer.",
+    IntentsFinished "intents_finished" "Intents of a failed committer published by a takeover.",
+    IntentsUndone "intents_undone" "Intents of a failed committer invalidated by a takeover.",
+    Depositions "depositions" "Epochs that another process ended.",
+    Releases "releases" "Epochs that this process ended.",
+    Checkpoints "checkpoints" "Checkpoints installed.",
+    Merges "merges" "Background merges of runs published.",
+    JobsAborted "jobs_aborted" "Jobs aborted for missing heartbeats.",
+    StateLoads "state_loads" "Branch states loaded from a checkpoint.",
+    HistoryLoads "history_loads" "Earlier versions reconstructed from a checkpoint.",
+    MissingFileRetries "missing_file_retries" "Reads repeated because a file was missing.",
+}
+
+/// The inclusive upper bounds of the buckets of [`NodeStatistics::batch_size_counts`].
+pub const BATCH_SIZE_BOUNDS: [u64; 8] = [1, 4, 16, 64, 256, 1024, 4096, u64::MAX];
+
+/// What a node has done since it started, and its present roles.
+#[derive(Clone, Debug)]
+pub struct NodeStatistics {
+    /// The value of every counter.
+    pub counters: Vec<(Counter, u64)>,
+    /// Swaps by the number of commits that they published; not cumulative.
+    pub batch_size_counts: [u64; BATCH_SIZE_BOUNDS.len()],
+    /// The branches whose committer this node is.
+    pub committer_branches: Vec<String>,
+    /// Requests that this node has accepted as committer and not yet answered.
+    pub pending_request_count: u64,
+    /// Runs of those branches that are due to be merged.
+    pub compaction_backlog: u64,
+}
+
+impl NodeStatistics {
+    /// Returns the value of one counter.
+    pub fn get_count(&self, counter: Counter) -> u64 {
+        self.counters[counter as usize].1
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Counters {
+    values: [AtomicU64; Counter::ALL.len()],
+    batch_size_counts: [AtomicU64; BATCH_SIZE_BOUNDS.len()],
+}
+
+impl Counters {
+    pub(crate) fn increment(&self, counter: Counter) {
+        self.add(counter, 1);
+    }
+
+    pub(crate) fn add(&self, counter: Counter, count: u64) {
+        self.values[counter as usize].fetch_add(count, Ordering::Relaxed);
+    }
+
+    pub(crate) fn record_swap(&self, commit_count: u64) {
+        self.increment(Counter::Swaps);
+        self.add(Counter::Commits, commit_count);
+        let bucket = BATCH_SIZE_BOUNDS.partition_point(|&bound| bound < commit_count);
+        self.batch_size_counts[bucket].fetch_add(1, Ordering::Relaxed);
+    }
+
+    pub(crate) fn read(&self) -> NodeStatistics {
+        let load = |value: &AtomicU64| value.load(Ordering::Relaxed);
+        NodeStatistics {
+            counters: Counter::ALL.iter().copied().zip(self.values.iter().map(load)).collect(),
+            batch_size_counts: self.batch_size_counts.each_ref().map(load),
+            committer_branches: Vec::new(),
+            pending_request_count: 0,
+            compaction_backlog: 0,
+        }
+    }
+}

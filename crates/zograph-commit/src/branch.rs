@@ -115,7 +115,11 @@ impl Branch {
 
     /// Runs `reader` on `version`, or on a state that has every commit acknowledged before this
     /// call. It runs `reader` again if the collector has deleted a file that it needed.
-    pub async fn read<T, F>(&self, version: Option<u64>, reader: impl Fn(Snapshot) -> F) -> Result<T>
+    pub async fn read<T, F>(
+        &self,
+        version: Option<u64>,
+        reader: impl Fn(Snapshot) -> F,
+    ) -> Result<T>
     where
         F: Future<Output = Result<T>>,
     {
@@ -152,9 +156,14 @@ impl Branch {
 
     /// Returns up to `limit` log entries below `before_version`, newest first. The log continues
     /// across deletion and re-creation of the name.
-    pub async fn read_log(&self, before_version: Option<u64>, limit: usize) -> Result<Vec<LogEntry>> {
-        let range = before_version
-            .map_or_else(KeyRange::all, |version| KeyRange::all().after(&LogEntry::encode_key(version)));
+    pub async fn read_log(
+        &self,
+        before_version: Option<u64>,
+        limit: usize,
+    ) -> Result<Vec<LogEntry>> {
+        let range = before_version.map_or_else(KeyRange::all, |version| {
+            KeyRange::all().after(&LogEntry::encode_key(version))
+        });
         self.read_system_trees(|snapshot| {
             let range = range.clone();
             async move { snapshot.scan_rows(LOG_TREE, range, limit).await }
@@ -175,7 +184,8 @@ impl Branch {
             // Repeated, because the request alone does not keep a committer alive.
             self.submit(Request::Maintenance(MaintenanceOperation::RequestCheckpoint)).await?;
             for _ in 0..25 {
-                let stored = self.read_head().await?.ok_or_else(|| self.create_not_found_error())?;
+                let stored =
+                    self.read_head().await?.ok_or_else(|| self.create_not_found_error())?;
                 let control = &stored.head.state.control;
                 let position = *first_position.get_or_insert(control.requested_position);
                 if control.get_checkpoint_position() >= position {

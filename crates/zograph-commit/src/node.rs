@@ -166,7 +166,11 @@ impl Node {
     }
 
     /// Lists up to `limit` existing branches after `after`; fewer only at the end.
-    pub async fn list_branches(&self, after: Option<&str>, limit: usize) -> Result<Vec<BranchInfo>> {
+    pub async fn list_branches(
+        &self,
+        after: Option<&str>,
+        limit: usize,
+    ) -> Result<Vec<BranchInfo>> {
         let mut after = after.map(str::to_owned);
         let mut branches = Vec::new();
         while branches.len() < limit {
@@ -187,7 +191,8 @@ impl Node {
     async fn describe_branch(&self, name: &BranchName) -> Result<Option<BranchInfo>> {
         let object = self.store().get(name.head_key()).await?;
         let state = StoredHead::decode(name.head_key(), object.bytes, object.etag)?.head.state;
-        let info = BranchInfo { name: name.to_string(), version: state.version, time_ms: state.time_ms };
+        let info =
+            BranchInfo { name: name.to_string(), version: state.version, time_ms: state.time_ms };
         Ok(state.control.is_live.then_some(info))
     }
 

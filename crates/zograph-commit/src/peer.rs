@@ -42,16 +42,27 @@ pub(crate) enum PeerRequest {
     Submit(Attempt),
     Ping,
     /// Asks for a head read that starts after this request arrives.
-    ReadHead { known_sequence: u64 },
+    ReadHead {
+        known_sequence: u64,
+    },
     /// Asks for published batches that the committer still has in memory.
-    ReadBatches { after_position: u64, last_position: u64 },
+    ReadBatches {
+        after_position: u64,
+        last_position: u64,
+    },
     /// Tells a committer, which may be cut off from the store, who has replaced it.
-    Announce { bytes: Bytes, etag: ETag },
+    Announce {
+        bytes: Bytes,
+        etag: ETag,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum PeerResponse {
-    Reply { reply: Reply, generation: u64 },
+    Reply {
+        reply: Reply,
+        generation: u64,
+    },
     Acknowledged,
     /// `None` if the head still has the known sequence.
     Head(Option<(Bytes, ETag)>),

@@ -47,7 +47,10 @@ impl PinOperation {
         match self {
             Self::Create(_) if is_same_pin => {}
             Self::Create(_) if existing.is_some() => {
-                return Err(Error::new(ErrorCode::Conflict, format!("{:?} already exists", pin.id)));
+                return Err(Error::new(
+                    ErrorCode::Conflict,
+                    format!("{:?} already exists", pin.id),
+                ));
             }
             Self::Create(_) => {
                 check_retained(pin, transaction).await?;
@@ -56,7 +59,10 @@ impl PinOperation {
             }
             Self::Renew(_) if is_same_pin => transaction.put(PIN_TREE, key, encode_row(pin)),
             Self::Renew(_) => {
-                return Err(Error::new(ErrorCode::NotFound, format!("pin {:?} does not exist", pin.id)));
+                return Err(Error::new(
+                    ErrorCode::NotFound,
+                    format!("pin {:?} does not exist", pin.id),
+                ));
             }
             Self::Release(_) if existing.as_ref() == Some(pin) => {
                 transaction.delete(PIN_TREE, key);
@@ -87,7 +93,12 @@ impl Snapshot {
     }
 
     /// Returns up to `limit` pins whose IDs start with `prefix` and follow `after`, in ID order.
-    pub async fn list_pins(&self, prefix: &str, after: Option<&str>, limit: usize) -> Result<Vec<Pin>> {
+    pub async fn list_pins(
+        &self,
+        prefix: &str,
+        after: Option<&str>,
+        limit: usize,
+    ) -> Result<Vec<Pin>> {
         let range = KeyRange::with_prefix(&encode_id_key(prefix));
         let range = after.into_iter().fold(range, |range, id| range.after(&encode_id_key(id)));
         self.scan_rows(PIN_TREE, range, limit).await
@@ -114,8 +125,10 @@ impl Branch {
         check_length("the pin's ID", id.len(), MAX_PIN_ID_BYTES)?;
         let mut previous_position = None;
         loop {
-            let (snapshot, expires_at_ms) =
-                futures::try_join!(self.get_exact_snapshot(version), self.compute_expiry(retention))?;
+            let (snapshot, expires_at_ms) = futures::try_join!(
+                self.get_exact_snapshot(version),
+                self.compute_expiry(retention)
+            )?;
             let pin = Pin {
                 id: id.to_owned(),
                 nonce: self.runtime().generate_u64(),

@@ -62,9 +62,15 @@ pub struct Receipt {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Request {
     /// `nonce` is the same in all attempts of one client request.
-    Write { write: Write, nonce: u64 },
+    Write {
+        write: Write,
+        nonce: u64,
+    },
     /// Answers with the committed version, or fences the ID and answers with version 0.
-    Status { write_id: String, cancel: bool },
+    Status {
+        write_id: String,
+        cancel: bool,
+    },
     Job(JobOperation),
     Pin(PinOperation),
     Maintenance(MaintenanceOperation),

@@ -71,11 +71,14 @@ async fn decide_write(
 fn replay_write(write: &Write, nonce: u64, record: WriteRecord) -> Result<Receipt> {
     let write_id = &write.write_id;
     match record {
-        WriteRecord::Committed { version, digest, request_nonce, result } if digest == write.digest => {
+        WriteRecord::Committed { version, digest, request_nonce, result }
+            if digest == write.digest =>
+        {
             Ok(Receipt { version, replayed: request_nonce != nonce, result })
         }
         WriteRecord::Committed { version, .. } => {
-            let message = format!("write_id {write_id:?} committed another payload at version {version}");
+            let message =
+                format!("write_id {write_id:?} committed another payload at version {version}");
             Err(Error::new(ErrorCode::WriteIdReused, message)
                 .with_details(serde_json::json!({ "write_id": write_id, "version": version })))
         }
@@ -102,7 +105,10 @@ async fn evaluate_write(
     check_length("the result of the write", result.len(), MAX_RESULT_BYTES)?;
     check_tree_count(transaction)?;
     let adds_runs = |edit: &Edit| matches!(edit, Edit::Bulk(bulk) if !bulk.runs.is_empty());
-    if write.job.is_none() && !transaction.has_checked_files && transaction.edits.iter().any(adds_runs) {
+    if write.job.is_none()
+        && !transaction.has_checked_files
+        && transaction.edits.iter().any(adds_runs)
+    {
         let message = "a write that adds runs needs a job or Transaction::require_files";
         return Err(Error::new(ErrorCode::InvalidRequest, message));
     }
@@ -144,7 +150,9 @@ async fn decide_status(
     now_ms: u64,
 ) -> Result<Receipt> {
     match transaction.get_row(WRITE_ID_TREE, write_id.as_bytes()).await? {
-        Some(WriteRecord::Committed { version, .. }) => return Ok(Receipt { version, ..Receipt::default() }),
+        Some(WriteRecord::Committed { version, .. }) => {
+            return Ok(Receipt { version, ..Receipt::default() });
+        }
         Some(WriteRecord::Fenced) => {}
         None => {
             jobs::free_write_id(branch, transaction, write_id, cancel, now_ms)?;

@@ -130,13 +130,16 @@ impl IntentPipeline {
         while let Some(last_index) = self.batches.iter().rposition(is_repeat_due) {
             self.start_put(last_index, now);
         }
-        let next_batch = (self.open_group.is_some() && can_close(self)).then_some(self.next_batch_at);
+        let next_batch =
+            (self.open_group.is_some() && can_close(self)).then_some(self.next_batch_at);
         let repeats = self.batches.iter().filter(|batch| !batch.is_durable);
         repeats.map(|batch| batch.repeat_at).chain(next_batch).min()
     }
 
     pub(super) fn record_durable(&mut self, number: u64) {
-        let Some(intent) = self.intents.iter_mut().find(|intent| intent.number == number) else { return };
+        let Some(intent) = self.intents.iter_mut().find(|intent| intent.number == number) else {
+            return;
+        };
         intent.is_durable = true;
         let positions = intent.previous_position + 1..=intent.last_position;
         for batch in &mut self.batches {
@@ -149,8 +152,10 @@ impl IntentPipeline {
         loop {
             let position = head.state.position;
             self.intents.retain(|intent| intent.last_position > position);
-            let extensions =
-                self.intents.iter().filter(|intent| intent.is_durable && intent.previous_position <= position);
+            let extensions = self
+                .intents
+                .iter()
+                .filter(|intent| intent.is_durable && intent.previous_position <= position);
             let Some(intent) = extensions.max_by_key(|intent| intent.last_position) else { break };
             let StartedIntent { number, last_position, .. } = *intent;
             let batches = (self.batches.iter())
@@ -159,7 +164,8 @@ impl IntentPipeline {
                 .map(|batch| &batch.shared.batch);
             head.append_intent(IntentRef { epoch: head.epoch, number, last_position }, batches);
         }
-        head.next_intent_number = self.intents.first().map_or(self.next_number, |intent| intent.number);
+        head.next_intent_number =
+            self.intents.first().map_or(self.next_number, |intent| intent.number);
     }
 
     /// Removes the batches up to `position`, which a head has published.
@@ -171,7 +177,8 @@ impl IntentPipeline {
     fn close_batch(&mut self, group: Group, now: Instant) {
         let store = self.committer.branch.store();
         let Group { records, replies, byte_count, snapshot } = group;
-        let batch = Batch { previous_position: snapshot.position() - records.len() as u64, records };
+        let batch =
+            Batch { previous_position: snapshot.position() - records.len() as u64, records };
         self.batches.push_back(UnpublishedBatch {
             shared: Arc::new(SharedBatch { batch, encoded: OnceLock::new() }),
             byte_count,
@@ -204,7 +211,8 @@ impl IntentPipeline {
             branch.count(Counter::HedgedIntents);
         }
         let indexes = first_index..=last_index;
-        let byte_count: usize = self.batches.range(indexes.clone()).map(|batch| batch.byte_count).sum();
+        let byte_count: usize =
+            self.batches.range(indexes.clone()).map(|batch| batch.byte_count).sum();
         let transfer_time = Duration::from_micros((byte_count / BYTES_PER_MICROSECOND) as u64);
         let repeat_delay = branch.store().get_median_put_latency().max(Duration::from_millis(10));
         let backoff = 1 << self.batches[last_index].put_count.min(8);
@@ -231,10 +239,14 @@ impl IntentPipeline {
         let runtime = branch.runtime().clone();
         self.puts.push(runtime.spawn(async move {
             let is_large = byte_count > BLOCKING_BATCH_BYTES;
-            let body = if is_large { branch.runtime().run_blocking(encode).await } else { encode() };
+            let body =
+                if is_large { branch.runtime().run_blocking(encode).await } else { encode() };
             let key = branch.name().format_intent_key(epoch, number);
             let result = branch.store().put_once(&key, body).await;
-            result.inspect_err(|error| tracing::debug!(%error, "cannot put an intent")).ok().map(|()| number)
+            result
+                .inspect_err(|error| tracing::debug!(%error, "cannot put an intent"))
+                .ok()
+                .map(|()| number)
         }));
     }
 }

@@ -132,7 +132,9 @@ impl Maintenance {
     fn schedule_merges(&mut self, published: &Published, is_exiting: bool) {
         let mut plans = plan_merges(&self.committer.branch, &published.snapshot, &self.busy_runs);
         let planned_count: usize = plans.iter().map(|plan| plan.runs.len()).sum();
-        self.committer.unmerged_run_count.store(planned_count + self.busy_runs.len(), Ordering::Relaxed);
+        self.committer
+            .unmerged_run_count
+            .store(planned_count + self.busy_runs.len(), Ordering::Relaxed);
         if Instant::now() < self.next_merge_at {
             return;
         }
@@ -155,15 +157,18 @@ impl Maintenance {
     fn schedule_aborts(&mut self, published: &Published) {
         let now_ms = self.committer.branch.store().estimate_clock_ms();
         let jobs = published.snapshot.control().jobs.iter();
-        let overdue: Vec<_> = jobs.filter(|job| job.deadline_ms < now_ms).map(|job| job.id).collect();
+        let overdue: Vec<_> =
+            jobs.filter(|job| job.deadline_ms < now_ms).map(|job| job.id).collect();
         self.overdue_jobs.retain(|id, _| overdue.contains(id));
         for id in overdue {
-            let abort_at = self.overdue_jobs.entry(id).or_insert(Some(Instant::now() + JOB_GRACE_PERIOD));
+            let abort_at =
+                self.overdue_jobs.entry(id).or_insert(Some(Instant::now() + JOB_GRACE_PERIOD));
             if abort_at.take_if(|time| *time <= Instant::now()).is_some() {
                 let committer = self.committer.clone();
                 self.start_task(async move {
                     // A failure leaves the job overdue, and so it is tried again.
-                    let _ = committer.submit_own(Request::Job(JobOperation::AbortIfOverdue(id))).await;
+                    let _ =
+                        committer.submit_own(Request::Job(JobOperation::AbortIfOverdue(id))).await;
                     Event::JobChecked(id)
                 });
             }

@@ -37,12 +37,18 @@ impl MergePlan {
 }
 
 /// Plans at most one merge per tree, among the runs that no job and no running merge has claimed.
-pub(super) fn plan_merges(branch: &Branch, snapshot: &Snapshot, busy: &BTreeSet<RunId>) -> Vec<MergePlan> {
+pub(super) fn plan_merges(
+    branch: &Branch,
+    snapshot: &Snapshot,
+    busy: &BTreeSet<RunId>,
+) -> Vec<MergePlan> {
     let name = branch.name();
-    let trees = snapshot.layout.trees.iter().filter(|(_, tree)| tree.layers.len() >= MIN_MERGE_WIDTH);
+    let trees =
+        snapshot.layout.trees.iter().filter(|(_, tree)| tree.layers.len() >= MIN_MERGE_WIDTH);
     let plans = trees.filter_map(|(&id, tree)| {
         // Otherwise 1,500 forks would become 1,500 copies.
-        let may_rewrite_inherited = name.as_str() == MAIN_BRANCH || tree.layers.len() > MAX_INHERITED_LAYERS;
+        let may_rewrite_inherited =
+            name.as_str() == MAIN_BRANCH || tree.layers.len() > MAX_INHERITED_LAYERS;
         let candidates = tree.layers.iter().zip(&tree.orders).map(|(layer, &order)| {
             let Layer::Run(run) = layer else { return None };
             let is_free = !busy.contains(&run.id()) && !snapshot.control().is_claimed(id, order);
@@ -52,7 +58,11 @@ pub(super) fn plan_merges(branch: &Branch, snapshot: &Snapshot, busy: &BTreeSet<
         let row_counts: Vec<_> = candidates.iter().map(|run| run.map(Run::row_count)).collect();
         let range = choose_runs(&row_counts)?;
         let is_bottom = range.end == tree.layers.len();
-        Some(MergePlan { tree: id, runs: candidates[range].iter().flatten().copied().cloned().collect(), is_bottom })
+        Some(MergePlan {
+            tree: id,
+            runs: candidates[range].iter().flatten().copied().cloned().collect(),
+            is_bottom,
+        })
     });
     plans.collect()
 }
@@ -62,7 +72,8 @@ fn choose_runs(row_counts: &[Option<u64>]) -> Option<Range<usize>> {
     (0..row_counts.len()).find_map(|start| {
         let mut total = row_counts[start]?;
         let similar = row_counts[start + 1..].iter().map_while(|row_count| {
-            let row_count = row_count.filter(|&rows| rows <= (total * SIZE_RATIO).max(SMALL_RUN_ROWS))?;
+            let row_count =
+                row_count.filter(|&rows| rows <= (total * SIZE_RATIO).max(SMALL_RUN_ROWS))?;
             total += row_count;
             Some(())
         });
@@ -86,7 +97,9 @@ pub(super) async fn run_merge(committer: &Arc<Committer>, plan: &MergePlan) -> R
         purged_version: if plan.is_bottom { max_version } else { 0 },
     };
     let writer = RewriteWriter::Committer { file_sequence };
-    committer.submit_own(Request::Maintenance(MaintenanceOperation::Rewrite { rewrite, writer })).await?;
+    committer
+        .submit_own(Request::Maintenance(MaintenanceOperation::Rewrite { rewrite, writer }))
+        .await?;
     branch.count(Counter::Merges);
     Ok(())
 }

@@ -87,7 +87,8 @@ impl Committer {
         let mut guard = EndGuard { committer: self.clone(), ending: Ending::Abandoned };
         let runtime = self.branch.runtime();
         let (group_sender, groups) = mpsc::unbounded_channel();
-        let sequencer = runtime.spawn(sequencer::run(self.clone(), stored.clone(), inputs, group_sender));
+        let sequencer =
+            runtime.spawn(sequencer::run(self.clone(), stored.clone(), inputs, group_sender));
         let inbox = runtime.spawn(inbox::run(self.clone()));
         let maintenance = runtime.spawn(maintenance::run(self.clone()));
         let stages = async {
@@ -144,13 +145,21 @@ impl Committer {
     }
 
     /// The durable batches that hold the given positions, or none if the first is forgotten.
-    pub(crate) fn list_batches(&self, after_position: u64, last_position: u64) -> Vec<EncodedBatch> {
+    pub(crate) fn list_batches(
+        &self,
+        after_position: u64,
+        last_position: u64,
+    ) -> Vec<EncodedBatch> {
         let batches = &self.recent_batches.lock().0;
         if batches.front().is_none_or(|first| first.previous_position > after_position) {
             return Vec::new();
         }
         let start = batches.partition_point(|batch| batch.last_position <= after_position);
-        batches.range(start..).take_while(|batch| batch.last_position <= last_position).cloned().collect()
+        batches
+            .range(start..)
+            .take_while(|batch| batch.last_position <= last_position)
+            .cloned()
+            .collect()
     }
 
     fn remember_batch(&self, batch: EncodedBatch) {
@@ -170,14 +179,22 @@ impl Committer {
         let admission = self.ledger.lock().admit(&attempt);
         match &admission {
             Admission::New(_) => {
-                let work = Work { id: attempt.id, request: attempt.request, is_submitted, round: 0 };
-                self.branch.runtime().spawn(sequencer::evaluate_concurrently(self.clone(), work)).detach();
+                let work =
+                    Work { id: attempt.id, request: attempt.request, is_submitted, round: 0 };
+                self.branch
+                    .runtime()
+                    .spawn(sequencer::evaluate_concurrently(self.clone(), work))
+                    .detach();
             }
             Admission::Settled(Reply::Expired) => self.branch.count(Counter::ExpiredAttempts),
-            Admission::Settled(Reply::Decided(Err(error))) if error.code == ErrorCode::Throttled => {
+            Admission::Settled(Reply::Decided(Err(error)))
+                if error.code == ErrorCode::Throttled =>
+            {
                 self.branch.count(Counter::Throttled);
             }
-            Admission::Duplicate(_) | Admission::Settled(_) => self.branch.count(Counter::DuplicateAttempts),
+            Admission::Duplicate(_) | Admission::Settled(_) => {
+                self.branch.count(Counter::DuplicateAttempts)
+            }
             Admission::Closed => {}
         }
         admission

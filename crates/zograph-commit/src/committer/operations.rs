@@ -16,8 +16,14 @@ pub(crate) enum MaintenanceOperation {
     /// Only the checkpointer seals, and only after its previous checkpoint is decided: otherwise
     /// two checkpoints would hold different runs for one memtable.
     Seal,
-    InstallCheckpoint { segment: Box<Segment>, runs: Vec<(TreeId, OrderedRun)> },
-    Rewrite { rewrite: Rewrite, writer: RewriteWriter },
+    InstallCheckpoint {
+        segment: Box<Segment>,
+        runs: Vec<(TreeId, OrderedRun)>,
+    },
+    Rewrite {
+        rewrite: Rewrite,
+        writer: RewriteWriter,
+    },
     RaiseBounds(Bounds),
     DeleteSegments(Vec<Bytes>),
 }
@@ -48,7 +54,9 @@ impl MaintenanceOperation {
             Self::Seal => transaction.edits.push(Edit::Seal),
             Self::InstallCheckpoint { segment, runs } => {
                 let checkpoint = segment.end;
-                if control.sealed_position != checkpoint.position || control.checkpoint != segment.base {
+                if control.sealed_position != checkpoint.position
+                    || control.checkpoint != segment.base
+                {
                     return Err(create_conflict("another checkpoint was started"));
                 }
                 transaction.require_files(checkpoint.file.sequence, None)?;
@@ -75,11 +83,17 @@ impl MaintenanceOperation {
 impl Control {
     /// Whether a job has the sole right to rewrite the layer of `tree` with rank `order`.
     pub(super) fn is_claimed(&self, tree: TreeId, order: u64) -> bool {
-        self.jobs.iter().any(|job| job.claim.contains(tree) && order <= compute_order(job.position, true))
+        self.jobs
+            .iter()
+            .any(|job| job.claim.contains(tree) && order <= compute_order(job.position, true))
     }
 }
 
-fn decide_rewrite(rewrite: &Rewrite, writer: RewriteWriter, transaction: &mut Transaction) -> Result<()> {
+fn decide_rewrite(
+    rewrite: &Rewrite,
+    writer: RewriteWriter,
+    transaction: &mut Transaction,
+) -> Result<()> {
     let snapshot = transaction.snapshot().clone();
     let tree = snapshot.layout.trees.get(&rewrite.tree).cloned().unwrap_or_default();
     let Some(index) = tree.find_runs(&rewrite.inputs) else {
@@ -90,7 +104,8 @@ fn decide_rewrite(rewrite: &Rewrite, writer: RewriteWriter, transaction: &mut Tr
     };
     match writer {
         RewriteWriter::Job(id) => {
-            if !snapshot.control().find_job(id).is_some_and(|job| job.claim.contains(rewrite.tree)) {
+            if !snapshot.control().find_job(id).is_some_and(|job| job.claim.contains(rewrite.tree))
+            {
                 return Err(create_conflict("the job is not open, or has not claimed the tree"));
             }
         }

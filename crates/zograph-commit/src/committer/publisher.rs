@@ -118,7 +118,8 @@ impl Publisher {
         let probe_interval = (store.get_median_get_latency() / 2).max(Duration::from_millis(2));
         if self.round.is_none() && self.is_swap_needed(now) {
             let next_probe_at = now + put_latency * 2 / 5;
-            self.round = Some(SwapRound { start: now, swap_count: 0, next_swap_at: now, next_probe_at });
+            self.round =
+                Some(SwapRound { start: now, swap_count: 0, next_swap_at: now, next_probe_at });
         }
         let mut round = self.round.take()?;
         if now >= round.next_swap_at {
@@ -130,7 +131,9 @@ impl Publisher {
             self.start_swap();
         }
         if now >= round.next_probe_at {
-            round.next_probe_at = now + ((now - round.start) / 8).clamp(probe_interval, MAX_RETRY_DELAY.max(probe_interval));
+            round.next_probe_at = now
+                + ((now - round.start) / 8)
+                    .clamp(probe_interval, MAX_RETRY_DELAY.max(probe_interval));
             self.start_probe();
         }
         let deadline = round.next_swap_at.min(round.next_probe_at);
@@ -148,7 +151,8 @@ impl Publisher {
             self.next.role = Role::Vacant { is_contended: self.committer.is_contended() };
             return true;
         }
-        self.waiting_since = (ledger.count_pending() > 0).then(|| self.waiting_since.unwrap_or(now));
+        self.waiting_since =
+            (ledger.count_pending() > 0).then(|| self.waiting_since.unwrap_or(now));
         self.waiting_since.is_some_and(|start| now >= start + HEARTBEAT_INTERVAL)
     }
 
@@ -158,7 +162,8 @@ impl Publisher {
         if let Role::Held { generation, .. } = &mut self.next.role {
             *generation = self.committer.get_generation();
         }
-        let (branch, current, head) = (self.committer.branch.clone(), self.current.clone(), self.next.clone());
+        let (branch, current, head) =
+            (self.committer.branch.clone(), self.current.clone(), self.next.clone());
         self.requests.push(self.committer.branch.runtime().spawn(async move {
             let bytes = encode_object(&head);
             let key = branch.name().head_key();
@@ -180,7 +185,8 @@ impl Publisher {
     }
 
     fn handle_response(&mut self, sequence: u64, outcome: &SwapOutcome) {
-        let Some(round) = self.round.as_mut().filter(|_| sequence == self.current.head.sequence) else {
+        let Some(round) = self.round.as_mut().filter(|_| sequence == self.current.head.sequence)
+        else {
             return;
         };
         if matches!(outcome, SwapOutcome::Applied(_)) {
@@ -215,7 +221,8 @@ impl Publisher {
         branch.0.context.counters.record_swap(head.state.version - previous.head.state.version);
         if let Some(last) = batches.last() {
             let snapshot = last.snapshot.clone();
-            self.committer.ledger.lock().is_backlogged = head.count_tail_intents() > MAX_TAIL_INTENTS
+            self.committer.ledger.lock().is_backlogged = head.count_tail_intents()
+                > MAX_TAIL_INTENTS
                 || snapshot.layout.count_memtable_bytes() > MAX_MEMTABLE_BYTES;
             branch.0.view.adopt(self.committer.epoch, Published { head: stored.clone(), snapshot });
         }

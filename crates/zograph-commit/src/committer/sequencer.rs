@@ -96,7 +96,9 @@ pub(super) async fn run(
         for input in buffer.drain(..) {
             match input {
                 Input::Evaluated(work, evaluation) => sequencer.sequence(work, evaluation).await,
-                Input::Echo(id, reply) => sequencer.append(Record { reply: Some((id, reply)), ..Record::default() }),
+                Input::Echo(id, reply) => {
+                    sequencer.append(Record { reply: Some((id, reply)), ..Record::default() })
+                }
             }
         }
         sequencer.flush_group();
@@ -114,7 +116,8 @@ pub(super) async fn evaluate_concurrently(committer: Arc<Committer>, work: Work)
         };
     }
     if let Some(snapshot) = snapshot {
-        let evaluation = evaluate(committer.clone(), work.request.clone(), snapshot, REQUEST_TIMEOUT).await;
+        let evaluation =
+            evaluate(committer.clone(), work.request.clone(), snapshot, REQUEST_TIMEOUT).await;
         let _ = committer.sequencer.send(Input::Evaluated(work, evaluation));
     }
 }
@@ -132,7 +135,8 @@ async fn evaluate(
         Ok(Ok(outcome)) => outcome,
         Ok(Err(_)) => Err(Error::new(ErrorCode::Damaged, "the evaluation of the request panicked")),
         Err(_) => {
-            let message = format!("the request was not evaluated within {} s", time_limit.as_secs());
+            let message =
+                format!("the request was not evaluated within {} s", time_limit.as_secs());
             Err(Error::new(ErrorCode::Unavailable, message))
         }
     };
@@ -149,7 +153,8 @@ async fn evaluate(
 
 impl Sequencer {
     async fn sequence(&mut self, mut work: Work, mut evaluation: Evaluation) {
-        let has_timed_out = matches!(&evaluation.outcome, Err(error) if error.code == ErrorCode::Unavailable);
+        let has_timed_out =
+            matches!(&evaluation.outcome, Err(error) if error.code == ErrorCode::Unavailable);
         if !has_timed_out && !evaluation.reads.is_valid(&evaluation.base, &self.group.snapshot) {
             self.committer.branch.count(Counter::Reevaluations);
             work.round += 1;
@@ -160,7 +165,9 @@ impl Sequencer {
         }
         let Evaluation { mut outcome, mut record, .. } = evaluation;
         match &mut outcome {
-            Ok(receipt) if record.commit.is_some() => receipt.version = self.group.snapshot.version() + 1,
+            Ok(receipt) if record.commit.is_some() => {
+                receipt.version = self.group.snapshot.version() + 1
+            }
             Ok(receipt) if receipt.replayed => self.committer.branch.count(Counter::Replays),
             Err(Error { code: ErrorCode::Conflict | ErrorCode::ConstraintViolation, .. }) => {
                 self.committer.branch.count(Counter::Conflicts);
@@ -174,7 +181,11 @@ impl Sequencer {
     }
 
     /// Returns an evaluation on the current state, or `None` if it continues concurrently.
-    async fn evaluate_again(&mut self, work: Work, previous: &Evaluation) -> Option<(Work, Evaluation)> {
+    async fn evaluate_again(
+        &mut self,
+        work: Work,
+        previous: &Evaluation,
+    ) -> Option<(Work, Evaluation)> {
         let committer = self.committer.clone();
         let (request, snapshot) = (work.request.clone(), self.group.snapshot.clone());
         if work.round >= MAX_OPTIMISTIC_ROUNDS {
@@ -182,14 +193,16 @@ impl Sequencer {
             self.flush_group();
             return Some((work, evaluate(committer, request, snapshot, EXCLUSIVE_TIMEOUT).await));
         }
-        let is_cheap =
-            previous.reads.row_count <= MAX_INLINE_ROWS && request.get_payload_bytes() <= MAX_INLINE_BYTES;
-        let mut evaluation = Box::pin(evaluate(committer.clone(), request, snapshot, REQUEST_TIMEOUT));
+        let is_cheap = previous.reads.row_count <= MAX_INLINE_ROWS
+            && request.get_payload_bytes() <= MAX_INLINE_BYTES;
+        let mut evaluation =
+            Box::pin(evaluate(committer.clone(), request, snapshot, REQUEST_TIMEOUT));
         if is_cheap && let Some(evaluation) = (&mut evaluation).now_or_never() {
             return Some((work, evaluation));
         }
         let runtime = committer.branch.runtime().clone();
-        let remainder = async move { drop(committer.sequencer.send(Input::Evaluated(work, evaluation.await))) };
+        let remainder =
+            async move { drop(committer.sequencer.send(Input::Evaluated(work, evaluation.await))) };
         runtime.spawn(remainder).detach();
         None
     }

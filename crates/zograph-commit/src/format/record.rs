@@ -76,9 +76,16 @@ pub enum Edit {
     /// Freezes the memtables: the next checkpoint is taken at this position.
     Seal,
     /// Replaces the sealed memtables by `runs`.
-    InstallCheckpoint { checkpoint: CheckpointRef, runs: Vec<(TreeId, OrderedRun)> },
+    InstallCheckpoint {
+        checkpoint: CheckpointRef,
+        runs: Vec<(TreeId, OrderedRun)>,
+    },
     OpenJob(OpenJob),
-    RenewJob { id: JobId, deadline_ms: u64, progress: JobProgress },
+    RenewJob {
+        id: JobId,
+        deadline_ms: u64,
+        progress: JobProgress,
+    },
     CloseJob(JobId),
     RaiseBounds(Bounds),
 }
@@ -138,10 +145,12 @@ impl Changes {
     ) -> Result<(), StoreError> {
         let mut remainder = &self.rows[..];
         while !remainder.is_empty() {
-            let ((key, value), rest) =
-                postcard::take_from_bytes::<(&[u8], Option<&[u8]>)>(remainder).map_err(|error| {
-                    StoreError::damaged("intent", format!("cannot decode a row: {error:?}"))
-                })?;
+            let ((key, value), rest) = postcard::take_from_bytes::<(&[u8], Option<&[u8]>)>(
+                remainder,
+            )
+            .map_err(|error| {
+                StoreError::damaged("intent", format!("cannot decode a row: {error:?}"))
+            })?;
             visitor(self.rows.slice_ref(key), value.map(|value| self.rows.slice_ref(value)));
             remainder = rest;
         }

@@ -33,7 +33,12 @@ pub fn is_system_tree(tree: TreeId) -> bool {
 /// The final decision on a write ID.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum WriteRecord {
-    Committed { version: u64, digest: [u8; 16], request_nonce: u64, result: Bytes },
+    Committed {
+        version: u64,
+        digest: [u8; 16],
+        request_nonce: u64,
+        result: Bytes,
+    },
     /// A status call reported the ID as not committed.
     Fenced,
 }

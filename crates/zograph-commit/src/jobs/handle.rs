@@ -71,20 +71,24 @@ impl Job {
     pub async fn wait_for_abort(&self) -> Error {
         let mut ending = self.ending.clone();
         let error = ending.wait_for(Option::is_some).await.ok().and_then(|error| error.clone());
-        error.unwrap_or_else(|| Error::new(ErrorCode::Conflict, "the job's heartbeats have stopped"))
+        error
+            .unwrap_or_else(|| Error::new(ErrorCode::Conflict, "the job's heartbeats have stopped"))
     }
 
     /// The runs of `tree` that this job has claimed, newest first; nothing lies beneath them.
     /// `snapshot` must be exact. After [`Branch::checkpoint`] they hold every earlier commit.
     pub fn list_claimed_runs(&self, snapshot: &Snapshot, tree: TreeId) -> Vec<Run> {
-        let Some(tree) = snapshot.layout.trees.get(&tree).filter(|_| self.entry.claim.contains(tree)) else {
+        let Some(tree) =
+            snapshot.layout.trees.get(&tree).filter(|_| self.entry.claim.contains(tree))
+        else {
             return Vec::new();
         };
         let max_order = compute_order(self.entry.position, true);
-        let claimed = tree.layers.iter().zip(&tree.orders).rev().map_while(|(layer, &order)| match layer {
-            Layer::Run(run) if order <= max_order => Some(run.clone()),
-            _ => None,
-        });
+        let claimed =
+            tree.layers.iter().zip(&tree.orders).rev().map_while(|(layer, &order)| match layer {
+                Layer::Run(run) if order <= max_order => Some(run.clone()),
+                _ => None,
+            });
         let mut runs: Vec<_> = claimed.collect();
         runs.reverse();
         runs
@@ -92,7 +96,8 @@ impl Job {
 
     /// Publishes a rewrite of claimed runs, and leaves the job open.
     pub async fn publish_rewrite(&self, rewrite: Rewrite) -> Result<()> {
-        let operation = MaintenanceOperation::Rewrite { rewrite, writer: RewriteWriter::Job(self.id()) };
+        let operation =
+            MaintenanceOperation::Rewrite { rewrite, writer: RewriteWriter::Job(self.id()) };
         self.branch.submit(Request::Maintenance(operation)).await.map(drop)
     }
 
@@ -115,7 +120,8 @@ impl Branch {
         request.write_id.as_deref().map(validate_write_id).transpose()?;
         let (id, timeout) = (JobId(generate_u128(self.runtime())), request.timeout);
         let file_sequence = self.create_namer().await?.sequence;
-        let receipt = self.submit(Request::Job(JobOperation::Open { id, request, file_sequence })).await?;
+        let receipt =
+            self.submit(Request::Job(JobOperation::Open { id, request, file_sequence })).await?;
         Ok(match decode_row("reply", &receipt.result)? {
             Some(version) => JobStart::AlreadyCommitted { version },
             None => JobStart::Opened(self.create_handle(id, timeout).await?),
@@ -131,7 +137,8 @@ impl Branch {
     /// Returns the status of a job, after aborting it if it has missed its heartbeats.
     pub async fn get_job(&self, id: JobId) -> Result<JobStatus> {
         let stored = self.read_shared_head().await?;
-        if let Some(job) = stored.as_ref().and_then(|stored| stored.head.state.control.find_job(id)) {
+        if let Some(job) = stored.as_ref().and_then(|stored| stored.head.state.control.find_job(id))
+        {
             if job.deadline_ms >= self.store().estimate_clock_ms() {
                 return Ok(describe_open_job(job));
             }
@@ -157,8 +164,14 @@ impl Branch {
         self.submit(Request::Job(JobOperation::Close { id, state })).await.map(drop)
     }
 
-    async fn renew_job(&self, id: JobId, timeout: Duration, progress: Option<JobProgress>) -> Result<()> {
-        let operation = JobOperation::Renew { id, timeout_ms: timeout.as_millis() as u64, progress };
+    async fn renew_job(
+        &self,
+        id: JobId,
+        timeout: Duration,
+        progress: Option<JobProgress>,
+    ) -> Result<()> {
+        let operation =
+            JobOperation::Renew { id, timeout_ms: timeout.as_millis() as u64, progress };
         self.submit(Request::Job(operation)).await.map(drop)
     }
 
@@ -169,7 +182,8 @@ impl Branch {
         let heartbeats = self.runtime().spawn(heartbeats);
         let (_, base) = self.read_state().await?;
         let message = "the job was aborted before it started";
-        let entry = base.control().find_job(id).ok_or_else(|| Error::new(ErrorCode::Conflict, message))?;
+        let entry =
+            base.control().find_job(id).ok_or_else(|| Error::new(ErrorCode::Conflict, message))?;
         Ok(Job {
             branch: self.clone(),
             namer: FileNamer { owner: self.name().owner(), sequence: entry.file_sequence },

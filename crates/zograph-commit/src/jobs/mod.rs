@@ -39,7 +39,9 @@ pub struct JobRequest {
 pub enum JobStart {
     Opened(Job),
     /// The write ID is already committed. A write under it is a replay or `WriteIdReused`.
-    AlreadyCommitted { version: u64 },
+    AlreadyCommitted {
+        version: u64,
+    },
 }
 
 /// Where a job stands.
@@ -47,7 +49,10 @@ pub enum JobStart {
 pub enum JobState {
     Running,
     /// `write_id` is that of the job's commit, if it made one.
-    Succeeded { write_id: Option<String>, result: Bytes },
+    Succeeded {
+        write_id: Option<String>,
+        result: Bytes,
+    },
     Failed(Error),
 }
 
@@ -88,7 +93,8 @@ impl JobId {
             let branch = BranchName::new(str::from_utf8(&name).ok()?).ok()?;
             Some((branch, Self(u128::from_str_radix(id, 16).ok()?)))
         };
-        parse().ok_or_else(|| Error::new(ErrorCode::NotFound, format!("job {text:?} does not exist")))
+        parse()
+            .ok_or_else(|| Error::new(ErrorCode::NotFound, format!("job {text:?} does not exist")))
     }
 
     fn encode_key(self) -> Bytes {

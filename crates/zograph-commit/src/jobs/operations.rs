@@ -17,9 +17,20 @@ const PROGRESS_BYTES: usize = 64;
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum JobOperation {
     /// Answers with the version committed under the write ID, if there is one.
-    Open { id: JobId, request: JobRequest, file_sequence: u64 },
-    Renew { id: JobId, timeout_ms: u64, progress: Option<JobProgress> },
-    Close { id: JobId, state: JobState },
+    Open {
+        id: JobId,
+        request: JobRequest,
+        file_sequence: u64,
+    },
+    Renew {
+        id: JobId,
+        timeout_ms: u64,
+        progress: Option<JobProgress>,
+    },
+    Close {
+        id: JobId,
+        state: JobState,
+    },
     AbortIfOverdue(JobId),
 }
 
@@ -96,7 +107,8 @@ async fn open_job(
     };
     let jobs = control.jobs.iter().chain([&job]);
     if jobs.map(|job| encode_row(job).len() + PROGRESS_BYTES).sum::<usize>() > MAX_JOB_BYTES {
-        let message = format!("the branch has {} running jobs, and room for no more", control.jobs.len());
+        let message =
+            format!("the branch has {} running jobs, and room for no more", control.jobs.len());
         return Err(Error::new(ErrorCode::Throttled, message));
     }
     transaction.edits.push(Edit::OpenJob(job));
@@ -119,7 +131,8 @@ pub(crate) async fn require_open_job(transaction: &Transaction, id: JobId) -> Re
 
 /// Ends the job if it is open and this transaction has not ended it already.
 pub(crate) fn close_job(transaction: &mut Transaction, id: JobId, state: JobState) {
-    let is_closing = transaction.edits.iter().any(|edit| matches!(edit, Edit::CloseJob(other) if *other == id));
+    let is_closing =
+        transaction.edits.iter().any(|edit| matches!(edit, Edit::CloseJob(other) if *other == id));
     if let Some(job) = transaction.snapshot().control().find_job(id).filter(|_| !is_closing) {
         let status = JobStatus { kind: job.kind.clone(), state, progress: job.progress.clone() };
         transaction.put(JOB_TREE, id.encode_key(), encode_row(&status));
@@ -149,13 +162,16 @@ pub(crate) fn free_write_id(
             abort_job(transaction, job.id, "it was cancelled");
             Ok(())
         }
-        Some(job) => displace_job(branch, transaction, &job, now_ms, &format!("holds write_id {write_id:?}")),
+        Some(job) => {
+            displace_job(branch, transaction, &job, now_ms, &format!("holds write_id {write_id:?}"))
+        }
     }
 }
 
 pub(crate) fn create_fenced_error(write_id: &str) -> Error {
     let message = format!("write_id {write_id:?} was reported as not committed; use a new ID");
-    Error::new(ErrorCode::WriteIdFenced, message).with_details(serde_json::json!({ "write_id": write_id }))
+    Error::new(ErrorCode::WriteIdFenced, message)
+        .with_details(serde_json::json!({ "write_id": write_id }))
 }
 
 fn displace_job(
@@ -177,7 +193,10 @@ fn displace_job(
 
 fn abort_overdue_job(branch: &Branch, transaction: &mut Transaction, id: JobId) {
     branch.count(Counter::JobsAborted);
-    tracing::info!(job = id.to_text(branch.name()), "aborting a job that has missed its heartbeats");
+    tracing::info!(
+        job = id.to_text(branch.name()),
+        "aborting a job that has missed its heartbeats"
+    );
     abort_job(transaction, id, "it missed its heartbeats");
 }
 

@@ -73,7 +73,8 @@ async fn run_refresh(
     refresh: impl Future<Output = Result<()>>,
 ) {
     // Timers round up to a millisecond, which would dominate a read from a local directory.
-    if let Some(start) = start.filter(|&start| start > Instant::now() + Duration::from_micros(500)) {
+    if let Some(start) = start.filter(|&start| start > Instant::now() + Duration::from_micros(500))
+    {
         sleep_until(start).await;
     }
     let _permit = shared.permits.acquire().await;

@@ -20,7 +20,8 @@ pub struct Commit {
 impl Commit {
     fn from_record(entry: LogEntry, record: &Record) -> Result<Self> {
         let version = entry.version;
-        let mut commit = Self { entry, liveness: None, bulk_edits: Vec::new(), changes: Vec::new() };
+        let mut commit =
+            Self { entry, liveness: None, bulk_edits: Vec::new(), changes: Vec::new() };
         for edit in &record.edits {
             match edit {
                 Edit::Bulk(bulk) => commit.bulk_edits.push(bulk.clone()),
@@ -46,7 +47,8 @@ impl Branch {
 
     async fn fetch_commits(&self, after_version: u64, limit: usize) -> Result<Vec<Commit>> {
         let latest = self.synchronize().await?;
-        let last_version = after_version.saturating_add(limit as u64).min(latest.snapshot.version());
+        let last_version =
+            after_version.saturating_add(limit as u64).min(latest.snapshot.version());
         if last_version <= after_version {
             return Ok(Vec::new());
         }
@@ -63,7 +65,8 @@ impl Branch {
         let (Some(newest), Some(oldest)) = (entries.first(), entries.last()) else {
             return Ok(Vec::new());
         };
-        let batches = self.read_batches(&range.intents, oldest.position - 1, newest.position).await?;
+        let batches =
+            self.read_batches(&range.intents, oldest.position - 1, newest.position).await?;
         let mut commits = Vec::with_capacity(entries.len());
         for (position, record) in batches.iter().flat_map(|batch| batch.list_records_after(0)) {
             if let Some(entry) = entries.pop_if(|entry| entry.position == position) {

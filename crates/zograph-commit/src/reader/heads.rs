@@ -37,7 +37,8 @@ impl HeadTracker {
     /// Records a head that the store has held.
     pub(crate) fn observe(&self, stored: Arc<StoredHead>) {
         self.latest.send_if_modified(|latest| {
-            let is_newer = latest.as_ref().is_none_or(|old| old.head.sequence < stored.head.sequence);
+            let is_newer =
+                latest.as_ref().is_none_or(|old| old.head.sequence < stored.head.sequence);
             if is_newer {
                 *latest = Some(stored);
             }
@@ -56,7 +57,10 @@ impl Branch {
     }
 
     /// Returns a head at least as new as the store's `max_age` ago.
-    pub(crate) async fn read_recent_head(&self, max_age: Duration) -> Result<Option<Arc<StoredHead>>> {
+    pub(crate) async fn read_recent_head(
+        &self,
+        max_age: Duration,
+    ) -> Result<Option<Arc<StoredHead>>> {
         if self.0.heads.last_read_start.lock().is_some_and(|start| start.elapsed() < max_age) {
             return Ok(self.0.heads.get_latest());
         }
@@ -66,7 +70,8 @@ impl Branch {
     /// Like [`read_head`](Self::read_head), but through the committer if there is one, because
     /// hundreds of servers reading one key would exceed the store's request limit.
     pub(crate) async fn read_shared_head(&self) -> Result<Option<Arc<StoredHead>>> {
-        let known = self.0.heads.get_latest().filter(|stored| self.can_call_committer(&stored.head));
+        let known =
+            self.0.heads.get_latest().filter(|stored| self.can_call_committer(&stored.head));
         let Some(known) = known else { return self.read_head().await };
         let create_read = || self.clone().fetch_head_from_committer(known);
         self.0.synchronizer.refresh(self.runtime(), self.get_read_spacing(), create_read).await?;
@@ -75,7 +80,11 @@ impl Branch {
 
     pub(crate) fn observe_head_object(&self, bytes: Bytes, etag: ETag) -> Result<()> {
         if self.0.heads.get_latest().is_none_or(|latest| latest.bytes != bytes) {
-            self.0.heads.observe(Arc::new(StoredHead::decode(self.name().head_key(), bytes, etag)?));
+            self.0.heads.observe(Arc::new(StoredHead::decode(
+                self.name().head_key(),
+                bytes,
+                etag,
+            )?));
         }
         Ok(())
     }

@@ -40,7 +40,9 @@ impl HistoryCache {
         let mut entries = self.0.lock();
         entries.push_front((owner, snapshot, byte_count));
         entries.truncate(MAX_CACHED_SNAPSHOTS);
-        while entries.len() > 1 && entries.iter().map(|entry| entry.2).sum::<u64>() > MAX_CACHED_BYTES {
+        while entries.len() > 1
+            && entries.iter().map(|entry| entry.2).sum::<u64>() > MAX_CACHED_BYTES
+        {
             entries.pop_back();
         }
     }
@@ -107,7 +109,11 @@ impl Branch {
 
     /// Finds the range of the log that reconstructs `version`, and the position of the pin that
     /// retains it if the bounds do not.
-    async fn locate_version(&self, latest: &Published, version: u64) -> Result<(LogRange, Option<u64>)> {
+    async fn locate_version(
+        &self,
+        latest: &Published,
+        version: u64,
+    ) -> Result<(LogRange, Option<u64>)> {
         self.check_version_exists(latest, version)?;
         if version >= latest.snapshot.control().bounds.min_version {
             return Ok((self.locate_range(latest, version + 1, 0).await?, None));
@@ -127,7 +133,11 @@ impl Branch {
         let checkpoint = latest.snapshot.control().checkpoint;
         if checkpoint.is_none_or(|end| (end.version, end.position) < (version, position)) {
             let intents = latest.head.head.intents.clone();
-            return Ok(LogRange { base: checkpoint, intents, last_position: latest.snapshot.position() });
+            return Ok(LogRange {
+                base: checkpoint,
+                intents,
+                last_position: latest.snapshot.position(),
+            });
         }
         let range = KeyRange { start: Segment::encode_key(version, position), end: None };
         let segment = latest.snapshot.scan_rows::<Segment>(SEGMENT_TREE, range, 1).await?.pop();
@@ -150,7 +160,8 @@ impl Branch {
             return Ok(());
         }
         let name = self.name().as_str();
-        let message = format!("branch {name:?} has no version {version}; its latest is {latest_version}");
+        let message =
+            format!("branch {name:?} has no version {version}; its latest is {latest_version}");
         Err(Error::new(ErrorCode::NotFound, message))
     }
 

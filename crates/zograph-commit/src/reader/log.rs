@@ -73,7 +73,10 @@ impl Branch {
         Ok(batches)
     }
 
-    pub(super) async fn load_checkpoint(&self, reference: Option<CheckpointRef>) -> Result<Snapshot> {
+    pub(super) async fn load_checkpoint(
+        &self,
+        reference: Option<CheckpointRef>,
+    ) -> Result<Snapshot> {
         let checkpoint = match reference {
             Some(reference) => self.read_checkpoint(reference).await?,
             None => Checkpoint::default(),

@@ -135,9 +135,13 @@ impl Branch {
         .await
     }
 
-    pub(super) async fn limit_read_time<T>(&self, read: impl Future<Output = Result<T>>) -> Result<T> {
+    pub(super) async fn limit_read_time<T>(
+        &self,
+        read: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
         timeout(REQUEST_TIMEOUT, read).await.unwrap_or_else(|_| {
-            let message = format!("cannot read branch {:?} from the store in time", self.name().as_str());
+            let message =
+                format!("cannot read branch {:?} from the store in time", self.name().as_str());
             Err(Error::new(ErrorCode::Unavailable, message))
         })
     }
@@ -194,7 +198,8 @@ impl Branch {
         let base = {
             let current = self.0.view.current.borrow();
             current.published.clone().filter(|published| {
-                current.appender == Appender::Follower || published.snapshot.position() > last_position
+                current.appender == Appender::Follower
+                    || published.snapshot.position() > last_position
             })
         };
         if let Some(base) = base {

@@ -64,7 +64,11 @@ impl Branch {
             return Reply::NotCommitter;
         }
         let fallback = async {
-            let _ = timeout(delivery.get_first_check_delay(), delivery.wait_for(Suspicion::Unreachable)).await;
+            let _ = timeout(
+                delivery.get_first_check_delay(),
+                delivery.wait_for(Suspicion::Unreachable),
+            )
+            .await;
             Box::pin(delivery.run_fallback()).await
         };
         tokio::select! {
@@ -97,7 +101,8 @@ impl Delivery<'_> {
     async fn send_to_peer(&self) -> Reply {
         let mut resend_delay = FIRST_RESEND_DELAY;
         loop {
-            let call = self.branch.call_committer(self.head, PeerRequest::Submit(self.attempt.clone()));
+            let call =
+                self.branch.call_committer(self.head, PeerRequest::Submit(self.attempt.clone()));
             match timeout(resend_delay, call).await {
                 Ok(Some(Ok(PeerResponse::Reply { reply, .. }))) => return reply,
                 Ok(None) => {
@@ -105,8 +110,10 @@ impl Delivery<'_> {
                     return pending().await;
                 }
                 Ok(Some(failure)) => {
-                    let is_gone =
-                        matches!(failure, Ok(PeerResponse::NotCommitter) | Err(TransportError::Refused));
+                    let is_gone = matches!(
+                        failure,
+                        Ok(PeerResponse::NotCommitter) | Err(TransportError::Refused)
+                    );
                     self.suspect(if is_gone { Suspicion::Gone } else { Suspicion::Unreachable });
                     sleep(resend_delay).await;
                 }
@@ -184,7 +191,8 @@ impl Delivery<'_> {
                 Some(Reply::Decided(Ok(Receipt { version, ..Receipt::default() })))
             }
             Some(ShortReply::InRecord { position }) => {
-                let batches = self.branch.read_batches(&head.intents, position - 1, position).await?;
+                let batches =
+                    self.branch.read_batches(&head.intents, position - 1, position).await?;
                 let records = batches.into_iter().flat_map(|batch| batch.records);
                 let mut replies = records.filter_map(|record| record.reply);
                 replies.find(|(id, _)| *id == self.attempt.id).map(|(_, reply)| reply)
@@ -197,7 +205,8 @@ impl Delivery<'_> {
         let branch = self.branch;
         let mut heads = branch.0.heads.subscribe();
         let epoch = self.attempt.epoch;
-        let end = heads.wait_for(|latest| latest.as_ref().is_some_and(|new| !new.head.is_held_by(epoch)));
+        let end =
+            heads.wait_for(|latest| latest.as_ref().is_some_and(|new| !new.head.is_held_by(epoch)));
         tokio::select! {
             biased;
             () = async { drop(end.await) } => {}
@@ -223,9 +232,11 @@ impl Delivery<'_> {
                 if suspicion >= Suspicion::Gone && progress.is_some_and(|(old, _)| old < sequence) {
                     branch.0.link.record_progress_after_refusal(epoch);
                 }
-                progress = progress.filter(|(old, _)| *old == sequence || suspicion == Suspicion::IgnoresInbox);
+                progress = progress
+                    .filter(|(old, _)| *old == sequence || suspicion == Suspicion::IgnoresInbox);
                 let (_, since) = *progress.get_or_insert((sequence, Instant::now()));
-                let remaining = (self.get_stall_timeout(suspicion) + stagger).saturating_sub(since.elapsed());
+                let remaining =
+                    (self.get_stall_timeout(suspicion) + stagger).saturating_sub(since.elapsed());
                 delay = delay.min(remaining);
                 if remaining.is_zero() {
                     self.take_over(stored).await;
@@ -241,7 +252,8 @@ impl Delivery<'_> {
         match suspicion {
             Suspicion::IgnoresInbox => Duration::ZERO,
             Suspicion::Gone if !has_outlived_refusal => Duration::ZERO,
-            _ => MIN_STALL_TIMEOUT.max(self.branch.store().get_median_put_latency() * STALL_PUT_COUNT),
+            _ => MIN_STALL_TIMEOUT
+                .max(self.branch.store().get_median_put_latency() * STALL_PUT_COUNT),
         }
     }
 
@@ -253,7 +265,9 @@ impl Delivery<'_> {
         } else if *self.suspicion.borrow() == Suspicion::None && link.begin_ping(epoch) {
             let (branch, head) = (self.branch.clone(), self.head.clone());
             let ping = async move {
-                let _ = timeout(FIRST_RESEND_DELAY, branch.call_committer(&head, PeerRequest::Ping)).await;
+                let _ =
+                    timeout(FIRST_RESEND_DELAY, branch.call_committer(&head, PeerRequest::Ping))
+                        .await;
             };
             self.branch.runtime().spawn(ping).detach();
         }

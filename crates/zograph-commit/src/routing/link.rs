@@ -45,7 +45,11 @@ impl Link {
         }
     }
 
-    pub(crate) fn record_response(&self, epoch: Epoch, response: &Result<PeerResponse, TransportError>) {
+    pub(crate) fn record_response(
+        &self,
+        epoch: Epoch,
+        response: &Result<PeerResponse, TransportError>,
+    ) {
         if let (Some(mut state), Ok(response)) = (self.lock_epoch(epoch), response) {
             state.silent_since = None;
             if let PeerResponse::Reply { generation, .. } = response {

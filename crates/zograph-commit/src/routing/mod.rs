@@ -40,7 +40,8 @@ impl Branch {
     /// Returns the outcome of `request`, a definite refusal, or `OutcomeUnknown`.
     pub(crate) async fn submit(&self, request: Request) -> Result<Receipt> {
         let request = Arc::new(request);
-        let permit = self.0.shedder.admit(&request).inspect_err(|_| self.count(Counter::Throttled))?;
+        let permit =
+            self.0.shedder.admit(&request).inspect_err(|_| self.count(Counter::Throttled))?;
         let mut may_have_effect = false;
         let mut last_error = None;
         let attempts = self.repeat_attempts(&request, &mut may_have_effect, &mut last_error);
@@ -85,7 +86,9 @@ impl Branch {
                 Err(error) => Err(error),
             };
             match outcome {
-                Err(error) if is_repeated && is_inconclusive(error.code) => *last_error = Some(error),
+                Err(error) if is_repeated && is_inconclusive(error.code) => {
+                    *last_error = Some(error)
+                }
                 outcome => return outcome,
             }
             sleep(compute_backoff(self.runtime(), failure_count, BASE_BACKOFF, MAX_BACKOFF)).await;

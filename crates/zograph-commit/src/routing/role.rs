@@ -41,7 +41,8 @@ impl RoleSlot {
     /// The local committer of `epoch`. It waits if this process is acquiring that epoch, because
     /// others may see the swap before its response arrives.
     pub(crate) async fn find_committer(&self, epoch: Epoch) -> Option<Arc<Committer>> {
-        let is_settled = |role: &LocalRole| !matches!(role, LocalRole::Acquiring(own) if *own == epoch);
+        let is_settled =
+            |role: &LocalRole| !matches!(role, LocalRole::Acquiring(own) if *own == epoch);
         let committer = self.0.subscribe().wait_for(is_settled).await.ok()?.get_committer();
         committer.filter(|committer| committer.get_epoch() == epoch)
     }

@@ -129,7 +129,8 @@ impl Branch {
             if let Some(stored) = latest.filter(|stored| stored.head.sequence >= head.sequence) {
                 return Ok((stored.head.epoch == head.epoch).then_some(stored));
             }
-            sleep(compute_backoff(self.runtime(), try_index, put_latency / 4, put_latency * 4)).await;
+            sleep(compute_backoff(self.runtime(), try_index, put_latency / 4, put_latency * 4))
+                .await;
         }
         let message = format!("the store does not apply swaps of {}", self.name().head_key());
         Err(Error::new(ErrorCode::Unavailable, message))
@@ -145,11 +146,13 @@ impl Branch {
             let position = head.state.position;
             let extensions = (intents.iter().filter(|intent| intent.time_ms >= oldest_time_ms))
                 .filter_map(|intent| Some((intent.find_extension(position)?, intent)));
-            let Some((last_position, intent)) = extensions.max_by_key(|extension| extension.0) else {
+            let Some((last_position, intent)) = extensions.max_by_key(|extension| extension.0)
+            else {
                 break;
             };
             let key = self.name().format_intent_key(intent.epoch, intent.number);
-            let Ok(batches) = decode_batches(self.runtime(), key, intent.batches.clone(), position).await
+            let Ok(batches) =
+                decode_batches(self.runtime(), key, intent.batches.clone(), position).await
             else {
                 break;
             };
@@ -165,13 +168,15 @@ impl Branch {
 
     /// Fetches the intents of `head`'s epoch that hold unpublished records.
     async fn probe_intents(&self, head: &Head) -> Vec<Intent> {
-        let probe_timeout = (self.store().get_median_get_latency() * 5).max(Duration::from_millis(50));
+        let probe_timeout =
+            (self.store().get_median_get_latency() * 5).max(Duration::from_millis(50));
         let mut intents = Vec::new();
         for window in 0..MAX_PROBE_WINDOWS {
             let first_number = head.next_intent_number + window * PROBE_WINDOW;
             let probes = (first_number..first_number + PROBE_WINDOW).map(|number| async move {
                 let key = self.name().format_intent_key(head.epoch, number);
-                let object = timeout(probe_timeout, self.store().get_once(&key)).await.ok()?.ok()?;
+                let object =
+                    timeout(probe_timeout, self.store().get_once(&key)).await.ok()?.ok()?;
                 let intent: Intent = decode_object(&key, &object.bytes).ok()?;
                 ((intent.epoch, intent.number) == (head.epoch, number)).then_some(intent)
             });
@@ -201,7 +206,8 @@ impl Branch {
             commits_finished = stored.head.state.version - replaced.head.state.version,
             "took over the committer role"
         );
-        let request = PeerRequest::Announce { bytes: stored.bytes.clone(), etag: stored.etag.clone() };
+        let request =
+            PeerRequest::Announce { bytes: stored.bytes.clone(), etag: stored.etag.clone() };
         let branch = self.clone();
         let announcement = async move {
             let _ = timeout(REQUEST_TIMEOUT, branch.call_committer(&replaced.head, request)).await;

@@ -48,7 +48,8 @@ impl Tree {
 
     /// The index of the first of the adjacent layers that are exactly `runs`.
     pub(crate) fn find_runs(&self, runs: &[RunId]) -> Option<usize> {
-        let is_match = |(layer, id): (&Layer, &RunId)| matches!(layer, Layer::Run(run) if run.id() == *id);
+        let is_match =
+            |(layer, id): (&Layer, &RunId)| matches!(layer, Layer::Run(run) if run.id() == *id);
         if runs.is_empty() {
             return None;
         }

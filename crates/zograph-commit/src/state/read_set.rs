@@ -9,7 +9,10 @@ use crate::format::{LogState, is_system_tree};
 
 enum Dependency {
     /// `key` indexes `ReadSet::keys`. With `existed`, only the key's existence matters.
-    Key { key: Range<usize>, existed: Option<bool> },
+    Key {
+        key: Range<usize>,
+        existed: Option<bool>,
+    },
     Range(KeyRange),
     Tree,
 }

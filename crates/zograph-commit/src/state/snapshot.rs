@@ -103,7 +103,9 @@ impl Snapshot {
     ) -> Result<BTreeMap<TreeId, Vec<Run>>> {
         let trees = self.flush_trees(namer, |tree| !is_system_tree(tree) && filter(tree)).await?;
         let trees = trees.into_iter().filter(|tree| !tree.runs.is_empty());
-        Ok(trees.map(|tree| (tree.id, tree.runs.into_iter().map(|entry| entry.run).collect())).collect())
+        Ok(trees
+            .map(|tree| (tree.id, tree.runs.into_iter().map(|entry| entry.run).collect()))
+            .collect())
     }
 
     pub(crate) async fn flush_trees(
@@ -191,15 +193,23 @@ impl Snapshot {
     }
 
     fn index_commit(&mut self, commit: CommitInfo) {
-        let CommitInfo { write_id, digest, request_nonce, author, message, details, result, .. } =
-            commit;
+        let CommitInfo {
+            write_id, digest, request_nonce, author, message, details, result, ..
+        } = commit;
         let LogState { position, version, time_ms, .. } = self.state;
         let mut insert_row = |tree, key, value| {
-            Layout::open_memtable(&mut self.layout, tree, &self.state)
-                .insert(key, Some(value), position);
+            Layout::open_memtable(&mut self.layout, tree, &self.state).insert(
+                key,
+                Some(value),
+                position,
+            );
         };
         let decision = WriteRecord::Committed { version, digest, request_nonce, result };
-        insert_row(WRITE_ID_TREE, Bytes::copy_from_slice(write_id.as_bytes()), encode_row(&decision));
+        insert_row(
+            WRITE_ID_TREE,
+            Bytes::copy_from_slice(write_id.as_bytes()),
+            encode_row(&decision),
+        );
         let entry = LogEntry { version, position, write_id, author, message, time_ms, details };
         insert_row(LOG_TREE, LogEntry::encode_key(version), encode_row(&entry));
     }

@@ -249,8 +249,12 @@ impl Transaction {
 
     pub(crate) fn finish(self) -> (Record, ReadSet) {
         let changes = self.writes.iter().map(|(&tree, rows)| Changes::encode(tree, rows.iter()));
-        let record =
-            Record { commit: self.commit, edits: self.edits, changes: changes.collect(), reply: None };
+        let record = Record {
+            commit: self.commit,
+            edits: self.edits,
+            changes: changes.collect(),
+            reply: None,
+        };
         (record, self.read_set.map(Mutex::into_inner).unwrap_or_default())
     }
 

@@ -33,12 +33,6 @@ impl Graph<'_> {
         self.modify_schema().put_table(table);
     }
 
-    /// Empties `tree`, the writes of this transaction included.
-    async fn clear_tree(&mut self, tree: TreeId) -> Result<()> {
-        self.transaction.replace_tree(tree, Vec::new());
-        Ok(())
-    }
-
     /// Replaces the whole schema. The caller makes the trees match it.
     pub fn replace_schema(&mut self, schema: &Schema) {
         if *self.schema != *schema {
@@ -53,7 +47,7 @@ impl Graph<'_> {
     }
 
     /// Drops a table with its rows and indexes. No edge table may refer to it.
-    pub async fn drop_table(&mut self, name: &str) -> Result<()> {
+    pub fn drop_table(&mut self, name: &str) -> Result<()> {
         let table = Arc::clone(self.schema.get_table(name)?);
         if let Some((edge_table, _)) = self.schema.list_incident_tables(table.id).first() {
             return Err(describe_violation(format!(
@@ -62,7 +56,7 @@ impl Graph<'_> {
             )));
         }
         for tree in table.list_trees() {
-            self.clear_tree(tree).await?;
+            self.transaction.replace_tree(tree, Vec::new());
         }
         self.record_table_change(name);
         self.modify_schema().remove_table(table.id);
@@ -208,10 +202,10 @@ impl Graph<'_> {
     }
 
     /// Drops an index and its entries.
-    pub async fn drop_index(&mut self, table_name: &str, name: &str) -> Result<()> {
+    pub fn drop_index(&mut self, table_name: &str, name: &str) -> Result<()> {
         let mut table = self.copy_table(table_name)?;
         let index = table.indexes.remove(table.get_index_position(name)?);
-        self.clear_tree(index.tree).await?;
+        self.transaction.replace_tree(index.tree, Vec::new());
         self.store_table(table);
         Ok(())
     }

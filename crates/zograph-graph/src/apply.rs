@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use zograph_commit::{Error, ErrorCode, Result};
+use zograph_commit::{Error, ErrorCode, Result, Transaction};
 
 use crate::{
     Graph, Mutation, MutationBatch, Precondition, Record, Schema, TableSchema, Value,
@@ -11,20 +11,26 @@ use crate::{
     errors::{add_context, conflict, invalid_request},
 };
 
+/// Fails with `conflict` if `expected_version` is given and the branch is at another version.
+pub fn check_expected_version(
+    expected_version: Option<u64>,
+    transaction: &Transaction,
+) -> Result<()> {
+    let Some(expected) = expected_version else { return Ok(()) };
+    match transaction.read_version() {
+        version if version == expected => Ok(()),
+        version => {
+            let message =
+                format!("the branch is at version {version}, not expected_version {expected}");
+            Err(conflict(message).with_details(serde_json::json!({ "version": version })))
+        }
+    }
+}
+
 impl Graph<'_> {
     /// Checks the guards of `batch`, then applies its mutations in order.
     pub(crate) async fn apply_batch(&mut self, batch: MutationBatch) -> Result<()> {
-        if let Some(expected_version) = batch.expected_version {
-            let version = self.transaction.read_version();
-            if version != expected_version {
-                let message = format!(
-                    "the branch is at version {version}, not expected_version {expected_version}"
-                );
-                return Err(
-                    conflict(message).with_details(serde_json::json!({ "version": version }))
-                );
-            }
-        }
+        check_expected_version(batch.expected_version, self.transaction)?;
         for (position, precondition) in batch.preconditions.into_iter().enumerate() {
             let result = self.check_precondition(precondition).await;
             result
@@ -123,7 +129,7 @@ impl Graph<'_> {
                 Box::pin(self.replace_edges(schema.get_table(&table)?, [from, to], rows)).await
             }
             Mutation::CreateTable(definition) => self.create_table(&definition).map(drop),
-            Mutation::DropTable { table } => Box::pin(self.drop_table(&table)).await,
+            Mutation::DropTable { table } => self.drop_table(&table),
             Mutation::RenameTable { table, new_name } => self.rename_table(&table, &new_name),
             Mutation::AddColumn { table, column } => {
                 Box::pin(self.add_column(&table, &column)).await

@@ -7,19 +7,32 @@ use zograph_commit::{Error, ErrorCode, Result};
 
 use crate::{Direction, Graph, TableId, TableSchema, describe_row_error, run_concurrently};
 
+/// The most violations of each kind that one check reports.
+const MAX_VIOLATION_COUNT: usize = 100;
+
 impl Graph<'_> {
-    /// Fails with `constraint_violation` if the writes since the last check leave a dangling edge.
-    pub async fn check_constraints(&mut self) -> Result<()> {
-        let edges = mem::take(&mut self.written_edges);
-        let nodes = mem::take(&mut self.deleted_nodes);
-        let (missing_endpoint, attached_node) = futures::try_join!(
-            self.find_missing_endpoint(&edges),
-            self.find_attached_node(&nodes)
-        )?;
-        missing_endpoint.or(attached_node).map_or(Ok(()), Err)
+    /// Makes the next constraint check cover the row `key`, which something else wrote or deleted.
+    pub fn recheck_row(&mut self, table: &TableSchema, key: Bytes) {
+        let rows = if table.is_edge() { &mut self.written_edges } else { &mut self.deleted_nodes };
+        rows.push((table.id, key));
     }
 
-    async fn find_missing_endpoint(&self, edges: &[(TableId, Bytes)]) -> Result<Option<Error>> {
+    /// Fails with `constraint_violation` if the writes since the last check leave a dangling edge.
+    pub async fn check_constraints(&mut self) -> Result<()> {
+        self.list_violations().await?.into_iter().next().map_or(Ok(()), Err)
+    }
+
+    /// Lists the first errors that [`Self::check_constraints`] would report.
+    pub async fn list_violations(&mut self) -> Result<Vec<Error>> {
+        let edges = mem::take(&mut self.written_edges);
+        let nodes = mem::take(&mut self.deleted_nodes);
+        let (mut violations, attached_nodes) =
+            futures::try_join!(self.list_dangling_edges(&edges), self.list_attached_nodes(&nodes))?;
+        violations.extend(attached_nodes);
+        Ok(violations)
+    }
+
+    async fn list_dangling_edges(&self, edges: &[(TableId, Bytes)]) -> Result<Vec<Error>> {
         // Each element is a node table, a node key, the edge's position and the endpoint's column.
         let mut endpoints = Vec::with_capacity(edges.len() * 2);
         let mut tables = Vec::<Option<&TableSchema>>::with_capacity(edges.len());
@@ -41,29 +54,31 @@ impl Graph<'_> {
             self.transaction.contains(node_table.get_tree(Direction::Outgoing), node_key)
         });
         let exists = run_concurrently(lookups).await?;
+        let mut violations = Vec::new();
         for (group, _) in groups.iter().zip(exists).filter(|(_, exists)| !exists) {
             for &(node_table, _, position, column) in *group {
                 let (Some(table), (_, key)) = (tables[position], &edges[position]) else {
                     continue;
                 };
                 // A later mutation may have deleted the edge again.
-                if self.contains_row(table, key).await? {
+                if violations.len() < MAX_VIOLATION_COUNT && self.contains_row(table, key).await? {
                     let reason = format!(
                         "has no `{}` node in table {:?}",
                         table.columns[column].name,
                         self.schema.get_table_by_id(node_table)?.name
                     );
                     let code = ErrorCode::ConstraintViolation;
-                    return Ok(Some(describe_row_error(code, table, key, &reason)));
+                    violations.push(describe_row_error(code, table, key, &reason));
                 }
             }
         }
-        Ok(None)
+        Ok(violations)
     }
 
-    async fn find_attached_node(&self, nodes: &[(TableId, Bytes)]) -> Result<Option<Error>> {
+    async fn list_attached_nodes(&self, nodes: &[(TableId, Bytes)]) -> Result<Vec<Error>> {
         let checks = (0..nodes.len()).map(|position| self.check_deleted_node(&nodes[position]));
-        Ok(run_concurrently(checks).await?.into_iter().flatten().next())
+        let violations = run_concurrently(checks).await?.into_iter().flatten();
+        Ok(violations.take(MAX_VIOLATION_COUNT).collect())
     }
 
     async fn check_deleted_node(&self, (id, key): &(TableId, Bytes)) -> Result<Option<Error>> {

@@ -211,8 +211,8 @@ impl<'a> Graph<'a> {
         self.replace_entry(table, key, previous.as_deref(), value)
     }
 
-    /// The one place that writes rows. `previous` matters only if the table has an index.
-    pub(crate) fn replace_entry(
+    /// Like [`Self::write_entry`], given the `previous` row, whose index entries it deletes.
+    pub fn replace_entry(
         &mut self,
         table: &TableSchema,
         key: Bytes,
@@ -224,10 +224,9 @@ impl<'a> Graph<'a> {
         }
         self.changed_row_count += 1;
         self.record_table_change(&table.name);
-        if table.is_edge() && value.is_some() {
-            self.written_edges.push((table.id, key.clone()));
-        } else if !table.is_edge() && value.is_none() {
-            self.deleted_nodes.push((table.id, key.clone()));
+        // Only a written edge or a deleted node can leave an edge dangling.
+        if table.is_edge() == value.is_some() {
+            self.recheck_row(table, key.clone());
         }
         table.visit_tree_writes(key, previous, value, |tree, key, value| match value {
             Some(value) => self.transaction.put(tree, key, value),

@@ -293,8 +293,8 @@ pub(crate) fn derive_id<T>(description: &str, accept: impl Fn(u64) -> Option<T>)
     }
 }
 
-/// Checks the name of a table, column or index.
-pub(crate) fn check_name(object_kind: &str, name: &str) -> Result<()> {
+/// Checks the name of a table, column, index or tag.
+pub fn check_name(object_kind: &str, name: &str) -> Result<()> {
     if name.len() > MAX_NAME_BYTES {
         let name = truncate_text(name);
         Err(limit_exceeded(format!("{object_kind} name {name:?} exceeds {MAX_NAME_BYTES} bytes")))

@@ -5,12 +5,10 @@
 use serde::{Deserialize, Serialize};
 use smart_default::SmartDefault;
 use utoipa::{IntoParams, ToSchema};
+pub use zograph_commit::MAIN_BRANCH;
 use zograph_graph::{
     ColumnDefinition, IndexState, Mutation, Precondition, Record, TableKind, Value,
 };
-
-/// The branch that every database has.
-pub const MAIN_BRANCH: &str = "main";
 
 /// Returns the default of every `branch` field.
 pub fn get_main_branch() -> String {

@@ -6,23 +6,19 @@
 
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
 use serde::{Serialize, de::DeserializeOwned};
-use zograph_commit::{Error, ErrorCode, Result};
+use zograph_commit::{Error, ErrorCode, Result, format::encode_row};
 
 const CHECKSUM_BYTES: usize = 8;
 
-fn compute_checksum(scope: &impl Serialize, position: &[u8]) -> Option<[u8; CHECKSUM_BYTES]> {
-    let hash = blake3::hash(&postcard::to_vec(&(scope, position)).ok()?);
-    hash.as_bytes().first_chunk().copied()
+fn compute_checksum(scope: &impl Serialize, position: &[u8]) -> [u8; CHECKSUM_BYTES] {
+    let hash = blake3::hash(&encode_row(&(scope, position)));
+    std::array::from_fn(|index| hash.as_bytes()[index])
 }
 
 /// Encodes `position` as a cursor that is valid only for the request identified by `scope`.
-pub(crate) fn encode_cursor(scope: &impl Serialize, position: &impl Serialize) -> Result<String> {
-    let encode = || {
-        let mut bytes = postcard::to_vec(position).ok()?;
-        bytes.extend(compute_checksum(scope, &bytes)?);
-        Some(BASE64_URL_SAFE_NO_PAD.encode(bytes))
-    };
-    encode().ok_or_else(|| Error::new(ErrorCode::InvalidRequest, "cannot encode the cursor"))
+pub(crate) fn encode_cursor(scope: &impl Serialize, position: &impl Serialize) -> String {
+    let position = encode_row(position);
+    BASE64_URL_SAFE_NO_PAD.encode([&position[..], &compute_checksum(scope, &position)].concat())
 }
 
 /// Decodes the request field `cursor`, which must come from [`encode_cursor`] with an equal `scope`.
@@ -34,7 +30,7 @@ pub(crate) fn decode_cursor<T: DeserializeOwned>(
     let decode = || {
         let bytes = BASE64_URL_SAFE_NO_PAD.decode(cursor).ok()?;
         let (position, checksum) = bytes.split_last_chunk()?;
-        (compute_checksum(scope, position)? == *checksum).then_some(())?;
+        (compute_checksum(scope, position) == *checksum).then_some(())?;
         postcard::from_bytes(position).ok()
     };
     decode().map(Some).ok_or_else(|| {

@@ -1,6 +1,6 @@
 //! Opening and closing a database.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use zograph_commit::{Branch, Node, NodeOptions, Result};
 use zograph_store::{Runtime, Store, StoreOptions};
@@ -13,8 +13,8 @@ use crate::PayloadEvaluator;
 #[derive(Clone)]
 pub struct Database {
     node: Node,
-    store: Store,
     author: Option<Arc<str>>,
+    pub(crate) job_wait_timeout: Option<Duration>,
 }
 
 impl Database {
@@ -34,14 +34,25 @@ impl Database {
     /// Returns a handle without any request to `store`. If the database may not exist yet, call
     /// [`Self::create_main`] before any other method.
     pub fn new(store: Store, options: NodeOptions) -> Self {
-        let node = Node::new(store.clone(), Arc::new(PayloadEvaluator), options);
-        Self { node, store, author: None }
+        Self::from_node(Node::new(store, Arc::new(PayloadEvaluator), options))
+    }
+
+    /// Like [`Self::new`], on a node whose evaluator is [`PayloadEvaluator`].
+    pub fn from_node(node: Node) -> Self {
+        Self { node, author: None, job_wait_timeout: None }
     }
 
     /// Returns a handle whose writes name `author` in the log.
     #[must_use]
     pub fn with_author(&self, author: impl Into<Arc<str>>) -> Self {
-        Self { node: self.node.clone(), store: self.store.clone(), author: Some(author.into()) }
+        Self { author: Some(author.into()), ..self.clone() }
+    }
+
+    /// Returns a handle whose merges and reverts continue in the background after `timeout`, and
+    /// then fail with `write_in_progress` and the ID of their job.
+    #[must_use]
+    pub fn with_job_wait_timeout(self, timeout: Duration) -> Self {
+        Self { job_wait_timeout: Some(timeout), ..self }
     }
 
     /// Returns the author of this handle's writes.
@@ -56,7 +67,7 @@ impl Database {
 
     /// Returns the object store.
     pub fn store(&self) -> &Store {
-        &self.store
+        self.node.store()
     }
 
     /// Gives up this process's committer roles, so that other processes need not wait for a

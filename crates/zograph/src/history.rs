@@ -1,7 +1,10 @@
 //! The commit log.
 
 use serde::{Deserialize, Serialize};
-use zograph_commit::{Error, ErrorCode, LogEntry, Result, Transaction};
+use zograph_commit::{
+    Error, ErrorCode, LogEntry, Result, Transaction,
+    format::{decode_row, encode_row},
+};
 
 use crate::{
     CommitInfo, CommitKind, Database, LogRequest, LogResponse,
@@ -14,6 +17,12 @@ use crate::{
 pub(crate) struct Revision {
     pub(crate) branch: String,
     pub(crate) version: u64,
+}
+
+impl std::fmt::Display for Revision {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "{}@{}", self.branch, self.version)
+    }
 }
 
 /// What the log records about a commit besides its write ID, author, message and time.
@@ -32,23 +41,15 @@ impl CommitDetails {
     }
 
     /// Stores these details in the log entry of `transaction`.
-    pub(crate) fn attach(&self, transaction: &mut Transaction) -> Result<()> {
-        let mut encoded = Vec::with_capacity(64);
-        postcard::to_extend(self, &mut encoded).map_err(|error| {
-            Error::new(ErrorCode::InvalidRequest, format!("cannot encode the log entry: {error}"))
-        })?;
-        transaction.set_log_details(encoded.into());
-        Ok(())
+    pub(crate) fn attach(&self, transaction: &mut Transaction) {
+        transaction.set_log_details(encode_row(self));
     }
 
-    pub(crate) fn decode(entry: &LogEntry) -> Result<Self> {
-        if entry.details.is_empty() {
-            return Ok(Self::default());
-        }
-        postcard::from_bytes(&entry.details).map_err(|error| {
-            let message =
-                format!("cannot decode the log entry of version {}: {error}", entry.version);
-            Error::new(ErrorCode::Damaged, message)
+    fn decode(entry: &LogEntry) -> Result<Self> {
+        Ok(if entry.details.is_empty() {
+            Self::default()
+        } else {
+            decode_row("log entry", &entry.details)?
         })
     }
 }
@@ -96,7 +97,7 @@ impl Database {
         let scope = ("log", &request.branch, request.ancestors);
         let mut next = decode_cursor::<Revision>(&scope, request.cursor.as_deref())?;
         if next.is_none() {
-            let version = self.get_live_snapshot(&request.branch, None).await?.version();
+            let version = self.get_branch(&request.branch)?.get_snapshot(None).await?.version();
             next = Some(Revision { branch: request.branch.clone(), version });
         }
         let mut commits = Vec::new();
@@ -114,18 +115,19 @@ impl Database {
                 }
             }
         }
-        let next_cursor = next.map(|next| encode_cursor(&scope, &next)).transpose()?;
+        let next_cursor = next.map(|next| encode_cursor(&scope, &next));
         Ok(LogResponse { commits, next_cursor })
     }
 
-    /// Returns the snapshot of a version, or the latest, at which the branch `name` exists.
-    pub(crate) async fn get_live_snapshot(
-        &self,
-        name: &str,
-        version: Option<u64>,
-    ) -> Result<zograph_commit::Snapshot> {
-        let snapshot = self.get_branch(name)?.get_snapshot(version).await?;
-        crate::read::require_live(&snapshot, name)?;
-        Ok(snapshot)
+    /// Returns the log entry of one version.
+    pub(crate) async fn read_commit_info(&self, branch: &str, version: u64) -> Result<CommitInfo> {
+        let entry = self.get_branch(branch)?.read_log(Some(version + 1), 1).await?.pop();
+        let entry = entry.ok_or_else(|| {
+            Error::new(
+                ErrorCode::Damaged,
+                format!("the log of branch {branch:?} lacks version {version}"),
+            )
+        })?;
+        describe_commit(branch, entry)
     }
 }

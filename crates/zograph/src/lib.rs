@@ -1,10 +1,48 @@
 //! A versioned, branchable graph database whose only durable state is in an object store.
+//!
+//! [`Database`] has one method for each HTTP endpoint, and its request and response types are the
+//! JSON bodies of that endpoint.
+//!
+//! ```
+//! # #[tokio::main] async fn main() -> Result<(), Box<dyn std::error::Error>> {
+//! # let directory = tempfile::tempdir()?;
+//! # let store_url = directory.path().to_str().unwrap();
+//! use serde_json::{from_value, json};
+//!
+//! let database = zograph::Database::open(store_url).await?;
+//! let request = json!({"write_id": "w1", "mutations": [
+//!     {"op": "create_table", "table": "File", "kind": "node", "primary_key": "path",
+//!      "columns": [{"name": "path", "type": "string"}]},
+//!     {"op": "insert", "table": "File", "row": {"path": "a.py"}},
+//! ]});
+//! database.commit(from_value(request)?).await?;
+//!
+//! let request = json!({"requests": [{"op": "scan", "table": "File"}]});
+//! let response = database.read(from_value(request)?).await?;
+//! assert_eq!(response.results[0].rows[0].get("path"), Some(&"a.py".into()));
+//! database.close().await;
+//! # Ok(()) }
+//! ```
 
 mod api;
+pub mod branches;
+mod cursor;
+mod database;
+mod history;
+pub mod limits;
+pub mod load;
+pub mod maintenance;
+mod payload;
+pub mod query;
+mod read;
+mod write;
 
 pub use api::*;
-pub use zograph_commit::{Error, ErrorCode, Result};
+pub use database::Database;
+pub use payload::PayloadEvaluator;
+pub use zograph_commit::{Error, ErrorCode, NodeOptions, Result};
 pub use zograph_graph::{
     ColumnDefinition, ColumnType, IndexState, Mutation, Precondition, Record, ScalarType,
     TableDefinition, TableKind, Value,
 };
+pub use zograph_store::{Runtime, Store, StoreOptions};

@@ -3,7 +3,7 @@
 use async_trait::async_trait;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use zograph_commit::{Error, ErrorCode, Evaluator, Result, Transaction};
+use zograph_commit::{Error, ErrorCode, Evaluator, Result, Transaction, format::encode_row};
 
 use crate::{CommitKind, branches, history::CommitDetails, load, maintenance, query};
 
@@ -22,12 +22,8 @@ impl PayloadKind {
         [Self::Mutations, Self::Query, Self::Load, Self::Branches, Self::Maintenance];
 
     /// Encodes `body` as a payload of this kind.
-    pub(crate) fn encode_payload(self, body: &impl Serialize) -> Result<Bytes> {
-        let mut payload = vec![self as u8];
-        postcard::to_extend(body, &mut payload).map_err(|error| {
-            Error::new(ErrorCode::InvalidRequest, format!("cannot encode the request: {error}"))
-        })?;
-        Ok(payload.into())
+    pub(crate) fn encode_payload(self, body: &impl Serialize) -> Bytes {
+        encode_row(&(self as u8, body))
     }
 }
 
@@ -51,7 +47,7 @@ impl Evaluator for PayloadEvaluator {
         match kind {
             Some(PayloadKind::Mutations) => {
                 let tables = zograph_graph::evaluate_batch(&payload[1..], transaction).await?;
-                CommitDetails::new(CommitKind::Commit, tables).attach(transaction)?;
+                CommitDetails::new(CommitKind::Commit, tables).attach(transaction);
                 Ok(Bytes::new())
             }
             Some(PayloadKind::Query) => {

@@ -47,15 +47,6 @@ pub(crate) fn estimate_row_bytes(row: &[Value]) -> usize {
     row.iter().map(|value| 56 + estimate(value)).sum()
 }
 
-/// Fails unless the branch `name` exists at the version of `snapshot`.
-pub(crate) fn require_live(snapshot: &Snapshot, name: &str) -> Result<()> {
-    if snapshot.is_live() {
-        return Ok(());
-    }
-    let message = format!("branch {name:?} does not exist at version {}", snapshot.version());
-    Err(Error::new(ErrorCode::NotFound, message))
-}
-
 /// The state that the operations of one read share.
 struct Reader<'a> {
     request: &'a ReadRequest,
@@ -104,7 +95,7 @@ impl Reader<'_> {
         while let Some(entry) = scanner.next().await? {
             if rows.len() == limit || page_bytes >= max_page_bytes {
                 let scope = operation.get_cursor_scope(&self.request.branch);
-                let cursor = encode_cursor(&scope, &(self.snapshot.version(), last_key))?;
+                let cursor = encode_cursor(&scope, &(self.snapshot.version(), last_key));
                 return Ok(ReadResult { rows, next_cursor: Some(cursor) });
             }
             let value = entry.value.unwrap_or_default();
@@ -167,7 +158,6 @@ impl Database {
         }
         let (request, positions) = (&request, &positions);
         let read_snapshot = |snapshot: Snapshot| async move {
-            require_live(&snapshot, &request.branch)?;
             let schema = Schema::read_snapshot(&snapshot).await?;
             let response_bytes = AtomicUsize::new(0);
             let reader = Reader { request, snapshot: &snapshot, schema: &schema, response_bytes };
@@ -185,7 +175,6 @@ impl Database {
     pub async fn list_tables(&self, request: TablesRequest) -> Result<TablesResponse> {
         let branch = self.get_branch(&request.branch)?;
         let snapshot = branch.get_exact_snapshot(request.version).await?;
-        require_live(&snapshot, &request.branch)?;
         let schema = Schema::read_snapshot(&snapshot).await?;
         let mut tables = Vec::new();
         for table in schema.list_tables() {

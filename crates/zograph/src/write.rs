@@ -1,7 +1,7 @@
 //! Commits, and the path that every kind of write takes to the committer.
 
 use bytes::Bytes;
-use zograph_commit::{Error, ErrorCode, JobId, Result, Write};
+use zograph_commit::{BranchName, Error, ErrorCode, JobId, MAX_WRITE_ID_BYTES, Result, Write};
 use zograph_graph::MutationBatch;
 
 use crate::{
@@ -22,11 +22,33 @@ pub(crate) struct WriteOptions {
     pub(crate) creates_branch: bool,
 }
 
+impl WriteOptions {
+    /// Returns the write ID, which must have been given or generated.
+    pub(crate) fn get_write_id(&self) -> &str {
+        self.write_id.as_deref().unwrap_or_default()
+    }
+
+    /// Refuses a malformed branch name or write ID before a write's preparation has any effect.
+    pub(crate) fn validate(&self) -> Result<()> {
+        BranchName::new(&self.branch)?;
+        match self.get_write_id().len() {
+            1..=MAX_WRITE_ID_BYTES => Ok(()),
+            length => {
+                let code =
+                    if length == 0 { ErrorCode::InvalidRequest } else { ErrorCode::LimitExceeded };
+                Err(Error::new(
+                    code,
+                    format!("write_id has {length} bytes, not 1 to {MAX_WRITE_ID_BYTES}"),
+                ))
+            }
+        }
+    }
+}
+
 /// Hashes the canonical encoding of a request, which must start with its [`PayloadKind`].
 pub(crate) fn compute_digest(request: &[u8]) -> [u8; 16] {
-    let mut digest = [0; 16];
-    digest.copy_from_slice(&blake3::hash(request).as_bytes()[..16]);
-    digest
+    let hash = blake3::hash(request);
+    std::array::from_fn(|index| hash.as_bytes()[index])
 }
 
 impl CommitRequest {
@@ -72,7 +94,7 @@ impl Database {
         options: WriteOptions,
         payload: Bytes,
     ) -> Result<(WriteResponse, Bytes)> {
-        if payload.len() > MAX_PAYLOAD_BYTES {
+        if payload.len() > MAX_PAYLOAD_BYTES && options.job.is_none() {
             let message = format!(
                 "the encoded write has {} bytes; the limit is {MAX_PAYLOAD_BYTES}",
                 payload.len()

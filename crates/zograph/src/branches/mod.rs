@@ -1,9 +1,120 @@
 //! Branches, tags, diffs and merges.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `lineage`, `state` | Ancestry, merge bases and origins |
+//! | `adoption`, `lifecycle` | Forks, deletions and restores, which copy no row |
+//! | `candidates`, `diff`, `feed`, `row_history` | What changed between two states |
+//! | `merge` | Three-way merges and reverts |
 
+mod adoption;
+mod api;
+mod candidates;
+mod diff;
+mod feed;
+mod lifecycle;
+mod lineage;
+mod merge;
+mod row_history;
+mod state;
+mod tags;
+
+pub use api::*;
 use bytes::Bytes;
-use zograph_commit::{Error, ErrorCode, Result, Transaction};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use zograph_commit::{Error, ErrorCode, Result, Transaction, format::decode_row};
+
+use crate::{
+    Database, WriteResponse,
+    payload::{PayloadKind, decode_payload},
+    write::{WriteOptions, compute_digest},
+};
+
+/// The keys that a diff or a merge looks up concurrently.
+const PAGE_KEY_COUNT: usize = 512;
+
+/// A write of this module, as the committer receives it.
+#[derive(Serialize, Deserialize)]
+enum Payload {
+    /// Creates `main`, or with a fork any other branch.
+    Create {
+        branch: String,
+        fork: Option<lifecycle::Fork>,
+    },
+    Delete {
+        expected_version: Option<u64>,
+    },
+    Restore {
+        adoption: adoption::Adoption,
+        expected_version: Option<u64>,
+    },
+    Merge(Box<merge::MergePlan>),
+    /// Fails, unless its write ID is already decided.
+    Refuse(Error),
+}
 
 /// Evaluates a payload of this module, given without its first byte.
-pub(crate) async fn evaluate(_payload: Bytes, _transaction: &mut Transaction) -> Result<Bytes> {
-    Err(Error::new(ErrorCode::InvalidRequest, "this release has no branches payloads"))
+pub(crate) async fn evaluate(payload: Bytes, transaction: &mut Transaction) -> Result<Bytes> {
+    match decode_payload(&payload)? {
+        Payload::Create { branch, fork } => lifecycle::create_branch(&branch, fork, transaction)?,
+        Payload::Delete { expected_version } => {
+            lifecycle::delete_branch(expected_version, transaction)?;
+        }
+        Payload::Restore { adoption, expected_version } => {
+            lifecycle::restore_version(adoption, expected_version, transaction).await?;
+        }
+        Payload::Merge(plan) => return plan.evaluate(transaction).await,
+        Payload::Refuse(error) => return Err(error),
+    }
+    Ok(Bytes::new())
+}
+
+fn decode_stored<T: DeserializeOwned>(subject: &str, bytes: &[u8]) -> Result<T> {
+    Ok(decode_row(subject, bytes)?)
+}
+
+/// Returns whether no attempt that ended in `error` can still commit.
+fn is_refusal(error: &Error) -> bool {
+    error.code != ErrorCode::OutcomeUnknown
+}
+
+impl Database {
+    /// Returns the options of a write. `request` is its name and every field but the other three.
+    fn prepare_write(
+        &self,
+        branch: &str,
+        write_id: Option<String>,
+        message: Option<String>,
+        request: &impl Serialize,
+    ) -> WriteOptions {
+        WriteOptions {
+            branch: branch.to_owned(),
+            write_id: write_id.or_else(|| Some(self.generate_write_id())),
+            message,
+            digest: compute_digest(&PayloadKind::Branches.encode_payload(request)),
+            ..WriteOptions::default()
+        }
+    }
+
+    async fn submit_payload(
+        &self,
+        options: &WriteOptions,
+        payload: &Payload,
+    ) -> Result<(WriteResponse, Bytes)> {
+        self.submit_write(options.clone(), PayloadKind::Branches.encode_payload(payload)).await
+    }
+
+    /// Answers a write whose preparation failed with `error`. If an earlier request committed its
+    /// ID, that commit may be the very cause, and the answer is a replay.
+    async fn replay_or_refuse(
+        &self,
+        options: &WriteOptions,
+        error: Error,
+    ) -> Result<(WriteResponse, Bytes)> {
+        match self.get_branch(&options.branch)?.find_write(options.get_write_id()).await {
+            Ok(Some(_)) => self.submit_payload(options, &Payload::Refuse(error)).await,
+            Err(lookup_error) if lookup_error.code != ErrorCode::NotFound => Err(lookup_error),
+            _ => Err(error),
+        }
+    }
 }

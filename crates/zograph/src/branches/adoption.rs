@@ -1,0 +1,131 @@
+//! Taking over the files of another state, and the pins that protect them.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use zograph_commit::{ErrorCode, Pin, PinHolder, Result, Snapshot, Transaction};
+use zograph_graph::{Schema, TableId};
+use zograph_table::{FileNamer, Run, TreeId};
+
+use super::{
+    is_refusal,
+    lineage::{DIVERGENCE_TREE, LINEAGE_TREE, Origin},
+    state::State,
+};
+use crate::{Database, history::Revision, write::WriteOptions};
+
+/// The runs of every tree of one state.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Adoption {
+    pub(super) revision: Revision,
+    pub(super) trees: BTreeMap<TreeId, Vec<Run>>,
+    tables: Vec<TableId>,
+    /// In the names of the files that hold the rows which the state had only in memory.
+    file_sequence: u64,
+    /// The state's position, if the retention of its own branch protects it rather than a pin.
+    pub(super) position: Option<u64>,
+}
+
+impl Adoption {
+    /// Lists the runs of `state`, an exact snapshot, with or without its ancestry.
+    pub(super) async fn prepare(
+        state: &State,
+        namer: &FileNamer,
+        has_ancestry: bool,
+    ) -> Result<Self> {
+        let is_adopted = |tree| tree != DIVERGENCE_TREE && (has_ancestry || tree != LINEAGE_TREE);
+        Ok(Self {
+            revision: state.revision.clone(),
+            trees: state.snapshot.flush_to_runs(namer, is_adopted).await?,
+            tables: state.schema.list_tables().iter().map(|table| table.id).collect(),
+            file_sequence: namer.sequence,
+            position: None,
+        })
+    }
+
+    /// Forgets that the tables which `schema` lacks come from this state.
+    pub(super) fn retain_tables(&mut self, schema: &Schema) {
+        self.tables.retain(|id| schema.find_table_by_id(*id).is_some());
+    }
+
+    /// Replaces the trees of `transaction`, except the lineage and those for which `is_equal` is
+    /// true. The commit then takes exactly the next version.
+    pub(super) fn install(
+        mut self,
+        transaction: &mut Transaction,
+        is_equal: impl Fn(&Snapshot, TreeId) -> bool,
+    ) -> Result<Origin> {
+        transaction.require_files(self.file_sequence, self.position)?;
+        for tree in
+            transaction.snapshot().list_trees().into_iter().filter(|tree| *tree != LINEAGE_TREE)
+        {
+            self.trees.entry(tree).or_default();
+        }
+        for (tree, runs) in self.trees {
+            if tree == DIVERGENCE_TREE || !is_equal(transaction.snapshot(), tree) {
+                transaction.replace_tree(tree, runs);
+            }
+        }
+        let adopted_version = transaction.read_version() + 1;
+        Ok(Origin { revision: self.revision, adopted_version, tables: self.tables })
+    }
+}
+
+/// A pin that one attempt of a write holds on its source.
+pub(super) struct SourcePin {
+    pin: Pin,
+    /// The exact snapshot whose files the pin protects.
+    pub(super) state: State,
+}
+
+impl Database {
+    /// Pins `version` of `source`, or the latest, for the write `holder`.
+    pub(super) async fn pin_source(
+        &self,
+        source: &str,
+        version: Option<u64>,
+        holder: &WriteOptions,
+    ) -> Result<SourcePin> {
+        let id = format!("branch/{}", self.generate_write_id());
+        let holder = PinHolder::Branch {
+            name: holder.branch.clone(),
+            write_id: holder.get_write_id().to_owned(),
+        };
+        let pinned = self.get_branch(source)?.create_pin(&id, version, None, holder).await;
+        let (pin, snapshot) = pinned.map_err(|mut error| {
+            // Whatever became of the pin, the write itself was not sent.
+            if !is_refusal(&error) {
+                error.code = ErrorCode::Unavailable;
+            }
+            error
+        })?;
+        Ok(SourcePin { pin, state: State::from_snapshot(source, snapshot).await? })
+    }
+
+    /// Releases the pin of an attempt whose `outcome` shows that it made no commit.
+    pub(super) async fn release_unused_pin<T>(
+        &self,
+        pin: &SourcePin,
+        outcome: &Result<(crate::WriteResponse, T)>,
+    ) {
+        let is_unused = outcome.as_ref().map_or_else(is_refusal, |(response, _)| response.replayed);
+        if is_unused && let Ok(branch) = self.get_branch(&pin.state.revision.branch) {
+            // After a failure the collector releases the pin.
+            _ = branch.release_pin(&pin.pin).await;
+        }
+    }
+
+    /// Returns whether `version` of `source` is the latest version that `holder` has forked or
+    /// merged, while both branches exist. Their next merge needs it as its base.
+    pub async fn is_merge_base(&self, source: &str, version: u64, holder: &str) -> Result<bool> {
+        match futures::try_join!(self.open_state(source, None), self.open_state(holder, None)) {
+            Ok((source, holder)) => {
+                let (incarnation, _) = source.lineage.to_ancestor(&source.revision);
+                let ancestor = incarnation.read_ancestor(&holder.snapshot).await?;
+                Ok(ancestor.is_some_and(|ancestor| ancestor.version == version))
+            }
+            Err(error) if error.code == ErrorCode::NotFound => Ok(false),
+            Err(error) => Err(error),
+        }
+    }
+}

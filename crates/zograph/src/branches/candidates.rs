@@ -1,0 +1,243 @@
+//! Finds the keys at which two states may differ, at the cost of the changes between them.
+//!
+//! Every stored row carries the version that wrote it, and a scan skips the runs and blocks that
+//! hold only older rows. Two states of different branches are connected through their origins.
+
+use bytes::Bytes;
+use zograph_commit::{ErrorCode, Result, Snapshot};
+use zograph_graph::{Direction, TableId};
+use zograph_table::{Entry, KeyRange, Layer, ScanOptions, Scanner, TreeId};
+
+use super::{
+    lineage::{DIVERGENCE_TREE, encode_divergence_key},
+    state::State,
+};
+use crate::Database;
+
+/// The longest chain of origins that is followed. Past it, states are compared by their layers.
+const MAX_ORIGIN_DEPTH: usize = 64;
+
+impl State {
+    /// Identifies a range of versions within which row versions tell what changed.
+    fn get_segment(&self) -> (&str, u64) {
+        let origin = self.lineage.origin.as_ref();
+        (&self.revision.branch, origin.map_or(0, |origin| origin.adopted_version))
+    }
+}
+
+/// The way from one state to another.
+pub(super) struct ChangePath {
+    /// Each end, followed by its origins, up to two states of one segment if there are such.
+    chains: [Vec<State>; 2],
+}
+
+impl Database {
+    pub(super) async fn find_change_path(&self, old: &State, new: &State) -> Result<ChangePath> {
+        let mut chains = [vec![old.clone()], vec![new.clone()]];
+        let mut is_open = [true; 2];
+        for side in [1, 0].into_iter().cycle().take(2 * MAX_ORIGIN_DEPTH) {
+            let meeting = chains[0].iter().enumerate().find_map(|(old_depth, state)| {
+                let is_same = |other: &State| other.get_segment() == state.get_segment();
+                Some([old_depth, chains[1].iter().position(is_same)?])
+            });
+            if let Some(depths) = meeting {
+                chains.iter_mut().zip(depths).for_each(|(chain, depth)| chain.truncate(depth + 1));
+                break;
+            }
+            let origin = chains[side].last().and_then(|state| state.lineage.origin.as_ref());
+            match origin.filter(|_| is_open[side]) {
+                Some(origin) => match self.open_revision(&origin.revision).await {
+                    Ok(state) => chains[side].push(state),
+                    Err(error) if error.code == ErrorCode::VersionExpired => is_open[side] = false,
+                    Err(error) => return Err(error),
+                },
+                None if is_open[1 - side] => is_open[side] = false,
+                None => break,
+            }
+        }
+        Ok(ChangePath { chains })
+    }
+}
+
+impl ChangePath {
+    pub(super) fn get_ends(&self) -> [&State; 2] {
+        self.chains.each_ref().map(|chain| &chain[0])
+    }
+
+    /// Returns a superset of the keys after `after` at which the ends differ in `table`.
+    pub(super) fn scan_candidates(&self, table: TableId, after: Option<&[u8]>) -> KeyScanner {
+        let range = after.map_or_else(KeyRange::all, |key| KeyRange::all().after(key));
+        self.scan_by_version(table, &range).unwrap_or_else(|| self.scan_by_layer(table, &range))
+    }
+
+    /// Returns `None` if row versions do not reveal every change.
+    fn scan_by_version(&self, table: TableId, range: &KeyRange) -> Option<KeyScanner> {
+        let (old, new) = (self.chains[0].last()?, self.chains[1].last()?);
+        let has_table = self.chains.iter().flatten().all(|state| state.find_table(table).is_some());
+        if !has_table || old.get_segment() != new.get_segment() {
+            return None;
+        }
+        let tree = table.get_tree(Direction::Outgoing);
+        let mut keys = KeyScanner::default();
+        for chain in &self.chains {
+            for state in &chain[..chain.len() - 1] {
+                let origin = state.lineage.origin.as_ref()?;
+                origin.tables.contains(&table).then_some(())?;
+                keys.add_changes(&state.snapshot, tree, range, origin.adopted_version)?;
+                let prefix = encode_divergence_key(table, &[]);
+                let start = encode_divergence_key(table, &range.start);
+                let range = KeyRange { start, ..KeyRange::with_prefix(&prefix) };
+                let scanner = state.snapshot.scan(DIVERGENCE_TREE, range, ScanOptions::default());
+                keys.add_scanner(scanner, prefix.len());
+            }
+        }
+        let (older, newer) =
+            if old.revision.version < new.revision.version { (old, new) } else { (new, old) };
+        keys.add_changes(&newer.snapshot, tree, range, older.revision.version)?;
+        Some(keys)
+    }
+
+    /// Compares the layers above the runs that both ends share.
+    fn scan_by_layer(&self, table: TableId, range: &KeyRange) -> KeyScanner {
+        let tree = table.get_tree(Direction::Outgoing);
+        let snapshots = self.get_ends().map(|state| &state.snapshot);
+        let [old, new] = snapshots.map(|snapshot| snapshot.get_layers(tree));
+        let is_shared = |pair: &(&Layer, &Layer)| matches!(pair, (Layer::Run(old), Layer::Run(new)) if old.id() == new.id());
+        let shared_count = old.iter().rev().zip(new.iter().rev()).take_while(is_shared).count();
+        let mut keys = KeyScanner { skips_equal_entries: true, ..KeyScanner::default() };
+        for (snapshot, layers) in snapshots.into_iter().zip([old, new]) {
+            let layers = &layers[..layers.len() - shared_count];
+            let options = ScanOptions { include_tombstones: true, ..ScanOptions::default() };
+            let scanner =
+                snapshot.tables().scan(layers, range.clone(), snapshot.version(), options);
+            keys.add_scanner(scanner, 0);
+        }
+        keys
+    }
+}
+
+struct KeySource {
+    scanner: Scanner,
+    prefix_length: usize,
+    /// The next entry, without its key prefix.
+    head: Option<Entry>,
+    is_finished: bool,
+}
+
+impl KeySource {
+    async fn fill_head(&mut self) -> Result<()> {
+        if self.head.is_none() && !self.is_finished {
+            let entry = self.scanner.next().await?;
+            self.is_finished = entry.is_none();
+            self.head =
+                entry.map(|entry| Entry { key: entry.key.slice(self.prefix_length..), ..entry });
+        }
+        Ok(())
+    }
+}
+
+/// The sorted union of the keys of several scans.
+#[derive(Default)]
+pub(super) struct KeyScanner {
+    sources: Vec<KeySource>,
+    /// Sorted keys that are returned in place of any scan's.
+    listed_keys: std::vec::IntoIter<Bytes>,
+    /// Omits the keys that all scans have with one value.
+    skips_equal_entries: bool,
+    is_started: bool,
+}
+
+/// The keys of one step of a [`KeyScanner`].
+pub(super) struct KeyPage {
+    /// May be empty.
+    pub(super) keys: Vec<Bytes>,
+    /// The last key that was examined.
+    pub(super) last_key: Bytes,
+    pub(super) examined_count: usize,
+}
+
+impl KeyScanner {
+    /// Returns the union of `scanners`.
+    pub(super) fn unite(scanners: impl IntoIterator<Item = Self>) -> Self {
+        let mut scanners: Vec<_> = scanners.into_iter().collect();
+        if scanners.len() == 1 {
+            return scanners.remove(0);
+        }
+        Self {
+            sources: scanners.into_iter().flat_map(|keys| keys.sources).collect(),
+            ..Self::default()
+        }
+    }
+
+    /// Returns `keys`, which are sorted.
+    pub(super) fn from_keys(keys: impl Iterator<Item = Bytes>) -> Self {
+        Self { listed_keys: keys.collect::<Vec<_>>().into_iter(), ..Self::default() }
+    }
+
+    /// Returns every key of `table` in `snapshot`.
+    pub(super) fn scan_table(snapshot: &Snapshot, table: TableId) -> Self {
+        let tree = table.get_tree(Direction::Outgoing);
+        let mut keys = Self::default();
+        keys.add_scanner(snapshot.scan(tree, KeyRange::all(), ScanOptions::default()), 0);
+        keys
+    }
+
+    pub(super) fn add_scanner(&mut self, scanner: Scanner, prefix_length: usize) {
+        self.sources.push(KeySource { scanner, prefix_length, head: None, is_finished: false });
+    }
+
+    /// Adds the keys written after `version`. Returns `None` if some may have left no entry.
+    pub(super) fn add_changes(
+        &mut self,
+        snapshot: &Snapshot,
+        tree: TreeId,
+        range: &KeyRange,
+        version: u64,
+    ) -> Option<()> {
+        if snapshot.get_tree_version(tree) > version {
+            (snapshot.get_purged_version(tree) <= version).then_some(())?;
+            let options = ScanOptions {
+                include_tombstones: true,
+                changed_after: Some(version),
+                ..ScanOptions::default()
+            };
+            self.add_scanner(snapshot.scan(tree, range.clone(), options), 0);
+        }
+        Some(())
+    }
+
+    /// Examines up to `limit` keys. Returns `None` at the end.
+    pub(super) async fn read_page(&mut self, limit: usize) -> Result<Option<KeyPage>> {
+        let keys: Vec<_> = self.listed_keys.by_ref().take(limit).collect();
+        if let Some(last_key) = keys.last().cloned() {
+            return Ok(Some(KeyPage { examined_count: keys.len(), keys, last_key }));
+        }
+        if !self.is_started {
+            futures::future::try_join_all(self.sources.iter_mut().map(KeySource::fill_head))
+                .await?;
+            self.is_started = true;
+        }
+        let (mut keys, mut last_key, mut examined_count) = (Vec::new(), None, 0);
+        let mut values = Vec::with_capacity(self.sources.len());
+        while examined_count < limit {
+            for source in &mut self.sources {
+                source.fill_head().await?;
+            }
+            let heads = self.sources.iter().filter_map(|source| source.head.as_ref());
+            let Some(key) = heads.map(|entry| &entry.key).min().cloned() else { break };
+            values.clear();
+            for source in &mut self.sources {
+                values
+                    .extend(source.head.take_if(|entry| entry.key == key).map(|entry| entry.value));
+            }
+            let is_equal = values.len() == self.sources.len()
+                && values.iter().all(|value| *value == values[0]);
+            if !(self.skips_equal_entries && is_equal) {
+                keys.push(key.clone());
+            }
+            last_key = Some(key);
+            examined_count += 1;
+        }
+        Ok(last_key.map(|last_key| KeyPage { keys, last_key, examined_count }))
+    }
+}

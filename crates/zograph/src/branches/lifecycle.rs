@@ -1,0 +1,226 @@
+//! Creating, listing, deleting and restoring branches. None of these copies a row.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use zograph_commit::{Error, ErrorCode, Result, Transaction};
+use zograph_graph::{Schema, check_expected_version};
+
+use super::{
+    BranchInfo, CreateBranchRequest, DeleteBranchRequest, ListBranchesRequest,
+    ListBranchesResponse, Payload, RestoreRequest,
+    adoption::Adoption,
+    lineage::{AncestorUpdate, Lineage},
+    state::State,
+};
+use crate::{
+    CommitKind, Database, MAIN_BRANCH, WriteResponse,
+    cursor::{decode_cursor, encode_cursor},
+    history::CommitDetails,
+    limits::{DEFAULT_LIST_PAGE_LENGTH, resolve_page_length},
+    write::WriteOptions,
+};
+
+/// Racing creators of a database use this ID, so that exactly one commits.
+const MAIN_WRITE_ID: &str = "zograph:create-main";
+/// Each listed branch costs a read of its head, so a larger `limit` gives a shorter page.
+const MAX_BRANCH_PAGE_LENGTH: usize = 5_000;
+
+/// The source of a new branch.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Fork {
+    adoption: Adoption,
+    foreign_commit_count: u64,
+    source: AncestorUpdate,
+}
+
+pub(super) fn create_branch(
+    name: &str,
+    fork: Option<Fork>,
+    transaction: &mut Transaction,
+) -> Result<()> {
+    let mut lineage =
+        Lineage { created_version: transaction.read_version() + 1, ..Lineage::default() };
+    if transaction.snapshot().is_live() {
+        return Err(Error::new(ErrorCode::Conflict, format!("branch {name:?} already exists")));
+    }
+    transaction.set_live(true);
+    let mut details = CommitDetails::new(CommitKind::CreateBranch, Vec::new());
+    if let Some(Fork { adoption, foreign_commit_count, source }) = fork {
+        details.source = Some(adoption.revision.clone());
+        lineage.foreign_commit_count = foreign_commit_count;
+        lineage.origin = Some(adoption.install(transaction, |_, _| false)?);
+        source.write(transaction, &mut lineage);
+    }
+    lineage.write(transaction);
+    details.attach(transaction);
+    Ok(())
+}
+
+pub(super) fn delete_branch(
+    expected_version: Option<u64>,
+    transaction: &mut Transaction,
+) -> Result<()> {
+    check_expected_version(expected_version, transaction)?;
+    transaction.set_live(false);
+    CommitDetails::new(CommitKind::DeleteBranch, Vec::new()).attach(transaction);
+    Ok(())
+}
+
+pub(super) async fn restore_version(
+    adoption: Adoption,
+    expected_version: Option<u64>,
+    transaction: &mut Transaction,
+) -> Result<()> {
+    check_expected_version(expected_version, transaction)?;
+    let source = adoption.revision.clone();
+    let (mut lineage, old_schema) =
+        futures::try_join!(Lineage::read(transaction), Schema::read(transaction))?;
+    // Leaving an unchanged tree alone keeps the guards and the jobs that depend on it valid.
+    let is_unchanged = |snapshot: &zograph_commit::Snapshot, tree| {
+        snapshot.get_tree_version(tree) <= source.version
+    };
+    lineage.origin = Some(adoption.install(transaction, is_unchanged)?);
+    lineage.write(transaction);
+    let schema = Schema::read(transaction).await?;
+    let mut tables = BTreeSet::new();
+    for table in old_schema.list_tables().iter().chain(schema.list_tables()) {
+        let is_redefined = old_schema.find_table(&table.name) != schema.find_table(&table.name);
+        if is_redefined || !is_unchanged(transaction.snapshot(), table.get_primary_tree()) {
+            tables.insert(table.name.clone());
+        }
+    }
+    let details = CommitDetails::new(CommitKind::Restore, tables.into_iter().collect());
+    CommitDetails { source: Some(source), ..details }.attach(transaction);
+    Ok(())
+}
+
+impl Database {
+    /// Creates the branch `main` as version 1, unless it exists, which one request shows.
+    pub async fn create_main(&self) -> Result<()> {
+        let head = self.get_branch(MAIN_BRANCH)?.read_head().await?;
+        if head.is_some_and(|stored| stored.head.state.control.is_live) {
+            return Ok(());
+        }
+        let options =
+            self.prepare_write(MAIN_BRANCH, Some(MAIN_WRITE_ID.to_owned()), None, &"create main");
+        let options = WriteOptions { creates_branch: true, ..options };
+        let payload = Payload::Create { branch: MAIN_BRANCH.to_owned(), fork: None };
+        self.submit_payload(&options, &payload).await.map(drop)
+    }
+
+    /// Creates a branch that shares the files of its source. The number of store requests depends
+    /// on neither the data nor the number of tables or branches.
+    pub async fn create_branch(&self, request: CreateBranchRequest) -> Result<WriteResponse> {
+        let CreateBranchRequest { branch, source, source_version, source_tag, write_id, message } =
+            request;
+        let identity = ("create", &source, source_version, &source_tag);
+        let options = WriteOptions {
+            creates_branch: true,
+            ..self.prepare_write(&branch, write_id, message, &identity)
+        };
+        options.validate()?;
+        let handle = self.get_branch(&branch)?;
+        let pin_source = async {
+            let version =
+                self.resolve_version(&source, source_version, source_tag.as_deref()).await?;
+            self.pin_source(&source, version, &options).await
+        };
+        let (pin, namer) = match futures::try_join!(pin_source, handle.create_namer()) {
+            Ok(prepared) => prepared,
+            Err(error) => return Ok(self.replay_or_refuse(&options, error).await?.0),
+        };
+        let create = async {
+            let State { revision, lineage, .. } = &pin.state;
+            let (incarnation, ancestor) = lineage.to_ancestor(revision);
+            let fork = Fork {
+                adoption: Adoption::prepare(&pin.state, &namer, true).await?,
+                foreign_commit_count: lineage.foreign_commit_count,
+                source: AncestorUpdate { incarnation, expected: None, ancestor },
+            };
+            self.submit_payload(&options, &Payload::Create { branch, fork: Some(fork) }).await
+        };
+        let outcome = create.await;
+        self.release_unused_pin(&pin, &outcome).await;
+        Ok(outcome?.0)
+    }
+
+    /// Deletes a branch other than `main`. Its name can be used again, and its versions continue.
+    pub async fn delete_branch(&self, request: DeleteBranchRequest) -> Result<WriteResponse> {
+        let DeleteBranchRequest { branch, expected_version, write_id, message } = request;
+        if branch == MAIN_BRANCH {
+            return Err(Error::new(ErrorCode::InvalidRequest, "branch \"main\" cannot be deleted"));
+        }
+        let options = self.prepare_write(&branch, write_id, message, &("delete", expected_version));
+        Ok(self.submit_payload(&options, &Payload::Delete { expected_version }).await?.0)
+    }
+
+    /// Returns a page of the branches that exist.
+    pub async fn list_branches(
+        &self,
+        request: ListBranchesRequest,
+    ) -> Result<ListBranchesResponse> {
+        let limit = resolve_page_length(request.limit, DEFAULT_LIST_PAGE_LENGTH)?
+            .min(MAX_BRANCH_PAGE_LENGTH);
+        let after = decode_cursor::<String>(&"branches", request.cursor.as_deref())?;
+        let mut branches = self.node().list_branches(after.as_deref(), limit + 1).await?;
+        let mut next_cursor = None;
+        if branches.len() > limit {
+            branches.truncate(limit);
+            next_cursor = Some(encode_cursor(&"branches", &branches[limit - 1].name));
+        }
+        let describe = |branch: zograph_commit::BranchInfo| BranchInfo {
+            name: branch.name,
+            version: branch.version,
+        };
+        Ok(ListBranchesResponse {
+            branches: branches.into_iter().map(describe).collect(),
+            next_cursor,
+        })
+    }
+
+    /// Commits the tables and rows of an earlier version of a branch as its next version.
+    pub async fn restore_version(&self, request: RestoreRequest) -> Result<WriteResponse> {
+        let RestoreRequest { branch, version, tag, expected_version, write_id, message } = request;
+        let options = self.prepare_write(
+            &branch,
+            write_id,
+            message,
+            &("restore", version, &tag, expected_version),
+        );
+        options.validate()?;
+        let prepare = async {
+            let version = self.resolve_version(&branch, version, tag.as_deref()).await?;
+            let version = version
+                .ok_or_else(|| Error::new(ErrorCode::InvalidRequest, "give `version` or `tag`"))?;
+            self.prepare_restore(&options, version).await
+        };
+        let outcome = match prepare.await {
+            Ok(adoption) => {
+                self.submit_payload(&options, &Payload::Restore { adoption, expected_version })
+                    .await
+            }
+            Err(error) => self.replay_or_refuse(&options, error).await,
+        };
+        Ok(outcome?.0)
+    }
+
+    async fn prepare_restore(&self, options: &WriteOptions, version: u64) -> Result<Adoption> {
+        let branch = self.get_branch(&options.branch)?;
+        let (namer, (_, latest), snapshot) = futures::try_join!(
+            branch.create_namer(),
+            branch.read_state(),
+            branch.get_exact_snapshot(Some(version))
+        )?;
+        let position = snapshot.position();
+        // Only a tag or a pin retains this version, and it could be released before the commit.
+        if position < latest.control().bounds.min_position {
+            let pin = self.pin_source(&options.branch, Some(version), options).await?;
+            return Adoption::prepare(&pin.state, &namer, false).await;
+        }
+        let state = State::from_snapshot(&options.branch, snapshot).await?;
+        let mut adoption = Adoption::prepare(&state, &namer, false).await?;
+        adoption.position = Some(position);
+        Ok(adoption)
+    }
+}

@@ -1,0 +1,201 @@
+//! The ancestry of a branch, stored in one of its trees so that every version has its own.
+//!
+//! An *incarnation* is a branch name from one creation to the next deletion. Its history is
+//! linear, so the ancestors of a state are a version vector: for each incarnation, the latest
+//! version that is an ancestor.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use zograph_commit::{Result, Snapshot, Transaction, format::encode_row};
+use zograph_graph::TableId;
+use zograph_table::{KeyRange, ScanOptions, TreeId};
+
+use super::decode_stored;
+use crate::history::Revision;
+
+/// Holds the [`Lineage`] and one row for each foreign incarnation of the [`Ancestry`].
+pub(super) const LINEAGE_TREE: TreeId = TreeId(17);
+/// Holds, by table ID and key, the rows that an adopting merge reapplied over its origin.
+pub(super) const DIVERGENCE_TREE: TreeId = TreeId(18);
+
+const LINEAGE_KEY: &[u8] = b"lineage";
+const ANCESTOR_PREFIX: &[u8] = b"ancestor/";
+
+/// Returns the key of the row `key` of `table` in [`DIVERGENCE_TREE`].
+pub(super) fn encode_divergence_key(table: TableId, key: &[u8]) -> Bytes {
+    [&table.0.to_be_bytes(), key].concat().into()
+}
+
+/// The summary of a branch's descent.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Lineage {
+    /// The version that created this incarnation.
+    pub(super) created_version: u64,
+    /// The number of ancestor commits in other incarnations.
+    pub(super) foreign_commit_count: u64,
+    /// `None` for a `main` that was never restored.
+    pub(super) origin: Option<Origin>,
+}
+
+/// The state whose files a fork, an adopting merge or a restore last took over.
+///
+/// In `tables`, a later state differs from `revision` only in the rows written after
+/// `adopted_version` and those in [`DIVERGENCE_TREE`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Origin {
+    pub(super) revision: Revision,
+    pub(super) adopted_version: u64,
+    pub(super) tables: Vec<TableId>,
+}
+
+impl Lineage {
+    fn decode(stored: Option<Bytes>) -> Result<Self> {
+        stored.map_or_else(|| Ok(Self::default()), |stored| decode_stored("lineage", &stored))
+    }
+
+    pub(super) async fn read(transaction: &Transaction) -> Result<Self> {
+        Self::decode(transaction.get(LINEAGE_TREE, LINEAGE_KEY).await?)
+    }
+
+    pub(super) async fn read_snapshot(snapshot: &Snapshot) -> Result<Self> {
+        Self::decode(snapshot.get(LINEAGE_TREE, LINEAGE_KEY).await?.and_then(|cell| cell.value))
+    }
+
+    pub(super) fn write(&self, transaction: &mut Transaction) {
+        transaction.put(LINEAGE_TREE, Bytes::from_static(LINEAGE_KEY), encode_row(self));
+    }
+
+    /// Returns `revision`, a state with this lineage, as an element of an [`Ancestry`].
+    pub(super) fn to_ancestor(&self, revision: &Revision) -> (Incarnation, Ancestor) {
+        let created_version = self.created_version;
+        let incarnation = Incarnation { branch: revision.branch.clone(), created_version };
+        let commit_count = self.foreign_commit_count + incarnation.count_commits(revision.version);
+        (incarnation, Ancestor { version: revision.version, commit_count })
+    }
+}
+
+/// A branch name from one creation to the next deletion.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct Incarnation {
+    pub(super) branch: String,
+    created_version: u64,
+}
+
+impl Incarnation {
+    /// Counts this incarnation's commits up to `version`.
+    fn count_commits(&self, version: u64) -> u64 {
+        (version + 1).saturating_sub(self.created_version)
+    }
+
+    fn encode_key(&self) -> Bytes {
+        [ANCESTOR_PREFIX, &encode_row(self)].concat().into()
+    }
+
+    /// Returns the latest version of this incarnation from which `snapshot` descends.
+    pub(super) async fn read_ancestor(&self, snapshot: &Snapshot) -> Result<Option<Ancestor>> {
+        let stored =
+            snapshot.get(LINEAGE_TREE, &self.encode_key()).await?.and_then(|cell| cell.value);
+        stored.map(|stored| decode_stored("ancestor", &stored)).transpose()
+    }
+}
+
+/// One version of an incarnation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct Ancestor {
+    pub(super) version: u64,
+    /// The number of that version's ancestors, itself included.
+    pub(super) commit_count: u64,
+}
+
+/// One element of a version vector that a fork or a merge raises.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct AncestorUpdate {
+    pub(super) incarnation: Incarnation,
+    /// The element that the merge base was computed from.
+    pub(super) expected: Option<Ancestor>,
+    pub(super) ancestor: Ancestor,
+}
+
+impl AncestorUpdate {
+    /// Applies the update, or returns false if another merge has raised the element meanwhile.
+    pub(super) async fn apply(
+        &self,
+        transaction: &mut Transaction,
+        lineage: &mut Lineage,
+    ) -> Result<bool> {
+        let stored = transaction.get(LINEAGE_TREE, &self.incarnation.encode_key()).await?;
+        if stored.map(|stored| decode_stored("ancestor", &stored)).transpose()? != self.expected {
+            return Ok(false);
+        }
+        self.write(transaction, lineage);
+        Ok(true)
+    }
+
+    /// Applies the update without checking `expected`.
+    pub(super) fn write(&self, transaction: &mut Transaction, lineage: &mut Lineage) {
+        let count_commits = |ancestor: Ancestor| self.incarnation.count_commits(ancestor.version);
+        lineage.foreign_commit_count +=
+            count_commits(self.ancestor) - self.expected.map_or(0, count_commits);
+        transaction.put(LINEAGE_TREE, self.incarnation.encode_key(), encode_row(&self.ancestor));
+    }
+}
+
+/// A set of commits that includes all their ancestors.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Ancestry(BTreeMap<Incarnation, Ancestor>);
+
+impl Ancestry {
+    /// Reads the ancestors of a state, given that state itself as `own`.
+    pub(super) async fn read(snapshot: &Snapshot, own: (Incarnation, Ancestor)) -> Result<Self> {
+        let range = KeyRange::with_prefix(ANCESTOR_PREFIX);
+        let mut scanner = snapshot.scan(LINEAGE_TREE, range, ScanOptions::default());
+        let mut ancestors = BTreeMap::from([own]);
+        while let Some(entry) = scanner.next().await? {
+            let incarnation = decode_stored("ancestor", &entry.key[ANCESTOR_PREFIX.len()..])?;
+            let ancestor = decode_stored("ancestor", &entry.value.unwrap_or_default())?;
+            ancestors.entry(incarnation).or_insert(ancestor);
+        }
+        Ok(Self(ancestors))
+    }
+
+    /// Returns the commits in both sets.
+    pub(super) fn intersect(&self, other: &Self) -> Self {
+        let find_common = |(incarnation, ancestor): (&Incarnation, &Ancestor)| {
+            Some((incarnation.clone(), *ancestor.min(other.0.get(incarnation)?)))
+        };
+        Self(self.0.iter().filter_map(find_common).collect())
+    }
+
+    /// Lists the updates that add the commits of `other` to this set.
+    pub(super) fn list_updates(&self, other: &Self) -> Vec<AncestorUpdate> {
+        let find_update = |(incarnation, &ancestor): (&Incarnation, &Ancestor)| {
+            let expected = self.0.get(incarnation).copied();
+            let incarnation = (Some(ancestor) > expected).then(|| incarnation.clone())?;
+            Some(AncestorUpdate { incarnation, expected, ancestor })
+        };
+        other.0.iter().filter_map(find_update).collect()
+    }
+
+    /// Adds the commits of `other`.
+    pub(super) fn extend(&mut self, other: &Self) {
+        let updates = self.list_updates(other);
+        self.0.extend(updates.into_iter().map(|update| (update.incarnation, update.ancestor)));
+    }
+
+    /// Returns the commit with the most ancestors among those that `covered` lacks, and whether
+    /// its ancestors are this whole set. No other such commit descends from it.
+    pub(super) fn find_latest(&self, covered: &Self) -> Option<(Revision, bool)> {
+        let uncovered =
+            self.0.iter().filter(|(key, ancestor)| Some(*ancestor) > covered.0.get(key));
+        let (incarnation, latest) = uncovered.max_by_key(|(_, ancestor)| ancestor.commit_count)?;
+        let commit_count: u64 = self
+            .0
+            .iter()
+            .map(|(incarnation, ancestor)| incarnation.count_commits(ancestor.version))
+            .sum();
+        let revision = Revision { branch: incarnation.branch.clone(), version: latest.version };
+        Some((revision, latest.commit_count == commit_count))
+    }
+}

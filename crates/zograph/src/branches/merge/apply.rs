@@ -1,0 +1,308 @@
+//! The plan of a merge, and its evaluation in the committer.
+//!
+//! The plan holds the base and the applied side of each changed row, and the committer merges them
+//! with the rows that the target has at that moment. So concurrent commits do not invalidate it.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use zograph_commit::{Error, ErrorCode, Result, Snapshot, Transaction};
+use zograph_graph::{Direction, Graph, Schema, TableId, TableSchema, run_concurrently};
+use zograph_table::{KeyRange, Layer, Run, TreeId};
+
+use super::{
+    changes::{Change, TablePlan},
+    conflicts::Conflicts,
+};
+use crate::{
+    CommitKind,
+    branches::{
+        OnConflict, PAGE_KEY_COUNT,
+        adoption::Adoption,
+        candidates::KeyScanner,
+        decode_stored,
+        lineage::{AncestorUpdate, DIVERGENCE_TREE, Lineage, encode_divergence_key},
+    },
+    history::{CommitDetails, Revision},
+};
+
+/// The output of a merge job.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct MergedRuns {
+    /// The merged rows and index entries. The runs of one tree have disjoint keys.
+    pub(super) trees: BTreeMap<TreeId, Vec<Run>>,
+    /// Every [`Change`] that the job merged, by [`encode_divergence_key`].
+    pub(super) changes: Vec<Run>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(in crate::branches) struct MergePlan {
+    pub(super) kind: CommitKind,
+    /// The state that the log names as the source.
+    pub(super) source: Revision,
+    pub(super) on_conflict: OnConflict,
+    /// The target's version up to which `runs` and the rewritten tables account for its commits.
+    pub(super) checked_version: u64,
+    pub(super) created_version: u64,
+    pub(super) target_schema: Arc<Schema>,
+    pub(super) schema: Arc<Schema>,
+    pub(super) ancestor_updates: Vec<AncestorUpdate>,
+    /// The source's files, if they replace the target's.
+    pub(super) adoption: Option<Adoption>,
+    pub(super) tables: Vec<TablePlan>,
+    pub(super) runs: Option<MergedRuns>,
+    /// What planning has found so far.
+    pub(super) outcome: MergeOutcome,
+}
+
+/// The evaluator's result, in JSON, which is also the result of a job.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct MergeOutcome {
+    pub(super) tables: Vec<String>,
+    #[serde(rename = "resolved_conflict_count")]
+    pub(super) resolved_count: u64,
+}
+
+impl MergeOutcome {
+    pub(super) fn encode(&self) -> Bytes {
+        serde_json::to_vec(self).unwrap_or_default().into()
+    }
+}
+
+/// Rows that the target wrote after `checked_version`.
+pub(super) type ConcurrentRows = Vec<(TableId, Vec<Bytes>)>;
+
+const STALE_MARKER: &str = "is_stale_plan";
+
+/// Creates the error after which the client plans again.
+pub(super) fn describe_stale_plan(cause: &str) -> Error {
+    Error::new(ErrorCode::Conflict, format!("{cause} during the merge; send it again"))
+        .with_details(serde_json::json!({ STALE_MARKER: true }))
+}
+
+pub(super) fn is_stale_plan(error: &Error) -> bool {
+    error.code == ErrorCode::Conflict && error.get_details()[STALE_MARKER] == true
+}
+
+impl MergePlan {
+    pub(in crate::branches) async fn evaluate(
+        mut self,
+        transaction: &mut Transaction,
+    ) -> Result<Bytes> {
+        let mut lineage = self.check_target(transaction).await?;
+        for update in &self.ancestor_updates {
+            if !update.apply(transaction, &mut lineage).await? {
+                return Err(describe_stale_plan("another merge changed the merge base"));
+            }
+        }
+        let mut concurrent_rows = Vec::new();
+        if let Some(adoption) = self.adoption.take() {
+            if transaction.read_version() != self.checked_version {
+                return Err(describe_stale_plan("the target changed"));
+            }
+            lineage.origin = Some(adoption.install(transaction, |_, _| false)?);
+            self.record_divergence(transaction);
+        } else {
+            concurrent_rows = self.list_concurrent_rows(transaction).await?;
+            self.add_concurrent_changes(transaction.snapshot(), &concurrent_rows).await?;
+        }
+        lineage.write(transaction);
+        let outcome = self.apply_changes(transaction, &concurrent_rows).await?;
+        let details = CommitDetails::new(self.kind, outcome.tables.clone());
+        CommitDetails { source: Some(self.source), ..details }.attach(transaction);
+        Ok(outcome.encode())
+    }
+
+    /// Checks what the plan assumes about the target, and returns its lineage.
+    pub(super) async fn check_target(&self, transaction: &Transaction) -> Result<Lineage> {
+        let (lineage, schema) =
+            futures::try_join!(Lineage::read(transaction), Schema::read(transaction))?;
+        if lineage.created_version != self.created_version {
+            return Err(describe_stale_plan("the target was created again"));
+        }
+        if schema != self.target_schema {
+            return Err(describe_stale_plan("the target's schema changed"));
+        }
+        // A change to a table that the merge drops is a conflict, unless the source wins those.
+        for table in schema.list_tables().iter().filter(|_| self.on_conflict != OnConflict::Source)
+        {
+            if self.schema.find_table_by_id(table.id).is_none() {
+                transaction.watch_tree(table.get_primary_tree());
+                if transaction.snapshot().get_tree_version(table.get_primary_tree())
+                    > self.checked_version
+                {
+                    return Err(describe_stale_plan(&format!("table {:?} changed", table.name)));
+                }
+            }
+        }
+        Ok(lineage)
+    }
+
+    fn record_divergence(&self, transaction: &mut Transaction) {
+        for run in self.runs.iter().flat_map(|runs| &runs.changes) {
+            transaction.add_run(DIVERGENCE_TREE, run.clone());
+        }
+        for plan in &self.tables {
+            for key in plan.changes.keys() {
+                let key = encode_divergence_key(plan.get_table().id, key);
+                transaction.put(DIVERGENCE_TREE, key, Bytes::new());
+            }
+        }
+    }
+
+    /// Returns whether concurrent writes to `table` matter beyond the keys of the plan's changes.
+    fn depends_on_table(&self, table: &TableSchema) -> bool {
+        let is_endpoint = |edges: &TableSchema, nodes: &TableSchema| {
+            edges.endpoints.is_some_and(|ends| ends.from == nodes.id || ends.to == nodes.id)
+        };
+        self.tables.iter().any(|plan| match plan.get_table() {
+            merged if merged.id == table.id => plan.is_rewrite || self.runs.is_some(),
+            merged => {
+                self.runs.is_some() && (is_endpoint(merged, table) || is_endpoint(table, merged))
+            }
+        })
+    }
+
+    /// Lists the rows written since `checked_version` that the plan may not account for.
+    pub(super) async fn list_concurrent_rows(
+        &self,
+        transaction: &Transaction,
+    ) -> Result<ConcurrentRows> {
+        let mut rows = Vec::new();
+        for table in self.schema.list_tables() {
+            if self.target_schema.find_table_by_id(table.id).is_none()
+                || !self.depends_on_table(table)
+            {
+                continue;
+            }
+            let tree = table.get_primary_tree();
+            transaction.watch_tree(tree);
+            let (mut scanner, mut keys) = (KeyScanner::default(), Vec::new());
+            scanner
+                .add_changes(transaction.snapshot(), tree, &KeyRange::all(), self.checked_version)
+                .ok_or_else(|| {
+                    describe_stale_plan(&format!("table {:?} was replaced", table.name))
+                })?;
+            while let Some(page) = scanner.read_page(PAGE_KEY_COUNT).await? {
+                keys.extend(page.keys);
+            }
+            rows.push((table.id, keys));
+        }
+        Ok(rows)
+    }
+
+    /// Adds those of `rows` that have to be merged again to the changes of their tables.
+    pub(super) async fn add_concurrent_changes(
+        &mut self,
+        snapshot: &Snapshot,
+        rows: &ConcurrentRows,
+    ) -> Result<()> {
+        let runs = self.runs.iter().flat_map(|runs| &runs.changes);
+        let layers: &Vec<_> = &runs.cloned().map(Layer::Run).collect();
+        for (id, keys) in rows {
+            let Some(plan) = self.tables.iter_mut().find(|plan| plan.get_table().id == *id) else {
+                continue;
+            };
+            let find_change = |position: usize| async move {
+                let key = encode_divergence_key(*id, &keys[position]);
+                let stored = snapshot
+                    .tables()
+                    .get(layers, &key, u64::MAX)
+                    .await?
+                    .and_then(|cell| cell.value);
+                stored.map(|stored| decode_stored::<Change>("merge change", &stored)).transpose()
+            };
+            let changes = run_concurrently((0..keys.len()).map(find_change)).await?;
+            for (key, change) in keys.iter().zip(changes) {
+                if let Some(change) = change.or(plan.is_rewrite.then_some(Change::ABSENT)) {
+                    plan.changes.entry(key.clone()).or_insert(change);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives `graph`, which holds the kept side, the result's schema and the job's runs.
+    pub(super) fn install_tables(&self, graph: &mut Graph<'_>) {
+        let kept_schema = Arc::clone(graph.schema());
+        for table in kept_schema.list_tables() {
+            let mut trees = self
+                .schema
+                .find_table_by_id(table.id)
+                .map_or(Vec::new(), |table| table.list_trees());
+            if self.tables.iter().any(|plan| plan.is_rewrite && plan.get_table().id == table.id) {
+                trees.truncate(1 + usize::from(table.is_edge()));
+            }
+            for tree in table.list_trees().into_iter().filter(|tree| !trees.contains(tree)) {
+                graph.transaction_mut().replace_tree(tree, Vec::new());
+            }
+        }
+        graph.replace_schema(&self.schema);
+        for (tree, runs) in self.runs.iter().flat_map(|runs| &runs.trees) {
+            runs.iter().for_each(|run| graph.transaction_mut().add_run(*tree, run.clone()));
+        }
+    }
+
+    /// Reads the row of every change, in the order of `tables` and their keys.
+    async fn read_rows(&self, transaction: &Transaction) -> Result<Vec<Option<Bytes>>> {
+        let mut reads = Vec::new();
+        for plan in &self.tables {
+            let tree = plan.get_table().id.get_tree(Direction::Outgoing);
+            reads.extend(plan.changes.keys().map(|key| (tree, key)));
+        }
+        run_concurrently(
+            (0..reads.len()).map(|position| transaction.get(reads[position].0, reads[position].1)),
+        )
+        .await
+    }
+
+    /// Turns `transaction`, which holds the kept side, into the result, and checks its constraints.
+    pub(super) async fn apply_changes(
+        &self,
+        transaction: &mut Transaction,
+        concurrent_rows: &ConcurrentRows,
+    ) -> Result<MergeOutcome> {
+        let kept_rows = self.read_rows(transaction).await?;
+        let mut graph = Graph::open(transaction).await?;
+        self.install_tables(&mut graph);
+        let mut job_rows = Vec::new();
+        if self.runs.is_some() {
+            job_rows = self.read_rows(graph.transaction()).await?;
+        }
+        let (mut kept_rows, mut job_rows) = (kept_rows.into_iter(), job_rows.into_iter());
+        let mut conflicts = Conflicts::new(self.on_conflict);
+        conflicts.resolved_count = self.outcome.resolved_count;
+        for plan in &self.tables {
+            let table = plan.get_table();
+            for (key, change) in &plan.changes {
+                let (kept, job_row) = (kept_rows.next().flatten(), job_rows.next());
+                let (value, is_changed) =
+                    plan.merge_change(key, change, kept.as_deref(), &mut conflicts)?;
+                conflicts.resolved_count -= change.resolved_count;
+                let mut indexed = kept.filter(|_| !plan.is_rewrite);
+                if let Some(job_row) = job_row {
+                    // Both the job and a concurrent commit may have left index entries.
+                    graph.replace_entry(table, key.clone(), indexed.take().as_deref(), None)?;
+                    graph.replace_entry(table, key.clone(), job_row.as_deref(), None)?;
+                } else if !is_changed {
+                    continue;
+                }
+                graph.replace_entry(table, key.clone(), indexed.as_deref(), value)?;
+            }
+        }
+        conflicts.check()?;
+        for (id, keys) in concurrent_rows.iter().filter(|_| self.runs.is_some()) {
+            let table = self.schema.get_table_by_id(*id)?;
+            keys.iter().for_each(|key| graph.recheck_row(table, key.clone()));
+        }
+        graph
+            .list_violations()
+            .await?
+            .into_iter()
+            .for_each(|error| conflicts.report_violation(error));
+        conflicts.check()?;
+        self.outcome.tables.iter().for_each(|name| graph.record_table_change(name));
+        Ok(MergeOutcome { tables: graph.finish().await?, resolved_count: conflicts.resolved_count })
+    }
+}

@@ -1,0 +1,313 @@
+//! The row changes of one side of a merge, which are applied onto the other side.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use zograph_commit::Result;
+use zograph_graph::{IndexState, Row, Schema, TableId, TableSchema, run_concurrently};
+
+use super::{
+    base::Base,
+    conflicts::{Conflicts, Sides},
+    rows::{BaseValue, RowMerger},
+    schema::DroppedItem,
+};
+use crate::{
+    Database,
+    branches::{
+        PAGE_KEY_COUNT,
+        candidates::{ChangePath, KeyScanner},
+        state::State,
+    },
+};
+
+/// The side whose files the result keeps. The other side's changes are applied onto it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum KeptSide {
+    Source,
+    Target,
+}
+
+impl KeptSide {
+    /// Turns `[source, target]` into `[applied, kept]`, and back.
+    pub(super) fn arrange<T>(self, [first, second]: [T; 2]) -> [T; 2] {
+        if self == Self::Target { [first, second] } else { [second, first] }
+    }
+}
+
+/// One row in the base and on the applied side.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Change {
+    pub(super) base: BaseValue,
+    pub(super) value: Option<Bytes>,
+    /// The conflicts of this row that a job has resolved and counted already.
+    pub(super) resolved_count: u64,
+}
+
+impl Change {
+    /// A row that neither the base nor the applied side has.
+    pub(super) const ABSENT: Self =
+        Self { base: BaseValue::Known(None), value: None, resolved_count: 0 };
+
+    pub(super) fn count_bytes(&self) -> usize {
+        let base = if let BaseValue::Known(Some(value)) = &self.base { value.len() } else { 0 };
+        base + self.value.as_ref().map_or(0, Bytes::len)
+    }
+}
+
+/// How one table of the result is computed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct TablePlan {
+    pub(super) merger: RowMerger,
+    pub(super) kept_side: KeptSide,
+    /// The kept rows are not valid under the result's definition, or lack an index, so every row
+    /// and every index entry is written again.
+    pub(super) is_rewrite: bool,
+    /// The changes that the committer merges, by key.
+    pub(super) changes: BTreeMap<Bytes, Change>,
+}
+
+impl TablePlan {
+    fn new(
+        mut tables: Sides<Option<Arc<TableSchema>>>,
+        result: &Arc<TableSchema>,
+        kept_side: KeptSide,
+    ) -> Option<Self> {
+        let [applied, kept] = kept_side.arrange([&tables.source, &tables.target]);
+        let applied = applied.as_deref()?;
+        let is_rewrite = kept.as_deref().is_some_and(|kept| {
+            needs_rewrite(result, tables.base.as_deref(), applied, kept, kept_side)
+        });
+        // A drop that conflict resolution has overruled deleted no rows.
+        if kept.is_none() {
+            tables.base = None;
+        }
+        let merger = RowMerger { tables, result: Arc::clone(result) };
+        Some(Self { merger, kept_side, is_rewrite, changes: BTreeMap::new() })
+    }
+
+    pub(super) fn get_table(&self) -> &TableSchema {
+        &self.merger.result
+    }
+
+    /// Merges `change` with `kept`, the row on the kept side. Returns the encoded result, and
+    /// whether it has to be written.
+    pub(super) fn merge_change(
+        &self,
+        key: &[u8],
+        change: &Change,
+        kept: Option<&[u8]>,
+        conflicts: &mut Conflicts,
+    ) -> Result<(Option<Bytes>, bool)> {
+        let merger = &self.merger;
+        let values = self.kept_side.arrange([change.value.as_deref(), kept]);
+        let row = merger.merge_row(key, &change.base, values, conflicts)?;
+        let value = row.as_ref().map(|row| merger.result.encode_value(row)).transpose()?;
+        let [_, kept_table] =
+            self.kept_side.arrange([&merger.tables.source, &merger.tables.target]);
+        let is_changed = match (&value, kept) {
+            (None, None) => false,
+            _ if self.is_rewrite => true,
+            _ if value.as_deref() == kept => false,
+            _ => row != merger.convert_row(kept_table.as_deref(), key, kept)?,
+        };
+        Ok((value, is_changed))
+    }
+}
+
+fn needs_rewrite(
+    result: &TableSchema,
+    base: Option<&TableSchema>,
+    applied: &TableSchema,
+    kept: &TableSchema,
+    kept_side: KeptSide,
+) -> bool {
+    let sides = || [applied, kept].into_iter().chain(base);
+    let has_invalid_column = result.get_value_columns().iter().any(|column| {
+        let find = |table: &TableSchema| table.find_column_by_id(column.id);
+        let is_redefined = |table: &TableSchema| {
+            let other = find(table).map(|position| &table.columns[position]);
+            other.is_some_and(|other| {
+                (other.nullable, &other.default) != (column.nullable, &column.default)
+            })
+        };
+        let is_required = !column.nullable && column.default.is_null();
+        // Rows may hold stale values of a dropped column that the result has again.
+        sides().any(|table| is_redefined(table) || table.dropped_column_ids.contains(&column.id))
+            || (find(kept).is_none() && (is_required || base.and_then(find).is_some()))
+    });
+    let has_missing_index = result.indexes.iter().any(|index| {
+        let other = kept.indexes.iter().find(|other| other.tree == index.tree);
+        other.is_none_or(|other| kept_side == KeptSide::Source && other.state != IndexState::Ready)
+    });
+    has_invalid_column || has_missing_index
+}
+
+/// The three states of a merge.
+pub(super) struct MergeStates {
+    pub(super) base: Base,
+    pub(super) source: State,
+    pub(super) target: State,
+}
+
+impl MergeStates {
+    pub(super) fn get_schemas(&self) -> Sides<&Schema> {
+        Sides {
+            base: self.base.get_schema(),
+            source: &self.source.schema,
+            target: &self.target.schema,
+        }
+    }
+
+    /// Prepares to list the changes that, applied onto `kept_side`, give the tables of `schema`.
+    pub(super) async fn open_changes(
+        &self,
+        database: &Database,
+        schema: &Schema,
+        kept_side: KeptSide,
+    ) -> Result<SideChanges<'_>> {
+        let [applied, kept] = kept_side.arrange([&self.source, &self.target]);
+        let mut paths = Vec::new();
+        for base in self.base.list_states() {
+            paths.push(database.find_change_path(base, applied).await?);
+        }
+        let plan_table = |table: &Arc<TableSchema>| {
+            let tables =
+                self.get_schemas().map(|schema| schema.find_table_by_id(table.id).cloned());
+            TablePlan::new(tables, table, kept_side)
+        };
+        let tables = schema.list_tables().iter().filter_map(plan_table).collect();
+        Ok(SideChanges { base: &self.base, applied, kept, paths, tables })
+    }
+
+    /// Returns those of `items` whose rows or values were changed by the side that still has them.
+    pub(super) async fn find_modified_items(
+        &self,
+        database: &Database,
+        items: Vec<(DroppedItem, bool)>,
+    ) -> Result<BTreeSet<DroppedItem>> {
+        let mut modified = BTreeSet::new();
+        for ((id, column), is_dropped_in_source) in items {
+            let kept_side = if is_dropped_in_source { KeptSide::Source } else { KeptSide::Target };
+            let side = self.open_changes(database, &Schema::default(), kept_side).await?;
+            let (base, table) = (
+                self.base.get_schema().get_table_by_id(id)?,
+                side.applied.schema.get_table_by_id(id)?,
+            );
+            let tables = Sides { base: Some(Arc::clone(base)), source: None, target: None };
+            let merger = RowMerger { tables, result: Arc::clone(table) };
+            let plan = TablePlan { merger, kept_side, is_rewrite: false, changes: BTreeMap::new() };
+            let position = column.and_then(|column| table.find_column_by_id(column));
+            let is_modification = |old: Option<Row>, new: Option<Row>| match position {
+                Some(position) => {
+                    old.zip(new).is_some_and(|(old, new)| old[position] != new[position])
+                }
+                None => old != new,
+            };
+            let mut keys = side.scan_keys(&plan);
+            'pages: while let Some(changes) = side.read_page(&plan, &mut keys).await? {
+                for (key, change) in changes {
+                    let convert = |table, value: &Option<Bytes>| {
+                        plan.merger.convert_row(Some(table), &key, value.as_deref())
+                    };
+                    let is_modified = match &change.base {
+                        BaseValue::Known(old) => {
+                            is_modification(convert(base, old)?, convert(table, &change.value)?)
+                        }
+                        BaseValue::Ambiguous => true,
+                    };
+                    if is_modified {
+                        modified.insert((id, column));
+                        break 'pages;
+                    }
+                }
+            }
+        }
+        Ok(modified)
+    }
+}
+
+/// The changes of the applied side since the base.
+pub(super) struct SideChanges<'a> {
+    base: &'a Base,
+    applied: &'a State,
+    pub(super) kept: &'a State,
+    paths: Vec<ChangePath>,
+    /// The tables of the result that the applied side has.
+    pub(super) tables: Vec<TablePlan>,
+}
+
+impl SideChanges<'_> {
+    pub(super) fn scan_keys(&self, plan: &TablePlan) -> KeyScanner {
+        let id = plan.get_table().id;
+        let scan_table = |state: &State| KeyScanner::scan_table(&state.snapshot, id);
+        if plan.is_rewrite {
+            KeyScanner::unite([self.applied, self.kept].map(scan_table))
+        } else if plan.merger.tables.base.is_none() {
+            scan_table(self.applied)
+        } else {
+            KeyScanner::unite(self.paths.iter().map(|path| path.scan_candidates(id, None)))
+        }
+    }
+
+    /// Reads the next changes of a table, possibly none. Returns `None` at the end of `keys`.
+    pub(super) async fn read_page(
+        &self,
+        plan: &TablePlan,
+        keys: &mut KeyScanner,
+    ) -> Result<Option<Vec<(Bytes, Change)>>> {
+        let Some(page) = keys.read_page(PAGE_KEY_COUNT).await? else { return Ok(None) };
+        let id: TableId = plan.get_table().id;
+        let read_change = |key: Bytes| async move {
+            let read_base = async {
+                match plan.merger.tables.base {
+                    Some(_) => self.base.get_value(id, &key).await,
+                    None => Ok(BaseValue::Known(None)),
+                }
+            };
+            let (base, value) = futures::try_join!(read_base, self.applied.get_value(id, &key))?;
+            Ok((key, Change { base, value, resolved_count: 0 }))
+        };
+        let mut changes = run_concurrently(page.keys.into_iter().map(read_change)).await?;
+        changes.retain(|(_, change)| {
+            plan.is_rewrite || change.base != BaseValue::Known(change.value.clone())
+        });
+        // Cached pages complete without waiting; other requests need the thread too.
+        tokio::task::yield_now().await;
+        Ok(Some(changes))
+    }
+
+    /// Returns whether all tables together have at most `limit` keys to examine.
+    pub(super) async fn has_at_most(&self, limit: usize) -> Result<bool> {
+        let mut count = 0;
+        for plan in &self.tables {
+            let mut keys = self.scan_keys(plan);
+            while let Some(page) = keys.read_page(PAGE_KEY_COUNT).await? {
+                count += page.examined_count;
+                if count > limit {
+                    return Ok(false);
+                }
+                tokio::task::yield_now().await;
+            }
+        }
+        Ok(true)
+    }
+
+    /// Lists the names of the tables that the applied side may have changed.
+    pub(super) async fn list_changed_tables(&self) -> Result<Vec<String>> {
+        let probe = |position: usize| async move {
+            let plan = &self.tables[position];
+            let has_keys = self.scan_keys(plan).read_page(1).await?.is_some();
+            Ok(has_keys.then(|| plan.get_table().name.clone()))
+        };
+        Ok(run_concurrently((0..self.tables.len()).map(probe))
+            .await?
+            .into_iter()
+            .flatten()
+            .collect())
+    }
+}

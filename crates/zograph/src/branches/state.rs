@@ -1,0 +1,79 @@
+//! One version of one branch, opened for diffs and merges.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use zograph_commit::{Result, Snapshot};
+use zograph_graph::{Direction, Schema, TableId, TableSchema};
+
+use super::lineage::{Ancestry, Lineage};
+use crate::{Database, history::Revision};
+
+/// A snapshot with its schema and lineage.
+#[derive(Clone)]
+pub(super) struct State {
+    pub(super) revision: Revision,
+    pub(super) snapshot: Snapshot,
+    pub(super) schema: Arc<Schema>,
+    pub(super) lineage: Lineage,
+}
+
+impl State {
+    pub(super) async fn from_snapshot(branch: &str, snapshot: Snapshot) -> Result<Self> {
+        let (schema, lineage) = futures::try_join!(
+            Schema::read_snapshot(&snapshot),
+            Lineage::read_snapshot(&snapshot)
+        )?;
+        let revision = Revision { branch: branch.to_owned(), version: snapshot.version() };
+        Ok(Self { revision, snapshot, schema, lineage })
+    }
+
+    /// Returns a state without tables, for a version at which the branch does not exist.
+    pub(super) fn create_empty(database: &Database, revision: Revision) -> Self {
+        let snapshot = Snapshot::empty(database.node().tables().clone());
+        Self { revision, snapshot, schema: Arc::default(), lineage: Lineage::default() }
+    }
+
+    pub(super) fn find_table(&self, id: TableId) -> Option<&TableSchema> {
+        self.schema.find_table_by_id(id).map(|table| &**table)
+    }
+
+    /// Returns the encoded row `key` of the table `id`. A table that does not exist has no rows.
+    pub(super) async fn get_value(&self, id: TableId, key: &[u8]) -> Result<Option<Bytes>> {
+        let cell = self.snapshot.get(id.get_tree(Direction::Outgoing), key).await?;
+        Ok(cell.and_then(|cell| cell.value))
+    }
+
+    pub(super) async fn read_ancestry(&self) -> Result<Ancestry> {
+        Ancestry::read(&self.snapshot, self.lineage.to_ancestor(&self.revision)).await
+    }
+}
+
+impl Database {
+    /// Opens `version`, or the latest version, at which the branch must exist.
+    pub(super) async fn open_state(&self, branch: &str, version: Option<u64>) -> Result<State> {
+        State::from_snapshot(branch, self.get_branch(branch)?.get_snapshot(version).await?).await
+    }
+
+    pub(super) async fn open_revision(&self, revision: &Revision) -> Result<State> {
+        self.open_state(&revision.branch, Some(revision.version)).await
+    }
+
+    /// Lists the merge bases: the commits of `common` from which no other of them descends.
+    /// There are several only after a criss-cross merge.
+    pub(super) async fn find_merge_bases(&self, common: &Ancestry) -> Result<Vec<State>> {
+        let (mut bases, mut covered) = (Vec::new(), Ancestry::default());
+        while let Some((revision, is_only_base)) = common.find_latest(&covered) {
+            let base = self.open_revision(&revision).await.map_err(|mut error| {
+                error.message = format!("cannot read the merge base {revision}: {}", error.message);
+                error
+            })?;
+            if is_only_base {
+                return Ok(vec![base]);
+            }
+            covered.extend(&base.read_ancestry().await?);
+            bases.push(base);
+        }
+        Ok(bases)
+    }
+}

@@ -38,7 +38,7 @@ pub use format::{
 };
 pub use jobs::{Job, JobRequest, JobStart, JobState, JobStatus};
 pub use name::{BranchName, MAIN_BRANCH};
-pub use node::{BranchInfo, Node, NodeOptions};
+pub use node::{BranchInfo, Node, NodeOptions, PublishOptions};
 pub use peer::{Transport, TransportError};
 pub use reader::Commit;
 pub use request::{Evaluator, MAX_RESULT_BYTES, MAX_WRITE_ID_BYTES, Receipt, Write};

@@ -39,6 +39,33 @@ pub struct NodeOptions {
     pub checkpoint_intent_count: usize,
     /// The number of requests that this process queues as the committer of one branch.
     pub max_pending_requests: usize,
+    /// Trades store requests against commit latency.
+    pub publishing: PublishOptions,
+}
+
+/// How a committer spends store requests to cut latency. The defaults give the lowest latency;
+/// `journal/commit-latency.md` has the gain and the cost of each setting.
+#[derive(Clone, Copy, Debug)]
+pub struct PublishOptions {
+    /// The time between intent puts, in median put latencies.
+    pub intent_spacing: f64,
+    /// Whether an intent repeats the earlier batches that are not yet durable.
+    pub repeats_batches: bool,
+    /// When a slow swap is raced by another, in median put latencies.
+    pub swap_hedge_delay: f64,
+    /// Whether the head is read while a swap is in flight, to learn its success early.
+    pub probes_head: bool,
+}
+
+impl Default for PublishOptions {
+    fn default() -> Self {
+        Self {
+            intent_spacing: 0.4,
+            repeats_batches: true,
+            swap_hedge_delay: 1.0,
+            probes_head: true,
+        }
+    }
 }
 
 impl Default for NodeOptions {
@@ -49,6 +76,7 @@ impl Default for NodeOptions {
             cache_bytes: 256 << 20,
             checkpoint_intent_count: 128,
             max_pending_requests: 24_576,
+            publishing: PublishOptions::default(),
         }
     }
 }

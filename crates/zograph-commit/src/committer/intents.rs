@@ -189,8 +189,8 @@ impl IntentPipeline {
             replies,
             snapshot,
         });
-        // 20 ms on S3. Closer puts gain little latency, and each is billed.
-        self.next_batch_at = now + store.get_median_put_latency() * 2 / 5;
+        let spacing = self.committer.get_publish_options().intent_spacing;
+        self.next_batch_at = now + store.get_median_put_latency().mul_f64(spacing);
     }
 
     /// Puts the batch at `last_index`, with as many earlier ones as are needed and fit.
@@ -199,7 +199,9 @@ impl IntentPipeline {
         let (mut first_index, mut repeated_bytes) = (last_index, 0);
         for index in (0..last_index).rev() {
             repeated_bytes += self.batches[index].byte_count;
-            if repeated_bytes > MAX_REPEATED_BYTES {
+            if repeated_bytes > MAX_REPEATED_BYTES
+                || !self.committer.get_publish_options().repeats_batches
+            {
                 break;
             }
             if !self.batches[index].is_durable {

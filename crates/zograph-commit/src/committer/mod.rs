@@ -31,7 +31,7 @@ pub(crate) use operations::{MaintenanceOperation, RewriteWriter};
 
 use crate::format::{EncodedBatch, Epoch, StoredHead};
 use crate::request::{Attempt, AttemptId, Reply, Request};
-use crate::{Branch, Counter, Error, ErrorCode, Receipt, Result, Snapshot};
+use crate::{Branch, Counter, Error, ErrorCode, PublishOptions, Receipt, Result, Snapshot};
 use ledger::{Admission, Ledger};
 use publisher::Ending;
 use sequencer::{Input, Work};
@@ -221,6 +221,10 @@ impl Committer {
     fn begin_release(&self) {
         self.ledger.lock().close();
         self.publisher_wakeup.notify_one();
+    }
+
+    fn get_publish_options(&self) -> PublishOptions {
+        self.branch.0.context.options.publishing
     }
 
     fn is_contended(&self) -> bool {

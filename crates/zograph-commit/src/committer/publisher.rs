@@ -113,11 +113,13 @@ pub(super) async fn run(
 impl Publisher {
     /// Starts the swaps and probes that are due, and returns when the next may be.
     fn start_swap_requests(&mut self, now: Instant) -> Option<Instant> {
-        let store = self.committer.branch.store();
+        let (store, options) =
+            (self.committer.branch.store(), self.committer.get_publish_options());
         let put_latency = store.get_median_put_latency().max(Duration::from_millis(10));
         let probe_interval = (store.get_median_get_latency() / 2).max(Duration::from_millis(2));
         if self.round.is_none() && self.is_swap_needed(now) {
-            let next_probe_at = now + put_latency * 2 / 5;
+            let next_probe_at =
+                now + if options.probes_head { put_latency * 2 / 5 } else { MAX_RETRY_DELAY };
             self.round =
                 Some(SwapRound { start: now, swap_count: 0, next_swap_at: now, next_probe_at });
         }
@@ -127,7 +129,8 @@ impl Publisher {
                 self.committer.branch.count(Counter::HedgedSwaps);
             }
             round.swap_count += 1;
-            round.next_swap_at = now + (put_latency * round.swap_count).min(MAX_RETRY_DELAY);
+            let hedge_delay = put_latency.mul_f64(options.swap_hedge_delay) * round.swap_count;
+            round.next_swap_at = now + hedge_delay.min(MAX_RETRY_DELAY);
             self.start_swap();
         }
         if now >= round.next_probe_at {

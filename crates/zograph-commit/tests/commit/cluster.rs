@@ -1,0 +1,276 @@
+//! Nodes that share one in-memory store with the emulator's latencies, on tokio's paused clock.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{RngExt, SeedableRng};
+use tokio::time::sleep;
+use zograph_commit::{
+    Branch, Counter, Error, ErrorCode, Evaluator, MAIN_BRANCH, Node, NodeOptions, Result,
+    Transaction, Transport, TransportError, Write,
+};
+use zograph_emulator::{Operation, Profile};
+use zograph_store::{
+    Backend, ETag, ListPage, MemoryBackend, Object, Runtime, Store, StoreError, SwapOutcome,
+};
+use zograph_table::TreeId;
+
+pub(crate) const COUNTER_TREE: TreeId = TreeId(100);
+
+/// Payloads are `create`, `add KEY` and `insert KEY`.
+struct CounterEvaluator;
+
+struct Shared {
+    objects: MemoryBackend,
+    profile: Profile,
+    runtime: Runtime,
+    random: Mutex<Xoshiro256PlusPlus>,
+    request_counts: Mutex<BTreeMap<&'static str, u64>>,
+    nodes: Mutex<Vec<Node>>,
+    /// Nodes whose store requests, or whose messages, are silently lost.
+    without_store: Mutex<BTreeSet<usize>>,
+    without_peers: Mutex<BTreeSet<usize>>,
+}
+
+/// One node's connections.
+struct Connection {
+    shared: Arc<Shared>,
+    index: usize,
+}
+
+pub(crate) struct Cluster(Arc<Shared>);
+
+pub(crate) fn create_write(write_id: &str, payload: &str) -> Write {
+    let mut digest = [0; 16];
+    blake3::Hasher::new().update(payload.as_bytes()).finalize_xof().fill(&mut digest);
+    Write {
+        write_id: write_id.to_owned(),
+        digest,
+        payload: Bytes::copy_from_slice(payload.as_bytes()),
+        creates_branch: payload == "create",
+        ..Write::default()
+    }
+}
+
+pub(crate) fn decode_count(value: Option<Bytes>) -> u64 {
+    value.and_then(|value| value[..].try_into().ok()).map_or(0, u64::from_le_bytes)
+}
+
+#[async_trait]
+impl Evaluator for CounterEvaluator {
+    async fn evaluate(&self, payload: &Bytes, transaction: &mut Transaction) -> Result<Bytes> {
+        let text = String::from_utf8_lossy(payload);
+        let Some((operation, key)) = text.split_once(' ') else {
+            transaction.set_live(true);
+            return Ok(Bytes::new());
+        };
+        let count = decode_count(transaction.get(COUNTER_TREE, key.as_bytes()).await?);
+        if operation == "insert" && count > 0 {
+            return Err(Error::new(ErrorCode::Conflict, format!("{key} exists")));
+        }
+        let value = Bytes::copy_from_slice(&(count + 1).to_le_bytes());
+        transaction.put(COUNTER_TREE, Bytes::copy_from_slice(key.as_bytes()), value);
+        Ok(Bytes::new())
+    }
+}
+
+impl Cluster {
+    /// Starts `node_count` nodes, and creates `main` as version 1 through the first.
+    pub(crate) async fn start(
+        seed: u64,
+        profile: Profile,
+        node_count: usize,
+        has_peers: bool,
+        options: NodeOptions,
+    ) -> Result<Self> {
+        let runtime = Runtime::seeded(seed);
+        let clock = runtime.clone();
+        let shared = Arc::new(Shared {
+            objects: MemoryBackend::new(move || clock.read_wall_clock_ms()),
+            profile,
+            runtime: runtime.clone(),
+            random: Mutex::new(Xoshiro256PlusPlus::seed_from_u64(!seed)),
+            request_counts: Mutex::default(),
+            nodes: Mutex::default(),
+            without_store: Mutex::default(),
+            without_peers: Mutex::default(),
+        });
+        for index in 0..node_count {
+            let connection = Arc::new(Connection { shared: shared.clone(), index });
+            let options = NodeOptions {
+                address: has_peers.then(|| index.to_string()),
+                transport: has_peers.then(|| connection.clone() as Arc<dyn Transport>),
+                ..options.clone()
+            };
+            let store = Store::new(connection, runtime.clone());
+            shared.nodes.lock().push(Node::new(store, Arc::new(CounterEvaluator), options));
+        }
+        let cluster = Self(shared);
+        cluster.get_main(0)?.write(create_write("create", "create")).await?;
+        Ok(cluster)
+    }
+
+    pub(crate) fn get_node(&self, index: usize) -> Node {
+        self.0.nodes.lock()[index].clone()
+    }
+
+    pub(crate) fn get_main(&self, index: usize) -> Result<Branch> {
+        self.get_node(index).get_branch(MAIN_BRANCH)
+    }
+
+    pub(crate) fn runtime(&self) -> &Runtime {
+        &self.0.runtime
+    }
+
+    pub(crate) fn disconnect(&self, index: usize, from_store: bool, from_peers: bool) {
+        self.0.without_store.lock().extend(from_store.then_some(index));
+        self.0.without_peers.lock().extend(from_peers.then_some(index));
+    }
+
+    pub(crate) fn sum_counter(&self, counter: Counter) -> u64 {
+        self.0.nodes.lock().iter().map(|node| node.get_statistics().get_count(counter)).sum()
+    }
+
+    /// Returns the requests by operation since the last call.
+    pub(crate) fn take_request_counts(&self) -> BTreeMap<&'static str, u64> {
+        std::mem::take(&mut self.0.request_counts.lock())
+    }
+}
+
+impl Connection {
+    /// Runs `effect` at a random moment inside the operation's latency, even if cancelled.
+    async fn delay<T, F>(
+        &self,
+        (operation, name): (Operation, &'static str),
+        effect: impl FnOnce(Arc<Shared>) -> F + Send + 'static,
+    ) -> T
+    where
+        T: Send + 'static,
+        F: Future<Output = T> + Send,
+    {
+        let shared = self.shared.clone();
+        if shared.without_store.lock().contains(&self.index) {
+            return std::future::pending().await;
+        }
+        *shared.request_counts.lock().entry(name).or_default() += 1;
+        let latency =
+            shared.profile.get_latency(operation).sample_duration(&mut *shared.random.lock());
+        // Timers round up to a millisecond, so whole milliseconds keep the profile's median.
+        let latency_ms = (latency.as_secs_f64() * 1000.0).round() as u64;
+        let effect_ms = shared.random.lock().random_range(0..=latency_ms);
+        let (sender, receiver) = tokio::sync::oneshot::channel();
+        let request = async move {
+            sleep(Duration::from_millis(effect_ms)).await;
+            let result = effect(shared).await;
+            sleep(Duration::from_millis(latency_ms - effect_ms)).await;
+            let _ = sender.send(result);
+        };
+        self.shared.runtime.spawn(request).detach();
+        match receiver.await {
+            Ok(result) => result,
+            Err(_) => std::future::pending().await,
+        }
+    }
+}
+
+const GET: (Operation, &str) = (Operation::Get, "get");
+const PUT: (Operation, &str) = (Operation::Put, "put");
+
+#[async_trait]
+impl Backend for Connection {
+    async fn get(&self, key: &str) -> Result<Object, StoreError> {
+        let key = key.to_owned();
+        self.delay(GET, async move |shared| shared.objects.get(&key).await).await
+    }
+
+    async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Bytes, StoreError> {
+        let key = key.to_owned();
+        self.delay(GET, async move |shared| shared.objects.get_range(&key, range).await).await
+    }
+
+    async fn put(&self, key: &str, bytes: Bytes) -> Result<(), StoreError> {
+        let key = key.to_owned();
+        self.delay(PUT, async move |shared| shared.objects.put(&key, bytes).await).await
+    }
+
+    async fn put_if(&self, key: &str, bytes: Bytes, expected: Option<&ETag>) -> SwapOutcome {
+        let (key, expected) = (key.to_owned(), expected.cloned());
+        self.delay(PUT, async move |shared| {
+            shared.objects.put_if(&key, bytes, expected.as_ref()).await
+        })
+        .await
+    }
+
+    async fn list_page(
+        &self,
+        prefix: &str,
+        start_after: Option<&str>,
+        limit: usize,
+    ) -> Result<ListPage, StoreError> {
+        let (prefix, start_after) = (prefix.to_owned(), start_after.map(str::to_owned));
+        self.delay((Operation::List, "list"), async move |shared| {
+            shared.objects.list_page(&prefix, start_after.as_deref(), limit).await
+        })
+        .await
+    }
+
+    async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
+        let keys = keys.to_vec();
+        self.delay((Operation::Put, "delete"), async move |shared| {
+            shared.objects.delete(&keys).await
+        })
+        .await
+    }
+}
+
+#[async_trait]
+impl Transport for Connection {
+    async fn call(&self, address: &str, request: Bytes) -> Result<Bytes, TransportError> {
+        let target: usize = address.parse().map_err(|_| TransportError::Refused)?;
+        let is_cut_off = || {
+            [self.index, target]
+                .iter()
+                .any(|index| self.shared.without_peers.lock().contains(index))
+        };
+        if !is_cut_off() {
+            let node = self.shared.nodes.lock()[target].clone();
+            let response = node.handle_peer_request(request).await;
+            if !is_cut_off() {
+                return Ok(response);
+            }
+        }
+        std::future::pending().await
+    }
+}
+
+/// Sends `commit_count` increments of `key_count` keys as a Poisson process through random nodes
+/// of `nodes`, and returns each one's version and latency.
+pub(crate) async fn run_increments(
+    cluster: &Cluster,
+    nodes: Range<usize>,
+    rate_per_s: f64,
+    commit_count: usize,
+    key_count: usize,
+) -> Result<Vec<(u64, Duration)>> {
+    let mut random = Xoshiro256PlusPlus::seed_from_u64(cluster.runtime().generate_u64());
+    let mut send_time = tokio::time::Instant::now();
+    let mut writes = Vec::new();
+    for index in 0..commit_count {
+        send_time += Duration::from_secs_f64(-(1.0 - random.random::<f64>()).ln() / rate_per_s);
+        tokio::time::sleep_until(send_time).await;
+        let branch = cluster.get_main(random.random_range(nodes.clone()))?;
+        let write_id = format!("{:x}", random.random::<u64>());
+        let write = create_write(&write_id, &format!("add k{}", index % key_count));
+        let start = tokio::time::Instant::now();
+        writes.push(cluster.runtime().spawn(async move {
+            branch.write(write).await.map(|receipt| (receipt.version, start.elapsed()))
+        }));
+    }
+    futures::future::try_join_all(writes).await
+}

@@ -1,0 +1,6 @@
+//! The commit protocol on a paused clock. `zograph-sim` adds random faults.
+
+mod cluster;
+mod names;
+mod protocol;
+mod transaction;

@@ -1,0 +1,154 @@
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::time::sleep;
+use zograph_commit::{Branch, Counter, ErrorCode, NodeOptions, Result};
+use zograph_emulator::Profile;
+
+use crate::cluster::{COUNTER_TREE, Cluster, create_write, decode_count, run_increments};
+
+async fn start_cluster(node_count: usize, has_peers: bool) -> Result<Cluster> {
+    let options = NodeOptions { checkpoint_intent_count: 12, ..NodeOptions::default() };
+    Cluster::start(7, Profile::S3, node_count, has_peers, options).await
+}
+
+async fn read_count(branch: &Branch, version: Option<u64>, key: &str) -> Result<u64> {
+    let cell = branch.get_snapshot(version).await?.get(COUNTER_TREE, key.as_bytes()).await?;
+    Ok(decode_count(cell.and_then(|cell| cell.value)))
+}
+
+fn assert_consecutive(outcomes: &[(u64, Duration)], first_version: u64) {
+    let mut versions: Vec<_> = outcomes.iter().map(|outcome| outcome.0).collect();
+    versions.sort_unstable();
+    assert_eq!(
+        versions,
+        (first_version..first_version + outcomes.len() as u64).collect::<Vec<_>>()
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_version_of_a_hot_row_is_readable_on_any_node() -> Result<()> {
+    for has_peers in [true, false] {
+        let cluster = start_cluster(9, has_peers).await?;
+        assert_consecutive(&run_increments(&cluster, 0..8, 100.0, 1000, 1).await?, 2);
+        assert!(cluster.sum_counter(Counter::Merges) > 0);
+        assert_eq!(cluster.sum_counter(Counter::SubmittedRequests) == 0, has_peers);
+        for branch in [cluster.get_main(0)?, cluster.get_main(8)?] {
+            assert_eq!(read_count(&branch, None, "k0").await?, 1000);
+            for version in (1..=1001).step_by(7) {
+                assert_eq!(read_count(&branch, Some(version), "k0").await?, version - 1);
+                assert_eq!(branch.get_exact_snapshot(Some(version)).await?.version(), version);
+            }
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_log_and_the_commits_list_every_version() -> Result<()> {
+    let cluster = start_cluster(3, true).await?;
+    run_increments(&cluster, 0..2, 100.0, 300, 5).await?;
+    let branch = cluster.get_main(2)?;
+    let entries = branch.read_log(Some(200), 150).await?;
+    assert!(entries.iter().map(|entry| entry.version).eq((50..200).rev()));
+    let mut version = 1;
+    while version < 301 {
+        let commits = branch.read_commits(version, 40).await?;
+        assert!(!commits.is_empty());
+        for commit in commits {
+            version += 1;
+            assert_eq!((commit.entry.version, commit.changes[0].1.len()), (version, 1));
+        }
+    }
+    assert!(branch.read_commits(version, 40).await?.is_empty());
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_id_takes_effect_at_most_once() -> Result<()> {
+    for has_peers in [true, false] {
+        let cluster = start_cluster(4, has_peers).await?;
+        let branches = (0..4).map(|index| cluster.get_main(index)).collect::<Result<Vec<_>>>()?;
+        let writes = branches.iter().map(|branch| branch.write(create_write("w", "add k")));
+        let receipts = join_all(writes).await.into_iter().collect::<Result<Vec<_>>>()?;
+        assert!(receipts.iter().all(|receipt| receipt.version == 2));
+        assert_eq!(receipts.iter().filter(|receipt| !receipt.replayed).count(), 1);
+
+        let get_code = |result: Result<_>| result.err().map(|error| error.code);
+        let reused = branches[1].write(create_write("w", "add other")).await;
+        assert_eq!(get_code(reused), Some(ErrorCode::WriteIdReused));
+        let refused = branches[1].write(create_write("free", "insert k")).await;
+        assert_eq!(get_code(refused), Some(ErrorCode::Conflict));
+        assert_eq!(branches[2].write(create_write("free", "add k")).await?.version, 3);
+
+        assert_eq!(branches[3].resolve_write("w", false).await?, Some(2));
+        assert_eq!(branches[3].resolve_write("late", false).await?, None);
+        let fenced = branches[2].write(create_write("late", "add k")).await;
+        assert_eq!(get_code(fenced), Some(ErrorCode::WriteIdFenced));
+        assert_eq!(read_count(&branches[3], None, "k").await?, 2);
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn writes_survive_a_disconnected_committer() -> Result<()> {
+    for (from_store, from_peers) in [(true, true), (true, false), (false, true)] {
+        let cluster = start_cluster(40, true).await?;
+        let fault = async {
+            sleep(Duration::from_secs(1)).await;
+            cluster.disconnect(0, from_store, from_peers);
+        };
+        let nodes = usize::from(from_store && from_peers)..40;
+        let (outcomes, ()) = tokio::join!(run_increments(&cluster, nodes, 200.0, 1000, 1), fault);
+        assert_consecutive(&outcomes?, 2);
+        assert_eq!(read_count(&cluster.get_main(1)?, None, "k0").await?, 1000);
+        assert_eq!(cluster.sum_counter(Counter::Takeovers), u64::from(from_store));
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shutdown_hands_the_role_over_without_a_takeover() -> Result<()> {
+    let cluster = start_cluster(40, true).await?;
+    let shutdown = async {
+        sleep(Duration::from_secs(1)).await;
+        cluster.get_node(0).shut_down().await;
+    };
+    let (outcomes, ()) = tokio::join!(run_increments(&cluster, 1..40, 200.0, 600, 3), shutdown);
+    assert_consecutive(&outcomes?, 2);
+    assert_eq!(cluster.sum_counter(Counter::Takeovers), 0);
+    assert_eq!(cluster.sum_counter(Counter::Claims), 2);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_idle_branch_makes_no_requests() -> Result<()> {
+    let cluster = start_cluster(3, true).await?;
+    run_increments(&cluster, 0..3, 100.0, 200, 50).await?;
+    sleep(Duration::from_secs(10)).await;
+    cluster.take_request_counts();
+    sleep(Duration::from_secs(600)).await;
+    assert!(cluster.take_request_counts().is_empty());
+    assert_eq!(cluster.get_main(2)?.write(create_write("next", "add k")).await?.version, 202);
+    assert_eq!(cluster.sum_counter(Counter::Takeovers), 0);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_throttled_write_has_no_effect() -> Result<()> {
+    let options = NodeOptions { max_pending_requests: 8, ..NodeOptions::default() };
+    let cluster = Cluster::start(7, Profile::S3, 2, true, options).await?;
+    let branch = cluster.get_main(1)?;
+    let writes = (0..100).map(|index| branch.write(create_write(&index.to_string(), "add k")));
+    let outcomes = join_all(writes).await;
+    let accepted_count = outcomes.iter().flatten().count() as u64;
+    assert!((1..100).contains(&accepted_count));
+    assert!(
+        outcomes
+            .iter()
+            .filter_map(|outcome| outcome.as_ref().err())
+            .all(|error| error.code == ErrorCode::Throttled)
+    );
+    assert_eq!(read_count(&branch, None, "k").await?, accepted_count);
+    Ok(())
+}

@@ -43,8 +43,9 @@ fn measure_inserts(
                 inserted_count.store(index + 1, Release);
             }
         }
-        print_rate(&format!("{name} insert, {reader_count} readers"), start, rows.len() as u64);
+        // Before printing, which panics on a closed pipe and would leave the readers running.
         is_complete.store(true, Release);
+        print_rate(&format!("{name} insert, {reader_count} readers"), start, rows.len() as u64);
     });
     let start = Instant::now();
     ensure!(rows.iter().all(|(key, _)| contains(key)), "{name} lost a key");

@@ -72,7 +72,9 @@ pub(crate) async fn measure_runs(options: TableOptions) -> Result<()> {
     }
 
     let bottom = [Layer::Run(runs[4].clone())];
-    let uncached = TableStore::with_options(store, 8 << 20, options);
+    let uncached = TableStore::with_options(store.clone(), 8 << 20, options);
+    // A new cache, without the outputs of the merges.
+    let tables = TableStore::with_options(store, 2 << 30, options);
     let sample: Vec<_> = (0..200_000)
         .map(|_| create_row(rand::rng().random_range(0..ROW_COUNT - PAGE_ROWS as u64)))
         .collect();
@@ -115,6 +117,11 @@ pub(crate) async fn measure_runs(options: TableOptions) -> Result<()> {
         }
         print_rate(&format!("get over 6 layers, {name}"), start, rows.len() as u64);
     }
+    let start = Instant::now();
+    for row in fresh[..1_000].iter().cycle().take(fresh.len()) {
+        check_lookup(&tables, &layers, row).await?;
+    }
+    print_rate("get over 6 layers, 1,000 hot keys", start, fresh.len() as u64);
     for (name, rows) in [("first pass", warm_up), ("warm", fresh)] {
         let start = Instant::now();
         for row in rows {
@@ -155,8 +162,8 @@ async fn count_requests(
 
 pub(crate) async fn measure_cache(row_count: u64) -> Result<()> {
     println!("block rows, stored bytes per row, cache MiB, row cache %, read, requests per read");
-    // Other representations are approximated by scaling the budget: 112 MiB holds as many rows as
-    // 256 MiB of expanded keys would, and 1,024 MiB as many as 256 MiB of compressed blocks.
+    // Other representations are approximated by scaling the budget: expanded keys make a row about
+    // twice as large (112 MiB), and compressed blocks about a quarter as large (1,024 MiB).
     let cases: [(usize, &[(u64, u8)]); 3] = [
         (256, &[(256, 0), (256, 25)]),
         (1024, &[(112, 0), (256, 0), (1024, 0), (256, 25), (256, 50)]),

@@ -1,0 +1,207 @@
+//! A client of the HTTP API that works against a server or, with no server, in this process.
+
+mod backend;
+mod retry;
+
+use std::time::Duration;
+
+use anyhow::Context;
+use axum::body::Body;
+use axum::http::{HeaderValue, Method, Response};
+use bytes::Bytes;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use zograph::{Database, Error, ErrorCode, Result, WriteStatus, WriteStatusRequest};
+use zograph_server::{Service, generate_write_id};
+
+use self::backend::Backend;
+
+/// Sends requests, and resends them while they are throttled or their replies are lost.
+#[derive(Clone)]
+pub struct Client {
+    backend: Backend,
+    authorization: Option<HeaderValue>,
+    retry_timeout: Duration,
+}
+
+/// A request that can be sent more than once.
+struct EncodedRequest {
+    method: Method,
+    path_and_query: String,
+    body: Bytes,
+}
+
+fn build_invalid_request(error: impl std::fmt::Display) -> Error {
+    Error::new(ErrorCode::InvalidRequest, format!("cannot encode the request: {error}"))
+}
+
+/// Returns `path` with the non-null fields of `parameters` as its query string.
+pub fn append_query(path: &str, parameters: &impl Serialize) -> Result<String> {
+    let mut fields = serde_json::to_value(parameters).map_err(build_invalid_request)?;
+    if let Some(fields) = fields.as_object_mut() {
+        fields.retain(|_, value| !value.is_null());
+    }
+    let query = serde_urlencoded::to_string(fields).map_err(build_invalid_request)?;
+    Ok(if query.is_empty() { path.to_owned() } else { format!("{path}?{query}") })
+}
+
+impl EncodedRequest {
+    /// Puts `parameters` in the query string for GET and DELETE, and otherwise in a JSON body.
+    fn encode(method: Method, path: &str, parameters: &impl Serialize) -> Result<Self> {
+        let (path_and_query, body) = match method {
+            Method::GET | Method::DELETE => (append_query(path, parameters)?, Vec::new()),
+            _ => (path.to_owned(), serde_json::to_vec(parameters).map_err(build_invalid_request)?),
+        };
+        Ok(Self { method, path_and_query, body: body.into() })
+    }
+}
+
+impl Client {
+    fn new(backend: Backend) -> Self {
+        Self { backend, authorization: None, retry_timeout: Duration::from_secs(60) }
+    }
+
+    /// Returns a client of the server at `url`. `trusted_pem` replaces the system's certificates.
+    pub fn connect(url: &str, trusted_pem: Option<&[u8]>) -> anyhow::Result<Self> {
+        Backend::create_remote(url, trusted_pem).map(Self::new)
+    }
+
+    /// Returns a client that calls `service` directly.
+    pub fn from_service(service: Service) -> Self {
+        Self::new(Backend::InProcess(service))
+    }
+
+    /// Sends `token` with every request.
+    pub fn with_token(self, token: &str) -> anyhow::Result<Self> {
+        let value = HeaderValue::try_from(format!("Bearer {}", token.trim()));
+        let mut value = value.context("the token has characters that no token has")?;
+        value.set_sensitive(true);
+        Ok(Self { authorization: Some(value), ..self })
+    }
+
+    /// Sets how long a request is resent. Zero sends it once. Default: 60 s.
+    #[must_use]
+    pub fn with_retry_timeout(self, retry_timeout: Duration) -> Self {
+        Self { retry_timeout, ..self }
+    }
+
+    /// Returns the database if this process has opened it, for work that no request's size or
+    /// timeout suits, such as a load from local files.
+    pub fn get_local_database(&self) -> Option<&Database> {
+        match &self.backend {
+            Backend::InProcess(service) => Some(service.get_database()),
+            Backend::Remote { .. } => None,
+        }
+    }
+
+    /// Hands over any committer role that this process holds.
+    pub async fn close(&self) {
+        if let Some(database) = self.get_local_database() {
+            database.close().await;
+        }
+    }
+
+    /// Calls an endpoint that is safe to call twice. `parameters` go into the query string for GET
+    /// and DELETE, and otherwise into the body.
+    pub async fn call_endpoint<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &str,
+        parameters: &impl Serialize,
+    ) -> Result<T> {
+        let request = EncodedRequest::encode(method, path, parameters)?;
+        self.send_with_retries(&request).await.map_err(|failure| failure.error)
+    }
+
+    /// `call_endpoint` with GET. Pass `&()` for no parameters.
+    pub async fn get_json<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        query: &impl Serialize,
+    ) -> Result<T> {
+        self.call_endpoint(Method::GET, path, query).await
+    }
+
+    /// `call_endpoint` with POST.
+    pub async fn post_json<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        body: &impl Serialize,
+    ) -> Result<T> {
+        self.call_endpoint(Method::POST, path, body).await
+    }
+
+    /// Sends a write whose `parameters` have the fields `branch` and `write_id`, and generates the
+    /// ID if it is absent. Any error but `outcome_unknown` means that no attempt took effect.
+    pub async fn send_write<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &str,
+        parameters: &impl Serialize,
+    ) -> Result<T> {
+        let mut fields = serde_json::to_value(parameters).map_err(build_invalid_request)?;
+        let object =
+            fields.as_object_mut().ok_or_else(|| build_invalid_request("not an object"))?;
+        let get_text = |name| object.get(name).and_then(|value| value.as_str()).map(str::to_owned);
+        let branch = get_text("branch").unwrap_or_else(zograph::get_main_branch);
+        let write_id = get_text("write_id").unwrap_or_else(generate_write_id);
+        if object.get("write_id").is_none_or(|value| value.is_null()) {
+            object.insert("write_id".to_owned(), write_id.clone().into());
+        }
+        let request = EncodedRequest::encode(method, path, &fields)?;
+        match self.send_with_retries(&request).await {
+            Ok(response) => Ok(response),
+            // A refusal says nothing of an earlier attempt, which may still be on its way.
+            Err(failure)
+                if failure.is_uncertain && failure.error.code != ErrorCode::WriteIdReused =>
+            {
+                let status_request = WriteStatusRequest { branch, write_id, cancel: false };
+                self.settle_write(&request, &status_request, failure.error).await
+            }
+            Err(failure) => Err(failure.error),
+        }
+    }
+
+    /// Decides a write whose last attempt failed with `last_error`.
+    async fn settle_write<T: DeserializeOwned>(
+        &self,
+        request: &EncodedRequest,
+        status_request: &WriteStatusRequest,
+        last_error: Error,
+    ) -> Result<T> {
+        let WriteStatusRequest { branch, write_id, .. } = status_request;
+        let cause = match self.post_json("/v1/write-status", status_request).await {
+            // Only a replay shows that the commit has this payload, and returns its whole answer.
+            Ok(WriteStatus::Committed { .. }) => match self.send_with_retries(request).await {
+                Ok(response) => return Ok(response),
+                Err(failure) if failure.error.code == ErrorCode::WriteIdReused => {
+                    return Err(failure.error);
+                }
+                Err(failure) => failure.error,
+            },
+            Ok(WriteStatus::NotCommitted) if retry::is_transient(last_error.code) => {
+                let message =
+                    format!("write {write_id} is not committed and needs a new ID: {last_error}");
+                return Err(Error::new(ErrorCode::WriteIdFenced, message));
+            }
+            Ok(WriteStatus::NotCommitted) => return Err(last_error),
+            Err(error) => error,
+        };
+        let message =
+            format!("the outcome of write {write_id} on branch {branch} is unknown: {cause}");
+        let details = serde_json::json!({"branch": branch, "write_id": write_id});
+        Err(Error::new(ErrorCode::OutcomeUnknown, message).with_details(details))
+    }
+
+    /// Sends one request once, for bodies that are not JSON or are streamed. Any status but 2xx is
+    /// an error, and a lost reply is `outcome_unknown`.
+    pub async fn send_stream(
+        &self,
+        method: Method,
+        path_and_query: &str,
+        body: Body,
+    ) -> Result<Response<Body>> {
+        let response = self.send_once(method, path_and_query, body).await;
+        response.map_err(|failure| failure.error)
+    }
+}

@@ -1,0 +1,141 @@
+//! Classifies failed attempts and resends the transient ones.
+
+use std::time::Duration;
+
+use axum::body::{Body, HttpBody, to_bytes};
+use axum::http::{Method, Request, Response, StatusCode, header};
+use serde::de::DeserializeOwned;
+use tokio::time::{Instant, sleep, timeout};
+use zograph::{Error, ErrorCode};
+use zograph_server::ErrorResponse;
+use zograph_store::{Runtime, compute_backoff};
+
+use super::{Client, EncodedRequest, build_invalid_request};
+
+/// A server answers within 25 s, and a proxy gives up at 30 s.
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(35);
+/// A server that no attempt has reached is more likely a wrong URL than a restart.
+const UNREACHABLE_TIMEOUT: Duration = Duration::from_secs(2);
+const MIN_BACKOFF: Duration = Duration::from_millis(50);
+const MAX_BACKOFF: Duration = Duration::from_secs(2);
+const MAX_ERROR_BYTES: usize = 16 << 20;
+
+/// The last failed attempt of a request.
+pub(super) struct Failure {
+    pub(super) error: Error,
+    /// Whether any attempt may have taken effect.
+    pub(super) is_uncertain: bool,
+    is_connected: bool,
+    retry_after: Duration,
+}
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Self {
+        let is_uncertain =
+            matches!(error.code, ErrorCode::OutcomeUnknown | ErrorCode::WriteInProgress);
+        Self { error, is_uncertain, is_connected: true, retry_after: Duration::ZERO }
+    }
+}
+
+fn build_lost_reply(cause: impl Into<anyhow::Error>) -> Failure {
+    Error::new(ErrorCode::OutcomeUnknown, format!("the reply was lost: {:#}", cause.into())).into()
+}
+
+/// Returns whether the same request can succeed later.
+pub(super) fn is_transient(code: ErrorCode) -> bool {
+    use ErrorCode::{OutcomeUnknown, Throttled, Unavailable, WriteInProgress};
+    matches!(code, Throttled | Unavailable | WriteInProgress | OutcomeUnknown)
+}
+
+async fn read_failure(response: Response<Body>) -> Failure {
+    let status = response.status();
+    let header = response.headers().get(header::RETRY_AFTER);
+    let retry_after_s: Option<u32> = header.and_then(|value| value.to_str().ok()?.parse().ok());
+    let body = to_bytes(response.into_body(), MAX_ERROR_BYTES).await.unwrap_or_default();
+    let error =
+        serde_json::from_slice::<ErrorResponse>(&body).map(Error::from).unwrap_or_else(|_| {
+            // The response is a proxy's own, and a 5xx does not say whether it delivered the request.
+            let code = match status {
+                StatusCode::TOO_MANY_REQUESTS => ErrorCode::Throttled,
+                _ if status.is_server_error() => ErrorCode::OutcomeUnknown,
+                _ => ErrorCode::InvalidRequest,
+            };
+            Error::new(
+                code,
+                format!("the server answered {status}: {:.200}", String::from_utf8_lossy(&body)),
+            )
+        });
+    Failure { retry_after: Duration::from_secs(retry_after_s.unwrap_or(0).into()), ..error.into() }
+}
+
+impl Client {
+    pub(super) async fn send_once(
+        &self,
+        method: Method,
+        path_and_query: &str,
+        body: Body,
+    ) -> Result<Response<Body>, Failure> {
+        let mut request = Request::builder().method(method).uri(path_and_query);
+        if let Some(length) = body.size_hint().exact() {
+            request = request.header(header::CONTENT_LENGTH, length);
+        }
+        if let Some(authorization) = &self.authorization {
+            request = request.header(header::AUTHORIZATION, authorization);
+        }
+        match self.backend.deliver_request(request.body(body).map_err(build_invalid_request)?).await
+        {
+            Ok(response) if response.status().is_success() => Ok(response),
+            Ok(response) => Err(read_failure(response).await),
+            Err(error) if error.is_connect() => {
+                let message = format!("cannot reach the server: {:#}", anyhow::Error::new(error));
+                Err(Failure {
+                    is_connected: false,
+                    ..Error::new(ErrorCode::Unavailable, message).into()
+                })
+            }
+            Err(error) => Err(build_lost_reply(error)),
+        }
+    }
+
+    async fn send_attempt<T: DeserializeOwned>(
+        &self,
+        request: &EncodedRequest,
+    ) -> Result<T, Failure> {
+        let body = Body::from(request.body.clone());
+        let response =
+            self.send_once(request.method.clone(), &request.path_and_query, body).await?;
+        let body = to_bytes(response.into_body(), usize::MAX).await.map_err(build_lost_reply)?;
+        serde_json::from_slice(&body).map_err(|error| {
+            let message = format!("the reply is not the expected JSON: {error}");
+            Failure { is_uncertain: true, ..Error::new(ErrorCode::Damaged, message).into() }
+        })
+    }
+
+    pub(super) async fn send_with_retries<T: DeserializeOwned>(
+        &self,
+        request: &EncodedRequest,
+    ) -> Result<T, Failure> {
+        let start_time = Instant::now();
+        let (mut is_uncertain, mut is_connected, mut retry_index) = (false, false, 0);
+        loop {
+            let failure = match timeout(ATTEMPT_TIMEOUT, self.send_attempt(request)).await {
+                Ok(Ok(response)) => return Ok(response),
+                Ok(Err(failure)) => failure,
+                Err(elapsed) => build_lost_reply(elapsed),
+            };
+            is_uncertain |= failure.is_uncertain;
+            is_connected |= failure.is_connected;
+            let backoff =
+                compute_backoff(&Runtime::system(), retry_index, MIN_BACKOFF, MAX_BACKOFF);
+            let delay = failure.retry_after + backoff;
+            let limit = if is_connected { self.retry_timeout } else { UNREACHABLE_TIMEOUT };
+            if !is_transient(failure.error.code)
+                || start_time.elapsed() + delay > limit.min(self.retry_timeout)
+            {
+                return Err(Failure { is_uncertain, ..failure });
+            }
+            sleep(delay).await;
+            retry_index += 1;
+        }
+    }
+}

@@ -1,0 +1,183 @@
+//! The command line. Each feature has a module with a `Command` enum and a `run_command` function.
+
+mod branches;
+mod dev;
+mod graph;
+mod load;
+mod maintenance;
+mod query;
+mod serve;
+mod target;
+mod token;
+
+use anyhow::Result;
+use clap::{Args, CommandFactory, FromArgMatches, Parser, Subcommand};
+use zograph_emulator::EmulatorArguments;
+
+pub(crate) use self::graph::read_log;
+use self::target::TargetArguments;
+use crate::client::Client;
+use crate::exit_code::EXIT_CODE_HELP;
+use crate::output::{Output, print_line};
+use crate::process::ProcessArguments;
+use crate::{demo, mcp};
+
+/// A versioned, branchable graph database whose only durable state is in an object store
+#[derive(Parser)]
+#[command(name = "zograph", version, after_help = EXIT_CODE_HELP)]
+struct CommandLine {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    process: ProcessArguments,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Run a local cluster under load, kill its committer and verify the result
+    Demo(demo::DemoArguments),
+    /// Run a local cluster: an emulator, several servers and a proxy
+    Dev(dev::DevArguments),
+    /// Run one stateless server
+    Serve(serve::ServeArguments),
+    /// Run an S3 emulator with realistic latencies and faults
+    Emulator(EmulatorArguments),
+    #[command(flatten)]
+    Client(Box<ClientCommand>),
+    /// Print a shell's completion script
+    Completions { shell: clap_complete::Shell },
+    /// Print the OpenAPI document of the HTTP API
+    Openapi,
+}
+
+/// The commands that work on a database. `build_parser` adds the `TargetArguments` to each.
+#[derive(Subcommand)]
+enum ClientCommand {
+    #[command(flatten)]
+    Query(query::Command),
+    #[command(flatten)]
+    Graph(graph::Command),
+    #[command(flatten)]
+    Load(load::Command),
+    #[command(flatten)]
+    Branches(branches::Command),
+    #[command(flatten)]
+    Maintenance(maintenance::Command),
+    /// Create, list and revoke bearer tokens
+    #[command(subcommand)]
+    Token(token::Command),
+    /// Serve the Model Context Protocol on stdin and stdout, with the rights of --token
+    Mcp(mcp::McpArguments),
+}
+
+impl ClientCommand {
+    async fn run_command(self, client: &Client, output: Output) -> Result<()> {
+        match self {
+            Self::Query(command) => query::run_command(command, client, output).await,
+            Self::Graph(command) => graph::run_command(command, client, output).await,
+            Self::Load(command) => load::run_command(command, client, output).await,
+            Self::Branches(command) => branches::run_command(command, client, output).await,
+            Self::Maintenance(command) => maintenance::run_command(command, client, output).await,
+            Self::Mcp(arguments) => mcp::run_server(arguments, client).await,
+            Self::Token(command) => token::run_command(command, client, output).await,
+        }
+    }
+}
+
+// The branch that a command works on. A doc comment here would replace the command's help.
+#[derive(Args)]
+struct BranchArgument {
+    /// The branch
+    #[arg(long, short, env = "ZOGRAPH_BRANCH", default_value = zograph::MAIN_BRANCH)]
+    branch: String,
+}
+
+// The options of every write.
+#[derive(Args)]
+struct WriteArguments {
+    /// Makes the write take effect at most once, however often it is sent [default: random]
+    #[arg(long, value_name = "ID")]
+    write_id: Option<String>,
+    /// Shown in the log
+    #[arg(long, short)]
+    message: Option<String>,
+}
+
+fn build_parser() -> clap::Command {
+    CommandLine::command().mut_subcommands(|command| {
+        match ClientCommand::has_subcommand(command.get_name()) {
+            true => TargetArguments::augment_args(command),
+            false => command,
+        }
+    })
+}
+
+/// A parsed command line.
+pub(crate) struct Invocation {
+    pub(crate) process_arguments: ProcessArguments,
+    command: Command,
+    /// Present for a `Command::Client`.
+    target: Option<TargetArguments>,
+}
+
+impl Invocation {
+    /// Parses this process's arguments, or prints the usage and exits.
+    pub(crate) fn parse_arguments() -> Self {
+        let matches = build_parser().get_matches();
+        let parse = || {
+            let CommandLine { command, process } = CommandLine::from_arg_matches(&matches)?;
+            let client = matches.subcommand().filter(|_| matches!(command, Command::Client(_)));
+            let target = client.map(|(_, matches)| TargetArguments::parse_matches(matches));
+            Ok(Self { process_arguments: process, command, target: target.transpose()? })
+        };
+        parse().unwrap_or_else(|error: clap::Error| error.exit())
+    }
+
+    pub(crate) fn is_json(&self) -> bool {
+        self.target.as_ref().is_some_and(|target| target.json)
+    }
+
+    pub(crate) fn get_default_log_level(&self) -> &'static str {
+        if matches!(self.command, Command::Serve(_)) { "info" } else { "warn" }
+    }
+
+    pub(crate) async fn run_command(self) -> Result<()> {
+        let output = Output { is_json: self.is_json() };
+        match self.command {
+            Command::Demo(arguments) => demo::run_demo(arguments).await,
+            Command::Dev(arguments) => dev::run_cluster(arguments).await,
+            Command::Serve(arguments) => serve::run_server(arguments).await,
+            Command::Emulator(arguments) => zograph_emulator::run(arguments).await,
+            Command::Client(command) => {
+                let client = self.target.unwrap_or_default().open_client().await?;
+                let result = command.run_command(&client, output).await;
+                client.close().await;
+                result
+            }
+            Command::Completions { shell } => {
+                let mut script = Vec::new();
+                clap_complete::generate(shell, &mut build_parser(), "zograph", &mut script);
+                print_line(&String::from_utf8(script)?)
+            }
+            Command::Openapi => {
+                print_line(&zograph_server::get_openapi_document().to_pretty_json()?)
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn assert_documented(command: &clap::Command) {
+        assert!(command.get_about().is_some(), "{} has no help", command.get_name());
+        command.get_subcommands().for_each(assert_documented);
+    }
+
+    #[test]
+    fn command_line_is_consistent_and_documented() {
+        assert_documented(&build_parser());
+        build_parser().debug_assert();
+    }
+}

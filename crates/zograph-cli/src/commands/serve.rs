@@ -1,0 +1,110 @@
+//! `zograph serve`.
+
+use std::io;
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Result;
+use clap::{Args, value_parser};
+use rustix::process::{Resource, getrlimit};
+use zograph_server::{AnonymousAccess, Limits, Server, ServerOptions, TlsIdentity};
+
+use super::target::StoreArguments;
+use crate::output::print_line;
+use crate::process::listen_for_stop_signal;
+
+/// The address of `serve`, and of the proxy of `dev`.
+pub(super) const DEFAULT_LISTEN_ADDRESS: &str = "127.0.0.1:7400";
+
+#[derive(Args)]
+pub(super) struct ServeArguments {
+    #[command(flatten)]
+    store_arguments: StoreArguments,
+    /// Address for clients and peers; port 0 selects a free port
+    #[arg(long, env = "ZOGRAPH_LISTEN", value_name = "ADDRESS", value_parser = resolve_address,
+        default_value = DEFAULT_LISTEN_ADDRESS)]
+    listen: SocketAddr,
+    /// HOST:PORT at which other servers reach this one [default: the bound address]
+    #[arg(long, env = "ZOGRAPH_ADVERTISE", value_name = "ADDRESS")]
+    advertise: Option<String>,
+    /// Require tokens on a loopback address too, as behind a proxy on the same host
+    #[arg(long, env = "ZOGRAPH_REQUIRE_TOKENS", conflicts_with = "allow_unauthenticated")]
+    require_tokens: bool,
+    /// Give every right to anyone who can reach a listener beyond loopback
+    #[arg(long, env = "ZOGRAPH_ALLOW_UNAUTHENTICATED")]
+    allow_unauthenticated: bool,
+    /// PEM certificate chain; serves TLS to clients and peers
+    #[arg(long, env = "ZOGRAPH_TLS_CERTIFICATE", value_name = "FILE", requires = "tls_key")]
+    tls_certificate: Option<PathBuf>,
+    /// PEM private key of the certificate
+    #[arg(long, env = "ZOGRAPH_TLS_KEY", value_name = "FILE", requires = "tls_certificate")]
+    tls_key: Option<PathBuf>,
+    /// Requests in flight; one client gets at most half
+    #[arg(long, env = "ZOGRAPH_MAX_REQUESTS", value_name = "COUNT", value_parser = value_parser!(u32).range(1..),
+        default_value_t = Limits::default().max_request_count as u32)]
+    max_requests: u32,
+    /// Size of the request bodies in flight; one client gets at most half
+    #[arg(long, env = "ZOGRAPH_MAX_BUFFERED_MIB", value_name = "MIB", value_parser = value_parser!(u32).range(32..),
+        default_value_t = (Limits::default().max_buffered_bytes >> 20) as u32)]
+    max_buffered_mib: u32,
+    /// After SIGTERM, keep serving for this long while /readyz fails
+    #[arg(long, env = "ZOGRAPH_SHUTDOWN_DELAY_S", value_name = "SECONDS", default_value_t = 0)]
+    shutdown_delay_s: u32,
+    /// Exit at once when stdin closes, so that the server cannot outlive the process that started it
+    #[arg(long, env = "ZOGRAPH_EXIT_ON_STDIN_CLOSE")]
+    exit_on_stdin_close: bool,
+}
+
+/// Resolves `HOST:PORT` to its first address.
+pub(super) fn resolve_address(text: &str) -> io::Result<SocketAddr> {
+    text.to_socket_addrs()?.next().ok_or_else(|| io::Error::other("the host has no address"))
+}
+
+impl ServeArguments {
+    fn build_server_options(&self) -> Result<ServerOptions> {
+        let mut service = self.store_arguments.build_service_options();
+        if self.require_tokens {
+            service.anonymous_access = AnonymousAccess::Denied;
+        } else if self.allow_unauthenticated {
+            service.anonymous_access = AnonymousAccess::Unrestricted;
+        }
+        service.limits.max_request_count = self.max_requests as usize;
+        service.limits.max_buffered_bytes = (self.max_buffered_mib as usize) << 20;
+        let pem_paths = self.tls_certificate.as_ref().zip(self.tls_key.as_ref());
+        // The remaining descriptors are for connections to the store and to peers.
+        let file_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(1 << 17);
+        Ok(ServerOptions {
+            listen: self.listen,
+            advertise: self.advertise.clone(),
+            tls: pem_paths
+                .map(|(chain, key)| TlsIdentity::load_pem_files(chain, key))
+                .transpose()?,
+            max_connection_count: (file_limit / 4 * 3) as usize,
+            shutdown_delay: Duration::from_secs(self.shutdown_delay_s.into()),
+            service,
+        })
+    }
+}
+
+pub(super) async fn run_server(arguments: ServeArguments) -> Result<()> {
+    if arguments.exit_on_stdin_close {
+        std::thread::spawn(|| {
+            let _ = io::copy(&mut io::stdin(), &mut io::sink());
+            std::process::exit(0);
+        });
+    }
+    let options = arguments.build_server_options()?;
+    let server = Server::bind(arguments.store_arguments.open_store().await?, options).await?;
+    let (url, store_url) = (server.get_url(), arguments.store_arguments.get_store_url());
+    tracing::info!(url, store_url, "server started");
+    if server.requires_tokens() {
+        tracing::info!(
+            "requests need a token: `zograph token create NAME --admin '*' --store {store_url}`"
+        );
+    }
+    let stop_signal = listen_for_stop_signal()?;
+    print_line(&format!("listening on {url}"))?;
+    server.serve_until(stop_signal).await;
+    Ok(())
+}

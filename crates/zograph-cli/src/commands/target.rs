@@ -1,0 +1,118 @@
+//! The options that choose a database: a server, or a store that this process opens itself.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use clap::error::ErrorKind;
+use clap::{ArgMatches, Args, FromArgMatches};
+use zograph_server::{Service, ServiceOptions};
+use zograph_store::{Runtime, Store, StoreOptions};
+
+use crate::client::Client;
+
+const DEFAULT_STORE_URL: &str = "./zograph-data";
+
+// The options of a process that opens the store. A doc comment would replace the command's help.
+#[derive(Args, Default)]
+pub(super) struct StoreArguments {
+    /// s3://BUCKET/PREFIX, with settings from the AWS_* variables, or a directory [default: ./zograph-data]
+    #[arg(long, env = "ZOGRAPH_STORE", global = true, value_name = "URL")]
+    store: Option<String>,
+    /// Use no peer connections: writes reach the committer through the store
+    #[arg(long, env = "ZOGRAPH_STORE_ONLY", global = true)]
+    store_only: bool,
+    /// Allow S3 credentials from the instance or container metadata service
+    #[arg(long, env = "ZOGRAPH_INSTANCE_CREDENTIALS", global = true)]
+    instance_credentials: bool,
+    /// Size of the cache of table blocks [default: 256]
+    #[arg(long, env = "ZOGRAPH_CACHE_MIB", global = true, value_name = "MIB")]
+    cache_mib: Option<u32>,
+}
+
+impl StoreArguments {
+    pub(super) fn get_store_url(&self) -> &str {
+        self.store.as_deref().unwrap_or(DEFAULT_STORE_URL)
+    }
+
+    pub(super) async fn open_store(&self) -> Result<Store> {
+        let options = StoreOptions { instance_credentials: self.instance_credentials };
+        let store = Store::open(self.get_store_url(), &options, Runtime::system()).await;
+        Ok(store.map_err(zograph::Error::from)?)
+    }
+
+    pub(super) fn build_service_options(&self) -> ServiceOptions {
+        let mut options = ServiceOptions { is_store_only: self.store_only, ..Default::default() };
+        if let Some(cache_mib) = self.cache_mib {
+            options.node.cache_bytes = u64::from(cache_mib) << 20;
+        }
+        options
+    }
+}
+
+// Added to every client command.
+#[derive(Args, Default)]
+#[command(next_help_heading = "Connection options")]
+pub(super) struct TargetArguments {
+    /// URL of a server or load balancer; without it, this process opens --store itself
+    #[arg(long, env = "ZOGRAPH_SERVER", global = true, value_name = "URL")]
+    server: Option<String>,
+    /// Bearer token; prefer the variable, since other users can list a process's arguments
+    #[arg(long, env = "ZOGRAPH_TOKEN", global = true, hide_env_values = true)]
+    token: Option<String>,
+    /// PEM certificates to trust for --server, instead of the system's
+    #[arg(long, env = "ZOGRAPH_TLS_CA", global = true, value_name = "FILE")]
+    tls_ca: Option<PathBuf>,
+    /// How long to resend a request that is throttled or whose reply is lost
+    #[arg(
+        long,
+        env = "ZOGRAPH_RETRY_TIMEOUT_S",
+        global = true,
+        value_name = "SECONDS",
+        default_value_t = 60
+    )]
+    retry_timeout_s: u32,
+    /// Print results, and errors on stderr, as JSON
+    #[arg(long, global = true)]
+    pub(super) json: bool,
+    #[command(flatten)]
+    store_arguments: StoreArguments,
+}
+
+impl TargetArguments {
+    /// Parses the arguments. A flag for one of `--server` and `--store` overrides the other's variable.
+    pub(super) fn parse_matches(matches: &ArgMatches) -> Result<Self, clap::Error> {
+        let mut arguments = Self::from_arg_matches(matches)?;
+        match (matches.value_source("server"), matches.value_source("store")) {
+            (Some(server), Some(store)) if server == store => {
+                let message =
+                    "pass only one of --server (ZOGRAPH_SERVER) and --store (ZOGRAPH_STORE)\n";
+                return Err(clap::Error::raw(ErrorKind::ArgumentConflict, message));
+            }
+            (server, store) if store > server => arguments.server = None,
+            _ => {}
+        }
+        Ok(arguments)
+    }
+
+    pub(super) async fn open_client(&self) -> Result<Client> {
+        let client = match &self.server {
+            Some(url) => {
+                let read_file = |path: &PathBuf| {
+                    std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))
+                };
+                Client::connect(url, self.tls_ca.as_ref().map(read_file).transpose()?.as_deref())?
+            }
+            None => {
+                let store = self.store_arguments.open_store().await?;
+                let options = self.store_arguments.build_service_options();
+                Client::from_service(Service::open(store, options).await?)
+            }
+        };
+        let client = client.with_retry_timeout(Duration::from_secs(self.retry_timeout_s.into()));
+        match self.token.as_deref().filter(|token| !token.is_empty()) {
+            Some(token) => client.with_token(token),
+            None => Ok(client),
+        }
+    }
+}

@@ -1,0 +1,63 @@
+//! `zograph token`.
+
+use axum::http::Method;
+use zograph_server::{
+    CreateTokenRequest, CreatedToken, Grants, RevokeTokenRequest, Token, TokenList,
+};
+
+use super::{Client, Output, Result, Subcommand};
+use crate::output::format_table;
+
+const PATH: &str = "/v1/tokens";
+
+#[derive(Subcommand)]
+pub(super) enum Command {
+    /// Create a token and print its secret, which cannot be retrieved again
+    #[command(after_help = "Example: zograph token create agent-7 --read main --write 'agent/*'")]
+    Create {
+        /// Unique name, recorded as the author of the token's commits
+        name: String,
+        /// Branches to read; `*` matches any characters. Repeatable
+        #[arg(long, value_name = "PATTERN")]
+        read: Vec<String>,
+        /// Branches to read and write. Repeatable
+        #[arg(long, value_name = "PATTERN")]
+        write: Vec<String>,
+        /// Branches to read, write and maintain; '*' also manages tokens. Repeatable
+        #[arg(long, value_name = "PATTERN")]
+        admin: Vec<String>,
+    },
+    /// List the tokens and their rights
+    List,
+    /// Revoke a token; every server refuses it within 5 seconds
+    Revoke {
+        /// The token's name
+        name: String,
+    },
+}
+
+pub(super) async fn run_command(command: Command, client: &Client, output: Output) -> Result<()> {
+    match command {
+        Command::Create { name, read, write, admin } => {
+            let request = CreateTokenRequest { name, grants: Grants { read, write, admin } };
+            let token: CreatedToken = client.post_json(PATH, &request).await?;
+            output.print_value(&token, |token| token.secret.clone())
+        }
+        Command::List => {
+            let list: TokenList = client.get_json(PATH, &()).await?;
+            output.print_value(&list, |list| {
+                let rows = list.tokens.iter().map(|Token { name, grants, created_at }| {
+                    let [read, write, admin] = [&grants.read, &grants.write, &grants.admin]
+                        .map(|patterns| patterns.join(","));
+                    vec![name.clone(), read, write, admin, created_at.clone()]
+                });
+                format_table(&["NAME", "READ", "WRITE", "ADMIN", "CREATED"], rows)
+            })
+        }
+        Command::Revoke { name } => {
+            let request = RevokeTokenRequest { name };
+            let token: Token = client.call_endpoint(Method::DELETE, PATH, &request).await?;
+            output.print_value(&token, |token| format!("revoked {}", token.name))
+        }
+    }
+}

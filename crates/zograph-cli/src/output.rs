@@ -1,0 +1,90 @@
+//! Prints results as text for people or as JSON for programs.
+
+use std::io::{self, Write};
+
+use anyhow::Result;
+use serde::Serialize;
+use unicode_width::UnicodeWidthStr;
+use zograph::WriteResponse;
+
+/// A longer cell is printed whole, but does not widen its column.
+const MAX_COLUMN_WIDTH: usize = 100;
+
+/// The format that `--json` selects.
+#[derive(Clone, Copy)]
+pub(crate) struct Output {
+    pub(crate) is_json: bool,
+}
+
+impl Output {
+    /// Prints `value` as one line of JSON, or the result of `format_text`.
+    pub(crate) fn print_value<T: Serialize>(
+        self,
+        value: &T,
+        format_text: impl FnOnce(&T) -> String,
+    ) -> Result<()> {
+        let text = if self.is_json { serde_json::to_string(value)? } else { format_text(value) };
+        print_line(&text)
+    }
+
+    /// Prints the receipt of a write.
+    pub(crate) fn print_receipt(self, receipt: &WriteResponse) -> Result<()> {
+        self.print_value(receipt, |receipt| {
+            let action = if receipt.replayed { "already committed as" } else { "committed" };
+            let write_id = escape_controls(&receipt.write_id);
+            format!("{action} version {} (write ID {write_id})", receipt.version)
+        })
+    }
+}
+
+/// Like `println!`, but returns an error instead of panicking when stdout is closed.
+pub(crate) fn print_line(text: &str) -> Result<()> {
+    Ok(writeln!(io::stdout(), "{text}")?)
+}
+
+/// Escapes control characters, so that stored text cannot forge lines or control the terminal.
+pub(crate) fn escape_controls(text: &str) -> String {
+    let mut escaped = String::with_capacity(text.len());
+    for character in text.chars() {
+        match character.is_control() {
+            true => escaped.extend(character.escape_default()),
+            false => escaped.push(character),
+        }
+    }
+    escaped
+}
+
+/// Aligns `rows` under `header`, with control characters escaped.
+pub(crate) fn format_table(
+    header: &[impl AsRef<str>],
+    rows: impl IntoIterator<Item = Vec<String>>,
+) -> String {
+    let header = header.iter().map(|name| name.as_ref().to_owned()).collect();
+    let escape_row = |row: Vec<String>| row.iter().map(|cell| escape_controls(cell)).collect();
+    let rows: Vec<Vec<String>> = std::iter::once(header).chain(rows).map(escape_row).collect();
+    let mut widths = vec![0; rows[0].len()];
+    for row in &rows {
+        for (width, cell) in widths.iter_mut().zip(row) {
+            *width = cell.width().clamp(*width, MAX_COLUMN_WIDTH);
+        }
+    }
+    let format_row = |row: &Vec<String>| {
+        let pad_cell = |(cell, width): (&String, &usize)| {
+            format!("{cell}{}  ", " ".repeat(width.saturating_sub(cell.width())))
+        };
+        row.iter().zip(&widths).map(pad_cell).collect::<String>().trim_end().to_owned()
+    };
+    rows.iter().map(format_row).collect::<Vec<_>>().join("\n")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn table_aligns_wide_characters_and_escapes_controls() {
+        let rows = [vec!["名前".into(), "1".into()], vec!["a\n\u{1b}".into(), "2".into()]];
+        let expected = "NAME       N\n名前       1\na\\n\\u{1b}  2";
+        assert_eq!(format_table(&["NAME", "N"], rows), expected);
+    }
+}

@@ -1,0 +1,73 @@
+//! Set-up of the process: threads, logs, the file limit and stop signals.
+
+use std::io::{self, IsTerminal};
+use std::num::NonZeroUsize;
+
+use anyhow::{Context, Result};
+use tokio::signal::unix::{SignalKind, signal};
+use tracing_subscriber::EnvFilter;
+
+use crate::commands::Invocation;
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum LogFormat {
+    Text,
+    Json,
+}
+
+#[derive(Clone, clap::Args)]
+#[command(next_help_heading = "Process options")]
+pub(crate) struct ProcessArguments {
+    /// Worker threads [default: the number of cores]
+    #[arg(long, env = "ZOGRAPH_THREADS", global = true, value_name = "COUNT")]
+    threads: Option<NonZeroUsize>,
+    /// Log filter; `info,zograph::request=debug` logs every write [default: info for serve, else warn]
+    #[arg(long, env = "ZOGRAPH_LOG", global = true, value_name = "FILTER")]
+    log_level: Option<String>,
+    /// Format of the logs, which go to stderr
+    #[arg(long, env = "ZOGRAPH_LOG_FORMAT", global = true, value_enum, default_value = "text")]
+    log_format: LogFormat,
+}
+
+/// Sets the process up and runs `invocation`.
+pub(crate) fn run_until_complete(
+    arguments: &ProcessArguments,
+    invocation: Invocation,
+) -> Result<()> {
+    let filter = arguments.log_level.as_deref().unwrap_or(invocation.get_default_log_level());
+    let filter =
+        EnvFilter::try_new(filter).with_context(|| format!("invalid --log-level {filter}"))?;
+    let logger = tracing_subscriber::fmt().with_env_filter(filter).log_internal_errors(false);
+    let logger = logger.with_ansi(io::stderr().is_terminal()).with_writer(io::stderr);
+    match arguments.log_format {
+        LogFormat::Text => logger.init(),
+        LogFormat::Json => logger.json().flatten_event(true).init(),
+    }
+
+    // The usual soft limit of 1,024 descriptors is too low for a committer with hundreds of peers.
+    if let Err(error) = zograph_emulator::reserve_file_descriptors() {
+        tracing::debug!(%error, "cannot raise the limit of open files");
+    }
+
+    let thread_count = arguments.threads.map_or_else(std::thread::available_parallelism, Ok)?;
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(thread_count.get())
+        .enable_all()
+        .build()?;
+    let result = runtime.block_on(invocation.run_command());
+    // Nothing durable depends on background work, and a blocked read of stdin must not delay exit.
+    runtime.shutdown_background();
+    result
+}
+
+/// Installs the signal handlers, and returns a future that completes at SIGINT or SIGTERM.
+pub(crate) fn listen_for_stop_signal() -> Result<impl Future<Output = ()>> {
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    Ok(async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+    })
+}

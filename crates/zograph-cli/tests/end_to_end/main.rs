@@ -1,0 +1,11 @@
+//! The `zograph` binary as real processes.
+//!
+//! Clusters use the emulator. If `ZOGRAPH_TEST_S3_ENDPOINT` is set, they use the bucket `zograph`
+//! of that server instead, with `AWS_ACCESS_KEY_ID` and `AWS_SECRET_ACCESS_KEY` or MinIO's defaults.
+
+#![allow(clippy::disallowed_methods, clippy::unwrap_used)]
+
+mod commands;
+mod local_clusters;
+mod restarts;
+mod support;

@@ -1,0 +1,13 @@
+//! Bearer tokens and their rights.
+
+mod authenticator;
+mod grants;
+mod stored_object;
+mod tokens;
+
+pub(crate) use authenticator::Authenticator;
+pub use grants::Grants;
+pub(crate) use grants::{Principal, Right};
+pub(crate) use stored_object::{read_optional_object, update_object};
+pub use tokens::{CreateTokenRequest, CreatedToken, RevokeTokenRequest, Token, TokenList};
+pub(crate) use tokens::{create_token, list_tokens, revoke_token};

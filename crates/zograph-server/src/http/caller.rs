@@ -1,0 +1,141 @@
+//! The sender of a request. Handlers reach the database only through its rights checks.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
+
+use axum::extract::FromRequestParts;
+use axum::http::Extensions;
+use axum::http::request::Parts;
+use zograph::Database;
+use zograph_commit::{Error, ErrorCode, Result};
+
+use super::admission::Permit;
+use super::error::ApiError;
+use crate::access::{Principal, Right};
+use crate::service::State;
+
+/// An authenticated and admitted request. It counts as in flight until its last clone is dropped.
+#[derive(Clone)]
+pub(crate) struct Caller(Arc<Context>);
+
+struct Context {
+    state: Arc<State>,
+    /// `None` has every right: a listener that requires no token, or the process itself.
+    principal: Option<Arc<Principal>>,
+    permit: Permit,
+    may_have_effect: AtomicBool,
+    write: OnceLock<WriteIdentity>,
+}
+
+/// What logs and `outcome_unknown` errors say about a write.
+pub(crate) struct WriteIdentity {
+    pub(crate) branch: String,
+    pub(crate) write_id: String,
+}
+
+impl Caller {
+    pub(crate) fn new(
+        state: Arc<State>,
+        principal: Option<Arc<Principal>>,
+        permit: Permit,
+    ) -> Self {
+        let (may_have_effect, write) = Default::default();
+        Self(Arc::new(Context { state, principal, permit, may_have_effect, write }))
+    }
+
+    pub(crate) fn from_extensions(extensions: &Extensions) -> Result<Self> {
+        let caller = extensions.get::<Self>().cloned();
+        caller.ok_or_else(|| Error::new(ErrorCode::Unauthenticated, "the request has no caller"))
+    }
+
+    /// Returns the database, with the caller as author, if the caller has `right` on `branch`.
+    pub(crate) fn authorize_branch(&self, right: Right, branch: &str) -> Result<Database> {
+        self.authorize_scope(right, Some(branch))
+    }
+
+    /// The same for an operation that affects every branch.
+    pub(crate) fn authorize_all_branches(&self, right: Right) -> Result<Database> {
+        self.authorize_scope(right, None)
+    }
+
+    /// Checks the write right, and generates `write_id` if it is `None`, so that the request's
+    /// log line and a timeout can name it.
+    pub(crate) fn authorize_write(
+        &self,
+        branch: &str,
+        write_id: &mut Option<String>,
+    ) -> Result<Database> {
+        let database = self.authorize_branch(Right::Write, branch)?;
+        let write_id = write_id.get_or_insert_with(crate::generate_write_id);
+        self.0.write.get_or_init(|| WriteIdentity {
+            branch: format!("{branch:.256}"),
+            write_id: format!("{write_id:.256}"),
+        });
+        Ok(database)
+    }
+
+    /// Returns the database with no check, for a listing or a lookup that finds its branch first.
+    /// The handler must then filter by `has_right`, or call `authorize_branch`, before it answers.
+    pub(crate) fn get_unchecked_database(&self) -> &Database {
+        &self.0.state.database
+    }
+
+    /// Returns whether the caller has `right` on `branch`.
+    pub(crate) fn has_right(&self, right: Right, branch: &str) -> bool {
+        self.0.principal.as_ref().is_none_or(|principal| principal.has_right(right, Some(branch)))
+    }
+
+    fn authorize_scope(&self, right: Right, branch: Option<&str>) -> Result<Database> {
+        let database = self.get_unchecked_database();
+        let database = match &self.0.principal {
+            Some(principal) => {
+                principal.check_right(right, branch)?;
+                database.with_author(principal.name.clone())
+            }
+            None => database.clone(),
+        };
+        self.0.may_have_effect.fetch_or(right > Right::Read, Ordering::Relaxed);
+        Ok(database)
+    }
+
+    pub(crate) fn get_state(&self) -> &Arc<State> {
+        &self.0.state
+    }
+
+    pub(crate) fn get_author(&self) -> Option<&str> {
+        self.0.principal.as_ref().map(|principal| &*principal.name)
+    }
+
+    pub(crate) fn get_write(&self) -> Option<&WriteIdentity> {
+        self.0.write.get()
+    }
+
+    /// Counts `body_bytes` of buffered input against the server's limit, or refuses the request.
+    pub(crate) fn reserve_body_bytes(&self, body_bytes: usize) -> Result<()> {
+        self.0.permit.reserve_body_bytes(body_bytes)
+    }
+
+    /// Returns the error of a request whose handler was stopped by `cause`. It is a refusal only
+    /// if the handler never obtained a right to change anything.
+    pub(crate) fn build_interruption_error(&self, cause: &str) -> Error {
+        match self.get_write() {
+            Some(WriteIdentity { branch, write_id }) => {
+                let message = format!("{cause}; write {write_id} may have been committed");
+                Error::new(ErrorCode::OutcomeUnknown, message)
+                    .with_details(serde_json::json!({"branch": branch, "write_id": write_id}))
+            }
+            None if self.0.may_have_effect.load(Ordering::Relaxed) => {
+                Error::new(ErrorCode::OutcomeUnknown, format!("{cause}; it may have taken effect"))
+            }
+            None => Error::new(ErrorCode::Unavailable, cause),
+        }
+    }
+}
+
+impl<S: Sync> FromRequestParts<S> for Caller {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, _state: &S) -> Result<Self, ApiError> {
+        Ok(Self::from_extensions(&parts.extensions)?)
+    }
+}

@@ -1,0 +1,146 @@
+//! Accepts connections and serves HTTP/1.1 and HTTP/2 on them.
+
+use std::convert::Infallible;
+use std::io;
+use std::net::SocketAddr;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::extract::Request;
+use axum::http::header;
+use axum::response::{IntoResponse, Response};
+use hyper::body::Incoming;
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::server::conn::auto;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Semaphore;
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+
+use super::body::DrainingBody;
+use super::error::ApiError;
+use crate::peer::{PEER_PATH, PeerAcceptor};
+use crate::service::Service;
+use crate::tls::{ChannelBinding, Stream, TlsIdentity};
+
+/// The time limit for a TLS handshake.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Longer than the idle timeouts of common clients and load balancers, so that they close first.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// What the connections of one listener share.
+pub(crate) struct Frontend {
+    pub(crate) service: Service,
+    pub(crate) peers: Option<Arc<PeerAcceptor>>,
+    pub(crate) tls: Option<TlsIdentity>,
+    pub(crate) connections: TaskTracker,
+    /// Makes each connection close after its current requests.
+    pub(crate) shutdown: CancellationToken,
+}
+
+impl Frontend {
+    /// Serves up to `max_connection_count` connections of `listener` at a time, until dropped.
+    pub(crate) async fn accept_connections(
+        self: &Arc<Self>,
+        listener: TcpListener,
+        max_connection_count: usize,
+    ) {
+        let capacity = Arc::new(Semaphore::new(max_connection_count));
+        while let Ok(permit) = capacity.clone().acquire_owned().await {
+            let (socket, address) = match listener.accept().await {
+                Ok(accepted) => accepted,
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a connection");
+                    sleep(ACCEPT_RETRY_DELAY).await;
+                    continue;
+                }
+            };
+            let frontend = self.clone();
+            self.connections.spawn(async move {
+                if let Err(error) = frontend.serve_connection(socket, address).await {
+                    tracing::trace!(%address, %error, "connection failed");
+                }
+                drop(permit);
+            });
+        }
+    }
+
+    async fn serve_connection(
+        self: &Arc<Self>,
+        socket: TcpStream,
+        address: SocketAddr,
+    ) -> io::Result<()> {
+        socket.set_nodelay(true)?;
+        let (stream, binding): (Box<dyn Stream>, _) = match &self.tls {
+            Some(tls) => {
+                timeout(HANDSHAKE_TIMEOUT, Box::pin(tls.accept_connection(socket))).await??
+            }
+            None => (Box::new(socket), ChannelBinding::default()),
+        };
+        let has_request = AtomicBool::new(false);
+        let service = service_fn(|request| {
+            has_request.store(true, Ordering::Relaxed);
+            let frontend = self.clone();
+            async move { Ok::<_, Infallible>(frontend.route_request(request, address, binding).await) }
+        });
+        let builder = self.configure_protocols();
+        let mut connection =
+            pin!(builder.serve_connection_with_upgrades(TokioIo::new(stream), service));
+        // hyper's own timeouts start only after it has detected the protocol.
+        let detect_silence = async {
+            sleep(IDLE_TIMEOUT).await;
+            if has_request.load(Ordering::Relaxed) {
+                std::future::pending::<()>().await;
+            }
+        };
+        // A token of its own spares every poll of the connection a lock that all connections share.
+        let shutdown = self.shutdown.child_token();
+        tokio::select! {
+            biased;
+            result = &mut connection => return result.map_err(io::Error::other),
+            () = detect_silence => return Err(io::ErrorKind::TimedOut.into()),
+            () = shutdown.cancelled() => connection.as_mut().graceful_shutdown(),
+        }
+        connection.await.map_err(io::Error::other)
+    }
+
+    fn configure_protocols(&self) -> auto::Builder<TokioExecutor> {
+        let mut builder = auto::Builder::new(TokioExecutor::new());
+        builder.http1().timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT);
+        // Admission refuses excess requests. A lower stream limit would queue them in the client.
+        let max_stream_count = u32::try_from(self.service.get_state().limits.max_request_count);
+        builder
+            .http2()
+            .timer(TokioTimer::new())
+            .keep_alive_interval(IDLE_TIMEOUT)
+            .initial_connection_window_size(8 << 20)
+            .max_concurrent_streams(max_stream_count.unwrap_or(u32::MAX));
+        builder
+    }
+
+    async fn route_request(
+        &self,
+        request: Request<Incoming>,
+        address: SocketAddr,
+        binding: ChannelBinding,
+    ) -> Response {
+        // A client that waits for `100 Continue` sends no body after a refusal.
+        let request = match request.headers().contains_key(header::EXPECT) {
+            true => request.map(Body::new),
+            false => request.map(|body| Body::new(DrainingBody::new(body))),
+        };
+        match &self.peers {
+            Some(peers) if request.uri().path() == PEER_PATH => {
+                let result = Box::pin(peers.clone().accept_upgrade(request, binding)).await;
+                result.map_err(ApiError).into_response()
+            }
+            _ => self.service.answer_request(request, Some(address.ip())).await,
+        }
+    }
+}

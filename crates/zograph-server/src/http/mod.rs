@@ -1,0 +1,10 @@
+//! What all routes share: connections, admission, the caller's rights, bodies and errors.
+
+pub(crate) mod admission;
+pub(crate) mod body;
+pub(crate) mod caller;
+pub(crate) mod connection;
+pub(crate) mod error;
+pub(crate) mod extract;
+pub(crate) mod openapi;
+pub(crate) mod pipeline;

@@ -1,0 +1,128 @@
+//! The steps around every handler: authentication, admission, the deadline, metrics and the log.
+
+use std::net::IpAddr;
+use std::panic::AssertUnwindSafe;
+use std::sync::Arc;
+
+use axum::Router;
+use axum::extract::Request;
+use axum::http::uri::Authority;
+use axum::http::{HeaderMap, Uri, header};
+use axum::response::{IntoResponse, Response};
+use futures::FutureExt;
+use tokio::time::{Instant, timeout};
+use tower::ServiceExt;
+use zograph_commit::{Error, ErrorCode, Result};
+
+use super::admission::ClientId;
+use super::caller::Caller;
+use super::error::ApiError;
+use crate::access::Principal;
+use crate::service::{AnonymousAccess, State};
+
+/// Runs `request` from `remote_address` through `router`, within the request timeout.
+pub(crate) async fn run_request(
+    state: &Arc<State>,
+    router: &Router,
+    remote_address: Option<IpAddr>,
+    mut request: Request,
+) -> Response {
+    let start_time = Instant::now();
+    let (method, uri) = (request.method().clone(), request.uri().clone());
+    let mut admitted_caller = None;
+    let handle = async {
+        let principal = authenticate_request(state, request.headers(), &uri).await?;
+        let client = match &principal {
+            Some(principal) => ClientId::Token(principal.name.clone()),
+            None => ClientId::Address(remote_address),
+        };
+        let caller = Caller::new(state.clone(), principal, state.admission.admit_request(client)?);
+        request.extensions_mut().insert(admitted_caller.insert(caller).clone());
+        let Ok(response) = router.clone().oneshot(request).await;
+        Ok(response)
+    };
+    let request_timeout = state.limits.request_timeout;
+    let result = timeout(request_timeout, AssertUnwindSafe(handle).catch_unwind()).await;
+    let build_interruption_error = |cause: &str| match &admitted_caller {
+        Some(caller) => caller.build_interruption_error(cause),
+        None => Error::new(ErrorCode::Unavailable, cause),
+    };
+    let result = match result {
+        Ok(Ok(result)) => result,
+        Ok(Err(_)) => Err(build_interruption_error("the request's handler panicked")),
+        Err(_) => Err(build_interruption_error(&format!(
+            "the request did not complete within {request_timeout:?}"
+        ))),
+    };
+    let response = result.unwrap_or_else(|error| ApiError(error).into_response());
+
+    let duration = start_time.elapsed();
+    let error = response.extensions().get::<Error>();
+    state.metrics.record_request(&method, uri.path(), error.map(|error| error.code), duration);
+    let write = admitted_caller.as_ref().and_then(Caller::get_write);
+    macro_rules! log_request {
+        ($level:ident) => {
+            tracing::$level!(
+                target: "zograph::request",
+                %method,
+                path = uri.path(),
+                status = response.status().as_u16(),
+                duration_ms = duration.as_millis() as u64,
+                author = admitted_caller.as_ref().and_then(Caller::get_author),
+                branch = write.map(|write| write.branch.as_str()),
+                write_id = write.map(|write| write.write_id.as_str()),
+                error = error.map(|error| error.message.as_str()),
+                "request answered"
+            )
+        };
+    }
+    // Refusals stay below the default level, because overload produces them by the thousand.
+    match error.map(|error| error.code) {
+        Some(ErrorCode::OutcomeUnknown | ErrorCode::Damaged) => log_request!(warn),
+        _ if write.is_some() => log_request!(debug),
+        _ => log_request!(trace),
+    }
+    response
+}
+
+/// Returns the holder of the request's token, or `None` for a permitted request without one.
+async fn authenticate_request(
+    state: &State,
+    headers: &HeaderMap,
+    uri: &Uri,
+) -> Result<Option<Arc<Principal>>> {
+    let reason = match headers.get(header::AUTHORIZATION) {
+        Some(value) => match value.to_str().ok().and_then(|value| value.split_once(' ')) {
+            Some((scheme, secret)) if scheme.eq_ignore_ascii_case("bearer") => {
+                return state.authenticator.authenticate(secret.trim()).await.map(Some);
+            }
+            _ => "the Authorization header has another scheme",
+        },
+        None if state.anonymous_access == AnonymousAccess::Denied => "this server requires a token",
+        // Otherwise any web page could write to a server that its visitor's browser can reach.
+        None if headers.contains_key(header::ORIGIN) => {
+            "a request from a web page requires a token"
+        }
+        None if state.anonymous_access == AnonymousAccess::Local
+            && !has_local_host(headers, uri) =>
+        {
+            "a Host other than localhost or an IP address requires --allow-unauthenticated or a token"
+        }
+        None => return Ok(None),
+    };
+    let message = format!("{reason}: send the header `Authorization: Bearer TOKEN`");
+    Err(Error::new(ErrorCode::Unauthenticated, message))
+}
+
+/// Returns whether the request names no host that DNS resolves. A web page that rebinds its own
+/// name to a loopback address sends that name, and no `Origin` with a GET.
+fn has_local_host(headers: &HeaderMap, uri: &Uri) -> bool {
+    let header =
+        headers.get(header::HOST).and_then(|host| Authority::try_from(host.as_bytes()).ok());
+    header.as_ref().or(uri.authority()).is_none_or(|authority| {
+        let host = authority.host();
+        host.starts_with('[')
+            || host.parse::<IpAddr>().is_ok()
+            || host.eq_ignore_ascii_case("localhost")
+    })
+}

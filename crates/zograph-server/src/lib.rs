@@ -1,0 +1,28 @@
+//! The zograph server: HTTP API, peer transport, access control and metrics.
+//!
+//! [`Server`] serves a database on a socket. [`Service`] answers the same requests in the calling
+//! process, for batch commands that have store credentials and no server.
+
+// This crate serves real sockets and never runs in the simulator.
+#![allow(clippy::disallowed_methods)]
+
+mod access;
+mod http;
+mod metrics;
+mod peer;
+mod routes;
+mod server;
+mod service;
+mod tls;
+
+pub use access::{CreateTokenRequest, CreatedToken, Grants, RevokeTokenRequest, Token, TokenList};
+pub use http::error::{ErrorBody, ErrorResponse};
+pub use http::openapi::get_openapi_document;
+pub use server::{Server, ServerOptions};
+pub use service::{AnonymousAccess, Limits, Service, ServiceOptions};
+pub use tls::TlsIdentity;
+
+/// Returns a write ID of 128 random bits.
+pub fn generate_write_id() -> String {
+    format!("{:032x}", rand::random::<u128>())
+}

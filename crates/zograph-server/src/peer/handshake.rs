@@ -1,0 +1,154 @@
+//! Mutual authentication of a peer connection by a secret that is kept in the store.
+//!
+//! Each side sends a nonce in the upgrade's headers and proves that it knows the secret with a
+//! keyed hash of both nonces. Under TLS the hash also covers the session's exported key, so a
+//! proof cannot be relayed into another session and peers need no certificate authority.
+
+use std::io;
+use std::sync::Arc;
+
+use axum::body::Body;
+use axum::http::{HeaderMap, Request, Response, StatusCode, header};
+use hyper::upgrade::Upgraded;
+use hyper_util::rt::TokioIo;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::sync::OnceCell;
+use zograph_store::Store;
+
+use crate::access::{read_optional_object, update_object};
+use crate::tls::{self, ChannelBinding, Stream};
+
+/// The path of the upgrade request.
+pub(crate) const PEER_PATH: &str = "/v1/peer";
+
+const PROTOCOL: &str = "zograph-peer/1";
+const NONCE_HEADER: &str = "zograph-nonce";
+const PROOF_HEADER: &str = "zograph-proof";
+const SECRET_KEY: &str = "access/peer-secret";
+
+/// The secret that all processes with access to the store share. The first to need it creates it.
+pub(crate) struct PeerSecret {
+    store: Store,
+    secret: OnceCell<[u8; 32]>,
+}
+
+impl PeerSecret {
+    pub(crate) fn new(store: Store) -> Arc<Self> {
+        Arc::new(Self { store, secret: OnceCell::new() })
+    }
+
+    /// Returns the secret, which is read from the store once.
+    pub(crate) async fn load_secret(&self) -> zograph_commit::Result<&[u8; 32]> {
+        let load = || async {
+            match read_optional_object(&self.store, SECRET_KEY).await? {
+                Some((secret, _)) => Ok(secret),
+                None => {
+                    let create = |stored: Option<_>| Ok(stored.unwrap_or_else(rand::random));
+                    update_object(&self.store, SECRET_KEY, create).await
+                }
+            }
+        };
+        self.secret.get_or_try_init(load).await
+    }
+}
+
+/// The proofs of both sides of one connection. Comparing a `blake3::Hash` takes constant time.
+pub(super) struct Proofs {
+    client: blake3::Hash,
+    server: blake3::Hash,
+}
+
+impl Proofs {
+    fn compute(secret: &[u8; 32], nonces: [[u8; 32]; 2], binding: ChannelBinding) -> Self {
+        let compute_proof = |role: &[u8]| {
+            blake3::keyed_hash(secret, &[role, &nonces[0], &nonces[1], &binding.0].concat())
+        };
+        Self { client: compute_proof(b"client"), server: compute_proof(b"server") }
+    }
+
+    /// Reads the client's proof, the first bytes after the upgrade.
+    pub(super) async fn verify_client(&self, stream: &mut TokioIo<Upgraded>) -> io::Result<()> {
+        let mut proof = [0; 32];
+        stream.read_exact(&mut proof).await?;
+        verify_proof(self.client, proof)
+    }
+}
+
+fn verify_proof(expected: blake3::Hash, actual: [u8; 32]) -> io::Result<()> {
+    if expected == actual {
+        return Ok(());
+    }
+    Err(io::Error::other("the peer does not know this database's peer secret"))
+}
+
+fn parse_header(headers: &HeaderMap, name: &str) -> io::Result<[u8; 32]> {
+    let mut bytes = [0; 32];
+    let text = headers.get(name).map(|value| value.as_bytes()).unwrap_or_default();
+    hex::decode_to_slice(text, &mut bytes)
+        .map_err(|_| io::Error::other(format!("header {name} must be 64 hexadecimal digits")))?;
+    Ok(bytes)
+}
+
+/// Returns the server's response to an upgrade request with `headers`.
+pub(super) fn answer_upgrade(
+    secret: &[u8; 32],
+    headers: &HeaderMap,
+    binding: ChannelBinding,
+) -> io::Result<(Response<Body>, Proofs)> {
+    if headers.get(header::UPGRADE).is_none_or(|protocol| protocol != PROTOCOL) {
+        return Err(io::Error::other(format!("{PEER_PATH} only upgrades to {PROTOCOL}")));
+    }
+    let nonce = rand::random();
+    let proofs = Proofs::compute(secret, [parse_header(headers, NONCE_HEADER)?, nonce], binding);
+    let response = Response::builder()
+        .status(StatusCode::SWITCHING_PROTOCOLS)
+        .header(header::CONNECTION, "upgrade")
+        .header(header::UPGRADE, PROTOCOL)
+        .header(NONCE_HEADER, hex::encode(nonce))
+        .header(PROOF_HEADER, proofs.server.to_hex().as_str())
+        .body(Body::empty());
+    Ok((response.map_err(io::Error::other)?, proofs))
+}
+
+/// Opens an authenticated connection to `address`: `HOST:PORT`, or `https://HOST:PORT` for TLS.
+pub(super) async fn connect_to_peer(
+    secret: &[u8; 32],
+    address: &str,
+) -> io::Result<TokioIo<Upgraded>> {
+    let tls_authority = address.strip_prefix("https://");
+    let authority = tls_authority.unwrap_or(address);
+    let socket = TcpStream::connect(authority).await?;
+    socket.set_nodelay(true)?;
+    let (stream, binding): (Box<dyn Stream>, _) = match tls_authority {
+        Some(_) => tls::connect_to_peer(socket).await?,
+        None => (Box::new(socket), ChannelBinding::default()),
+    };
+
+    let nonce = rand::random();
+    let request = Request::get(PEER_PATH)
+        .header(header::HOST, authority)
+        .header(header::CONNECTION, "upgrade")
+        .header(header::UPGRADE, PROTOCOL)
+        .header(NONCE_HEADER, hex::encode(nonce))
+        .body(Body::empty())
+        .map_err(io::Error::other)?;
+    let handshake = hyper::client::conn::http1::handshake(TokioIo::new(stream));
+    let (mut sender, connection) = handshake.await.map_err(io::Error::other)?;
+    let upgrade = async {
+        let response = sender.send_request(request).await.map_err(io::Error::other)?;
+        if response.status() != StatusCode::SWITCHING_PROTOCOLS {
+            return Err(io::Error::other(format!("the upgrade got status {}", response.status())));
+        }
+        let nonces = [nonce, parse_header(response.headers(), NONCE_HEADER)?];
+        let proofs = Proofs::compute(secret, nonces, binding);
+        verify_proof(proofs.server, parse_header(response.headers(), PROOF_HEADER)?)?;
+        let upgraded = hyper::upgrade::on(response).await.map_err(io::Error::other)?;
+        let mut stream = TokioIo::new(upgraded);
+        stream.write_all(proofs.client.as_bytes()).await?;
+        stream.flush().await?;
+        Ok(stream)
+    };
+    let drive_connection = async { connection.with_upgrades().await.map_err(io::Error::other) };
+    Ok(tokio::try_join!(upgrade, drive_connection)?.0)
+}

@@ -1,0 +1,184 @@
+//! The calling side of peer connections.
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::time::{sleep, timeout};
+use zograph_commit::{Transport, TransportError};
+
+use super::frames::{
+    Frame, FrameReader, MAX_PAYLOAD_BYTES, QueuedFrame, check_payload_length, get_permit_count,
+    write_frames,
+};
+use super::handshake::{PeerSecret, connect_to_peer};
+
+/// The time limit for name resolution, TCP, TLS and the upgrade together.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+/// A connection with no call for this long is closed, since committers move between servers.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
+/// Callers wait while this many bytes are queued for one peer. The largest call fits.
+const MAX_QUEUED_BYTES: usize = MAX_PAYLOAD_BYTES + (1 << 20);
+
+type Reply = Result<Bytes, TransportError>;
+type Connections = Mutex<HashMap<String, Arc<Connection>>>;
+
+/// Calls peers over one connection each, opened on demand and again after a failure.
+pub(crate) struct PeerTransport {
+    secret: Arc<PeerSecret>,
+    connections: Arc<Connections>,
+}
+
+struct Connection {
+    queue: mpsc::UnboundedSender<QueuedFrame>,
+    queue_capacity: Arc<Semaphore>,
+    calls: Mutex<Calls>,
+}
+
+#[derive(Default)]
+struct Calls {
+    last_call_id: u64,
+    pending: HashMap<u64, oneshot::Sender<Reply>>,
+}
+
+/// Unregisters a call when its future completes or is dropped.
+struct PendingCall {
+    connection: Arc<Connection>,
+    call_id: u64,
+}
+
+impl Drop for PendingCall {
+    fn drop(&mut self) {
+        self.connection.calls.lock().pending.remove(&self.call_id);
+    }
+}
+
+impl PeerTransport {
+    pub(crate) fn new(secret: Arc<PeerSecret>) -> Self {
+        Self { secret, connections: Arc::default() }
+    }
+
+    /// Registers a call under the lock of `connections`, so a closing connection cannot miss it.
+    fn register_call(&self, address: &str, reply_sender: oneshot::Sender<Reply>) -> PendingCall {
+        let mut connections = self.connections.lock();
+        let connection = connections.get(address).cloned().unwrap_or_else(|| {
+            let connection = self.spawn_connection(address.to_owned());
+            connections.insert(address.to_owned(), connection.clone());
+            connection
+        });
+        let mut calls = connection.calls.lock();
+        calls.last_call_id += 1;
+        let call_id = calls.last_call_id;
+        calls.pending.insert(call_id, reply_sender);
+        drop(calls);
+        PendingCall { connection, call_id }
+    }
+
+    fn spawn_connection(&self, address: String) -> Arc<Connection> {
+        let (queue, mut receiver) = mpsc::unbounded_channel();
+        let queue_capacity = Arc::new(Semaphore::new(MAX_QUEUED_BYTES));
+        let connection = Arc::new(Connection { queue, queue_capacity, calls: Mutex::default() });
+        let task = ConnectionTask {
+            address,
+            secret: self.secret.clone(),
+            connections: self.connections.clone(),
+            connection: connection.clone(),
+        };
+        tokio::spawn(async move {
+            let Err(error) = task.run_connection(&mut receiver).await else { return };
+            task.connections.lock().remove(&task.address);
+            for (_, reply_sender) in task.connection.calls.lock().pending.drain() {
+                let _ = reply_sender.send(Err(error));
+            }
+        });
+        connection
+    }
+}
+
+struct ConnectionTask {
+    address: String,
+    secret: Arc<PeerSecret>,
+    connections: Arc<Connections>,
+    connection: Arc<Connection>,
+}
+
+impl ConnectionTask {
+    /// Returns `Ok` once the connection is idle and unregistered.
+    async fn run_connection(
+        &self,
+        queue: &mut mpsc::UnboundedReceiver<QueuedFrame>,
+    ) -> Result<(), TransportError> {
+        let peer = self.address.as_str();
+        let secret = self.secret.load_secret().await.map_err(|error| {
+            tracing::warn!(%error, "cannot read the peer secret");
+            TransportError::Failed
+        })?;
+        let connected = timeout(CONNECT_TIMEOUT, connect_to_peer(secret, peer)).await;
+        let stream = connected.map_err(io::Error::from).flatten().map_err(|error| {
+            // A closed port is a server that has exited. Other errors suggest a wrong `--advertise`.
+            match error.kind() {
+                io::ErrorKind::ConnectionRefused => {
+                    tracing::debug!(peer, "peer refused the connection")
+                }
+                _ => tracing::info!(peer, %error, "cannot connect to peer"),
+            }
+            TransportError::Refused
+        })?;
+        let (reader, writer) = tokio::io::split(stream);
+        let result = tokio::select! {
+            result = self.deliver_replies(FrameReader::new(reader)) => result,
+            result = write_frames(writer, queue) => result,
+            () = self.unregister_when_idle() => Ok(()),
+        };
+        result.map_err(|error| {
+            tracing::debug!(peer, %error, "peer connection ended");
+            TransportError::Failed
+        })
+    }
+
+    async fn deliver_replies(
+        &self,
+        mut reader: FrameReader<impl tokio::io::AsyncRead + Unpin>,
+    ) -> io::Result<()> {
+        loop {
+            let frame = reader.read_frame().await?;
+            let reply_sender = self.connection.calls.lock().pending.remove(&frame.call_id);
+            if let Some(reply_sender) = reply_sender {
+                let _ = reply_sender.send(Ok(frame.payload));
+            }
+        }
+    }
+
+    async fn unregister_when_idle(&self) {
+        loop {
+            let last_call_id = self.connection.calls.lock().last_call_id;
+            sleep(IDLE_TIMEOUT).await;
+            let mut connections = self.connections.lock();
+            let calls = self.connection.calls.lock();
+            if calls.last_call_id == last_call_id && calls.pending.is_empty() {
+                connections.remove(&self.address);
+                return;
+            }
+        }
+    }
+}
+
+#[async_trait]
+impl Transport for PeerTransport {
+    async fn call(&self, address: &str, request: Bytes) -> Reply {
+        check_payload_length(request.len()).map_err(|_| TransportError::Failed)?;
+        let (reply_sender, reply) = oneshot::channel();
+        let call = self.register_call(address, reply_sender);
+        let capacity = call.connection.queue_capacity.clone();
+        let permit = capacity.acquire_many_owned(get_permit_count(&request)).await.ok();
+        // If the queue is closed, the connection task has already sent its error to `reply`.
+        let frame = Frame { call_id: call.call_id, payload: request };
+        let _ = call.connection.queue.send((frame, permit));
+        reply.await.unwrap_or(Err(TransportError::Failed))
+    }
+}

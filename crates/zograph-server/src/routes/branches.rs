@@ -1,0 +1,7 @@
+//! Branches, tags, diffs and merges.
+
+use super::OpenApiRouter;
+
+pub(super) fn build_router() -> OpenApiRouter {
+    OpenApiRouter::new()
+}

@@ -1,0 +1,68 @@
+//! Commits, reads, write status, the log and the list of tables.
+
+use zograph::{
+    CommitRequest, LogRequest, LogResponse, ReadRequest, ReadResponse, TablesRequest,
+    TablesResponse, WriteResponse, WriteStatus, WriteStatusRequest,
+};
+
+use super::{Caller, Json, JsonResult, OpenApiRouter, Query, Right, routes};
+
+pub(super) fn build_router() -> OpenApiRouter {
+    OpenApiRouter::new()
+        .routes(routes!(commit_mutations))
+        .routes(routes!(read_rows))
+        .routes(routes!(get_write_status))
+        .routes(routes!(get_log))
+        .routes(routes!(list_tables))
+}
+
+/// Apply mutations in order, as one commit.
+#[utoipa::path(post, path = "/v1/commit", request_body = CommitRequest,
+    responses((status = 200, description = "The write is durable", body = WriteResponse)))]
+async fn commit_mutations(
+    caller: Caller,
+    Json(mut request): Json<CommitRequest>,
+) -> JsonResult<WriteResponse> {
+    let database = caller.authorize_write(&request.branch, &mut request.write_id)?;
+    Ok(Json(database.commit(request).await?))
+}
+
+/// Read rows and edges from one snapshot.
+#[utoipa::path(post, path = "/v1/read", request_body = ReadRequest,
+    responses((status = 200, description = "One result per request", body = ReadResponse)))]
+async fn read_rows(caller: Caller, Json(request): Json<ReadRequest>) -> JsonResult<ReadResponse> {
+    let database = caller.authorize_branch(Right::Read, &request.branch)?;
+    Ok(Json(database.read(request).await?))
+}
+
+/// Decide whether a write ID is committed.
+///
+/// After `not_committed` the ID can never commit, so the call needs the write right.
+#[utoipa::path(post, path = "/v1/write-status", request_body = WriteStatusRequest,
+    responses((status = 200, description = "The final status", body = WriteStatus)))]
+async fn get_write_status(
+    caller: Caller,
+    Json(request): Json<WriteStatusRequest>,
+) -> JsonResult<WriteStatus> {
+    let database = caller.authorize_write(&request.branch, &mut Some(request.write_id.clone()))?;
+    Ok(Json(database.get_write_status(request).await?))
+}
+
+/// List the commits of a branch, newest first.
+#[utoipa::path(get, path = "/v1/log", params(LogRequest),
+    responses((status = 200, description = "One page of commits", body = LogResponse)))]
+async fn get_log(caller: Caller, Query(request): Query<LogRequest>) -> JsonResult<LogResponse> {
+    let database = caller.authorize_branch(Right::Read, &request.branch)?;
+    Ok(Json(database.get_log(request).await?))
+}
+
+/// List the tables of a branch with their schemas and sizes.
+#[utoipa::path(get, path = "/v1/tables", params(TablesRequest),
+    responses((status = 200, description = "The tables", body = TablesResponse)))]
+async fn list_tables(
+    caller: Caller,
+    Query(request): Query<TablesRequest>,
+) -> JsonResult<TablesResponse> {
+    let database = caller.authorize_branch(Right::Read, &request.branch)?;
+    Ok(Json(database.list_tables(request).await?))
+}

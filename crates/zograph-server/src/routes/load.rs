@@ -1,0 +1,7 @@
+//! Bulk loads and exports.
+
+use super::OpenApiRouter;
+
+pub(super) fn build_router() -> OpenApiRouter {
+    OpenApiRouter::new()
+}

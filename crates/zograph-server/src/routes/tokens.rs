@@ -1,0 +1,38 @@
+//! Token management, which needs the admin right on all branches.
+
+use super::{Caller, Json, JsonResult, OpenApiRouter, Query, Right, routes};
+use crate::access::{self, CreateTokenRequest, CreatedToken, RevokeTokenRequest, Token, TokenList};
+
+pub(super) fn build_router() -> OpenApiRouter {
+    OpenApiRouter::new().routes(routes!(create_token, list_tokens, revoke_token))
+}
+
+/// Create a bearer token.
+#[utoipa::path(post, path = "/v1/tokens", request_body = CreateTokenRequest,
+    responses((status = 200, description = "The token's secret", body = CreatedToken)))]
+async fn create_token(
+    caller: Caller,
+    Json(request): Json<CreateTokenRequest>,
+) -> JsonResult<CreatedToken> {
+    let database = caller.authorize_all_branches(Right::Admin)?;
+    Ok(Json(access::create_token(database.store(), request).await?))
+}
+
+/// List the tokens, without their secrets.
+#[utoipa::path(get, path = "/v1/tokens",
+    responses((status = 200, description = "The tokens", body = TokenList)))]
+async fn list_tokens(caller: Caller) -> JsonResult<TokenList> {
+    let database = caller.authorize_all_branches(Right::Admin)?;
+    Ok(Json(access::list_tokens(database.store()).await?))
+}
+
+/// Revoke a token. Every server refuses it within 5 seconds.
+#[utoipa::path(delete, path = "/v1/tokens", params(RevokeTokenRequest),
+    responses((status = 200, description = "The revoked token", body = Token)))]
+async fn revoke_token(
+    caller: Caller,
+    Query(request): Query<RevokeTokenRequest>,
+) -> JsonResult<Token> {
+    let database = caller.authorize_all_branches(Right::Admin)?;
+    Ok(Json(access::revoke_token(database.store(), &request.name).await?))
+}

@@ -1,0 +1,211 @@
+//! A [`Service`] on a socket, from start-up to graceful shutdown.
+
+use std::io;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use tokio::net::{TcpListener, TcpSocket};
+use tokio::time::{sleep, timeout};
+use zograph_store::Store;
+
+use crate::http::connection::Frontend;
+use crate::peer::PeerAcceptor;
+use crate::service::{AnonymousAccess, Service, ServiceOptions};
+use crate::tls::TlsIdentity;
+
+/// All peers connect at once after a takeover. The kernel caps this at `net.core.somaxconn`.
+const LISTEN_BACKLOG: u32 = 8_192;
+/// The time that peers get to receive their last replies.
+const PEER_DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The settings of a [`Server`].
+#[derive(Clone)]
+pub struct ServerOptions {
+    /// The address for clients and peers. Default: a free loopback port.
+    pub listen: SocketAddr,
+    /// The `HOST:PORT` at which peers reach this server. Default: the bound address.
+    pub advertise: Option<String>,
+    /// Serves TLS to clients and peers.
+    pub tls: Option<TlsIdentity>,
+    /// Further connections wait in the listen backlog. Default: 16,384.
+    pub max_connection_count: usize,
+    /// How long the server keeps serving after `/readyz` starts to fail. Default: zero.
+    pub shutdown_delay: Duration,
+    /// The settings that do not depend on the socket.
+    pub service: ServiceOptions,
+}
+
+impl Default for ServerOptions {
+    fn default() -> Self {
+        Self {
+            listen: (Ipv4Addr::LOCALHOST, 0).into(),
+            advertise: None,
+            tls: None,
+            max_connection_count: 16_384,
+            shutdown_delay: Duration::ZERO,
+            service: ServiceOptions::default(),
+        }
+    }
+}
+
+impl ServerOptions {
+    fn get_anonymous_access(&self) -> AnonymousAccess {
+        match self.service.anonymous_access {
+            AnonymousAccess::Local if !self.listen.ip().to_canonical().is_loopback() => {
+                AnonymousAccess::Denied
+            }
+            configured => configured,
+        }
+    }
+
+    /// Returns the address that goes into the heads of branches whose committer this server is.
+    fn get_peer_address(&self, bound_address: SocketAddr) -> io::Result<Option<String>> {
+        let is_valid = |address: &str| match address.rsplit_once(':') {
+            Some((host, port)) => {
+                (1..=255).contains(&host.len())
+                    && !host.contains('/')
+                    && port.parse::<u16>().is_ok()
+            }
+            None => false,
+        };
+        let authority = match &self.advertise {
+            _ if self.service.is_store_only => return Ok(None),
+            Some(address) if is_valid(address) => address.clone(),
+            Some(address) => {
+                return Err(io::Error::other(format!("--advertise {address} is not HOST:PORT")));
+            }
+            None if bound_address.ip().is_unspecified() => {
+                return Err(io::Error::other(format!(
+                    "peers cannot connect to {bound_address}: pass --advertise HOST:PORT, or --store-only"
+                )));
+            }
+            None => bound_address.to_string(),
+        };
+        Ok(Some(if self.tls.is_some() { format!("https://{authority}") } else { authority }))
+    }
+}
+
+/// A bound listener with its open database.
+pub struct Server {
+    listener: TcpListener,
+    address: SocketAddr,
+    frontend: Arc<Frontend>,
+    options: ServerOptions,
+}
+
+fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(LISTEN_BACKLOG)
+}
+
+impl Server {
+    /// Binds the listener and opens the database in `store`.
+    pub async fn bind(store: Store, options: ServerOptions) -> io::Result<Self> {
+        let listener = bind_listener(options.listen).map_err(|error| {
+            io::Error::new(error.kind(), format!("cannot listen on {}: {error}", options.listen))
+        })?;
+        let address = listener.local_addr()?;
+        let mut service_options = options.service.clone();
+        service_options.node.address = options.get_peer_address(address)?;
+        service_options.anonymous_access = options.get_anonymous_access();
+        let service = Service::open(store, service_options).await.map_err(io::Error::other)?;
+
+        let peers = (!options.service.is_store_only).then(|| {
+            let secret = service.get_state().peer_secret.clone();
+            let node = service.get_database().node().clone();
+            // Loaded now, so that the first forwarded write does not wait. A failure is retried then.
+            let loaded_secret = secret.clone();
+            tokio::spawn(async move { loaded_secret.load_secret().await.is_ok() });
+            PeerAcceptor::new(secret, move |request| {
+                let node = node.clone();
+                async move { node.handle_peer_request(request).await }
+            })
+        });
+        let (connections, shutdown) = Default::default();
+        let frontend = Frontend { service, peers, tls: options.tls.clone(), connections, shutdown };
+        Ok(Self { listener, address, frontend: Arc::new(frontend), options })
+    }
+
+    /// Returns the bound address as an `http` or `https` URL.
+    pub fn get_url(&self) -> String {
+        let scheme = if self.options.tls.is_some() { "https" } else { "http" };
+        format!("{scheme}://{}", self.address)
+    }
+
+    /// Returns whether requests need a bearer token.
+    pub fn requires_tokens(&self) -> bool {
+        self.options.get_anonymous_access() == AnonymousAccess::Denied
+    }
+
+    /// Serves until `stop_signal` completes, then answers the requests in flight and hands over
+    /// the committer roles.
+    pub async fn serve_until(self, stop_signal: impl Future<Output = ()>) {
+        let Self { listener, frontend, options, .. } = self;
+        let state = frontend.service.get_state();
+        let wait_for_stop = async {
+            stop_signal.await;
+            tracing::info!("shutting down");
+            state.is_shutting_down.store(true, Ordering::Relaxed);
+            sleep(options.shutdown_delay).await;
+        };
+        tokio::select! {
+            () = frontend.accept_connections(listener, options.max_connection_count) => {}
+            () = wait_for_stop => {}
+        }
+        frontend.shutdown.cancel();
+        frontend.connections.close();
+        if timeout(state.limits.request_timeout, frontend.connections.wait()).await.is_err() {
+            tracing::warn!(
+                count = frontend.connections.len(),
+                "closing connections that are in use"
+            );
+        }
+        // Peer connections stay open meanwhile, so that every forwarded write gets its answer.
+        state.database.close().await;
+        if let Some(peers) = &frontend.peers {
+            let _ = timeout(PEER_DRAIN_TIMEOUT, peers.shut_down()).await;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_options(listen: &str) -> ServerOptions {
+        ServerOptions { listen: listen.parse().unwrap(), ..ServerOptions::default() }
+    }
+
+    #[test]
+    fn listening_beyond_loopback_requires_tokens_unless_allowed() {
+        use AnonymousAccess::{Denied, Local, Unrestricted};
+        for (listen, expected) in [
+            ("127.0.0.1:1", Local),
+            ("[::1]:1", Local),
+            ("0.0.0.0:1", Denied),
+            ("192.0.2.1:1", Denied),
+        ] {
+            let mut options = create_options(listen);
+            assert_eq!(options.get_anonymous_access(), expected, "{listen}");
+            options.service.anonymous_access = Unrestricted;
+            assert_eq!(options.get_anonymous_access(), Unrestricted);
+        }
+    }
+
+    #[test]
+    fn wildcard_listener_needs_a_valid_advertised_address() {
+        let get_peer_address = |advertise: Option<&str>| {
+            let advertise = advertise.map(str::to_owned);
+            let options = ServerOptions { advertise, ..create_options("0.0.0.0:7") };
+            options.get_peer_address(options.listen).map_err(|error| error.to_string())
+        };
+        assert_eq!(get_peer_address(Some("[::1]:7")), Ok(Some("[::1]:7".to_owned())));
+        for advertise in [None, Some("host"), Some("http://host:7"), Some(":7")] {
+            assert!(get_peer_address(advertise).unwrap_err().contains("--advertise"));
+        }
+    }
+}

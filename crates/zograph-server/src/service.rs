@@ -1,0 +1,140 @@
+//! One open database with the routes that serve it.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::time::Duration;
+
+use axum::Router;
+use axum::extract::Request;
+use axum::response::Response;
+use zograph::Database;
+use zograph_commit::{NodeOptions, Result, Transport};
+use zograph_store::Store;
+
+use crate::access::Authenticator;
+use crate::http::admission::{Admission, Usage};
+use crate::http::pipeline::run_request;
+use crate::metrics::Metrics;
+use crate::peer::{PeerSecret, PeerTransport};
+use crate::routes;
+
+/// The limits of one server's HTTP requests.
+#[derive(Clone, Debug)]
+pub struct Limits {
+    /// The largest JSON body. Default: 16 MiB.
+    pub max_body_bytes: usize,
+    /// Requests in flight, of which one client gets at most half. Default: 32,768.
+    pub max_request_count: usize,
+    /// Body bytes in flight, of which one client gets at most half. Default: 128 MiB.
+    pub max_buffered_bytes: usize,
+    /// The time from a request's headers to the response's. Default: 24.5 s.
+    pub request_timeout: Duration,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            max_body_bytes: 16 << 20,
+            max_request_count: 32_768,
+            max_buffered_bytes: 128 << 20,
+            request_timeout: Duration::from_millis(24_500),
+        }
+    }
+}
+
+/// Which requests are accepted without a bearer token. They have every right.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum AnonymousAccess {
+    /// None.
+    Denied,
+    /// Those of this process or of a loopback listener.
+    #[default]
+    Local,
+    /// All, on any listener.
+    Unrestricted,
+}
+
+/// The settings of a [`Service`].
+#[derive(Clone, Default)]
+pub struct ServiceOptions {
+    /// The cache size and other settings of the database. Its `transport` is set on opening.
+    pub node: NodeOptions,
+    /// Uses no peer connections: writes reach the committer through the store.
+    pub is_store_only: bool,
+    /// Which requests need no token.
+    pub anonymous_access: AnonymousAccess,
+    /// The limits of requests.
+    pub limits: Limits,
+}
+
+/// What the requests of one service share.
+pub(crate) struct State {
+    pub(crate) database: Database,
+    pub(crate) limits: Limits,
+    pub(crate) anonymous_access: AnonymousAccess,
+    pub(crate) authenticator: Arc<Authenticator>,
+    pub(crate) admission: Arc<Admission>,
+    pub(crate) metrics: Metrics,
+    pub(crate) peer_secret: Arc<PeerSecret>,
+    /// Makes `/readyz` fail, so that load balancers stop sending requests.
+    pub(crate) is_shutting_down: AtomicBool,
+}
+
+/// The HTTP API of one database, without a socket. Clones share the database.
+#[derive(Clone)]
+pub struct Service {
+    state: Arc<State>,
+    router: Router,
+}
+
+impl Service {
+    /// Opens the database in `store`, and creates it if the store is empty.
+    pub async fn open(store: Store, options: ServiceOptions) -> Result<Self> {
+        let ServiceOptions { mut node, is_store_only, anonymous_access, limits } = options;
+        let peer_secret = PeerSecret::new(store.clone());
+        node.transport = (!is_store_only)
+            .then(|| Arc::new(PeerTransport::new(peer_secret.clone())) as Arc<dyn Transport>);
+        let database = Database::from_store(store.clone(), node).await?;
+        let router = Router::from(routes::build_router())
+            .fallback(routes::refuse_unknown_path)
+            .method_not_allowed_fallback(routes::refuse_unknown_method)
+            .with_state(());
+        let capacity = Usage {
+            request_count: limits.max_request_count,
+            body_bytes: limits.max_buffered_bytes,
+        };
+        let state = State {
+            database,
+            authenticator: Authenticator::new(store),
+            limits,
+            anonymous_access,
+            admission: Admission::new(capacity),
+            metrics: Metrics::new(crate::get_openapi_document()),
+            peer_secret,
+            is_shutting_down: AtomicBool::new(false),
+        };
+        Ok(Self { state: Arc::new(state), router })
+    }
+
+    /// Answers `request`, which came from `remote_address` or, if that is `None`, this process.
+    pub async fn answer_request(
+        &self,
+        request: Request,
+        remote_address: Option<IpAddr>,
+    ) -> Response {
+        match routes::answer_public_request(&self.state, &request) {
+            Some(response) => response,
+            None => run_request(&self.state, &self.router, remote_address, request).await,
+        }
+    }
+
+    /// Returns the database. Calls on it bypass tokens and limits.
+    pub fn get_database(&self) -> &Database {
+        &self.state.database
+    }
+
+    pub(crate) fn get_state(&self) -> &State {
+        &self.state
+    }
+}

@@ -1,0 +1,138 @@
+//! Tokens, rights and TLS.
+
+use reqwest::Method;
+use serde_json::{Value, json};
+use zograph_server::{AnonymousAccess, TlsIdentity};
+
+use crate::support::{TestServer, create_client_builder, create_store, send_request, wait_until};
+
+pub(crate) async fn create_token(server: &TestServer, name: &str, grants: Value) -> String {
+    let token = server.post_json("/v1/tokens", json!({"name": name, "grants": grants})).await;
+    token.into_success()["secret"].as_str().unwrap().to_owned()
+}
+
+/// Returns a server without tokens, and one on the same store that requires them.
+async fn start_open_and_protected_servers() -> (TestServer, TestServer) {
+    let open = TestServer::start().await;
+    let store = open.store.clone();
+    (
+        open,
+        TestServer::start_with(store, |options| {
+            options.service.anonymous_access = AnonymousAccess::Denied
+        })
+        .await,
+    )
+}
+
+#[tokio::test]
+async fn every_documented_endpoint_but_readiness_requires_a_token() {
+    let (_open, server) = start_open_and_protected_servers().await;
+    let document = server.get_json("/openapi.json").await.into_success();
+    server.get_json("/readyz").await.into_success();
+    let paths = document["paths"].as_object().unwrap();
+    assert!(paths.contains_key("/v1/commit"));
+    for (path, item) in paths.iter().filter(|(path, _)| *path != "/readyz") {
+        for method in item.as_object().unwrap().keys() {
+            let request = server.build_request(method.to_uppercase().parse().unwrap(), path);
+            let reply = send_request(request).await;
+            reply.assert_error(401, "unauthenticated", "Bearer");
+            assert_eq!(reply.headers["www-authenticate"], "Bearer");
+        }
+    }
+    let request = server.build_request(Method::GET, "/v1/log").bearer_auth("zg_wrong");
+    send_request(request).await.assert_error(401, "unauthenticated", "unknown");
+}
+
+#[tokio::test]
+async fn rights_are_checked_and_the_author_is_recorded() {
+    let (open, server) = start_open_and_protected_servers().await;
+    let agent = create_token(&open, "agent", json!({"read": ["main"], "write": ["agent/*"]})).await;
+    let post_as = async |token: &str, path: &str, body: Value| {
+        send_request(server.build_post(path, &body).bearer_auth(token)).await
+    };
+    post_as(&agent, "/v1/read", json!({"requests": []})).await.into_success();
+    for (path, body, fragment) in [
+        ("/v1/commit", json!({"mutations": []}), "write right on branch main"),
+        ("/v1/write-status", json!({"write_id": "w1"}), "write right on branch main"),
+        ("/v1/read", json!({"branch": "other", "requests": []}), "read right on branch other"),
+        ("/v1/tokens", json!({"name": "root"}), "admin right on all branches"),
+    ] {
+        post_as(&agent, path, body).await.assert_error(403, "forbidden", fragment);
+    }
+    let reply = post_as(&agent, "/v1/commit", json!({"branch": "agent/a", "mutations": []})).await;
+    reply.assert_error(404, "not_found", "agent/a");
+
+    // The server has read the tokens, and still accepts a new one at once.
+    let indexer = create_token(&open, "indexer", json!({"write": ["main"]})).await;
+    post_as(&indexer, "/v1/commit", json!({"write_id": "w1", "mutations": []}))
+        .await
+        .into_success();
+    assert_eq!(open.get_json("/v1/log").await.into_success()["commits"][0]["author"], "indexer");
+}
+
+#[tokio::test]
+async fn revocation_reaches_another_server_and_secrets_are_not_stored() {
+    let (open, server) = start_open_and_protected_servers().await;
+    let token = create_token(&open, "reader", json!({"read": ["*"]})).await;
+    let read_log = async || {
+        send_request(server.build_request(Method::GET, "/v1/log").bearer_auth(&token)).await
+    };
+    read_log().await.into_success();
+    let stored = open.store.get("access/tokens").await.unwrap().bytes;
+    assert!(!String::from_utf8_lossy(&stored).contains(&token[3..]));
+    assert!(!hex::encode(&stored).contains(&token[3..]));
+
+    let revoke =
+        async || send_request(open.build_request(Method::DELETE, "/v1/tokens?name=reader")).await;
+    revoke().await.into_success();
+    wait_until(async || read_log().await.status == 401).await;
+    revoke().await.assert_error(404, "not_found", "reader");
+}
+
+#[tokio::test]
+async fn concurrently_created_tokens_are_all_stored_and_names_are_checked() {
+    let server = TestServer::start().await;
+    let names: Vec<_> = (0..8).map(|index| format!("agent-{index}")).collect();
+    futures::future::join_all(names.iter().map(|name| create_token(&server, name, json!({}))))
+        .await;
+    let list = server.get_json("/v1/tokens").await.into_success();
+    assert!(list["tokens"].as_array().unwrap().iter().map(|token| &token["name"]).eq(&names));
+    let create = async |name: &str| server.post_json("/v1/tokens", json!({"name": name})).await;
+    create("agent-0").await.assert_error(409, "conflict", "agent-0");
+    create("a\nb").await.assert_error(400, "invalid_request", "name");
+}
+
+#[tokio::test]
+async fn web_page_cannot_use_a_listener_that_needs_no_token() {
+    let server = TestServer::start().await;
+    let request = server.build_post("/v1/commit", &json!({"mutations": []}));
+    let reply = send_request(request.header("origin", "https://page.example")).await;
+    reply.assert_error(401, "unauthenticated", "web page");
+    let read_log = |host| server.build_request(Method::GET, "/v1/log").header("host", host);
+    send_request(read_log("page.example:80")).await.assert_error(401, "unauthenticated", "Host");
+    send_request(read_log("localhost:80")).await.into_success();
+}
+
+#[tokio::test]
+async fn tls_servers_answer_clients_and_forward_to_each_other() {
+    let directory = tempfile::tempdir().unwrap();
+    let generated = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+    let [chain_path, key_path] = ["chain.pem", "key.pem"].map(|name| directory.path().join(name));
+    std::fs::write(&chain_path, generated.cert.pem()).unwrap();
+    std::fs::write(&key_path, generated.signing_key.serialize_pem()).unwrap();
+    let error = TlsIdentity::load_pem_files(&chain_path, &chain_path).err().unwrap();
+    assert!(error.to_string().contains("chain.pem"), "{error}");
+
+    let (store, mut servers) = (create_store(), Vec::new());
+    for expected_version in [2, 3] {
+        let tls = TlsIdentity::load_pem_files(&chain_path, &key_path).ok();
+        let mut server = TestServer::start_with(store.clone(), |options| options.tls = tls).await;
+        assert!(server.build_request(Method::GET, "/readyz").send().await.is_err());
+        let root = reqwest::Certificate::from_der(generated.cert.der()).unwrap();
+        server.http = create_client_builder().tls_certs_only([root]).build().unwrap();
+        let receipt = server.post_json("/v1/commit", json!({"mutations": []})).await.into_success();
+        assert_eq!(receipt["version"], expected_version);
+        assert!(server.get_metrics().await.contains("zograph_submitted_requests_total 0\n"));
+        servers.push(server);
+    }
+}

@@ -1,0 +1,72 @@
+//! The body limit, admission and the request timeout.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use reqwest::{Body, Method};
+use serde_json::json;
+
+use crate::access::create_token;
+use crate::support::{TestServer, create_store, send_request, wait_until};
+
+/// Returns a body that sends `length` bytes and then neither continues nor ends.
+fn create_stalled_body(length: usize) -> Body {
+    let chunks = stream::iter([Ok::<_, Infallible>(vec![b' '; length])]);
+    Body::wrap_stream(chunks.chain(stream::pending()))
+}
+
+#[tokio::test]
+async fn oversized_body_is_refused_with_or_without_a_declared_length() {
+    let server = TestServer::start().await;
+    let limit = 16 << 20;
+    let pad_body = |length: usize| r#"{"mutations": []}"#.to_owned() + &" ".repeat(length - 17);
+    let build_commit = || server.build_request(Method::POST, "/v1/commit");
+    send_request(build_commit().body(pad_body(limit))).await.into_success();
+    for body in [pad_body(limit + 1).into(), create_stalled_body(limit + 1)] {
+        send_request(build_commit().body(body)).await.assert_error(
+            413,
+            "limit_exceeded",
+            "16777216",
+        );
+    }
+}
+
+#[tokio::test]
+async fn client_at_its_share_is_throttled_while_another_is_served() {
+    for (stalled_count, body_bytes, resource) in [(4, 1, "4 requests"), (1, 500, "500 body bytes")]
+    {
+        let server = TestServer::start_with(create_store(), |options| {
+            options.service.limits.max_request_count = 8;
+            options.service.limits.max_buffered_bytes = 1000;
+        })
+        .await;
+        let token = create_token(&server, "busy", json!({"write": ["*"]})).await;
+        let build_commit = || server.build_request(Method::POST, "/v1/commit").bearer_auth(&token);
+        let stalled: Vec<_> = (0..stalled_count)
+            .map(|_| tokio::spawn(build_commit().body(create_stalled_body(body_bytes)).send()))
+            .collect();
+        let wait_for_usage = async |bytes: usize| {
+            let line = format!("zograph_buffered_bytes {bytes}\n");
+            wait_until(async || server.get_metrics().await.contains(&line)).await;
+        };
+        wait_for_usage(stalled_count * body_bytes).await;
+
+        // The body is malformed, so a 429 shows that it was not parsed.
+        send_request(build_commit().body("{")).await.assert_error(429, "throttled", resource);
+        server.post_json("/v1/commit", json!({"mutations": []})).await.into_success();
+        stalled.iter().for_each(|task| task.abort());
+        wait_for_usage(0).await;
+        send_request(build_commit().json(&json!({"mutations": []}))).await.into_success();
+    }
+}
+
+#[tokio::test]
+async fn request_whose_body_never_ends_is_refused_at_the_timeout() {
+    let server = TestServer::start_with(create_store(), |options| {
+        options.service.limits.request_timeout = Duration::from_millis(200);
+    })
+    .await;
+    let request = server.build_request(Method::POST, "/v1/commit").body(create_stalled_body(1));
+    send_request(request).await.assert_error(503, "unavailable", "200ms");
+}

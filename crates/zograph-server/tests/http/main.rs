@@ -1,0 +1,9 @@
+//! The HTTP API on a loopback socket, over a store in memory.
+
+#![allow(clippy::disallowed_methods, clippy::unwrap_used)]
+
+mod access;
+mod errors;
+mod limits;
+mod operations;
+mod support;

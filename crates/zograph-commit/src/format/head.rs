@@ -8,13 +8,16 @@ use serde::{Deserialize, Serialize};
 use zograph_store::{ETag, StoreError, decode_object};
 use zograph_table::TreeId;
 
-use super::{Batch, Edit, IntentIndex, IntentRef, LogState, Record, is_system_tree};
+use super::{
+    Batch, Edit, IntentIndex, IntentRef, LogState, MAX_TREE_COUNT, Record, is_system_tree,
+};
 use crate::request::{AttemptId, Receipt, Reply};
 
 /// The limits on trees, jobs, replies and intents together keep a head below this size.
 pub const MAX_HEAD_BYTES: usize = 64 * 1024;
 
-const MAX_REPLY_COUNT: usize = 640;
+/// Replies and table versions share the head's space: an entry of either takes up to 20 bytes.
+const MAX_REPLY_AND_TREE_COUNT: usize = MAX_TREE_COUNT + 200;
 
 /// A reply stays in the head for this many swaps. A submitter that misses it submits again.
 const REPLY_RETENTION_SWAPS: u64 = 48;
@@ -147,7 +150,7 @@ impl Head {
         if self.state.control.checkpoint != checkpoint {
             self.trim_intents();
         }
-        while self.replies.len() > MAX_REPLY_COUNT
+        while self.replies.len() > MAX_REPLY_AND_TREE_COUNT.saturating_sub(self.tree_versions.len())
             || self.replies.front().is_some_and(|old| old.0 + REPLY_RETENTION_SWAPS < self.sequence)
         {
             self.replies.pop_front();

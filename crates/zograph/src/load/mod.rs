@@ -1,9 +1,36 @@
 //! Bulk loads and exports.
+//!
+//! A load is a job. It sorts its inputs in bounded memory, uploads one run per tree, checks them
+//! against the commits that arrived meanwhile, and publishes them by reference as one commit.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `ingest`, `scip` | Turn inputs into sorted segments |
+//! | `build` | Writes the runs and checks them against the base snapshot |
+//! | `reconcile` | Checks them against later commits |
+//! | `publish` | Applies them in the committer |
+//! | `job` | Runs those steps |
+//! | `upload` | Inputs that arrive in parts through servers |
 
-use bytes::Bytes;
-use zograph_commit::{Error, ErrorCode, Result, Transaction};
+mod api;
+mod build;
+mod context;
+mod export;
+mod ingest;
+mod job;
+mod merge;
+mod plan;
+mod progress;
+mod publish;
+mod reconcile;
+mod scip;
+mod sort;
+mod upload;
+mod view;
 
-/// Evaluates a payload of this module, given without its first byte.
-pub(crate) async fn evaluate(_payload: Bytes, _transaction: &mut Transaction) -> Result<Bytes> {
-    Err(Error::new(ErrorCode::InvalidRequest, "this release has no load payloads"))
-}
+pub use api::*;
+pub use export::{ExportRequest, ExportSummary, TableExporter};
+pub use progress::LoadProgress;
+pub(crate) use publish::evaluate;
+pub use upload::*;
+pub use zograph_formats::{Format, Input, PART_BYTES, PartId, ReadOptions, Source, WriteOptions};

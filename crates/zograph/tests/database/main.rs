@@ -5,4 +5,5 @@ mod branch_model;
 mod branches;
 mod commits;
 mod harness;
+mod load;
 mod merges;

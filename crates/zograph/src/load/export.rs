@@ -1,0 +1,132 @@
+//! Writes the rows of a table at one version to a file.
+
+use std::io::{self, Write};
+use std::sync::Arc;
+
+use serde::Serialize;
+use zograph_commit::{Error, ErrorCode, Result};
+use zograph_formats::{TableWriter, WriteOptions, create_table_writer};
+use zograph_graph::{Direction, Row, Schema, TableSchema};
+use zograph_table::{Entry, KeyRange, ScanOptions, Scanner};
+
+use crate::Database;
+
+const PAGE_BYTES: usize = 4 << 20;
+
+/// One table at one version.
+#[derive(Clone, Debug)]
+pub struct ExportRequest {
+    /// The branch.
+    pub branch: String,
+    /// The version. Export several tables at the same one to get a consistent graph.
+    pub version: u64,
+    /// The table's name.
+    pub table: String,
+    /// The format of the file.
+    pub options: WriteOptions,
+}
+
+/// What an export wrote for one table.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct ExportSummary {
+    /// The table's name.
+    pub table: String,
+    /// The number of rows.
+    pub row_count: u64,
+    /// The CSV fields that a spreadsheet would evaluate; zero with `escape_formulas`.
+    pub formula_count: u64,
+}
+
+/// Writes one table from rows that the caller reads, such as the pages of a server.
+pub struct TableExporter {
+    table: Arc<TableSchema>,
+    writer: Box<dyn TableWriter>,
+    row_count: u64,
+}
+
+fn describe_write_failure(table: &str, error: io::Error) -> Error {
+    Error::new(
+        ErrorCode::Unavailable,
+        format!("cannot write the export of table {table:?}: {error}"),
+    )
+}
+
+impl TableExporter {
+    /// Starts a file of `table` in `output`.
+    pub fn create(
+        table: Arc<TableSchema>,
+        options: WriteOptions,
+        output: impl Write + Send + 'static,
+    ) -> Result<Self> {
+        let writer = create_table_writer(table.clone(), options, output);
+        let writer = writer.map_err(|error| describe_write_failure(&table.name, error))?;
+        Ok(Self { table, writer, row_count: 0 })
+    }
+
+    /// Appends `rows`, whose values must have the types of the table's columns. Blocks.
+    pub fn write_rows(&mut self, rows: &[Row]) -> Result<()> {
+        self.row_count += rows.len() as u64;
+        self.writer
+            .write_rows(rows)
+            .map_err(|error| describe_write_failure(&self.table.name, error))
+    }
+
+    /// Completes the file. Blocks.
+    pub fn finish(self) -> Result<ExportSummary> {
+        let (table, formula_count) = (self.table.name.clone(), self.writer.get_formula_count());
+        self.writer.finish().map_err(|error| describe_write_failure(&table, error))?;
+        Ok(ExportSummary { table, row_count: self.row_count, formula_count })
+    }
+
+    fn write_entries(&mut self, entries: &[Entry]) -> Result<()> {
+        let decode = |entry: &Entry| {
+            self.table.decode_row(
+                Direction::Outgoing,
+                &entry.key,
+                entry.value.as_deref().unwrap_or_default(),
+            )
+        };
+        self.write_rows(&entries.iter().map(decode).collect::<Result<Vec<_>>>()?)
+    }
+}
+
+async fn read_page(scanner: &mut Scanner) -> Result<Vec<Entry>> {
+    let (mut page, mut byte_count) = (Vec::new(), 0);
+    while byte_count < PAGE_BYTES
+        && let Some(entry) = scanner.next().await?
+    {
+        byte_count += size_of::<Entry>()
+            + entry.key.len()
+            + entry.value.as_ref().map_or(0, |value| value.len());
+        page.push(entry);
+    }
+    Ok(page)
+}
+
+impl Database {
+    /// Writes a table to `output`, in primary key order and in bounded memory.
+    pub async fn export_table(
+        &self,
+        request: ExportRequest,
+        output: impl Write + Send + 'static,
+    ) -> Result<ExportSummary> {
+        let snapshot =
+            self.get_branch(&request.branch)?.get_snapshot(Some(request.version)).await?;
+        let table = Schema::read_snapshot(&snapshot).await?.get_table(&request.table)?.clone();
+        let options = ScanOptions {
+            bypass_cache: true,
+            limit_hint: Some(usize::MAX),
+            ..ScanOptions::default()
+        };
+        let mut scanner = snapshot.scan(table.get_primary_tree(), KeyRange::all(), options);
+        let mut exporter = TableExporter::create(table, request.options, output)?;
+        let runtime = self.store().runtime();
+        let mut page = read_page(&mut scanner).await?;
+        while !page.is_empty() {
+            let write_page =
+                runtime.run_blocking(move || exporter.write_entries(&page).map(|()| exporter));
+            (exporter, page) = futures::try_join!(write_page, read_page(&mut scanner))?;
+        }
+        runtime.run_blocking(move || exporter.finish()).await
+    }
+}

@@ -1,0 +1,176 @@
+//! The first phase: parses and encodes the inputs, and sorts them into segments.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use zograph_commit::Result;
+use zograph_formats::{Chunk, Input, InputDigest, InputReader};
+use zograph_graph::{Direction, TableId, TableSchema, Value};
+
+use super::context::{LoadContext, SegmentSet, Sorter, encode_origin};
+use super::plan::TableMode;
+use super::sort::Record;
+
+/// The rows of one table, sorted in segments.
+pub(super) struct TableInput {
+    pub(super) table: Arc<TableSchema>,
+    pub(super) mode: TableMode,
+    /// One set for each sort order of the table.
+    pub(super) orders: Vec<(Direction, Arc<SegmentSet>)>,
+}
+
+impl TableInput {
+    pub(super) fn new(
+        context: &LoadContext,
+        table: Arc<TableSchema>,
+        mode: TableMode,
+    ) -> Arc<Self> {
+        let incoming = table.is_edge().then_some(Direction::Incoming);
+        let directions = [Direction::Outgoing].into_iter().chain(incoming);
+        let orders =
+            directions.map(|direction| (direction, context.create_segment_set())).collect();
+        Arc::new(Self { table, mode, orders })
+    }
+}
+
+/// Adds rows to every sort order of a [`TableInput`].
+pub(super) struct RowSorter {
+    table: Arc<TableSchema>,
+    sorters: Vec<Sorter>,
+    encoded_row: Vec<u8>,
+    incoming_key: Vec<u8>,
+}
+
+impl RowSorter {
+    pub(super) fn new(input: &TableInput) -> Self {
+        let sorters = input.orders.iter().map(|(_, segments)| Sorter::new(segments)).collect();
+        Self {
+            table: input.table.clone(),
+            sorters,
+            encoded_row: Vec::new(),
+            incoming_key: Vec::new(),
+        }
+    }
+
+    pub(super) fn push_row(&mut self, row: &[Value], origin: u64) -> Result<()> {
+        let mut encoded = std::mem::take(&mut self.encoded_row);
+        encoded.clear();
+        self.table.write_key(row, &mut encoded)?;
+        let key_length = encoded.len();
+        self.table.write_value(row, &mut encoded)?;
+        let (key, value) = encoded.split_at(key_length);
+        self.push_record(Record { key, value: Some(value), origin })?;
+        self.encoded_row = encoded;
+        Ok(())
+    }
+
+    /// Adds a record of the primary tree.
+    pub(super) fn push_record(&mut self, record: Record<'_>) -> Result<()> {
+        if let Some(incoming) = self.sorters.get_mut(1) {
+            let [from, to, remainder] =
+                self.table.split_edge_key(Direction::Outgoing, record.key)?;
+            self.incoming_key.clear();
+            for part in [to, from, remainder] {
+                self.incoming_key.extend_from_slice(part);
+            }
+            incoming.push(Record { key: &self.incoming_key, ..record })?;
+        }
+        self.sorters[0].push(record)
+    }
+
+    pub(super) fn finish(self) -> Result<()> {
+        self.sorters.into_iter().try_for_each(|mut sorter| sorter.flush())
+    }
+}
+
+/// One input, with the position of its reader.
+struct InputCursor {
+    context: Arc<LoadContext>,
+    index: usize,
+    table: Arc<TableInput>,
+    unopened: Option<Input>,
+    reader: Option<InputReader>,
+    reported_bytes: u64,
+    digests: Arc<Mutex<BTreeMap<usize, InputDigest>>>,
+}
+
+/// A chunk, the index of its input and its table.
+type PendingChunk = (Box<dyn Chunk>, usize, Arc<TableInput>);
+
+impl InputCursor {
+    fn read_chunk(mut self) -> Result<Option<(PendingChunk, Self)>> {
+        let context = &self.context;
+        if let Some(input) = self.unopened.take() {
+            let directory = &context.resources.temporary_directory;
+            let reader = self.reader.insert(input.open(self.table.table.clone(), directory)?);
+            context.register_input(self.index, reader.get_locator().clone());
+        }
+        let Some(reader) = &mut self.reader else { return Ok(None) };
+        let chunk = reader.read_chunk(context.chunk_bytes)?;
+        context.progress.add_completed(reader.get_byte_count() - self.reported_bytes);
+        self.reported_bytes = reader.get_byte_count();
+        if chunk.is_none() {
+            self.digests.lock().insert(self.index, reader.get_digest());
+        }
+        Ok(chunk.map(|chunk| ((chunk, self.index, self.table.clone()), self)))
+    }
+
+    /// Reading takes none of the load's threads, because a pipe may block it for any time.
+    fn into_chunks(self) -> impl Stream<Item = Result<PendingChunk>> + Send {
+        stream::try_unfold(self, |cursor| async move {
+            cursor.context.get_runtime().clone().run_blocking(move || cursor.read_chunk()).await
+        })
+    }
+}
+
+/// Reads `inputs`, several at once, and returns their tables and the digest of each input.
+pub(super) async fn sort_inputs(
+    context: &Arc<LoadContext>,
+    inputs: Vec<(String, Input)>,
+    mode: TableMode,
+) -> Result<(Vec<Arc<TableInput>>, Vec<InputDigest>)> {
+    context
+        .progress
+        .start_phase("reading", inputs.iter().map(|(_, input)| input.measure_file()).sum());
+    let mut tables: BTreeMap<TableId, Arc<TableInput>> = BTreeMap::new();
+    let digests = Arc::new(Mutex::default());
+    let mut streams = Vec::new();
+    for (index, (table_name, input)) in inputs.into_iter().enumerate() {
+        let table = context.schema.get_table(&table_name)?;
+        let table =
+            tables.entry(table.id).or_insert_with(|| TableInput::new(context, table.clone(), mode));
+        let cursor = InputCursor {
+            context: context.clone(),
+            index,
+            table: table.clone(),
+            unopened: Some(input),
+            reader: None,
+            reported_bytes: 0,
+            digests: digests.clone(),
+        };
+        streams.push(cursor.into_chunks().boxed());
+    }
+    let thread_count = context.resources.thread_count;
+    let task_context = context.clone();
+    let start_sort = move |chunk: Result<PendingChunk>| {
+        let context = task_context.clone();
+        task_context.get_runtime().spawn(async move {
+            let chunk = chunk?;
+            context.run_on_thread(move || sort_chunk(chunk)).await
+        })
+    };
+    // Results are taken in order, so that the error of an input is always its first.
+    let chunks = stream::iter(streams).flatten_unordered(thread_count.div_ceil(2));
+    chunks.map(start_sort).buffered(thread_count + 2).boxed().try_collect::<()>().await?;
+    let digests = digests.lock().values().copied().collect();
+    Ok((tables.into_values().collect(), digests))
+}
+
+fn sort_chunk((chunk, input_index, table): PendingChunk) -> Result<()> {
+    let mut sorter = RowSorter::new(&table);
+    chunk
+        .decode_rows(&mut |number, row| sorter.push_row(row, encode_origin(input_index, number)))?;
+    sorter.finish()
+}

@@ -1,0 +1,176 @@
+//! The uploaded runs of a load, and how they are applied to a branch.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use zograph_commit::{Error, ErrorCode, Result, Snapshot, Transaction};
+use zograph_graph::{ColumnSchema, Direction, Schema, TableId, TableSchema};
+use zograph_table::{Run, TreeId};
+
+use super::view::TreeView;
+use super::{LoadMode, TableSummary};
+
+/// What a load does to one table.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum TableMode {
+    Load(LoadMode),
+    /// Upserts and deletes, refused if another commit changes one of the keys meanwhile.
+    Guarded,
+    /// Writes only the rows whose keys the base snapshot lacks.
+    AddMissing,
+    /// The table only holds endpoints of loaded edges.
+    Referenced,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct TablePlan {
+    /// The definition that the rows were encoded with.
+    pub(super) schema: Arc<TableSchema>,
+    pub(super) mode: TableMode,
+    pub(super) summary: TableSummary,
+}
+
+impl TablePlan {
+    pub(super) fn is_replaced(&self) -> bool {
+        self.mode == TableMode::Load(LoadMode::Replace)
+    }
+
+    /// Returns whether rows encoded with `self.schema` mean the same under `current`.
+    fn is_compatible(&self, current: &TableSchema) -> bool {
+        let is_readable = |column: &ColumnSchema| match self.schema.find_column_by_id(column.id) {
+            Some(position) => {
+                let encoded = &self.schema.columns[position];
+                (encoded.nullable, &encoded.default) == (column.nullable, &column.default)
+            }
+            None => column.nullable || !column.default.is_null(),
+        };
+        let is_known = |column: &ColumnSchema| {
+            current.find_column_by_id(column.id).is_some()
+                || current.dropped_column_ids.contains(&column.id)
+        };
+        current.list_trees() == self.schema.list_trees()
+            && current.endpoints == self.schema.endpoints
+            && current.columns.iter().all(is_readable)
+            && self.schema.columns.iter().all(is_known)
+    }
+}
+
+/// The payload that publishes a load.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct LoadPlan {
+    /// Applied to this version, the runs keep every constraint and index exact.
+    pub(super) checked_version: u64,
+    pub(super) create_missing_endpoints: bool,
+    pub(super) tables: BTreeMap<TableId, TablePlan>,
+    /// The rows of the inputs, and the index entries.
+    pub(super) loaded_runs: BTreeMap<TreeId, Run>,
+    /// Created endpoints and corrections for concurrent commits: newest first, above `loaded_runs`.
+    pub(super) patch_runs: BTreeMap<TreeId, Vec<Run>>,
+}
+
+impl LoadPlan {
+    pub(super) fn is_replaced(&self, table: TableId) -> bool {
+        self.tables.get(&table).is_some_and(TablePlan::is_replaced)
+    }
+
+    pub(super) fn view_loaded_rows(&self, snapshot: &Snapshot, tree: TreeId) -> TreeView {
+        TreeView::from_runs(snapshot, self.loaded_runs.get(&tree))
+    }
+
+    pub(super) fn view_patches(&self, snapshot: &Snapshot, tree: TreeId) -> TreeView {
+        TreeView::from_runs(snapshot, self.patch_runs.get(&tree).into_iter().flatten())
+    }
+
+    /// Returns a tree of `table` as it would be if the load were applied to `snapshot`.
+    pub(super) fn view_result(
+        &self,
+        snapshot: &Snapshot,
+        table: TableId,
+        direction: Direction,
+    ) -> TreeView {
+        let tree = table.get_tree(direction);
+        let view = TreeView::from_runs(snapshot, self.list_runs(tree));
+        if self.is_replaced(table) { view } else { view.add_lower_layers(snapshot, tree) }
+    }
+
+    /// Lists the runs of `tree`, newest first.
+    fn list_runs(&self, tree: TreeId) -> impl DoubleEndedIterator<Item = &Run> {
+        self.patch_runs.get(&tree).into_iter().flatten().chain(self.loaded_runs.get(&tree))
+    }
+
+    /// Fails if a change to `schema` since the load began invalidates its runs.
+    pub(super) fn check_schema(&self, schema: &Schema) -> Result<()> {
+        let is_valid = |table: &&TablePlan| {
+            let is_written = table.mode != TableMode::Referenced || self.create_missing_endpoints;
+            let current = schema.find_table_by_id(table.schema.id);
+            current.is_some_and(|current| !is_written || table.is_compatible(current))
+        };
+        self.tables.values().find(|table| !is_valid(table)).map_or(Ok(()), |table| {
+            let name = &table.schema.name;
+            let message =
+                format!("the definition of table {name:?} changed during the load; run it again");
+            Err(Error::new(ErrorCode::Conflict, message)
+                .with_details(serde_json::json!({"table": name})))
+        })
+    }
+
+    pub(super) fn apply_runs(&self, transaction: &mut Transaction) {
+        for table in self.tables.values() {
+            for tree in table.schema.list_trees() {
+                let runs = self.list_runs(tree).cloned();
+                match table.is_replaced() {
+                    true => transaction.replace_tree(tree, runs.collect()),
+                    false => runs.rev().for_each(|run| transaction.add_run(tree, run)),
+                }
+            }
+        }
+    }
+}
+
+/// Returns the entry, if any, that a row of the primary tree has in each index of `table`.
+fn list_index_keys(
+    table: &TableSchema,
+    key: &[u8],
+    value: Option<&[u8]>,
+) -> Result<Vec<Option<Bytes>>> {
+    let Some(value) = value.filter(|_| !table.indexes.is_empty()) else {
+        return Ok(vec![None; table.indexes.len()]);
+    };
+    let row = table.decode_row(Direction::Outgoing, key, value)?;
+    table.indexes.iter().map(|index| table.encode_index_key(index, &row, key)).collect()
+}
+
+/// Calls `write_entry` with an index's position, a key and a value for every entry that must be
+/// written or deleted when the row `key` changes from `old_value` to `new_value`.
+///
+/// Unchanged entries are written again, since a concurrent commit may have deleted them.
+pub(super) fn visit_index_changes(
+    table: &TableSchema,
+    key: &[u8],
+    (old_value, new_value): (Option<&[u8]>, Option<&[u8]>),
+    mut write_entry: impl FnMut(usize, Bytes, Option<&'static [u8]>) -> Result<()>,
+) -> Result<()> {
+    let old_keys = list_index_keys(table, key, old_value)?;
+    let new_keys = list_index_keys(table, key, new_value)?;
+    for (position, (old_key, new_key)) in old_keys.into_iter().zip(new_keys).enumerate() {
+        if let Some(old_key) = old_key.filter(|old_key| Some(old_key) != new_key.as_ref()) {
+            write_entry(position, old_key, None)?;
+        }
+        if let Some(new_key) = new_key {
+            write_entry(position, new_key, Some(&[]))?;
+        }
+    }
+    Ok(())
+}
+
+/// Returns the value of a node that is created only because an edge refers to it.
+pub(super) fn encode_default_node(table: &TableSchema, key: &[u8]) -> Result<Bytes> {
+    let row = table.convert_row(table.describe_key(key)?).map_err(|mut error| {
+        let node = table.describe_key(key).unwrap_or_default();
+        error.message = format!("cannot create the missing endpoint {node}: {}", error.message);
+        error
+    })?;
+    table.encode_value(&row)
+}

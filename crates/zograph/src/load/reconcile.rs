@@ -1,0 +1,354 @@
+//! Rechecks a load against the commits that arrived after the version that it was checked on.
+//!
+//! The loading process does this first, for any number of changes. The committer repeats it for
+//! the last few, so the work that can delay other commits does not depend on the size of the load.
+//!
+//! | Concurrent change | Outcome |
+//! |---|---|
+//! | A loaded key is written | A conflict for `insert`; otherwise its index entries are deleted |
+//! | An endpoint of a loaded edge is deleted | A violation, or the node is created |
+//! | A node that the load creates is written | The written row is kept |
+//! | An edge is added to a node that the load removes | A violation |
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use zograph_commit::{Error, ErrorCode, Result, Snapshot, Transaction};
+use zograph_graph::{Direction, Schema, TableSchema, describe_row_error, run_concurrently};
+use zograph_table::{Entry, FileNamer, KeyRange, ScanOptions, Scanner, TreeId};
+
+use super::LoadMode;
+use super::plan::{LoadPlan, TableMode, TablePlan, encode_default_node, visit_index_changes};
+use super::view::TreeView;
+
+const PAGE_LENGTH: usize = 4_096;
+/// The most changed rows that the committer reads for one load.
+const MAX_COMMITTER_CHANGE_COUNT: usize = 100_000;
+/// The loading process uploads its corrections whenever they have this size.
+const MAX_PATCH_BYTES: usize = 16 << 20;
+/// More runs of corrections in one tree are merged.
+const MAX_PATCH_RUN_COUNT: usize = 4;
+
+fn request_catch_up() -> Error {
+    let message =
+        "the tables change faster than the load can be checked against them; run it again";
+    Error::new(ErrorCode::Conflict, message).with_details(serde_json::json!({"catch_up": true}))
+}
+
+/// Returns whether `error` asks the loading process to catch up and publish again.
+pub(super) fn is_catch_up_request(error: &Error) -> bool {
+    error.get_details()["catch_up"] == true
+}
+
+/// Where the check runs.
+#[derive(Clone, Copy)]
+pub(super) enum Site<'a> {
+    /// In the loading process, which has the snapshot of the checked version and can write runs.
+    Loader { checked: &'a Snapshot, namer: &'a FileNamer },
+    /// In the committer, which must watch what it reads.
+    Committer(&'a Transaction),
+}
+
+/// Rows to write above the runs of a load.
+pub(super) type Patch = BTreeMap<TreeId, BTreeMap<Bytes, Option<Bytes>>>;
+
+pub(super) struct Reconciler<'a> {
+    plan: &'a mut LoadPlan,
+    snapshot: &'a Snapshot,
+    schema: &'a Schema,
+    site: Site<'a>,
+    patch: Patch,
+    patch_bytes: usize,
+    change_count: usize,
+}
+
+impl<'a> Reconciler<'a> {
+    pub(super) fn new(
+        plan: &'a mut LoadPlan,
+        snapshot: &'a Snapshot,
+        schema: &'a Schema,
+        site: Site<'a>,
+    ) -> Self {
+        Self { plan, snapshot, schema, site, patch: Patch::new(), patch_bytes: 0, change_count: 0 }
+    }
+
+    /// Advances the plan to the snapshot. Returns the number of changed rows that it read, and the
+    /// corrections that it did not add to the plan: all in the committer, and none elsewhere.
+    pub(super) async fn apply_changes(mut self) -> Result<(usize, Patch)> {
+        self.plan.check_schema(self.schema)?;
+        let checked_version = self.plan.checked_version;
+        for table in self.plan.tables.clone().into_values() {
+            if self.depends_on_rows(&table) {
+                self.check_changed_rows(&table).await?;
+            }
+            if table.is_replaced() || table.summary.deleted_row_count > 0 {
+                self.check_incident_edges(&table, checked_version).await?;
+            }
+        }
+        self.upload_patch().await?;
+        self.plan.checked_version = self.snapshot.version();
+        Ok((self.change_count, self.patch))
+    }
+
+    /// Checks the edges of the base snapshot against the node tables that the load replaces.
+    pub(super) async fn check_replaced_nodes(mut self) -> Result<()> {
+        for table in self.plan.tables.clone().into_values().filter(TablePlan::is_replaced) {
+            self.check_incident_edges(&table, 0).await?;
+        }
+        Ok(())
+    }
+
+    /// Lists the sort orders of loaded edge tables whose keys start with a key of `table`.
+    fn list_referring_trees(&self, table: &TablePlan) -> Vec<(String, TreeView)> {
+        let orders = self.schema.list_incident_tables(table.schema.id);
+        let views = orders.into_iter().map(|(edges, direction)| {
+            (
+                edges.name.clone(),
+                self.plan.view_loaded_rows(self.snapshot, edges.get_tree(direction)),
+            )
+        });
+        views.filter(|(_, view)| !view.is_empty()).collect()
+    }
+
+    /// Returns whether a concurrent write to a loaded key matters.
+    fn depends_on_loaded_keys(table: &TablePlan) -> bool {
+        match table.mode {
+            TableMode::Load(LoadMode::Insert) | TableMode::Guarded => true,
+            TableMode::Load(LoadMode::Upsert) | TableMode::AddMissing => {
+                !table.schema.indexes.is_empty()
+            }
+            TableMode::Load(LoadMode::Replace) | TableMode::Referenced => false,
+        }
+    }
+
+    fn depends_on_rows(&self, table: &TablePlan) -> bool {
+        !table.is_replaced()
+            && (Self::depends_on_loaded_keys(table) || !self.list_referring_trees(table).is_empty())
+    }
+
+    /// Returns a scan of the keys of `tree` that changed after `version`, if any did.
+    fn scan_changes(&self, tree: TreeId, version: u64) -> Option<Scanner> {
+        if let Site::Committer(transaction) = self.site {
+            transaction.watch_tree(tree);
+        }
+        let options = ScanOptions {
+            include_tombstones: true,
+            changed_after: Some(version),
+            bypass_cache: matches!(self.site, Site::Loader { .. }),
+            limit_hint: Some(PAGE_LENGTH),
+        };
+        let has_changes = self.snapshot.get_tree_version(tree) > version;
+        has_changes.then(|| self.snapshot.scan(tree, KeyRange::all(), options))
+    }
+
+    async fn read_page(&mut self, scanner: &mut Scanner) -> Result<Option<Vec<Entry>>> {
+        let page = scanner.next_page(PAGE_LENGTH).await?;
+        self.change_count += page.len();
+        match self.site {
+            Site::Committer(_) if self.change_count > MAX_COMMITTER_CHANGE_COUNT => {
+                return Err(request_catch_up());
+            }
+            Site::Committer(_) => {}
+            Site::Loader { .. } => tokio::task::yield_now().await,
+        }
+        Ok((!page.is_empty()).then_some(page))
+    }
+
+    async fn check_changed_rows(&mut self, table: &TablePlan) -> Result<()> {
+        let (tree, version) = (table.schema.get_primary_tree(), self.plan.checked_version);
+        let Some(mut scanner) = self.scan_changes(tree, version) else { return Ok(()) };
+        let has_lost_tombstones = self.snapshot.get_purged_version(tree) > version;
+        if has_lost_tombstones && matches!(self.site, Site::Committer(_)) {
+            return Err(request_catch_up());
+        }
+        while let Some(changes) = self.read_page(&mut scanner).await? {
+            self.check_page(table, changes).await?;
+        }
+        // A replacement or a compaction removed rows without a trace, so only a diff finds them.
+        if let Site::Loader { checked, .. } = self.site
+            && has_lost_tombstones
+        {
+            let options = ScanOptions { bypass_cache: true, ..ScanOptions::default() };
+            let mut scanner = checked.scan(tree, KeyRange::all(), options);
+            let current = TreeView::from_snapshot(self.snapshot, tree);
+            while let Some(rows) = self.read_page(&mut scanner).await? {
+                let entries = current.get_entries(&list_keys(&rows)).await?;
+                let removed = rows
+                    .into_iter()
+                    .zip(entries)
+                    .filter(|(_, entry)| entry.as_ref().is_none_or(Option::is_none));
+                let deletions = removed.map(|(row, _)| Entry { value: None, ..row }).collect();
+                self.check_page(table, deletions).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn check_page(&mut self, table: &TablePlan, mut changes: Vec<Entry>) -> Result<()> {
+        let (schema, tree) = (&*table.schema, table.schema.get_primary_tree());
+        let created = self.plan.view_patches(self.snapshot, tree);
+        if created.is_empty() && !Self::depends_on_loaded_keys(table) {
+            changes.retain(|change| change.value.is_none());
+        }
+        let loaded = self.plan.view_loaded_rows(self.snapshot, tree);
+        let keys = list_keys(&changes);
+        let (loaded_rows, created_rows) =
+            futures::try_join!(loaded.get_entries(&keys), created.get_entries(&keys))?;
+        let mut deleted_keys = Vec::new();
+        for (change, rows) in changes.into_iter().zip(loaded_rows.into_iter().zip(created_rows)) {
+            let Entry { key, value, .. } = change;
+            match rows {
+                (Some(loaded_value), _) => {
+                    if table.mode == TableMode::Guarded
+                        || (table.mode == TableMode::Load(LoadMode::Insert) && value.is_some())
+                    {
+                        let reason = "was written by another commit during the load";
+                        return Err(describe_row_error(ErrorCode::Conflict, schema, &key, reason));
+                    }
+                    self.patch_indexes(schema, &key, value.as_deref(), loaded_value.as_deref())?;
+                }
+                (None, Some(created_value)) => {
+                    self.patch_node(schema, key, created_value, value)?
+                }
+                (None, None) if value.is_none() => deleted_keys.push(key),
+                (None, None) => {}
+            }
+        }
+        self.check_deleted_nodes(table, &deleted_keys).await?;
+        if self.patch_bytes > MAX_PATCH_BYTES {
+            self.upload_patch().await?;
+        }
+        Ok(())
+    }
+
+    async fn check_deleted_nodes(&mut self, table: &TablePlan, keys: &[Bytes]) -> Result<()> {
+        let trees = self.list_referring_trees(table);
+        let probes = (0..keys.len() * trees.len())
+            .map(|index| trees[index % trees.len()].1.find_first_key(&keys[index / trees.len()]));
+        let edges = run_concurrently(probes).await?;
+        for (index, _) in edges.iter().enumerate().filter(|(_, edge)| edge.is_some()) {
+            let (key, edge_table) = (&keys[index / trees.len()], &trees[index % trees.len()].0);
+            if !self.plan.create_missing_endpoints {
+                let reason = format!(
+                    "was deleted during the load, but is an endpoint of a loaded edge of table {edge_table:?}"
+                );
+                return Err(describe_row_error(
+                    ErrorCode::ConstraintViolation,
+                    &table.schema,
+                    key,
+                    &reason,
+                ));
+            }
+            self.patch_node(&table.schema, key.clone(), None, None)?;
+        }
+        Ok(())
+    }
+
+    /// Makes the load write an endpoint as it is now, or with default values if it is missing.
+    /// `planned` is what the load would have written.
+    fn patch_node(
+        &mut self,
+        table: &TableSchema,
+        key: Bytes,
+        planned: Option<Bytes>,
+        current: Option<Bytes>,
+    ) -> Result<()> {
+        let value = current.map_or_else(|| encode_default_node(table, &key), Ok)?;
+        self.patch_indexes(table, &key, planned.as_deref(), Some(&value))?;
+        self.patch_row(table.get_primary_tree(), key, Some(value));
+        Ok(())
+    }
+
+    fn patch_indexes(
+        &mut self,
+        table: &TableSchema,
+        key: &[u8],
+        old_value: Option<&[u8]>,
+        new_value: Option<&[u8]>,
+    ) -> Result<()> {
+        visit_index_changes(table, key, (old_value, new_value), |position, entry_key, value| {
+            self.patch_row(table.indexes[position].tree, entry_key, value.map(Bytes::from_static));
+            Ok(())
+        })
+    }
+
+    fn patch_row(&mut self, tree: TreeId, key: Bytes, value: Option<Bytes>) {
+        self.patch_bytes += key.len() + value.as_ref().map_or(0, Bytes::len) + size_of::<Entry>();
+        self.patch.entry(tree).or_default().insert(key, value);
+    }
+
+    /// In the loading process, moves the corrections into runs of the plan.
+    async fn upload_patch(&mut self) -> Result<()> {
+        let Site::Loader { namer, .. } = self.site else { return Ok(()) };
+        let tables = self.snapshot.tables();
+        self.patch_bytes = 0;
+        for (tree, rows) in std::mem::take(&mut self.patch) {
+            let mut writer = tables.create_writer(namer);
+            let write_rows = move || {
+                rows.iter()
+                    .try_for_each(|(key, value)| writer.push(key, value.as_deref(), 0))
+                    .map(|()| writer)
+            };
+            let writer = tables.store().runtime().run_blocking(write_rows).await?;
+            let run = writer.finish().await?;
+            let runs = self.plan.patch_runs.entry(tree).or_default();
+            runs.splice(..0, run);
+            if runs.len() > MAX_PATCH_RUN_COUNT {
+                let merged = tables.merge_runs(namer, runs, KeyRange::all(), false, 1).await?;
+                *runs = merged.into_iter().collect();
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks that the edges written after `version` keep their endpoints in the table `nodes`.
+    async fn check_incident_edges(&mut self, nodes: &TablePlan, version: u64) -> Result<()> {
+        let remaining_nodes =
+            self.plan.view_result(self.snapshot, nodes.schema.id, Direction::Outgoing);
+        for (edges, direction) in self.schema.list_incident_tables(nodes.schema.id) {
+            let tree = edges.get_tree(direction);
+            if self.plan.is_replaced(edges.id) {
+                continue;
+            }
+            let Some(mut scanner) = self.scan_changes(tree, version) else { continue };
+            let loaded_edges = self.plan.view_loaded_rows(self.snapshot, tree);
+            while let Some(mut changes) = self.read_page(&mut scanner).await? {
+                changes.retain(|change| change.value.is_some());
+                let mut endpoints = Vec::with_capacity(changes.len());
+                for edge in &changes {
+                    endpoints.push(edges.split_edge_key(direction, &edge.key)?[0]);
+                }
+                let mut distinct_endpoints = endpoints.clone();
+                distinct_endpoints.dedup();
+                let entries = remaining_nodes.get_entries(&distinct_endpoints).await?;
+                for (edge, endpoint) in changes.iter().zip(endpoints) {
+                    let index = distinct_endpoints.partition_point(|&other| other < endpoint);
+                    // An edge that the load itself writes or deletes has been checked.
+                    if !matches!(entries[index], Some(Some(_)))
+                        && loaded_edges.get_entry(&edge.key).await?.is_none()
+                    {
+                        return Err(describe_removed_endpoint(&nodes.schema, endpoint, edges));
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+fn list_keys(entries: &[Entry]) -> Vec<&[u8]> {
+    entries.iter().map(|entry| &*entry.key).collect()
+}
+
+/// Returns the error for a node that the load would remove although `edges` still refers to it.
+pub(super) fn describe_removed_endpoint(
+    nodes: &TableSchema,
+    key: &[u8],
+    edges: &TableSchema,
+) -> Error {
+    let reason = format!(
+        "would be removed by the load, but has edges in table {:?}; delete or replace those too",
+        edges.name
+    );
+    describe_row_error(ErrorCode::ConstraintViolation, nodes, key, &reason)
+}

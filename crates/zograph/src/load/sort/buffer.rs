@@ -1,0 +1,169 @@
+//! Records in one contiguous allocation, and their in-memory sort.
+
+/// Slices up to this length are sorted by comparing keys.
+const COMPARISON_SORT_LENGTH: usize = 12;
+/// Key bytes in a sort word. The eighth byte holds the remaining key length.
+const WORD_KEY_BYTES: usize = 7;
+
+/// One key with its value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Record<'a> {
+    pub(crate) key: &'a [u8],
+    /// `None` deletes the key.
+    pub(crate) value: Option<&'a [u8]>,
+    /// The position in the input. Orders records with equal keys.
+    pub(crate) origin: u64,
+}
+
+/// The location of a record in `RecordBuffer::bytes`.
+#[derive(Clone, Copy)]
+struct Slot {
+    offset: usize,
+    key_length: u32,
+    value_length: Option<u32>,
+    origin: u64,
+}
+
+/// A list of records.
+#[derive(Default)]
+pub(crate) struct RecordBuffer {
+    bytes: Vec<u8>,
+    slots: Vec<Slot>,
+}
+
+impl RecordBuffer {
+    /// Appends a copy of `record`. The row size limit keeps its lengths within 32 bits.
+    pub(crate) fn push(&mut self, record: Record<'_>) {
+        self.slots.push(Slot {
+            offset: self.bytes.len(),
+            key_length: record.key.len() as u32,
+            value_length: record.value.map(|value| value.len() as u32),
+            origin: record.origin,
+        });
+        self.bytes.extend_from_slice(record.key);
+        self.bytes.extend_from_slice(record.value.unwrap_or_default());
+    }
+
+    /// Removes the last record.
+    pub(crate) fn pop(&mut self) {
+        if let Some(slot) = self.slots.pop() {
+            self.bytes.truncate(slot.offset);
+        }
+    }
+
+    pub(crate) fn clear(&mut self) {
+        self.bytes.clear();
+        self.slots.clear();
+    }
+
+    pub(crate) fn len(&self) -> usize {
+        self.slots.len()
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.slots.is_empty()
+    }
+
+    /// Returns the memory that the records occupy.
+    pub(crate) fn get_byte_count(&self) -> usize {
+        self.bytes.len() + self.slots.len() * size_of::<Slot>()
+    }
+
+    pub(crate) fn get(&self, index: usize) -> Record<'_> {
+        let slot = self.slots[index];
+        let (key, rest) = self.bytes[slot.offset..].split_at(slot.key_length as usize);
+        let value = slot.value_length.map(|length| &rest[..length as usize]);
+        Record { key, value, origin: slot.origin }
+    }
+
+    pub(crate) fn last(&self) -> Option<Record<'_>> {
+        self.len().checked_sub(1).map(|index| self.get(index))
+    }
+
+    /// Returns the records in insertion order.
+    pub(crate) fn iter(&self) -> impl Iterator<Item = Record<'_>> {
+        (0..self.len()).map(|index| self.get(index))
+    }
+
+    /// Returns the records ordered by key, then by origin.
+    ///
+    /// Keys of a code graph share most of their bytes, which a comparison sort would read about 16
+    /// times each. This most-significant-word radix sort skips the prefix common to a group, sorts
+    /// the group by the next word as integers, and repeats inside each run of equal words.
+    pub(crate) fn iter_sorted(&self) -> impl Iterator<Item = Record<'_>> {
+        let mut order: Vec<(u64, usize)> = (0..self.len()).map(|index| (0, index)).collect();
+        let mut pending_groups = vec![(0..order.len(), 0)];
+        while let Some((range, depth)) = pending_groups.pop() {
+            let mut group_start = range.start;
+            let group = &mut order[range];
+            if group.len() <= COMPARISON_SORT_LENGTH {
+                self.sort_by_comparison(group, depth);
+                continue;
+            }
+            let depth = depth + self.measure_group_prefix(group, depth);
+            for (word, index) in group.iter_mut() {
+                *word = read_sort_word(self.get_key_suffix(*index, depth));
+            }
+            group.sort_unstable_by_key(|&(word, _)| word);
+            for tied in group.chunk_by_mut(|left, right| left.0 == right.0) {
+                let range = group_start..group_start + tied.len();
+                group_start = range.end;
+                let has_more_bytes = (tied[0].0 & 0xff) as usize > WORD_KEY_BYTES;
+                if tied.len() > 1 && has_more_bytes {
+                    pending_groups.push((range, depth + WORD_KEY_BYTES));
+                } else {
+                    tied.sort_unstable_by_key(|&(_, index)| self.slots[index].origin);
+                }
+            }
+        }
+        order.into_iter().map(|(_, index)| self.get(index))
+    }
+
+    fn get_key_suffix(&self, index: usize, depth: usize) -> &[u8] {
+        let slot = &self.slots[index];
+        &self.bytes[slot.offset + depth..slot.offset + slot.key_length as usize]
+    }
+
+    fn sort_by_comparison(&self, group: &mut [(u64, usize)], depth: usize) {
+        group.sort_unstable_by_key(|&(_, index)| {
+            (self.get_key_suffix(index, depth), self.slots[index].origin)
+        });
+    }
+
+    /// Returns the number of bytes after `depth` that all keys of `group` share.
+    fn measure_group_prefix(&self, group: &[(u64, usize)], depth: usize) -> usize {
+        let mut prefix = self.get_key_suffix(group[0].1, depth);
+        for &(_, index) in &group[1..] {
+            prefix = &prefix[..measure_common_prefix(prefix, self.get_key_suffix(index, depth))];
+            if prefix.is_empty() {
+                break;
+            }
+        }
+        prefix.len()
+    }
+}
+
+/// Returns an integer that orders like `suffix`, up to its first [`WORD_KEY_BYTES`] bytes.
+fn read_sort_word(suffix: &[u8]) -> u64 {
+    let mut word = suffix.first_chunk::<8>().copied().unwrap_or_else(|| {
+        let mut padded = [0; 8];
+        padded[..suffix.len()].copy_from_slice(suffix);
+        padded
+    });
+    word[WORD_KEY_BYTES] = suffix.len().min(WORD_KEY_BYTES + 1) as u8;
+    u64::from_be_bytes(word)
+}
+
+/// Returns the length of the longest common prefix.
+pub(super) fn measure_common_prefix(left: &[u8], right: &[u8]) -> usize {
+    let mut length = 0;
+    for (left_word, right_word) in left.as_chunks::<8>().0.iter().zip(right.as_chunks::<8>().0) {
+        let difference = u64::from_le_bytes(*left_word) ^ u64::from_le_bytes(*right_word);
+        if difference != 0 {
+            return length + difference.trailing_zeros() as usize / 8;
+        }
+        length += 8;
+    }
+    let tails = left[length..].iter().zip(&right[length..]);
+    length + tails.take_while(|(left_byte, right_byte)| left_byte == right_byte).count()
+}

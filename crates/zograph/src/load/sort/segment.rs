@@ -1,0 +1,280 @@
+//! Sorted sequences of records, in memory or in a temporary file.
+
+use std::borrow::Cow;
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+
+use parking_lot::Mutex;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::buffer::{Record, RecordBuffer, measure_common_prefix};
+
+/// The uncompressed size of a block. A merge holds one block of every segment.
+pub(crate) const BLOCK_BYTES: usize = 32 << 10;
+
+/// The memory and the directory that all segments of one load share.
+pub(crate) struct SpillSpace {
+    directory: PathBuf,
+    /// Blocks stay in memory until this is used up, so a small load creates no file.
+    free_memory_bytes: AtomicUsize,
+}
+
+impl SpillSpace {
+    pub(crate) fn new(directory: PathBuf, memory_bytes: usize) -> Arc<Self> {
+        Arc::new(Self { directory, free_memory_bytes: AtomicUsize::new(memory_bytes) })
+    }
+
+    /// Returns a new file, which is created on first use and freed with its last segment.
+    pub(crate) fn create_file(self: &Arc<Self>) -> Arc<SpillFile> {
+        Arc::new(SpillFile { space: self.clone(), file: Mutex::new(None), length: 0.into() })
+    }
+}
+
+/// An unnamed temporary file that many threads append to.
+pub(crate) struct SpillFile {
+    space: Arc<SpillSpace>,
+    file: Mutex<Option<Arc<File>>>,
+    length: AtomicU64,
+}
+
+impl SpillFile {
+    fn open(&self) -> io::Result<Arc<File>> {
+        let mut file = self.file.lock();
+        match &*file {
+            Some(file) => Ok(file.clone()),
+            None => Ok(file.insert(tempfile::tempfile_in(&self.space.directory)?.into()).clone()),
+        }
+    }
+}
+
+enum BlockLocation {
+    Memory(Box<[u8]>),
+    File { offset: u64, length: u32, checksum: u64 },
+}
+
+/// Prefix-compressed records.
+pub(super) struct Block {
+    /// At most the block's first key, and at least the previous block's last key.
+    pub(super) separator: Box<[u8]>,
+    location: BlockLocation,
+}
+
+/// Records ordered by key, then by origin.
+pub(crate) struct Segment {
+    file: Arc<SpillFile>,
+    pub(super) blocks: Vec<Block>,
+    pub(crate) record_count: u64,
+}
+
+impl Segment {
+    /// Sorts `buffer` and writes it as one segment.
+    pub(crate) fn from_buffer(buffer: &RecordBuffer, file: &Arc<SpillFile>) -> io::Result<Self> {
+        let mut writer = SegmentWriter::new(file.clone());
+        buffer.iter_sorted().try_for_each(|record| writer.push(record))?;
+        writer.finish()
+    }
+
+    fn read_block(&self, index: usize) -> io::Result<Cow<'_, [u8]>> {
+        match self.blocks[index].location {
+            BlockLocation::Memory(ref bytes) => Ok(Cow::Borrowed(bytes)),
+            BlockLocation::File { offset, length, checksum } => {
+                let mut compressed = vec![0; length as usize];
+                self.file.open()?.read_exact_at(&mut compressed, offset)?;
+                if xxh3_64(&compressed) != checksum {
+                    return Err(io::Error::other("a block of a temporary file fails its checksum"));
+                }
+                let bytes = lz4_flex::decompress_size_prepended(&compressed);
+                bytes.map(Cow::Owned).map_err(io::Error::other)
+            }
+        }
+    }
+}
+
+/// Builds a [`Segment`] from records that arrive in order.
+pub(crate) struct SegmentWriter {
+    segment: Segment,
+    block: Vec<u8>,
+    separator: Box<[u8]>,
+    previous_key: Vec<u8>,
+    /// The last blocks, with offsets relative to this buffer: one system call writes them all.
+    unwritten_bytes: Vec<u8>,
+    written_block_count: usize,
+}
+
+impl SegmentWriter {
+    const WRITE_BYTES: usize = 1 << 20;
+
+    pub(crate) fn new(file: Arc<SpillFile>) -> Self {
+        Self {
+            segment: Segment { file, blocks: Vec::new(), record_count: 0 },
+            block: Vec::new(),
+            separator: Box::default(),
+            previous_key: Vec::new(),
+            unwritten_bytes: Vec::new(),
+            written_block_count: 0,
+        }
+    }
+
+    pub(crate) fn push(&mut self, record: Record<'_>) -> io::Result<()> {
+        let mut shared_length = measure_common_prefix(&self.previous_key, record.key);
+        if self.block.is_empty() {
+            let is_first = self.segment.record_count == 0;
+            let separator_length = if is_first { usize::MAX } else { shared_length + 1 };
+            self.separator = record.key[..separator_length.min(record.key.len())].into();
+            shared_length = 0;
+        }
+        let suffix = &record.key[shared_length..];
+        write_varint(&mut self.block, shared_length as u64);
+        write_varint(&mut self.block, suffix.len() as u64);
+        write_varint(&mut self.block, record.value.map_or(0, |value| value.len() as u64 + 1));
+        write_varint(&mut self.block, record.origin);
+        self.block.extend_from_slice(suffix);
+        self.block.extend_from_slice(record.value.unwrap_or_default());
+        self.previous_key.truncate(shared_length);
+        self.previous_key.extend_from_slice(suffix);
+        self.segment.record_count += 1;
+        if self.block.len() >= BLOCK_BYTES {
+            self.finish_block()?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn get_last_key(&self) -> Option<&[u8]> {
+        (self.segment.record_count > 0).then_some(&self.previous_key)
+    }
+
+    pub(crate) fn finish(mut self) -> io::Result<Segment> {
+        if !self.block.is_empty() {
+            self.finish_block()?;
+        }
+        self.write_blocks()?;
+        self.segment.blocks.shrink_to_fit();
+        Ok(self.segment)
+    }
+
+    fn finish_block(&mut self) -> io::Result<()> {
+        let reserve_memory = |free_bytes: usize| free_bytes.checked_sub(self.block.len());
+        let free_bytes = &self.segment.file.space.free_memory_bytes;
+        let location = if free_bytes.fetch_update(Relaxed, Relaxed, reserve_memory).is_ok() {
+            BlockLocation::Memory(self.block.as_slice().into())
+        } else {
+            let compressed = lz4_flex::compress_prepend_size(&self.block);
+            let offset = self.unwritten_bytes.len() as u64;
+            self.unwritten_bytes.extend_from_slice(&compressed);
+            let (length, checksum) = (compressed.len() as u32, xxh3_64(&compressed));
+            BlockLocation::File { offset, length, checksum }
+        };
+        self.block.clear();
+        let separator = std::mem::take(&mut self.separator);
+        self.segment.blocks.push(Block { separator, location });
+        if self.unwritten_bytes.len() >= Self::WRITE_BYTES {
+            self.write_blocks()?;
+        }
+        Ok(())
+    }
+
+    fn write_blocks(&mut self) -> io::Result<()> {
+        if self.unwritten_bytes.is_empty() {
+            return Ok(());
+        }
+        let file = &self.segment.file;
+        let file_offset = file.length.fetch_add(self.unwritten_bytes.len() as u64, Relaxed);
+        file.open()?.write_all_at(&self.unwritten_bytes, file_offset)?;
+        for block in &mut self.segment.blocks[self.written_block_count..] {
+            if let BlockLocation::File { offset, .. } = &mut block.location {
+                *offset += file_offset;
+            }
+        }
+        self.written_block_count = self.segment.blocks.len();
+        self.unwritten_bytes.clear();
+        Ok(())
+    }
+}
+
+/// Reads a [`Segment`] one block at a time.
+pub(super) struct SegmentCursor {
+    segment: Arc<Segment>,
+    next_block_index: usize,
+    block: Vec<u8>,
+    offset: usize,
+    key: Vec<u8>,
+    value_length: Option<usize>,
+    origin: u64,
+}
+
+impl SegmentCursor {
+    /// Returns a cursor on the first record whose key is at least `start`, if there is one.
+    pub(super) fn seek(segment: Arc<Segment>, start: &[u8]) -> io::Result<Option<Self>> {
+        let smaller_count = segment.blocks.partition_point(|block| *block.separator < *start);
+        let mut cursor = Self {
+            segment,
+            next_block_index: smaller_count.saturating_sub(1),
+            block: Vec::new(),
+            offset: 0,
+            key: Vec::new(),
+            value_length: None,
+            origin: 0,
+        };
+        while cursor.advance()? {
+            if *cursor.key >= *start {
+                return Ok(Some(cursor));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Moves to the next record, or returns false at the end.
+    pub(super) fn advance(&mut self) -> io::Result<bool> {
+        if self.offset == self.block.len() {
+            if self.next_block_index == self.segment.blocks.len() {
+                return Ok(false);
+            }
+            self.block = self.segment.read_block(self.next_block_index)?.into_owned();
+            self.next_block_index += 1;
+            self.offset = 0;
+        }
+        let shared_length = self.read_varint() as usize;
+        let suffix_length = self.read_varint() as usize;
+        self.value_length = (self.read_varint() as usize).checked_sub(1);
+        self.origin = self.read_varint();
+        self.key.truncate(shared_length);
+        self.key.extend_from_slice(&self.block[self.offset..][..suffix_length]);
+        self.offset += suffix_length + self.value_length.unwrap_or(0);
+        Ok(true)
+    }
+
+    pub(super) fn get_sort_key(&self) -> (&[u8], u64) {
+        (&self.key, self.origin)
+    }
+
+    pub(super) fn get_record(&self) -> Record<'_> {
+        let value = self.value_length.map(|length| &self.block[self.offset - length..self.offset]);
+        Record { key: &self.key, value, origin: self.origin }
+    }
+
+    /// The block was written by this process and has passed its checksum, so it is well formed.
+    fn read_varint(&mut self) -> u64 {
+        let (mut number, mut shift) = (0, 0);
+        loop {
+            let byte = self.block[self.offset];
+            self.offset += 1;
+            number |= u64::from(byte & 0x7f) << shift;
+            if byte < 0x80 {
+                return number;
+            }
+            shift += 7;
+        }
+    }
+}
+
+fn write_varint(output: &mut Vec<u8>, mut number: u64) {
+    while number >= 0x80 {
+        output.push(number as u8 | 0x80);
+        number >>= 7;
+    }
+    output.push(number as u8);
+}

@@ -1,0 +1,52 @@
+use std::sync::Arc;
+
+use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
+
+use super::*;
+
+type OwnedRecord = (Vec<u8>, u64, Option<Vec<u8>>);
+
+/// Keys over three byte values, zero included, so that prefixes, ties and duplicates are common.
+fn generate_key() -> impl Strategy<Value = Vec<u8>> {
+    let suffix = prop::collection::vec(prop::sample::select(vec![0_u8, 1, 255]), 0..5);
+    (0..4_usize, suffix).prop_map(|(repeat_count, suffix)| {
+        [b"prefix".repeat(repeat_count), suffix.clone(), vec![7; repeat_count], suffix].concat()
+    })
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 48, rng_seed: RngSeed::Fixed(1), ..Default::default() })]
+
+    #[test]
+    fn merged_ranges_equal_a_comparison_sort(
+        rows in prop::collection::vec((generate_key(), prop::option::of(0..2000_usize)), 0..1500),
+        segment_length in 1..800_usize,
+        range_count in 1..9_usize,
+        memory_bytes in prop::sample::select(vec![0, 100_000, usize::MAX]),
+    ) {
+        let mut expected: Vec<OwnedRecord> = (0..).zip(rows)
+            .map(|(origin, (key, length))| (key, origin, length.map(|length| vec![origin as u8; length])))
+            .collect();
+        let file = SpillSpace::new(std::env::temp_dir(), memory_bytes).create_file();
+        let segments: Vec<_> = expected.chunks(segment_length).map(|chunk| {
+            let mut buffer = RecordBuffer::default();
+            for (key, origin, value) in chunk.iter().rev() {
+                buffer.push(Record { key, value: value.as_deref(), origin: *origin });
+            }
+            Arc::new(Segment::from_buffer(&buffer, &file).unwrap())
+        }).collect();
+
+        let mut actual: Vec<OwnedRecord> = Vec::new();
+        for range in split_segments(&segments, range_count) {
+            let mut merger = Merger::open(&segments, range).unwrap();
+            while let Some(record) = merger.peek() {
+                actual.push((record.key.to_vec(), record.origin, record.value.map(<[u8]>::to_vec)));
+                merger.advance().unwrap();
+            }
+        }
+
+        expected.sort();
+        prop_assert!(actual == expected);
+    }
+}

@@ -1,0 +1,308 @@
+//! Loads whose inputs arrive in parts, through any servers.
+//!
+//! A part is an object named by the branch, the write ID and its own hash. No server keeps any
+//! state of an upload, and sending a part twice is harmless.
+
+use std::fs::File;
+use std::io::{Seek, Write};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+use zograph_commit::{Error, ErrorCode, Job, Result};
+use zograph_formats::{Input, InputDigest, PART_BYTES, PartId, ReadOptions, Source};
+use zograph_store::{Store, StoreError};
+
+use super::context::describe_spill_failure;
+use super::job::{LoadIdentity, LoadWrite};
+use super::{
+    DuplicatePolicy, LoadContent, LoadMode, LoadOptions, LoadProgress, LoadResources, LoadResponse,
+    ScipOptions,
+};
+use crate::{Database, get_main_branch};
+
+const UPLOAD_PREFIX: &str = "uploads/";
+/// Parts that no load has consumed are collected at this age.
+const UPLOAD_RETENTION_MS: u64 = 7 * 24 * 3_600_000;
+/// Each input is a temporary file while the load runs.
+const MAX_UPLOADED_INPUT_COUNT: usize = 1_000;
+const MAX_NAME_BYTES: usize = 4_096;
+const DOWNLOAD_CONCURRENCY: usize = 16;
+
+/// Names the parts of one load.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct UploadId {
+    /// The branch of the load; `main` by default.
+    #[serde(default = "get_main_branch")]
+    pub branch: String,
+    /// The write ID of the load.
+    pub write_id: String,
+}
+
+/// A stored part.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct UploadedPart {
+    /// The XXH3-128 hash of the part, as 32 hexadecimal digits.
+    #[schema(value_type = String)]
+    pub part_id: PartId,
+}
+
+/// The stored parts of one load, in no particular order.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct UploadedParts {
+    /// The IDs of the parts.
+    #[schema(value_type = Vec<String>)]
+    pub part_ids: Vec<PartId>,
+}
+
+/// One uploaded file.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct UploadedInput {
+    /// The table to load; absent for a SCIP index.
+    pub table: Option<String>,
+    /// The file's name, for error messages.
+    pub name: String,
+    /// The parts, in the order of the file.
+    #[schema(value_type = Vec<String>)]
+    pub part_ids: Vec<PartId>,
+    /// How to read the file.
+    #[serde(default)]
+    pub options: ReadOptions,
+}
+
+/// A load of uploaded files.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct UploadedLoadRequest {
+    /// The branch to write; `main` by default.
+    #[serde(default = "get_main_branch")]
+    pub branch: String,
+    /// The write ID that the parts were uploaded under.
+    pub write_id: String,
+    /// Shown in the log.
+    pub message: Option<String>,
+    /// The treatment of existing rows; `upsert` by default.
+    #[serde(default)]
+    pub mode: LoadMode,
+    /// The treatment of repeated keys; `error` by default.
+    #[serde(default)]
+    pub on_duplicate: DuplicatePolicy,
+    /// Creates a node with default values for each missing endpoint, instead of refusing the load.
+    #[serde(default)]
+    pub create_missing_endpoints: bool,
+    /// Imports the only input as a SCIP index.
+    pub scip: Option<ScipOptions>,
+    /// The files.
+    pub inputs: Vec<UploadedInput>,
+}
+
+/// The outcome of [`Database::start_uploaded_load`].
+pub enum UploadedLoadStart {
+    /// An earlier load with this write ID and these parts has committed.
+    Replayed(LoadResponse),
+    /// The job is open.
+    Started(Box<UploadedLoad>),
+}
+
+/// A load whose job is open. Dropping it abandons the job.
+pub struct UploadedLoad {
+    write: LoadWrite,
+    job: Job,
+    identity: LoadIdentity,
+    inputs: Vec<UploadedInput>,
+    byte_count: u64,
+}
+
+impl UploadId {
+    fn get_prefix(&self) -> String {
+        let name = serde_json::json!([self.branch, self.write_id]).to_string();
+        format!("{UPLOAD_PREFIX}{:.32}/", blake3::hash(name.as_bytes()).to_hex().as_str())
+    }
+}
+
+impl UploadedLoadRequest {
+    fn get_identity(&self) -> Result<LoadIdentity> {
+        let reject = |message: &str| Error::new(ErrorCode::InvalidRequest, message);
+        let Self { mode, on_duplicate, create_missing_endpoints, ref inputs, .. } = *self;
+        let options = LoadOptions { mode, on_duplicate, create_missing_endpoints };
+        if inputs.len() > MAX_UPLOADED_INPUT_COUNT
+            || inputs.iter().any(|input| input.name.len() > MAX_NAME_BYTES)
+        {
+            let message = format!(
+                "the limit is {MAX_UPLOADED_INPUT_COUNT} uploaded inputs, with names of {MAX_NAME_BYTES} bytes"
+            );
+            return Err(Error::new(ErrorCode::LimitExceeded, message));
+        }
+        match (&self.scip, &inputs[..]) {
+            (Some(scip), [UploadedInput { table: None, .. }])
+                if options == LoadOptions::default() =>
+            {
+                Ok(LoadIdentity::Scip(scip.clone()))
+            }
+            (Some(_), _) => Err(reject(
+                "`scip` takes exactly one input without `table`, and none of `mode`, `on_duplicate` \
+                 and `create_missing_endpoints`",
+            )),
+            (None, _) => {
+                let tables =
+                    inputs.iter().map(|input| Some((input.table.clone()?, input.options.clone())));
+                let tables = tables
+                    .collect::<Option<_>>()
+                    .ok_or_else(|| reject("an input has no `table`"))?;
+                Ok(LoadIdentity::Tables(tables, options))
+            }
+        }
+    }
+}
+
+impl Database {
+    /// Stores one part, of at most [`PART_BYTES`], of an input of the load `upload`.
+    pub async fn upload_part(&self, upload: &UploadId, content: Bytes) -> Result<UploadedPart> {
+        if content.len() > PART_BYTES {
+            let message =
+                format!("the part has {} bytes; the limit is {PART_BYTES}", content.len());
+            return Err(Error::new(ErrorCode::LimitExceeded, message));
+        }
+        let part_id = PartId::from_content(&content);
+        self.store().put_immutable(&format!("{}{part_id}", upload.get_prefix()), content).await?;
+        Ok(UploadedPart { part_id })
+    }
+
+    /// Lists the stored parts of `upload`, so that an interrupted client can skip them.
+    pub async fn list_uploaded_parts(&self, upload: &UploadId) -> Result<UploadedParts> {
+        let prefix = upload.get_prefix();
+        let objects = self.store().list(&prefix).await?;
+        let part_ids =
+            objects.iter().filter_map(|object| object.key.strip_prefix(&prefix)?.parse().ok());
+        Ok(UploadedParts { part_ids: part_ids.collect() })
+    }
+
+    /// Deletes the stored parts of `upload`. A load that still needs them fails.
+    pub async fn delete_uploaded_parts(&self, upload: &UploadId) -> Result<()> {
+        let objects = self.store().list(&upload.get_prefix()).await?;
+        Ok(self.store().delete(objects.into_iter().map(|object| object.key).collect()).await?)
+    }
+
+    /// Deletes the parts of all uploads that are older than seven days, and returns their number.
+    pub async fn delete_expired_parts(&self) -> Result<usize> {
+        let mut objects = self.store().list(UPLOAD_PREFIX).await?;
+        let now_ms = if objects.is_empty() { 0 } else { self.store().read_clock_ms().await? };
+        objects.retain(|object| object.modified_ms.saturating_add(UPLOAD_RETENTION_MS) < now_ms);
+        let part_count = objects.len();
+        self.store().delete(objects.into_iter().map(|object| object.key).collect()).await?;
+        Ok(part_count)
+    }
+
+    /// Opens the job of a load of uploaded parts. Fails with `write_in_progress` while another
+    /// job holds the write ID.
+    pub async fn start_uploaded_load(
+        &self,
+        request: UploadedLoadRequest,
+    ) -> Result<UploadedLoadStart> {
+        let identity = request.get_identity()?;
+        identity.check_input_count()?;
+        let UploadedLoadRequest { branch, write_id, message, inputs, .. } = request;
+        let write = LoadWrite { database: self.clone(), branch, write_id, message };
+        let Some(job) = write.open_job().await? else {
+            let digests: Vec<_> =
+                inputs.iter().map(|input| InputDigest::from_parts(&input.part_ids)).collect();
+            let response = write.replay_load(identity.compute_digest(&digests)).await?;
+            return Ok(UploadedLoadStart::Replayed(response));
+        };
+        let byte_count =
+            inputs.iter().map(|input| (input.part_ids.len() * PART_BYTES) as u64).sum();
+        Ok(UploadedLoadStart::Started(Box::new(UploadedLoad {
+            write,
+            job,
+            identity,
+            inputs,
+            byte_count,
+        })))
+    }
+}
+
+impl UploadedLoad {
+    /// Returns the ID under which any server reports the job's state.
+    pub fn format_job_id(&self) -> String {
+        self.job.format_id()
+    }
+
+    /// Runs the load. If it commits, its parts are deleted.
+    pub async fn run_load(self, resources: LoadResources) -> Result<LoadResponse> {
+        let Self { write, job, identity, inputs, byte_count } = self;
+        let upload = UploadId { branch: write.branch.clone(), write_id: write.write_id.clone() };
+        let (progress, directory) =
+            (Arc::<LoadProgress>::default(), resources.temporary_directory.clone());
+        let download_content = async {
+            progress.start_phase("downloading", Some(byte_count));
+            let mut files = Vec::new();
+            for _ in &inputs {
+                files.push(tempfile::tempfile_in(&directory).map_err(describe_spill_failure)?);
+            }
+            let files =
+                download_parts(write.database.store(), &upload, &inputs, files, &progress).await?;
+            let mut inputs = inputs.into_iter().zip(files).map(|(input, file)| {
+                let UploadedInput { table, name, options, .. } = input;
+                (table.unwrap_or_default(), Input { name, source: Source::File(file), options })
+            });
+            match identity {
+                LoadIdentity::Tables(_, options) => {
+                    Ok(LoadContent::Tables(inputs.collect(), options))
+                }
+                LoadIdentity::Scip(options) => Ok(inputs
+                    .next()
+                    .map(|(_, input)| LoadContent::Scip(input, options))
+                    .unwrap_or_default()),
+            }
+        };
+        let response =
+            Box::pin(write.run_job(job, download_content, resources, progress.clone())).await?;
+        // The load has committed whatever happens here, and parts that remain expire.
+        write.database.delete_uploaded_parts(&upload).await.ok();
+        Ok(response)
+    }
+}
+
+/// Appends the parts of each input to its file, and returns the files rewound.
+async fn download_parts(
+    store: &Store,
+    upload: &UploadId,
+    inputs: &[UploadedInput],
+    mut files: Vec<File>,
+    progress: &LoadProgress,
+) -> Result<Vec<File>> {
+    let mut parts = Vec::new();
+    for (index, input) in inputs.iter().enumerate() {
+        parts.extend(input.part_ids.iter().map(|&part_id| (index, part_id)));
+    }
+    let (task_store, prefix) = (store.clone(), upload.get_prefix());
+    let start_download = move |(index, part_id): (usize, PartId)| {
+        let (store, key) = (task_store.clone(), format!("{prefix}{part_id}"));
+        task_store.runtime().spawn(async move {
+            match store.get(&key).await {
+                Ok(part) if PartId::from_content(&part.bytes) == part_id => Ok((index, part.bytes)),
+                Ok(_) => Err(StoreError::damaged(&key, "the part does not match its hash").into()),
+                Err(StoreError::NotFound { .. }) => {
+                    let message =
+                        format!("part {part_id} is not uploaded for this branch and write ID");
+                    Err(Error::new(ErrorCode::NotFound, message))
+                }
+                Err(error) => Err(error.into()),
+            }
+        })
+    };
+    let mut downloads =
+        stream::iter(parts).map(start_download).buffered(DOWNLOAD_CONCURRENCY).boxed();
+    while let Some((index, content)) = downloads.try_next().await? {
+        let append_part = move || files[index].write_all(&content).map(|()| files);
+        files = store.runtime().run_blocking(append_part).await.map_err(describe_spill_failure)?;
+        progress.add_completed(PART_BYTES as u64);
+    }
+    files.iter_mut().try_for_each(File::rewind).map_err(describe_spill_failure)?;
+    Ok(files)
+}

@@ -1,0 +1,113 @@
+//! Reads of a tree as a load sees it: its own unpublished runs, a snapshot's layers, or both.
+
+use bytes::Bytes;
+use zograph_commit::{Result, Snapshot};
+use zograph_graph::run_concurrently;
+use zograph_table::{KeyRange, Layer, Run, ScanOptions, Scanner, TableStore, TreeId};
+
+/// The keys that are looked up at once when a scan does not pay.
+const LOOKUP_GROUP_LENGTH: usize = 512;
+/// A scan pays while it passes fewer rows than this per key: about half a block.
+const SCANNED_ROWS_PER_KEY: usize = 512;
+/// The most rows that a scan passes without reaching a key, and between two yields.
+const MAX_SCAN_CREDIT: usize = 8_192;
+
+#[derive(Clone)]
+pub(super) struct TreeView {
+    tables: TableStore,
+    layers: Vec<Layer>,
+    version: u64,
+}
+
+impl TreeView {
+    /// A view of `runs`, newest first.
+    pub(super) fn from_runs<'a>(
+        snapshot: &Snapshot,
+        runs: impl IntoIterator<Item = &'a Run>,
+    ) -> Self {
+        let layers = runs.into_iter().cloned().map(Layer::Run).collect();
+        Self { tables: snapshot.tables().clone(), layers, version: snapshot.version() }
+    }
+
+    pub(super) fn from_snapshot(snapshot: &Snapshot, tree: TreeId) -> Self {
+        Self::from_runs(snapshot, []).add_lower_layers(snapshot, tree)
+    }
+
+    pub(super) fn add_lower_layers(mut self, snapshot: &Snapshot, tree: TreeId) -> Self {
+        self.layers.extend_from_slice(snapshot.get_layers(tree));
+        self
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.layers.is_empty()
+    }
+
+    pub(super) fn scan(&self, range: KeyRange, options: ScanOptions) -> Scanner {
+        self.tables.scan(&self.layers, range, self.version, options)
+    }
+
+    /// Returns `Some(None)` for a tombstone.
+    pub(super) async fn get_entry(&self, key: &[u8]) -> Result<Option<Option<Bytes>>> {
+        Ok(self.tables.get(&self.layers, key, self.version).await?.map(|cell| cell.value))
+    }
+
+    pub(super) async fn find_first_key(&self, prefix: &[u8]) -> Result<Option<Bytes>> {
+        let options = ScanOptions { limit_hint: Some(1), ..ScanOptions::default() };
+        Ok(self.scan(KeyRange::with_prefix(prefix), options).next().await?.map(|entry| entry.key))
+    }
+
+    /// Returns [`Self::get_entry`] of each of the strictly ascending `keys`.
+    ///
+    /// Where the keys are dense among the tree's rows this is a merge join, and elsewhere
+    /// concurrent point lookups. The cost thus follows the load, not the table.
+    pub(super) async fn get_entries(&self, keys: &[&[u8]]) -> Result<Vec<Option<Option<Bytes>>>> {
+        if self.is_empty() {
+            return Ok(vec![None; keys.len()]);
+        }
+        let mut entries = Vec::with_capacity(keys.len());
+        while entries.len() < keys.len() {
+            if keys.len() - entries.len() > LOOKUP_GROUP_LENGTH {
+                self.join_dense_keys(&keys[entries.len()..], &mut entries).await?;
+            }
+            let group = entries.len()..keys.len().min(entries.len() + LOOKUP_GROUP_LENGTH);
+            entries.extend(run_concurrently(group.map(|index| self.get_entry(keys[index]))).await?);
+        }
+        Ok(entries)
+    }
+
+    /// Appends the entries of a prefix of `keys`: all up to the first long gap.
+    async fn join_dense_keys(
+        &self,
+        keys: &[&[u8]],
+        entries: &mut Vec<Option<Option<Bytes>>>,
+    ) -> Result<()> {
+        let (Some(first_key), Some(last_key)) = (keys.first(), keys.last()) else { return Ok(()) };
+        let start = Bytes::copy_from_slice(first_key);
+        let range = KeyRange { start, end: Some(KeyRange::all().after(last_key).start) };
+        let options = ScanOptions {
+            include_tombstones: true,
+            bypass_cache: true,
+            limit_hint: Some(keys.len()),
+            ..ScanOptions::default()
+        };
+        let mut scanner = self.scan(range, options);
+        let mut current = scanner.next().await?;
+        let (mut credit, mut row_count) = (MAX_SCAN_CREDIT, 0);
+        for &key in keys {
+            while current.as_ref().is_some_and(|entry| *entry.key < *key) {
+                if credit == 0 {
+                    return Ok(());
+                }
+                (credit, row_count) = (credit - 1, row_count + 1);
+                if row_count % MAX_SCAN_CREDIT == 0 {
+                    tokio::task::yield_now().await;
+                }
+                current = scanner.next().await?;
+            }
+            let entry = current.as_ref().filter(|entry| *entry.key == *key);
+            entries.push(entry.map(|entry| entry.value.clone()));
+            credit = (credit + SCANNED_ROWS_PER_KEY).min(MAX_SCAN_CREDIT);
+        }
+        Ok(())
+    }
+}

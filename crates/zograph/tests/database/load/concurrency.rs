@@ -1,0 +1,201 @@
+//! Loads that race with commits and with each other, checked at every version against a model.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::future::join_all;
+use serde_json::json;
+use tokio::time::sleep;
+use zograph::load::{LoadMode, LoadOptions};
+use zograph::{Database, ErrorCode, Result};
+
+use super::fixture::*;
+
+const NODE_COUNT: u64 = 10;
+
+/// Sizes by key.
+#[derive(Clone, Debug, Default)]
+struct Rows {
+    nodes: BTreeMap<u64, u64>,
+    edges: BTreeMap<(u64, u64), u64>,
+}
+
+#[derive(Debug)]
+enum Operation {
+    UpsertNode(u64, u64),
+    DetachNode(u64),
+    UpsertEdge((u64, u64), u64),
+    /// A table without rows is not part of the load.
+    Load(Rows, LoadOptions),
+}
+
+impl Rows {
+    fn format_tables(&self) -> [Vec<String>; 2] {
+        [
+            self.nodes.iter().map(|(key, size)| format!("{key},{size}")).collect(),
+            self.edges.iter().map(|((from, to), size)| format!("{from},{to},{size}")).collect(),
+        ]
+    }
+
+    /// Applies an operation that committed, as if nothing else had run at the same time.
+    fn apply_operation(&mut self, operation: &Operation) {
+        match operation {
+            Operation::UpsertNode(key, size) => drop(self.nodes.insert(*key, *size)),
+            Operation::UpsertEdge(key, size) => drop(self.edges.insert(*key, *size)),
+            Operation::DetachNode(key) => {
+                self.nodes.remove(key);
+                self.edges.retain(|(from, to), _| from != key && to != key);
+            }
+            Operation::Load(rows, options) => {
+                apply_table(&mut self.nodes, &rows.nodes, options.mode);
+                apply_table(&mut self.edges, &rows.edges, options.mode);
+                for &(from, to) in rows.edges.keys().filter(|_| options.create_missing_endpoints) {
+                    self.nodes.entry(from).or_default();
+                    self.nodes.entry(to).or_default();
+                }
+            }
+        }
+    }
+}
+
+fn apply_table<K: Ord + Copy>(
+    table: &mut BTreeMap<K, u64>,
+    loaded: &BTreeMap<K, u64>,
+    mode: LoadMode,
+) {
+    if mode == LoadMode::Replace && !loaded.is_empty() {
+        table.clear();
+    }
+    for (&key, &size) in loaded {
+        let is_new = table.insert(key, size).is_none();
+        assert!(is_new || mode != LoadMode::Insert, "an insert overwrote a row");
+    }
+}
+
+fn draw_operation(cluster: &Cluster, is_load: bool) -> Operation {
+    let (draw_key, draw_size) = (|| cluster.draw_below(NODE_COUNT), || cluster.draw_below(4));
+    if !is_load {
+        return match cluster.draw_below(4) {
+            0 => Operation::DetachNode(draw_key()),
+            1 => Operation::UpsertEdge((draw_key(), draw_key()), draw_size()),
+            _ => Operation::UpsertNode(draw_key(), draw_size()),
+        };
+    }
+    let mode = [LoadMode::Insert, LoadMode::Upsert, LoadMode::Upsert, LoadMode::Replace]
+        [cluster.draw_below(4) as usize];
+    let (node_count, edge_count) =
+        [(0, 3), (1, 2), (12, 0), (4, 4)][cluster.draw_below(4) as usize];
+    let rows = Rows {
+        nodes: (0..node_count).map(|_| (draw_key(), draw_size())).collect(),
+        edges: (0..edge_count).map(|_| ((draw_key(), draw_key()), draw_size())).collect(),
+    };
+    let create_missing_endpoints = cluster.draw_below(2) == 0;
+    Operation::Load(rows, LoadOptions { mode, create_missing_endpoints, ..LoadOptions::default() })
+}
+
+async fn run_operation(database: &Database, operation: &Operation) -> Result<u64> {
+    let mutation = match operation {
+        Operation::UpsertNode(key, size) => {
+            json!({"op": "upsert", "table": "File", "row": {"path": key.to_string(), "size": size}})
+        }
+        Operation::UpsertEdge((from, to), size) => {
+            let row = json!({"from": from.to_string(), "to": to.to_string(), "size": size});
+            json!({"op": "upsert", "table": "Imports", "row": row})
+        }
+        Operation::DetachNode(key) => {
+            json!({"op": "delete", "table": "File", "key": {"path": key.to_string()}, "detach": true})
+        }
+        Operation::Load(rows, options) => {
+            let [nodes, edges] = rows.format_tables().map(|lines| lines.join("\n"));
+            let texts = [format!("path,size\n{nodes}"), format!("from,to,size\n{edges}")];
+            let mut files = vec![("File", &*texts[0]), ("Imports", &*texts[1])];
+            files.retain(|(_, text)| !text.ends_with('\n'));
+            return Ok(database.load(create_request(&files, *options)).await?.version);
+        }
+    };
+    commit_json(database, json!([mutation])).await
+}
+
+/// Returns the number of committed loads, and of those refused for a concurrent commit.
+async fn check_history(seed: u64) -> [usize; 2] {
+    let cluster = Cluster::with_tables(seed, !seed.is_multiple_of(3)).await;
+    let databases = [cluster.open_database().await, cluster.open_database().await];
+    let base_version = get_snapshot(&databases[0], None).await.version();
+    // Loads run in the committer's process and in another one.
+    let clients = [(0, false, 60), (0, false, 60), (0, true, 12), (1, true, 6)];
+    let clients = clients.map(async |(database_index, is_load, operation_count)| {
+        let mut outcomes = Vec::new();
+        for _ in 0..operation_count {
+            sleep(Duration::from_millis(cluster.draw_below(100))).await;
+            let operation = draw_operation(&cluster, is_load);
+            outcomes.push((run_operation(&databases[database_index], &operation).await, operation));
+        }
+        outcomes
+    });
+    let (mut committed, mut counts) = (BTreeMap::new(), [0, 0]);
+    for (outcome, operation) in join_all(clients).await.into_iter().flatten() {
+        match outcome {
+            Ok(version) => {
+                counts[0] += usize::from(matches!(operation, Operation::Load(..)));
+                committed.insert(version, operation);
+            }
+            Err(error) => {
+                assert!(
+                    matches!(error.code, ErrorCode::Conflict | ErrorCode::ConstraintViolation),
+                    "seed {seed}: {error}"
+                );
+                counts[1] += usize::from(error.message.contains("during the load"));
+            }
+        }
+    }
+    let mut model = Rows::default();
+    for version in base_version + 1..=get_snapshot(&databases[0], None).await.version() {
+        model.apply_operation(&committed[&version]);
+        let tables = read_checked_tables(&get_snapshot(&databases[0], Some(version)).await).await;
+        let actual: Vec<Vec<_>> =
+            tables.values().map(|rows| rows.iter().map(|row| format_row(row)).collect()).collect();
+        assert_eq!(
+            actual,
+            model.format_tables(),
+            "seed {seed}, version {version}: {:?}",
+            committed[&version]
+        );
+    }
+    counts
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_version_equals_a_serial_execution() {
+    let (mut committed_count, mut overtaken_count) = (0, 0);
+    for seed in 0..40 {
+        let counts = check_history(seed).await;
+        (committed_count, overtaken_count) =
+            (committed_count + counts[0], overtaken_count + counts[1]);
+    }
+    assert!(committed_count > 200 && overtaken_count > 20, "{committed_count}, {overtaken_count}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_an_incompatible_schema_change_refuses_a_running_load() {
+    let column = json!({"name": "note", "type": "string", "nullable": true});
+    let required = json!({"name": "note", "type": "string"});
+    for (mutation, expected_rows) in [
+        (json!({"op": "add_column", "table": "File", "column": column}), vec!["a,1,null"]),
+        (json!({"op": "drop_column", "table": "File", "column": "size"}), vec!["a"]),
+        (json!({"op": "add_column", "table": "File", "column": required}), vec![]),
+    ] {
+        let database = Cluster::with_tables(1, false).await.open_database().await;
+        let request = create_request(&[("File", "path,size\na,1\n")], LoadOptions::default());
+        let progress = request.progress.clone();
+        let mut load = Box::pin(database.load(request));
+        while progress.get_state().phase.is_empty() {
+            assert!(futures::poll!(&mut load).is_pending());
+            sleep(Duration::from_millis(1)).await;
+        }
+        commit_json(&database, json!([mutation])).await.unwrap();
+        if let Err(error) = load.await {
+            assert_error(&error, ErrorCode::Conflict, &["definition of table \"File\" changed"]);
+        }
+        assert_eq!(list_rows(&database, "File").await, expected_rows);
+    }
+}

@@ -1,0 +1,192 @@
+//! Imports of SCIP indexes.
+
+use protobuf::Message;
+use scip::types::{Document, Index, Metadata, Occurrence, Relationship, SymbolInformation};
+use serde_json::json;
+use zograph::load::{LoadContent, LoadRequest, LoadResponse, ScipOptions};
+use zograph::{Database, ErrorCode, Result};
+
+use super::fixture::*;
+
+fn format_symbol(descriptors: &str) -> String {
+    format!("s m p 1.0 {descriptors}")
+}
+
+fn create_reference(descriptors: &str, line: i32) -> Occurrence {
+    Occurrence { symbol: format_symbol(descriptors), range: vec![line, 4, 8], ..Default::default() }
+}
+
+fn create_definition(descriptors: &str, line: i32, end_line: i32) -> Occurrence {
+    Occurrence {
+        symbol_roles: 1,
+        enclosing_range: vec![line, 0, end_line, 99],
+        ..create_reference(descriptors, line)
+    }
+}
+
+fn create_document(path: &str, occurrences: Vec<Occurrence>) -> Document {
+    Document { relative_path: path.into(), occurrences, ..Default::default() }
+}
+
+async fn import_documents(
+    database: &Database,
+    documents: Vec<Document>,
+    prune: bool,
+) -> Result<LoadResponse> {
+    let metadata = Metadata { project_root: "file:///src/repo/".into(), ..Default::default() };
+    let index = Index { metadata: Some(metadata).into(), documents, ..Default::default() };
+    let input = create_input("index.scip", index.write_to_bytes().unwrap());
+    let content = LoadContent::Scip(input, ScipOptions { prune, ..Default::default() });
+    database.load(LoadRequest { content, resources: limit_resources(), ..Default::default() }).await
+}
+
+fn list_changes(response: &LoadResponse) -> Vec<(&str, u64, u64)> {
+    response
+        .tables
+        .iter()
+        .map(|table| (&*table.table, table.row_count, table.deleted_row_count))
+        .collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_index_maps_to_the_documented_rows() {
+    let database = Cluster::new(1).open_database().await;
+    let local = Occurrence { symbol: "local 1".into(), ..create_reference("", 3) };
+    let occurrences = vec![
+        create_reference("g().", 6),
+        create_definition("A#", 1, 7),
+        create_definition("A#f().", 2, 4),
+        create_reference("g().", 3),
+        create_reference("g().", 4),
+        create_reference("g().", 9),
+        local,
+    ];
+    let base =
+        Relationship { symbol: format_symbol("B#"), is_implementation: true, ..Default::default() };
+    let (symbol, documentation) = (format_symbol("A#"), vec!["Text".into()]);
+    let symbols = vec![SymbolInformation {
+        symbol,
+        documentation,
+        relationships: vec![base],
+        ..Default::default()
+    }];
+    let document = Document { symbols, ..create_document("a.py", occurrences) };
+
+    import_documents(&database, vec![document], false).await.unwrap();
+
+    let expected: [(&str, &[&str]); 6] = [
+        (
+            "Symbol",
+            &[
+                "s m p A#,A,type,p",
+                "s m p A#f().,f,method,p",
+                "s m p B#,B,type,p",
+                "s m p g().,g,method,p",
+            ],
+        ),
+        (
+            "Defines",
+            &[
+                "repo/a.py,s m p A#,0,1,4,1,8,1,1,7,null,null,Text",
+                "repo/a.py,s m p A#f().,0,2,4,2,8,1,2,4,null,null,null",
+            ],
+        ),
+        (
+            "References",
+            &[
+                "repo/a.py,s m p g().,0,3,4,3,8,0",
+                "repo/a.py,s m p g().,1,4,4,4,8,0",
+                "repo/a.py,s m p g().,2,6,4,6,8,0",
+                "repo/a.py,s m p g().,3,9,4,9,8,0",
+            ],
+        ),
+        ("Calls", &["s m p A#,s m p g().,repo/a.py,1", "s m p A#f().,s m p g().,repo/a.py,2"]),
+        ("Contains", &["s m p A#,s m p A#f().,repo/a.py"]),
+        ("Implements", &["s m p A#,s m p B#,repo/a.py"]),
+    ];
+    for (table, expected_rows) in expected {
+        assert_eq!(list_rows(&database, table).await, expected_rows);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_second_import_writes_only_the_difference() {
+    let database = Cluster::new(2).open_database().await;
+    let library = |name| {
+        create_document(
+            "a.py",
+            vec![create_definition("f().", 0, 1), create_definition(name, 2, 3)],
+        )
+    };
+    let user = create_document("b.py", vec![create_reference("old().", 0)]);
+    import_documents(&database, vec![library("old()."), user.clone()], false).await.unwrap();
+
+    let unchanged = import_documents(&database, vec![library("old()."), user], true).await.unwrap();
+    let partial = import_documents(&database, vec![library("new().")], false).await.unwrap();
+
+    assert_eq!(list_changes(&unchanged), []);
+    assert_eq!(list_changes(&partial), [("Defines", 1, 1), ("File", 1, 0), ("Symbol", 1, 0)]);
+    assert_eq!(list_rows(&database, "References").await, ["repo/b.py,s m p old().,0,0,4,0,8,0"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn racing_imports_with_prune_end_as_one_fresh_import_would() {
+    let cluster = Cluster::new(3);
+    let database = cluster.open_database().await;
+    let draw_documents = || -> Vec<Document> {
+        let draw_occurrence = |line| {
+            let descriptors = format!("T{}#f{}().", cluster.draw_below(2), cluster.draw_below(3));
+            if cluster.draw_below(2) == 0 {
+                create_definition(&descriptors, line, 9)
+            } else {
+                create_reference(&descriptors, line)
+            }
+        };
+        (0..4)
+            .map(|_| {
+                create_document(
+                    &format!("{}.py", cluster.draw_below(5)),
+                    (0..4).map(draw_occurrence).collect(),
+                )
+            })
+            .collect()
+    };
+    let mut conflict_count = 0;
+    for _ in 0..10 {
+        let racing = [0, 1].map(|_| import_documents(&database, draw_documents(), true));
+        for error in futures::future::join_all(racing).await.into_iter().filter_map(Result::err) {
+            assert_error(&error, ErrorCode::Conflict, &["during the load"]);
+            conflict_count += 1;
+        }
+        let (documents, fresh_database) = (draw_documents(), Cluster::new(4).open_database().await);
+        import_documents(&database, documents.clone(), true).await.unwrap();
+        import_documents(&fresh_database, documents, false).await.unwrap();
+        for table in ["File", "Defines", "References", "Calls", "Contains"] {
+            assert_eq!(list_rows(&database, table).await, list_rows(&fresh_database, table).await);
+        }
+    }
+    assert!(conflict_count > 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn prune_leaves_no_dangling_edge_of_another_table() {
+    let database = Cluster::new(5).open_database().await;
+    import_documents(&database, vec![create_document("a.py", vec![])], false).await.unwrap();
+    let mutations = json!([
+        {"op": "create_table", "table": "Owns", "kind": "edge", "from": "File", "to": "File"},
+        {"op": "insert", "table": "Owns", "row": {"from": "repo/a.py", "to": "repo/a.py"}},
+    ]);
+    commit_json(&database, mutations).await.unwrap();
+    let error = import_documents(&database, vec![], true).await.unwrap_err();
+    assert_error(&error, ErrorCode::ConstraintViolation, &["repo/a.py", "\"Owns\""]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn other_files_and_other_tables_are_refused() {
+    let database = Cluster::with_tables(6, false).await.open_database().await;
+    let error = import_documents(&database, vec![], false).await.unwrap_err();
+    assert_error(&error, ErrorCode::Conflict, &["\"File\"", "--table-prefix"]);
+    let content = LoadContent::Scip(create_input("a.csv", "path\na\n"), ScipOptions::default());
+    let error = database.load(LoadRequest { content, ..Default::default() }).await.unwrap_err();
+    assert_error(&error, ErrorCode::InvalidRequest, &["a.csv", "not a SCIP index"]);
+}

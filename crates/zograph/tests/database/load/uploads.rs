@@ -1,0 +1,80 @@
+//! Loads from parts that different processes received.
+
+use std::time::Duration;
+
+use serde_json::json;
+use zograph::load::{
+    LoadOptions, LoadRequest, LoadResponse, PART_BYTES, PartId, UploadId, UploadedLoadStart,
+};
+use zograph::{Database, ErrorCode, Result};
+
+use super::fixture::*;
+
+fn name_upload(write_id: &str) -> UploadId {
+    UploadId { branch: "main".into(), write_id: write_id.into() }
+}
+
+async fn load_parts(
+    database: &Database,
+    write_id: &str,
+    part_ids: &[PartId],
+) -> Result<LoadResponse> {
+    let request = json!({"write_id": write_id, "inputs": [{"table": "File", "name": "f", "part_ids": part_ids}]});
+    match database.start_uploaded_load(serde_json::from_value(request).unwrap()).await? {
+        UploadedLoadStart::Replayed(response) => Ok(response),
+        UploadedLoadStart::Started(load) => load.run_load(limit_resources()).await,
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn parts_sent_to_any_process_load_once_by_any_route() {
+    let cluster = Cluster::with_tables(1, false).await;
+    let databases = [cluster.open_database().await, cluster.open_database().await];
+    let text: String = ["path\n".to_owned()]
+        .into_iter()
+        .chain((0..1_500).map(|index| format!("{index:03000}\n")))
+        .collect();
+    let (upload, mut part_ids) = (name_upload("../w"), Vec::new());
+    for (database, part) in databases.iter().zip(text.as_bytes().chunks(PART_BYTES)) {
+        part_ids.push(database.upload_part(&upload, part.to_vec().into()).await.unwrap().part_id);
+    }
+    assert_eq!(databases[0].list_uploaded_parts(&upload).await.unwrap().part_ids.len(), 2);
+    assert_error(
+        &load_parts(&databases[0], "other", &part_ids).await.unwrap_err(),
+        ErrorCode::NotFound,
+        &["not uploaded"],
+    );
+
+    let response = load_parts(&databases[0], "../w", &part_ids).await.unwrap();
+
+    assert_eq!(list_rows(&databases[1], "File").await.len(), 1_500);
+    assert!(databases[0].list_uploaded_parts(&upload).await.unwrap().part_ids.is_empty());
+    let expected = LoadResponse { replayed: true, ..response };
+    assert_eq!(load_parts(&databases[1], "../w", &part_ids).await.unwrap(), expected);
+    let direct = LoadRequest {
+        write_id: Some("../w".into()),
+        ..create_request(&[("File", &text)], LoadOptions::default())
+    };
+    assert_eq!(databases[1].load(direct).await.unwrap(), expected);
+    assert_eq!(
+        load_parts(&databases[1], "../w", &part_ids[..1]).await.unwrap_err().code,
+        ErrorCode::WriteIdReused
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn parts_are_limited_in_size_and_age() {
+    let database = Cluster::new(1).open_database().await;
+    let error = database
+        .upload_part(&name_upload("old"), vec![0; PART_BYTES + 1].into())
+        .await
+        .unwrap_err();
+    assert_eq!(error.code, ErrorCode::LimitExceeded);
+    database.close().await;
+    for write_id in ["old", "new"] {
+        database.upload_part(&name_upload(write_id), "path\n".into()).await.unwrap();
+        tokio::time::advance(Duration::from_secs(4 * 24 * 3_600)).await;
+    }
+    assert_eq!(database.delete_expired_parts().await.unwrap(), 1);
+    assert_eq!(database.list_uploaded_parts(&name_upload("new")).await.unwrap().part_ids.len(), 1);
+}

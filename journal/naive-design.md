@@ -25,7 +25,7 @@ was not a release build; the latencies come from the emulator's delays, not from
 | 100 | none | 85–91 | 5.6–8.6 s | 21–27 s | 0.1–0.5% | 45–48 | 89–95 |
 
 The backoff is exponential from 100 ms, with full jitter. In the slowest run without backoff the
-emulator sent 0.2% of its responses over 10 ms late; in all other runs, under 0.05%.
+emulator sent 0.2% of its responses over 10 ms late; in all other runs, under 0.1%.
 
 Even at 5 commits/s, one swap in five loses its race and p99 is above 500 ms.
 
@@ -39,7 +39,7 @@ The cause is that a request takes effect at some moment inside its delay. Only t
 effect of the read to the effect of the swap has to be free of other winners. With hundreds of
 attempts in flight, the winner is the one for which that time happened to be shortest, and more
 attempts make the shortest time shorter. So contention buys throughput, at a steep price: going
-from 51 to 88 commits/s takes 6 times the swaps per second. Without backoff the writers also exceed
+from 51 to 88 commits/s takes 7 times the swaps per second. Without backoff the writers also exceed
 the limit of 3,500 writes/s on the head's prefix, and 18% of the swaps get 503.
 
 The emulator is probably kinder here than S3, which may answer 409 to conditional puts that overlap

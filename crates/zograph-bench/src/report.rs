@@ -1,5 +1,6 @@
 //! The figures and violations of one run.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
@@ -9,7 +10,7 @@ use crate::cluster::Cluster;
 use crate::open_loop::Sample;
 use crate::statistics::{Distribution, Outcome, find_longest_stall, split_windows, to_ms};
 
-const PRINTED_VIOLATION_COUNT: usize = 20;
+const PRINTED_VIOLATIONS_PER_CHECK: usize = 3;
 
 /// What one run measured, and every wrong answer that it found.
 #[derive(Debug, Default)]
@@ -98,15 +99,21 @@ impl Report {
     }
 }
 
-/// One figure per line, then the first violations, then a one-line summary.
+/// One figure per line, then the first violations of each check, then a one-line summary.
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let format_value = |value: &Value| value.as_str().map_or(value.to_string(), str::to_owned);
         for (name, value) in &self.figures {
             writeln!(formatter, "{name:<40} {}", format_value(value))?;
         }
-        for violation in self.violations.iter().take(PRINTED_VIOLATION_COUNT) {
-            writeln!(formatter, "VIOLATION {violation}")?;
+        let mut violations_by_check = BTreeMap::<_, Vec<_>>::new();
+        for violation in &self.violations {
+            violations_by_check.entry(violation.split(':').next()).or_default().push(violation);
+        }
+        for violations in violations_by_check.values() {
+            for (violation, ordinal) in violations.iter().zip(1..=PRINTED_VIOLATIONS_PER_CHECK) {
+                writeln!(formatter, "VIOLATION {ordinal}/{} {violation}", violations.len())?;
+            }
         }
         write!(formatter, "summary")?;
         for (name, value) in

@@ -11,8 +11,8 @@ use crate::api::LogEntry;
 pub(super) struct History {
     /// All write IDs of this run start with it. Other writers never touch this run's tables.
     pub write_id_prefix: String,
-    /// Whether versions that no pin protects may have expired.
-    pub may_expire: bool,
+    /// How long a superseded version stays readable, if that is shorter than the run.
+    pub retention_s: Option<u64>,
     pub events: Vec<Event>,
     /// The log of each branch name, oldest first, read after the last event.
     pub logs: BTreeMap<String, Vec<LogEntry>>,

@@ -46,6 +46,9 @@ use crate::scenarios::parse_seconds;
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(26);
 /// After the last fault, each server must commit within this time.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(15);
+const TAKEOVER_FAULTS: [ServerFault; 4] =
+    [ServerFault::Kill, ServerFault::Pause, ServerFault::Isolate, ServerFault::DelayStoreResponses];
+const SHORT_RETENTION_S: u64 = 6;
 const FINAL_READ_COUNT: u64 = 100;
 
 /// A group of operations that has clients of its own.
@@ -88,9 +91,10 @@ pub(crate) struct CheckOptions {
     /// Inject the emulator's faults into the store of --store-endpoint too.
     #[arg(long, conflicts_with = "no_faults")]
     store_faults: bool,
-    /// Accept `version_expired` for versions without a pin, because retention is short.
-    #[arg(long)]
-    allow_expiry: bool,
+    /// Set the retention of the whole database to these seconds, so that collection deletes files
+    /// [default: 6 for a database that this run creates, else unchanged].
+    #[arg(long = "retention", value_parser = clap::value_parser!(u64).range(..=1_000_000))]
+    retention_s: Option<u64>,
     /// Seed of the requests and the faults [default: random].
     #[arg(long)]
     seed: Option<u64>,
@@ -116,14 +120,20 @@ pub(crate) async fn run_check(options: CheckOptions) -> Result<Report> {
         Cluster::start(&options.cluster, if options.no_faults { &[] } else { &links }).await?,
     );
     let mut checker = HistoryChecker::start(&cluster, seed).await?;
-    checker.may_expire = options.allow_expiry;
+    let is_new_database = cluster.owns_servers() && options.cluster.store_url.is_none();
+    let shortens_retention = is_new_database && !options.without.contains(&Feature::Maintenance);
+    if let Some(retention_s) =
+        options.retention_s.or(shortens_retention.then_some(SHORT_RETENTION_S))
+    {
+        checker.set_retention(retention_s).await?;
+    }
 
     let stop = CancellationToken::new();
     let injector = Injector::new(&cluster, stop.clone());
     let has_server_faults = cluster.owns_servers() && !options.no_faults;
     let has_store_faults =
         options.store_faults || (has_server_faults && options.cluster.store_endpoint.is_none());
-    let server_faults = if has_server_faults { ServerFault::value_variants() } else { &[] };
+    let select_faults = |faults| if has_server_faults { faults } else { &[][..] };
     let features = Feature::list_except(&options.without);
     let run_clients = async {
         let stop_later = async {
@@ -143,8 +153,12 @@ pub(crate) async fn run_check(options: CheckOptions) -> Result<Report> {
     tokio::try_join!(
         run_clients,
         inject_store_faults,
-        injector.inject_server_faults(server_faults, 0.9, mix_bits(seed ^ 1)),
-        injector.inject_server_faults(server_faults, 0.3, mix_bits(seed ^ 2)),
+        injector.inject_server_faults(select_faults(&TAKEOVER_FAULTS), 0.9, mix_bits(seed ^ 1)),
+        injector.inject_server_faults(
+            select_faults(ServerFault::value_variants()),
+            0.4,
+            mix_bits(seed ^ 2)
+        ),
     )?;
     checker.check_recovery(&mut report).await;
     if cluster.owns_servers() {
@@ -160,7 +174,7 @@ pub(crate) async fn run_check(options: CheckOptions) -> Result<Report> {
 pub(crate) struct HistoryChecker {
     recorder: Arc<Recorder>,
     seed: u64,
-    may_expire: bool,
+    retention_s: Option<u64>,
 }
 
 impl HistoryChecker {
@@ -176,7 +190,7 @@ impl HistoryChecker {
             observed_version: Default::default(),
             start: Instant::now(),
         });
-        let checker = Self { recorder, seed, may_expire: false };
+        let checker = Self { recorder, seed, retention_s: None };
         let body = checker.recorder.tables.build_setup_commit();
         let version =
             checker.create_client("setup").commit_on_server(0, body, PROXY_TIMEOUT * 2).await;
@@ -186,6 +200,12 @@ impl HistoryChecker {
             .with_context(|| format!("cannot create the tables: {}", describe_last_event()))?;
         checker.recorder.first_version.store(version, Ordering::Relaxed);
         Ok(checker)
+    }
+
+    async fn set_retention(&mut self, retention_s: u64) -> Result<()> {
+        self.retention_s = Some(retention_s);
+        let body = json!({"retention_s": retention_s});
+        self.recorder.api.post::<serde_json::Value>("/v1/retention", &body).await.map(drop)
     }
 
     fn create_client(&self, name: &str) -> Client {
@@ -275,7 +295,7 @@ impl HistoryChecker {
 
         let mut history = History {
             write_id_prefix: recorder.write_id_prefix.clone(),
-            may_expire: self.may_expire,
+            retention_s: self.retention_s,
             events: std::mem::take(&mut *recorder.events.lock()),
             logs: BTreeMap::new(),
         };

@@ -11,6 +11,9 @@ use super::history::{Answer, Effect, Event, History, Operation};
 use super::replay::{Replay, Timeline};
 use super::state::{list_items, sort_rows};
 
+/// Retention is judged by the store's clock, which has whole seconds.
+const CLOCK_TOLERANCE_US: u64 = 2_000_000;
+
 type Verdict = Result<(), String>;
 
 macro_rules! require {
@@ -64,6 +67,16 @@ struct Checker<'a> {
 }
 
 impl Checker<'_> {
+    /// Whether `version` can have been superseded for the whole retention when the event ended.
+    fn may_be_expired(&self, branch: &str, version: u64) -> bool {
+        let is_superseded_before = |retention_s: u64| {
+            let time_us =
+                (self.event.end_us + CLOCK_TOLERANCE_US).checked_sub(retention_s * 1_000_000)?;
+            Some(self.replay.timelines.get(branch)?.get_possible_version(time_us) > version)
+        };
+        self.history.retention_s.and_then(is_superseded_before) == Some(true)
+    }
+
     fn check_status_code(&self) -> Verdict {
         let Answer::Response { status, has_retry_after, .. } = self.event.answer else {
             return Ok(());
@@ -76,7 +89,9 @@ impl Checker<'_> {
             // A proxy answers 502 when a server dies.
             (200 | 202 | 502 | 504, _) => true,
             (404 | 409, Operation::Write { .. }) | (404 | 410, Operation::Read { .. }) => true,
-            (410, Operation::Write { effect: Effect::Fork { .. }, .. }) => self.history.may_expire,
+            (410, Operation::Write { effect: Effect::Fork { source, source_version }, .. }) => {
+                self.may_be_expired(source, *source_version)
+            }
             (409, Operation::Maintenance { .. }) => true,
             (_, Operation::Write { .. }) => {
                 self.event.answer.get_error_code() == Some("write_id_reused")
@@ -201,11 +216,16 @@ impl Checker<'_> {
                 Some(404) => {
                     require!(may_be_deleted, "false absence: the branch and the version exist")
                 }
-                Some(410) => require!(
-                    may_be_deleted
-                        || (self.history.may_expire && stated_version.is_some() && !is_pinned),
-                    "early expiry: the version is retained"
-                ),
+                Some(410) => {
+                    require!(
+                        may_be_deleted
+                            || (!is_pinned
+                                && stated_version.is_some_and(
+                                    |version| self.may_be_expired(&event.branch, version)
+                                )),
+                        "early expiry: the version is retained"
+                    )
+                }
                 _ => {}
             }
             return Ok(());

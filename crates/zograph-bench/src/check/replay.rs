@@ -49,7 +49,7 @@ impl Timeline<'_> {
     }
 
     /// Returns the highest version whose write, and every earlier one, was sent before `time_us`.
-    fn get_possible_version(&self, time_us: u64) -> u64 {
+    pub(super) fn get_possible_version(&self, time_us: u64) -> u64 {
         self.earliest_times_us.partition_point(|earliest_us| *earliest_us <= time_us) as u64
     }
 

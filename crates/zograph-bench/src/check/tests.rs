@@ -288,16 +288,19 @@ fn wrong_reads_are_detected() {
 }
 
 #[test]
-fn only_unpinned_versions_under_short_retention_may_expire() {
-    let read_expired = |may_expire, is_pinned| {
-        let mut builder =
-            start_with_increment().attempt_read(Some(2), is_pinned, refuse(410, "version_expired"));
-        builder.history.may_expire = may_expire;
+fn only_unpinned_versions_expire_and_only_after_their_retention() {
+    let read_expired_after_10_s = |version, retention_s, is_pinned| {
+        let answer = refuse(410, "version_expired");
+        let mut builder = start_with_increment().attempt_read(Some(version), is_pinned, answer);
+        builder.history.events.last_mut().unwrap().end_us = 10_000_000;
+        builder.history.retention_s = retention_s;
         builder
     };
-    read_expired(true, false).assert_valid();
-    read_expired(true, true).assert_violation("early expiry");
-    read_expired(false, false).assert_violation("early expiry");
+    read_expired_after_10_s(2, Some(5), false).assert_valid();
+    read_expired_after_10_s(2, Some(5), true).assert_violation("early expiry");
+    read_expired_after_10_s(3, Some(5), false).assert_violation("early expiry");
+    read_expired_after_10_s(2, Some(20), false).assert_violation("early expiry");
+    read_expired_after_10_s(2, None, false).assert_violation("early expiry");
 }
 
 #[test]

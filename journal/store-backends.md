@@ -25,6 +25,22 @@ We could have matched error text or written our own S3 client. We instead replac
 client beneath `object_store`, and kept its signing, credential providers and XML parsing. One cost:
 the fallback to version 1 of the instance metadata protocol, which needs to see a 403, does not work.
 
+A second reading, against the same source and S3's documentation of conditional writes and of
+missing keys, found no wrong outcome of a put, a get or a listing. It found these mismatches, each now
+a test against a scripted server. None was observed on S3 itself, which was not available.
+
+| Mismatch | Fix |
+|---|---|
+| The replaced HTTP client also dropped `object_store`'s refusal of plain HTTP, so `AWS_ALLOW_HTTP` had no effect, and a web identity token could go to an `http://` STS endpoint | Both are checked at start-up; loopback needs no variable |
+| Throttling by KMS or STS (400) and a stale signature (403) were permanent errors | Retried |
+| 501 and a batch delete's `AccessDenied` for one key were retried as outages | Configuration errors |
+| `object_store` panics if a batch delete's error names a key that was not sent | The response is checked first |
+| `object_store` accepts 304 for a false `If-None-Match`; we called it `Unknown` | `Rejected` |
+| Without `s3:ListBucket`, a missing key is a bare 403 | The error names the permission |
+
+One remains: `object_store` fails a whole listing page that holds a key with `//` or a control character.
+zograph writes no such key, and the error names it, but collection stops until it is removed.
+
 A request costs 46 µs of CPU (three runs of 100,000 against the emulator without latency: 4.56 to
 4.65 s), or about 20,000 requests a second on one core.
 

@@ -70,10 +70,24 @@ pub(super) fn build_client(
     let endpoint = builder
         .get_config_value(&Key::S3Endpoint)
         .or_else(|| builder.get_config_value(&Key::Endpoint))
-        .map(|endpoint| parse_endpoint(&endpoint))
+        .map(|endpoint| parse_endpoint("AWS_ENDPOINT_URL", &endpoint))
         .transpose()?;
     let is_encrypted = endpoint.as_ref().is_none_or(|endpoint| endpoint.scheme() == "https");
     let is_loopback = endpoint.as_ref().is_some_and(is_loopback);
+    // `object_store` enforces these two rules in its own HTTP client, which is replaced below.
+    let allows_http = variables.get("AWS_ALLOW_HTTP").is_some_and(|value| is_true(value));
+    if !is_encrypted && !is_loopback && !allows_http {
+        return Err(StoreError::configuration(
+            "AWS_ENDPOINT_URL is an http:// URL beyond loopback: use https://, or set \
+             AWS_ALLOW_HTTP=true to send data unencrypted",
+        ));
+    }
+    if let Some(endpoint) = builder.get_config_value(&Key::StsEndpoint)
+        && !has_static_keys
+        && parse_endpoint("AWS_ENDPOINT_URL_STS", &endpoint)?.scheme() != "https"
+    {
+        return Err(StoreError::configuration("AWS_ENDPOINT_URL_STS must be an https:// URL"));
+    }
     if !variables.contains_key("AWS_UNSIGNED_PAYLOAD") {
         // Signing hashes the whole body on the async thread. It is kept only where the transport
         // does not already protect the body.
@@ -93,11 +107,16 @@ pub(super) fn build_client(
         .map_err(|error| StoreError::configuration(format!("invalid AWS_* variables: {error}")))
 }
 
-fn parse_endpoint(endpoint: &str) -> Result<Url> {
+/// Accepts the same spellings as `object_store`.
+fn is_true(value: &str) -> bool {
+    ["1", "true", "on", "yes", "y"].iter().any(|spelling| value.eq_ignore_ascii_case(spelling))
+}
+
+fn parse_endpoint(variable: &str, endpoint: &str) -> Result<Url> {
     Url::parse(endpoint).ok().filter(|url| matches!(url.scheme(), "http" | "https")).ok_or_else(
         || {
             StoreError::configuration(format!(
-                "invalid AWS_ENDPOINT_URL {endpoint:?}: expected http://HOST:PORT or https://HOST"
+                "invalid {variable} {endpoint:?}: expected http://HOST:PORT or https://HOST"
             ))
         },
     )

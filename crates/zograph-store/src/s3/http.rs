@@ -21,7 +21,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 const MAX_MESSAGE_CHARACTERS: usize = 300;
 
-/// A response with a status other than 2xx.
+/// A response with a status other than 2xx, or a batch delete whose 200 response has an error.
 #[derive(Debug, thiserror::Error)]
 #[error("HTTP {status} {code} {message:?}")]
 pub(super) struct StatusError {
@@ -101,14 +101,17 @@ impl HttpConnector for SingleRequestClient {
 impl HttpService for SingleRequestClient {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let is_listing = request.uri().query().is_some_and(|query| query.contains("list-type=2"));
+        let is_batch_delete = request.uri().query() == Some("delete");
         let response = self.client.call(request).await?;
-        if response.status().is_success() && !is_listing {
+        if response.status().is_success() && !is_listing && !is_batch_delete {
             return Ok(response);
         }
         let (parts, body) = response.into_parts();
         let body = body.bytes().await?;
         let text = String::from_utf8_lossy(&body);
-        if !parts.status.is_success() {
+        let is_partial_delete =
+            is_batch_delete && find_element(&text, "Code").is_some_and(|code| code != "NoSuchKey");
+        if !parts.status.is_success() || is_partial_delete {
             let get_field = |name| {
                 let value = find_element(&text, name).unwrap_or_default();
                 value.chars().filter(|c| !c.is_control()).take(MAX_MESSAGE_CHARACTERS).collect()
@@ -118,7 +121,7 @@ impl HttpService for SingleRequestClient {
                 StatusError { status, code: get_field("Code"), message: get_field("Message") };
             return Err(HttpError::new(HttpErrorKind::Unknown, error));
         }
-        if !is_complete_listing(&text) {
+        if is_listing && !is_complete_listing(&text) {
             let message = "the response is not a complete ListBucketResult";
             return Err(HttpError::new_boxed(HttpErrorKind::Decode, message.into()));
         }

@@ -23,6 +23,22 @@ use crate::{
 /// Limits the allocation that a `Content-Length` header alone can cause.
 const MAX_RESERVED_BYTES: u64 = 256 << 20;
 
+/// Codes of S3, KMS and STS that have status 400 or 403, although a new request can succeed.
+const TRANSIENT_CODES: [&str; 11] = [
+    "BadDigest",
+    "ExpiredToken",
+    "IDPCommunicationError",
+    "IncompleteBody",
+    "KMS.ThrottlingException",
+    // A process that was paused after it signed a request gets this code.
+    "RequestTimeTooSkewed",
+    "RequestTimeout",
+    "Throttling",
+    "ThrottlingException",
+    "TokenRefreshRequired",
+    "XAmzContentSHA256Mismatch",
+];
+
 /// One prefix of an S3 bucket.
 pub struct S3Backend {
     client: AmazonS3,
@@ -67,8 +83,17 @@ impl S3Backend {
             (301 | 307, _) => StoreError::configuration(describe(&format_args!(
                 "{response}; set AWS_REGION to the region of the bucket"
             ))),
-            (400, "RequestTimeout" | "IncompleteBody" | "BadDigest" | "ExpiredToken")
-            | (404 | 408 | 409 | 429 | 500.., _) => StoreError::unavailable(describe(response)),
+            (403, "AccessDenied") if operation == "GET" => {
+                StoreError::configuration(describe(&format_args!(
+                    "{response}; without s3:ListBucket, S3 also answers this for a missing key"
+                )))
+            }
+            (200, code) if code != "AccessDenied" => StoreError::unavailable(describe(response)),
+            (501, _) => StoreError::configuration(describe(response)),
+            (404 | 408 | 409 | 429 | 500.., _) => StoreError::unavailable(describe(response)),
+            (_, code) if TRANSIENT_CODES.contains(&code) => {
+                StoreError::unavailable(describe(response))
+            }
             _ => StoreError::configuration(describe(response)),
         }
     }
@@ -151,6 +176,8 @@ impl Backend for S3Backend {
         };
         match find_status(&error).map(|response| (response.status, response.code.as_str())) {
             Some((412, _) | (404, "NoSuchKey")) => SwapOutcome::Rejected,
+            // Some stores answer a false `If-None-Match` as they would for a GET.
+            Some((304, _)) if expected.is_none() => SwapOutcome::Rejected,
             Some((429 | 503, _)) => SwapOutcome::Throttled,
             _ => {
                 // The outcome has no room for the cause, so a permanent one is logged.

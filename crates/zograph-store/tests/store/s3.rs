@@ -121,6 +121,13 @@ async fn a_conditional_put_is_one_request_with_an_exact_outcome() {
 }
 
 #[tokio::test]
+async fn not_modified_rejects_a_create() {
+    let server = MockServer::start([format_response(304, "", "")]).await;
+    let outcome = server.create_backend().put_if("head", "body".into(), None).await;
+    assert_eq!(outcome, SwapOutcome::Rejected);
+}
+
+#[tokio::test]
 async fn only_no_such_key_means_a_missing_object() {
     let cases = [
         (format_error(404, "NoSuchKey"), "object key does not exist"),
@@ -129,6 +136,10 @@ async fn only_no_such_key_means_a_missing_object() {
         (format_error(403, "AccessDenied"), "configuration: GET s3://bucket/db/key: HTTP 403"),
         (format_error(301, "PermanentRedirect"), "set AWS_REGION"),
         (format_error(400, "RequestTimeout"), "unavailable"),
+        (format_error(403, "AccessDenied"), "s3:ListBucket"),
+        (format_error(403, "RequestTimeTooSkewed"), "unavailable"),
+        (format_error(400, "KMS.ThrottlingException"), "unavailable"),
+        (format_error(501, "NotImplemented"), "configuration"),
         (format_error(503, "SlowDown"), "unavailable"),
         (
             format_response(200, "etag: \"a\"\r\n", "truncated").replace("truncated", "t"),
@@ -177,6 +188,43 @@ async fn a_partial_batch_delete_is_a_transient_error() {
         let result = server.create_backend().delete(&["a".into(), "b".into()]).await;
         assert!(result.unwrap_err().is_transient());
     }
+}
+
+#[tokio::test]
+async fn a_denied_key_of_a_batch_delete_is_a_permanent_error() {
+    // `object_store` panics if the error names a key that the request does not have.
+    for key in ["db/a", "other"] {
+        let body = format!(
+            "<DeleteResult><Error><Key>{key}</Key><Code>AccessDenied</Code>\
+             <Message>m</Message></Error></DeleteResult>"
+        );
+        let server = MockServer::start([format_response(200, "", &body)]).await;
+        let error = server.create_backend().delete(&["a".into()]).await.unwrap_err();
+        assert!(!error.is_transient() && error.to_string().contains("AccessDenied"), "{error}");
+    }
+}
+
+/// `S3Backend::new` sends no request, so the host is never resolved.
+#[test]
+fn plain_http_beyond_loopback_needs_the_variable() {
+    let create_backend = |variables: &[(&str, &str)]| {
+        let variables = variables.iter().map(|&(name, value)| (name.into(), value.into()));
+        let variables = create_variables("http://store.invalid").into_iter().chain(variables);
+        S3Backend::new("s3://bucket", variables, &StoreOptions::default()).map(drop)
+    };
+    for variables in [&[][..], &[("AWS_ALLOW_HTTP", "false")]] {
+        assert!(create_backend(variables).unwrap_err().to_string().contains("AWS_ALLOW_HTTP"));
+    }
+    assert_eq!(create_backend(&[("AWS_ALLOW_HTTP", "true")]), Ok(()));
+    let web_identity = [
+        ("AWS_ALLOW_HTTP", "true"),
+        ("AWS_ACCESS_KEY_ID", ""),
+        ("AWS_SECRET_ACCESS_KEY", ""),
+        ("AWS_ROLE_ARN", "role"),
+        ("AWS_WEB_IDENTITY_TOKEN_FILE", "token"),
+        ("AWS_ENDPOINT_URL_STS", "http://127.0.0.1:0"),
+    ];
+    assert!(create_backend(&web_identity).unwrap_err().to_string().contains("URL_STS"));
 }
 
 #[tokio::test]

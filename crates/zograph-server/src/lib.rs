@@ -21,8 +21,3 @@ pub use http::openapi::get_openapi_document;
 pub use server::{Server, ServerOptions};
 pub use service::{AnonymousAccess, Limits, Service, ServiceOptions};
 pub use tls::TlsIdentity;
-
-/// Returns a write ID of 128 random bits.
-pub fn generate_write_id() -> String {
-    format!("{:032x}", rand::random::<u128>())
-}

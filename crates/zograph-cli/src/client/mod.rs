@@ -12,7 +12,7 @@ use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use zograph::{Database, Error, ErrorCode, Result, WriteStatus, WriteStatusRequest};
-use zograph_server::{Service, generate_write_id};
+use zograph_server::Service;
 
 use self::backend::Backend;
 
@@ -33,6 +33,11 @@ struct EncodedRequest {
 
 fn build_invalid_request(error: impl std::fmt::Display) -> Error {
     Error::new(ErrorCode::InvalidRequest, format!("cannot encode the request: {error}"))
+}
+
+/// Returns a write ID of 128 random bits.
+pub fn generate_write_id() -> String {
+    format!("{:032x}", rand::random::<u128>())
 }
 
 /// Returns `path` with the non-null fields of `parameters` as its query string.

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
+use clap::builder::BoolishValueParser;
 use clap::{Args, value_parser};
 use rustix::process::{Resource, getrlimit};
 use zograph_server::{AnonymousAccess, Limits, Server, ServerOptions, TlsIdentity};
@@ -28,11 +29,11 @@ pub(super) struct ServeArguments {
     /// HOST:PORT at which other servers reach this one [default: the bound address]
     #[arg(long, env = "ZOGRAPH_ADVERTISE", value_name = "ADDRESS")]
     advertise: Option<String>,
-    /// Require tokens on a loopback address too, as behind a proxy on the same host
-    #[arg(long, env = "ZOGRAPH_REQUIRE_TOKENS", conflicts_with = "allow_unauthenticated")]
+    /// Require tokens on a loopback address too, as behind a local proxy; overrides --allow-unauthenticated
+    #[arg(long, env = "ZOGRAPH_REQUIRE_TOKENS", value_parser = BoolishValueParser::new())]
     require_tokens: bool,
     /// Give every right to anyone who can reach a listener beyond loopback
-    #[arg(long, env = "ZOGRAPH_ALLOW_UNAUTHENTICATED")]
+    #[arg(long, env = "ZOGRAPH_ALLOW_UNAUTHENTICATED", value_parser = BoolishValueParser::new())]
     allow_unauthenticated: bool,
     /// PEM certificate chain; serves TLS to clients and peers
     #[arg(long, env = "ZOGRAPH_TLS_CERTIFICATE", value_name = "FILE", requires = "tls_key")]
@@ -52,7 +53,7 @@ pub(super) struct ServeArguments {
     #[arg(long, env = "ZOGRAPH_SHUTDOWN_DELAY_S", value_name = "SECONDS", default_value_t = 0)]
     shutdown_delay_s: u32,
     /// Exit at once when stdin closes, so that the server cannot outlive the process that started it
-    #[arg(long, env = "ZOGRAPH_EXIT_ON_STDIN_CLOSE")]
+    #[arg(long, env = "ZOGRAPH_EXIT_ON_STDIN_CLOSE", value_parser = BoolishValueParser::new())]
     exit_on_stdin_close: bool,
 }
 

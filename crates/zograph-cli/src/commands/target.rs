@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use clap::builder::BoolishValueParser;
 use clap::error::ErrorKind;
 use clap::{ArgMatches, Args, FromArgMatches};
 use zograph_server::{Service, ServiceOptions};
@@ -20,10 +21,10 @@ pub(super) struct StoreArguments {
     #[arg(long, env = "ZOGRAPH_STORE", global = true, value_name = "URL")]
     store: Option<String>,
     /// Use no peer connections: writes reach the committer through the store
-    #[arg(long, env = "ZOGRAPH_STORE_ONLY", global = true)]
+    #[arg(long, env = "ZOGRAPH_STORE_ONLY", value_parser = BoolishValueParser::new(), global = true)]
     store_only: bool,
     /// Allow S3 credentials from the instance or container metadata service
-    #[arg(long, env = "ZOGRAPH_INSTANCE_CREDENTIALS", global = true)]
+    #[arg(long, env = "ZOGRAPH_INSTANCE_CREDENTIALS", value_parser = BoolishValueParser::new(), global = true)]
     instance_credentials: bool,
     /// Size of the cache of table blocks [default: 256]
     #[arg(long, env = "ZOGRAPH_CACHE_MIB", global = true, value_name = "MIB")]

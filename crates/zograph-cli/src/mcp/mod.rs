@@ -6,6 +6,7 @@ mod tools;
 mod truncation;
 
 use anyhow::Result;
+use clap::builder::BoolishValueParser;
 use rmcp::model::{
     CallToolRequestParams, CallToolResponse, CallToolResult, ContentBlock, Implementation,
     ListToolsResult, PaginatedRequestParams, ServerCapabilities, ServerConfig, Tool,
@@ -27,7 +28,7 @@ const INSTRUCTIONS: &str = "A versioned graph database. Call `schema` first. To 
 #[derive(clap::Args)]
 pub(crate) struct McpArguments {
     /// Offer only the tools that cannot write
-    #[arg(long, env = "ZOGRAPH_MCP_READ_ONLY")]
+    #[arg(long, env = "ZOGRAPH_MCP_READ_ONLY", value_parser = BoolishValueParser::new())]
     read_only: bool,
     /// Truncate a tool's result to this size
     #[arg(long, env = "ZOGRAPH_MCP_MAX_OUTPUT_BYTES", value_name = "BYTES", default_value_t = 48_000,

@@ -7,5 +7,7 @@
 
 mod commands;
 mod local_clusters;
+mod logs;
+mod manual;
 mod restarts;
 mod support;

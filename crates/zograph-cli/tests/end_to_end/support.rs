@@ -8,7 +8,7 @@ use tokio::io::AsyncWriteExt;
 use tokio::process::Command;
 use zograph_cli::cluster::{Cluster, ClusterOptions, StoreLocation, create_isolated_command};
 
-const EXECUTABLE: &str = env!("CARGO_BIN_EXE_zograph");
+pub(crate) const EXECUTABLE: &str = env!("CARGO_BIN_EXE_zograph");
 
 /// Returns the options of a cluster on the emulator, or on a new prefix of the test S3 server.
 pub(crate) fn build_cluster_options(server_count: usize) -> ClusterOptions {

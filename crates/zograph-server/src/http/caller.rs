@@ -66,7 +66,7 @@ impl Caller {
         write_id: &mut Option<String>,
     ) -> Result<Database> {
         let database = self.authorize_branch(Right::Write, branch)?;
-        let write_id = write_id.get_or_insert_with(crate::generate_write_id);
+        let write_id = write_id.get_or_insert_with(|| database.generate_write_id());
         self.0.write.get_or_init(|| WriteIdentity {
             branch: format!("{branch:.256}"),
             write_id: format!("{write_id:.256}"),

@@ -43,6 +43,51 @@ async fn every_documented_endpoint_but_readiness_requires_a_token() {
     send_request(request).await.assert_error(401, "unauthenticated", "unknown");
 }
 
+/// Returns a value of `schema` that has only its required fields.
+fn build_minimal_value(document: &Value, schema: &Value) -> Value {
+    if let Some(reference) = schema["$ref"].as_str() {
+        return build_minimal_value(document, document.pointer(&reference[1..]).unwrap());
+    }
+    match schema["type"].as_str() {
+        Some("object") => {
+            let names =
+                schema["required"].as_array().into_iter().flatten().filter_map(Value::as_str);
+            names
+                .map(|name| (name, build_minimal_value(document, &schema["properties"][name])))
+                .collect()
+        }
+        Some("array") => json!([]),
+        Some("integer") => json!(1),
+        _ => json!("a"),
+    }
+}
+
+#[tokio::test]
+async fn token_without_grants_is_forbidden_on_every_endpoint() {
+    let (open, server) = start_open_and_protected_servers().await;
+    let token = create_token(&open, "nobody", json!({})).await;
+    let document = server.get_json("/openapi.json").await.into_success();
+    let mut allowed = Vec::new();
+    for (path, item) in document["paths"].as_object().unwrap() {
+        for (method, operation) in item.as_object().unwrap() {
+            let mut request = server.build_request(method.to_uppercase().parse().unwrap(), path);
+            for parameter in operation["parameters"].as_array().into_iter().flatten() {
+                if parameter["required"] == true && parameter["in"] == "query" {
+                    let value = build_minimal_value(&document, &parameter["schema"]);
+                    request = request.query(&[(&parameter["name"], value)]);
+                }
+            }
+            if let Some(schema) = operation.pointer("/requestBody/content/application~1json/schema")
+            {
+                request = request.json(&build_minimal_value(&document, schema));
+            }
+            let status = request.bearer_auth(&token).send().await.unwrap().status().as_u16();
+            allowed.extend((status != 403).then(|| format!("{method} {path} {status}")));
+        }
+    }
+    assert_eq!(allowed, ["get /metrics 200", "get /readyz 200"]);
+}
+
 #[tokio::test]
 async fn rights_are_checked_and_the_author_is_recorded() {
     let (open, server) = start_open_and_protected_servers().await;

@@ -6,4 +6,5 @@ mod access;
 mod errors;
 mod limits;
 mod operations;
+mod outage;
 mod support;

@@ -22,14 +22,15 @@ const DURATION_BOUNDS_S: [f64; 16] = [
     0.0005, 0.002, 0.005, 0.01, 0.02, 0.035, 0.06, 0.1, 0.15, 0.2, 0.35, 0.5, 1.0, 3.0, 10.0, 25.0,
 ];
 
-type Labels<const N: usize> = [(&'static str, &'static str); N];
+type RouteLabels = [(&'static str, &'static str); 2];
+type ErrorLabels = (RouteLabels, [(&'static str, String); 1]);
 
 /// The metrics that requests update. Label values come from fixed sets, never from a request.
 pub(crate) struct Metrics {
     /// The path templates of the OpenAPI document.
     routes: Vec<&'static str>,
-    durations: Family<Labels<2>, Histogram>,
-    errors: Family<(Labels<2>, [(&'static str, String); 1]), Counter>,
+    durations: Family<RouteLabels, Histogram>,
+    errors: Family<ErrorLabels, Counter>,
 }
 
 impl Metrics {

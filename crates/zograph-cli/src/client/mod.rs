@@ -136,6 +136,20 @@ impl Client {
         self.call_endpoint(Method::POST, path, body).await
     }
 
+    /// Posts raw bytes to an endpoint that is safe to call twice.
+    pub async fn post_bytes<T: DeserializeOwned>(
+        &self,
+        path_and_query: &str,
+        body: Bytes,
+    ) -> Result<T> {
+        let request = EncodedRequest {
+            method: Method::POST,
+            path_and_query: path_and_query.to_owned(),
+            body,
+        };
+        self.send_with_retries(&request).await.map_err(|failure| failure.error)
+    }
+
     /// Sends a write whose `parameters` have the fields `branch` and `write_id`, and generates the
     /// ID if it is absent. Any error but `outcome_unknown` means that no attempt took effect.
     pub async fn send_write<T: DeserializeOwned>(

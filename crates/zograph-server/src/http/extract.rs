@@ -31,7 +31,7 @@ fn build_invalid_request(message: impl std::fmt::Display) -> Error {
 }
 
 /// Buffers `body`. A declared length above the limits is refused before any byte is read.
-async fn read_body(caller: &Caller, mut body: Body) -> Result<Vec<u8>> {
+pub(crate) async fn read_body(caller: &Caller, mut body: Body) -> Result<Vec<u8>> {
     let limit = caller.get_state().limits.max_body_bytes;
     let reserve_bytes = |length: usize| {
         if length > limit {

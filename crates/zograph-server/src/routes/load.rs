@@ -1,7 +1,116 @@
-//! Bulk loads and exports.
+//! Bulk loads from uploaded parts.
 
-use super::OpenApiRouter;
+use std::sync::{Arc, LazyLock};
+
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use serde::Serialize;
+use tokio::sync::Semaphore;
+use utoipa::ToSchema;
+use zograph::load::{
+    LoadResources, LoadResponse, UploadId, UploadedLoadRequest, UploadedLoadStart, UploadedPart,
+    UploadedParts,
+};
+use zograph_commit::ErrorCode;
+
+use super::{ApiError, Caller, Json, JsonResult, OpenApiRouter, Query, Right, routes};
+use crate::http::extract::read_body;
+
+/// A server runs this many loads at once, in this much memory each.
+const MAX_LOAD_COUNT: usize = 2;
+const LOAD_MEMORY_BYTES: usize = 192 << 20;
+const MAX_LOAD_THREAD_COUNT: usize = 8;
+
+static LOAD_PERMITS: LazyLock<Arc<Semaphore>> =
+    LazyLock::new(|| Semaphore::new(MAX_LOAD_COUNT).into());
 
 pub(super) fn build_router() -> OpenApiRouter {
     OpenApiRouter::new()
+        .routes(routes!(upload_part, list_uploaded_parts, delete_uploaded_parts))
+        .routes(routes!(start_load))
+}
+
+/// A load that runs in the background.
+#[derive(Serialize, ToSchema)]
+struct StartedLoad {
+    /// Any server reports the job at `/v1/jobs/{job_id}`.
+    job_id: String,
+}
+
+/// Store one part of a file, of at most 4 MiB, for a later load.
+#[utoipa::path(post, path = "/v1/uploads", params(UploadId),
+    request_body(content = String, content_type = "application/octet-stream"),
+    responses((status = 200, description = "The part is durable", body = UploadedPart)))]
+async fn upload_part(
+    caller: Caller,
+    Query(upload): Query<UploadId>,
+    body: axum::body::Body,
+) -> JsonResult<UploadedPart> {
+    let database = caller.authorize_branch(Right::Write, &upload.branch)?;
+    let content = read_body(&caller, body).await?;
+    Ok(Json(database.upload_part(&upload, content.into()).await?))
+}
+
+/// List the stored parts of a load, to resume its upload.
+#[utoipa::path(get, path = "/v1/uploads", params(UploadId),
+    responses((status = 200, description = "The parts", body = UploadedParts)))]
+async fn list_uploaded_parts(
+    caller: Caller,
+    Query(upload): Query<UploadId>,
+) -> JsonResult<UploadedParts> {
+    let database = caller.authorize_branch(Right::Write, &upload.branch)?;
+    Ok(Json(database.list_uploaded_parts(&upload).await?))
+}
+
+/// Delete the stored parts of a load that will not be run.
+#[utoipa::path(delete, path = "/v1/uploads", params(UploadId),
+    responses((status = 204, description = "The parts are deleted")))]
+async fn delete_uploaded_parts(
+    caller: Caller,
+    Query(upload): Query<UploadId>,
+) -> Result<StatusCode, ApiError> {
+    let database = caller.authorize_branch(Right::Write, &upload.branch)?;
+    database.delete_uploaded_parts(&upload).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Load uploaded files as one commit.
+///
+/// If the job fails because its server stopped, send the same request to any server.
+#[utoipa::path(post, path = "/v1/loads", request_body = UploadedLoadRequest,
+    responses((status = 202, description = "The load runs as a job", body = StartedLoad),
+        (status = 200, description = "The load had committed before", body = LoadResponse)))]
+async fn start_load(
+    caller: Caller,
+    Json(request): Json<UploadedLoadRequest>,
+) -> Result<Response, ApiError> {
+    let database = caller.authorize_write(&request.branch, &mut Some(request.write_id.clone()))?;
+    let permit = LOAD_PERMITS.clone().try_acquire_owned().map_err(|_| {
+        ApiError::new(
+            ErrorCode::Throttled,
+            format!("this server is running {MAX_LOAD_COUNT} loads"),
+        )
+    })?;
+    let load = match database.start_uploaded_load(request).await? {
+        UploadedLoadStart::Replayed(response) => return Ok(Json(response).into_response()),
+        UploadedLoadStart::Started(load) => load,
+    };
+    let job_id = load.format_job_id();
+    // The other half of the threads remains for commits and reads.
+    let server_thread_count = tokio::runtime::Handle::current().metrics().num_workers();
+    let resources = LoadResources {
+        thread_count: (server_thread_count / 2).clamp(1, MAX_LOAD_THREAD_COUNT),
+        memory_bytes: LOAD_MEMORY_BYTES,
+        ..LoadResources::default()
+    };
+    let run_load = async move {
+        let job_id = load.format_job_id();
+        match load.run_load(resources).await {
+            Ok(response) => tracing::info!(%job_id, version = response.version, "load committed"),
+            Err(error) => tracing::warn!(%job_id, code = ?error.code, "load failed"),
+        }
+        drop(permit);
+    };
+    database.store().runtime().spawn(run_load).detach();
+    Ok((StatusCode::ACCEPTED, Json(StartedLoad { job_id })).into_response())
 }

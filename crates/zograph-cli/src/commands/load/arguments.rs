@@ -1,0 +1,227 @@
+//! The arguments of `zograph load`.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use clap::Args;
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use serde::de::{DeserializeOwned, IntoDeserializer};
+use zograph::load::{
+    DuplicatePolicy, Format, Input, LoadContent, LoadMode, LoadOptions, LoadRequest, LoadResources,
+    ReadOptions, ScipOptions, Source,
+};
+use zograph::{Error, ErrorCode};
+
+use super::export::list_exported_files;
+use crate::commands::{BranchArgument, WriteArguments};
+
+#[derive(Args)]
+pub(in crate::commands) struct LoadArguments {
+    /// A table and a file, a named pipe or `-` for stdin, plain or with gzip or zstd; or a
+    /// directory that `zograph export` wrote
+    #[arg(value_name = "TABLE=FILE", required_unless_present = "scip")]
+    inputs: Vec<String>,
+    #[command(flatten)]
+    branch: BranchArgument,
+    #[command(flatten)]
+    write: WriteArguments,
+    /// insert refuses existing keys, upsert overwrites them, replace removes all other rows
+    #[arg(long, default_value = "upsert", value_parser = parse_choice::<LoadMode>(["insert", "upsert", "replace"]))]
+    mode: LoadMode,
+    /// Which row to keep if the inputs repeat a key
+    #[arg(long, default_value = "error", value_name = "POLICY",
+        value_parser = parse_choice::<DuplicatePolicy>(["error", "first", "last"]))]
+    on_duplicate: DuplicatePolicy,
+    /// Create a node with default values for each missing endpoint of an edge
+    #[arg(long)]
+    create_missing_endpoints: bool,
+    /// Show no progress
+    #[arg(long, short)]
+    pub(super) quiet: bool,
+    #[command(flatten)]
+    read: ReadArguments,
+    #[command(flatten)]
+    scip: ScipArguments,
+    #[command(flatten)]
+    resources: ResourceArguments,
+}
+
+#[derive(Args)]
+#[command(next_help_heading = "File options")]
+struct ReadArguments {
+    /// The format of every file [default: by each file's first bytes]
+    #[arg(long, value_parser = parse_format())]
+    format: Option<Format>,
+    /// The encoding of text files, such as windows-1252 [default: UTF-8, or by the byte-order mark]
+    #[arg(long, value_name = "NAME")]
+    encoding: Option<String>,
+    /// Ignore this many lines at the start of each text file
+    #[arg(long, value_name = "COUNT", default_value_t = 0)]
+    skip_lines: u64,
+    /// Ignore columns that the table does not have
+    #[arg(long)]
+    ignore_unknown_columns: bool,
+    /// Read timestamps without an offset as UTC
+    #[arg(long)]
+    assume_utc: bool,
+    /// CSV: the field delimiter [default: the one of , ; | and tab that the header uses]
+    #[arg(long, value_name = "CHARACTER", value_parser = parse_delimiter)]
+    delimiter: Option<char>,
+    /// CSV: there is no header; the fields are the table's columns, key columns first
+    #[arg(long)]
+    no_header: bool,
+    /// CSV: unquoted text that means null, besides the empty field
+    #[arg(long, value_name = "TEXT", allow_hyphen_values = true)]
+    null_value: Option<String>,
+    /// CSV: remove the spaces around fields
+    #[arg(long)]
+    trim: bool,
+    /// CSV: the file was exported with --escape-formulas
+    #[arg(long)]
+    escape_formulas: bool,
+}
+
+#[derive(Args)]
+#[command(next_help_heading = "Code index options")]
+struct ScipArguments {
+    /// Import a SCIP index; only files that differ from the branch's are written
+    #[arg(long, value_name = "FILE",
+        conflicts_with_all = ["inputs", "mode", "on_duplicate", "create_missing_endpoints", "ReadArguments"])]
+    scip: Option<PathBuf>,
+    /// The first component of every path [default: the name of the index's project root]
+    #[arg(long, value_name = "NAME", conflicts_with = "inputs")]
+    repository: Option<String>,
+    /// Text before the name of every table of the code graph
+    #[arg(long, value_name = "TEXT", conflicts_with = "inputs")]
+    table_prefix: Option<String>,
+    /// Delete the repository's files that the index does not have
+    #[arg(long, conflicts_with = "inputs")]
+    prune: bool,
+}
+
+#[derive(Args)]
+#[command(next_help_heading = "Resource options, without --server")]
+struct ResourceArguments {
+    /// Threads that parse, sort and encode [default: one per core]
+    #[arg(long = "load-threads", value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..))]
+    thread_count: Option<u16>,
+    /// Memory for reading, sorting and merging [default: 1024]
+    #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u32).range(16..))]
+    memory_mib: Option<u32>,
+    /// Where sorted rows are kept until they are uploaded [default: TMPDIR]
+    #[arg(long, value_name = "DIRECTORY")]
+    temporary_directory: Option<PathBuf>,
+}
+
+/// Parses one of `names`, which must be the JSON names of `T`.
+fn parse_choice<T: DeserializeOwned + Clone + Send + Sync + 'static>(
+    names: [&'static str; 3],
+) -> impl TypedValueParser<Value = T> {
+    PossibleValuesParser::new(names).try_map(|name| -> Result<T, serde::de::value::Error> {
+        T::deserialize(name.into_deserializer())
+    })
+}
+
+pub(super) fn parse_format() -> impl TypedValueParser<Value = Format> {
+    parse_choice(["parquet", "csv", "jsonl"])
+}
+
+fn parse_delimiter(text: &str) -> Result<char, std::char::ParseCharError> {
+    if matches!(text, "tab" | "\\t") { Ok('\t') } else { text.parse() }
+}
+
+impl ReadArguments {
+    fn into_options(self) -> ReadOptions {
+        ReadOptions {
+            format: self.format,
+            encoding: self.encoding,
+            skip_lines: self.skip_lines,
+            ignore_unknown_columns: self.ignore_unknown_columns,
+            assume_utc: self.assume_utc,
+            delimiter: self.delimiter,
+            no_header: self.no_header,
+            null_value: self.null_value,
+            trim: self.trim,
+            escape_formulas: self.escape_formulas,
+        }
+    }
+}
+
+/// Fails now, and not after the other inputs have been read, if `path` does not exist.
+fn create_input(path: &Path, options: ReadOptions) -> Result<Input, Error> {
+    if path == Path::new("-") {
+        return Ok(Input {
+            name: "stdin".into(),
+            source: Source::Reader(Box::new(std::io::stdin())),
+            options,
+        });
+    }
+    let reject =
+        |error| Error::new(ErrorCode::InvalidRequest, format!("{}: {error}", path.display()));
+    path.metadata().map_err(reject)?;
+    Ok(Input { options, ..Input::from_path(path) })
+}
+
+fn parse_inputs(arguments: &[String], options: &ReadOptions) -> Result<Vec<(String, Input)>> {
+    let reject = |message: String| Error::new(ErrorCode::InvalidRequest, message);
+    let mut inputs = Vec::new();
+    for argument in arguments {
+        if Path::new(argument).is_dir() {
+            let (files, escape_formulas) = list_exported_files(Path::new(argument))?;
+            for (table, path) in files {
+                inputs.push((
+                    table,
+                    create_input(&path, ReadOptions { escape_formulas, ..options.clone() })?,
+                ));
+            }
+        } else {
+            let describe =
+                || reject(format!("expected TABLE=FILE or a directory, found {argument:?}"));
+            let (table, path) = argument.split_once('=').ok_or_else(describe)?;
+            inputs.push((table.to_owned(), create_input(Path::new(path), options.clone())?));
+        }
+    }
+    if inputs.iter().filter(|(_, input)| matches!(input.source, Source::Reader(_))).count() > 1 {
+        return Err(reject("only one input can be stdin".to_owned()).into());
+    }
+    Ok(inputs)
+}
+
+impl LoadArguments {
+    pub(super) fn into_request(self) -> Result<LoadRequest> {
+        let Self { mode, on_duplicate, create_missing_endpoints, .. } = self;
+        let ScipArguments { scip, repository, table_prefix, prune } = self.scip;
+        let content = match scip {
+            Some(path) => {
+                let options = ScipOptions {
+                    repository,
+                    table_prefix: table_prefix.unwrap_or_default(),
+                    prune,
+                };
+                LoadContent::Scip(create_input(&path, ReadOptions::default())?, options)
+            }
+            None => {
+                let inputs = parse_inputs(&self.inputs, &self.read.into_options())?;
+                LoadContent::Tables(
+                    inputs,
+                    LoadOptions { mode, on_duplicate, create_missing_endpoints },
+                )
+            }
+        };
+        let (given, default) = (self.resources, LoadResources::default());
+        let resources = LoadResources {
+            thread_count: given.thread_count.map_or(default.thread_count, usize::from),
+            memory_bytes: given.memory_mib.map_or(default.memory_bytes, |mib| (mib as usize) << 20),
+            temporary_directory: given.temporary_directory.unwrap_or(default.temporary_directory),
+        };
+        let WriteArguments { write_id, message } = self.write;
+        Ok(LoadRequest {
+            branch: self.branch.branch,
+            write_id,
+            message,
+            content,
+            resources,
+            ..Default::default()
+        })
+    }
+}

@@ -1,0 +1,240 @@
+//! `zograph export`, and the layout of the directory that it writes.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use clap::Args;
+use futures::{StreamExt, TryStreamExt, stream};
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+use serde::{Deserialize, Serialize};
+use zograph::load::{ExportRequest, ExportSummary, Format, TableExporter, WriteOptions};
+use zograph::{
+    Error, ErrorCode, Mutation, ReadOperation, ReadRequest, ReadResponse, TableDefinition,
+    TableKind, TablesRequest, TablesResponse,
+};
+use zograph_graph::{Schema, TableSchema};
+use zograph_store::Runtime;
+
+use super::arguments::parse_format;
+use crate::client::Client;
+use crate::commands::BranchArgument;
+use crate::output::{Output, escape_controls, format_table};
+
+/// Lists the files. It is written last, so an interrupted export cannot be loaded by mistake.
+const MANIFEST_NAME: &str = "manifest.json";
+/// The mutations that create the tables, for `zograph commit`.
+const SCHEMA_NAME: &str = "schema.json";
+const ESCAPED_IN_FILE_NAMES: &AsciiSet = &NON_ALPHANUMERIC.remove(b'_');
+const TABLE_CONCURRENCY: usize = 8;
+const PAGE_ROW_COUNT: usize = 10_000;
+
+#[derive(Args)]
+pub(in crate::commands) struct ExportArguments {
+    /// A new or empty directory, or `-` to write one table to stdout
+    #[arg(value_name = "DIRECTORY")]
+    output_directory: PathBuf,
+    /// Export this table; may be repeated [default: every table]
+    #[arg(long = "table", short, value_name = "NAME")]
+    tables: Vec<String>,
+    /// The format of the files
+    #[arg(long, default_value = "parquet", value_parser = parse_format())]
+    format: Format,
+    #[command(flatten)]
+    branch: BranchArgument,
+    /// Export this version instead of the latest
+    #[arg(long)]
+    version: Option<u64>,
+    /// Export the version with this tag
+    #[arg(long, conflicts_with = "version")]
+    tag: Option<String>,
+    /// CSV: put an apostrophe before text that a spreadsheet would evaluate as a formula
+    #[arg(long)]
+    escape_formulas: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Manifest {
+    branch: String,
+    version: u64,
+    escape_formulas: bool,
+    files: Vec<ExportedFile>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct ExportedFile {
+    table: String,
+    file: String,
+    row_count: u64,
+}
+
+fn reject_request(message: String) -> anyhow::Error {
+    Error::new(ErrorCode::InvalidRequest, message).into()
+}
+
+/// Returns the tables and files of an export, and whether its formulas are escaped.
+pub(super) fn list_exported_files(directory: &Path) -> Result<(Vec<(String, PathBuf)>, bool)> {
+    let path = directory.join(MANIFEST_NAME);
+    let manifest = fs::read(&path).and_then(|text| Ok(serde_json::from_slice::<Manifest>(&text)?));
+    let manifest = manifest.map_err(|error| {
+        reject_request(format!(
+            "{}: {error}; the directory is not a complete export",
+            path.display()
+        ))
+    })?;
+    let mut files = Vec::new();
+    for ExportedFile { table, file, .. } in manifest.files {
+        if Path::new(&file).file_name() != Some(file.as_ref()) {
+            return Err(reject_request(format!("{}: {file:?} is not a file name", path.display())));
+        }
+        files.push((table, directory.join(file)));
+    }
+    Ok((files, manifest.escape_formulas))
+}
+
+/// Returns the definitions of all tables, nodes first, and the version that has them.
+async fn read_definitions(
+    client: &Client,
+    arguments: &ExportArguments,
+) -> Result<(Vec<TableDefinition>, u64)> {
+    let (branch, mut version) = (arguments.branch.branch.clone(), arguments.version);
+    if arguments.tag.is_some() {
+        let request = ReadRequest {
+            branch: branch.clone(),
+            tag: arguments.tag.clone(),
+            ..Default::default()
+        };
+        version = Some(client.post_json::<ReadResponse>("/v1/read", &request).await?.version);
+    }
+    let request = TablesRequest { branch, version };
+    let TablesResponse { version, mut tables } = client.get_json("/v1/tables", &request).await?;
+    tables.sort_by_key(|table| table.kind == TableKind::Edge);
+    let definitions = tables.into_iter().map(|table| TableDefinition {
+        table: table.name,
+        kind: table.kind,
+        primary_key: table.primary_key,
+        from: table.from,
+        to: table.to,
+        key_columns: table.key_columns.unwrap_or_default(),
+        columns: table.columns,
+    });
+    Ok((definitions.collect(), version))
+}
+
+pub(super) async fn run_export(
+    arguments: ExportArguments,
+    client: &Client,
+    output: Output,
+) -> Result<()> {
+    let (mut definitions, version) = read_definitions(client, &arguments).await?;
+    let ExportArguments {
+        output_directory: directory, tables: names, format, escape_formulas, ..
+    } = arguments;
+    let mut schema = Schema::default();
+    definitions.iter().try_for_each(|definition| schema.add_table(definition).map(drop))?;
+    names.iter().try_for_each(|name| schema.get_table(name).map(drop))?;
+    definitions.retain(|definition| names.is_empty() || names.contains(&definition.table));
+    let branch = arguments.branch.branch;
+    let export_table = async |name: &str, file: Box<dyn Write + Send>| {
+        let options = WriteOptions { format, escape_formulas };
+        let request =
+            ExportRequest { branch: branch.clone(), version, table: name.to_owned(), options };
+        let summary = match client.get_local_database() {
+            Some(database) => database.export_table(request, file).await?,
+            None => export_through_server(client, schema.get_table(name)?, request, file).await?,
+        };
+        warn_of_formulas(&summary);
+        anyhow::Ok(summary)
+    };
+    if directory == Path::new("-") {
+        let [definition] = &definitions[..] else {
+            return Err(reject_request("stdout takes exactly one --table".to_owned()));
+        };
+        return export_table(&definition.table, Box::new(io::stdout())).await.map(drop);
+    }
+
+    fs::create_dir_all(&directory)
+        .with_context(|| format!("cannot create {}", directory.display()))?;
+    if fs::read_dir(&directory)?.next().is_some() {
+        return Err(reject_request(format!("the directory {} is not empty", directory.display())));
+    }
+    let create_file = |name: &str| {
+        let path = directory.join(name);
+        File::create_new(&path).with_context(|| format!("cannot create {}", path.display()))
+    };
+    let exports = stream::iter(&definitions).map(async |TableDefinition { table, .. }| {
+        let name = format!(
+            "{}.{}",
+            utf8_percent_encode(table, ESCAPED_IN_FILE_NAMES),
+            format.get_extension()
+        );
+        let file = create_file(&name)?;
+        let summary = export_table(table, Box::new(file.try_clone()?)).await?;
+        Runtime::system().run_blocking(move || file.sync_all()).await?;
+        anyhow::Ok(ExportedFile { table: summary.table, file: name, row_count: summary.row_count })
+    });
+    let files = exports.buffered(TABLE_CONCURRENCY).try_collect().await?;
+    let mutations: Vec<_> = definitions
+        .into_iter()
+        .map(|definition| Mutation::CreateTable(definition.into()))
+        .collect();
+    create_file(SCHEMA_NAME)?.write_all(&serde_json::to_vec_pretty(&mutations)?)?;
+    let manifest = Manifest { branch, version, escape_formulas, files };
+    create_file(MANIFEST_NAME)?.write_all(&serde_json::to_vec_pretty(&manifest)?)?;
+    output.print_value(&manifest, |manifest| {
+        let rows = manifest
+            .files
+            .iter()
+            .map(|file| vec![file.table.clone(), file.row_count.to_string(), file.file.clone()]);
+        let table = format_table(&["TABLE", "ROWS", "FILE"], rows);
+        format!(
+            "{table}\nexported version {version} to {}",
+            escape_controls(&directory.display().to_string())
+        )
+    })
+}
+
+fn warn_of_formulas(ExportSummary { table, formula_count, .. }: &ExportSummary) {
+    if *formula_count > 0 {
+        tracing::warn!(
+            "a spreadsheet would evaluate {formula_count} fields of table {table:?} as formulas; \
+             to open the file in one, export with --escape-formulas"
+        );
+    }
+}
+
+/// Reads pages of one version, each while the previous one is written.
+async fn export_through_server(
+    client: &Client,
+    table: &Arc<TableSchema>,
+    request: ExportRequest,
+    output: Box<dyn Write + Send>,
+) -> Result<ExportSummary, Error> {
+    let read_page = async |cursor| {
+        let scan =
+            ReadOperation::Scan { table: table.name.clone(), limit: Some(PAGE_ROW_COUNT), cursor };
+        let (branch, version) = (request.branch.clone(), Some(request.version));
+        let request = ReadRequest { branch, version, requests: vec![scan], ..Default::default() };
+        client
+            .post_json::<ReadResponse>("/v1/read", &request)
+            .await
+            .map(|mut response| response.results.pop())
+    };
+    let runtime = Runtime::system();
+    let mut exporter = TableExporter::create(table.clone(), request.options, output)?;
+    let mut next_page = read_page(None).await?;
+    while let Some(page) = next_page {
+        let table = table.clone();
+        let write_page = runtime.run_blocking(move || {
+            let rows = page.rows.into_iter().map(|record| table.convert_row(record));
+            exporter.write_rows(&rows.collect::<Result<Vec<_>, Error>>()?).map(|()| exporter)
+        });
+        let read_next_page = async {
+            if page.next_cursor.is_some() { read_page(page.next_cursor).await } else { Ok(None) }
+        };
+        (exporter, next_page) = futures::try_join!(write_page, read_next_page)?;
+    }
+    runtime.run_blocking(move || exporter.finish()).await
+}

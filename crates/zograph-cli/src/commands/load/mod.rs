@@ -1,0 +1,61 @@
+//! Bulk loads and exports.
+
+mod arguments;
+mod export;
+mod progress;
+mod upload;
+
+use std::sync::Arc;
+
+use zograph::WriteResponse;
+use zograph::load::{LoadProgress, LoadResponse};
+
+use self::arguments::LoadArguments;
+use self::export::ExportArguments;
+use self::progress::show_progress;
+use super::{Client, Output, Result, Subcommand};
+use crate::output::{format_table, print_line};
+
+#[derive(Subcommand)]
+pub(super) enum Command {
+    /// Load CSV, JSON Lines or Parquet files, or a SCIP index, as one commit
+    #[command(after_help = "Examples:\n  zograph load File=files.csv Imports=imports.parquet\n  \
+        zograph load --mode replace exported-directory\n  zograph load --scip index.scip")]
+    Load(Box<LoadArguments>),
+    /// Write tables at one version as Parquet, CSV or JSON Lines
+    #[command(after_help = "Examples:\n  zograph export exported-directory\n  \
+        zograph export --table File --format csv -")]
+    Export(ExportArguments),
+}
+
+pub(super) async fn run_command(command: Command, client: &Client, output: Output) -> Result<()> {
+    match command {
+        Command::Load(arguments) => run_load(*arguments, client, output).await,
+        Command::Export(arguments) => export::run_export(arguments, client, output).await,
+    }
+}
+
+async fn run_load(arguments: LoadArguments, client: &Client, output: Output) -> Result<()> {
+    let is_quiet = arguments.quiet || output.is_json;
+    let request = arguments.into_request()?;
+    let progress: Arc<LoadProgress> = request.progress.clone();
+    let load = async {
+        match client.get_local_database() {
+            Some(database) => Ok(database.load(request).await?),
+            None => upload::load_through_server(client, request).await,
+        }
+    };
+    let response = if is_quiet { load.await } else { show_progress(&progress, load).await }?;
+    if output.is_json {
+        return output.print_value(&response, |_| String::new());
+    }
+    let LoadResponse { version, write_id, replayed, tables } = response;
+    if !tables.is_empty() {
+        let rows = tables.into_iter().map(|table| {
+            let counts = [table.row_count, table.deleted_row_count, table.created_node_count];
+            [table.table].into_iter().chain(counts.map(|count| count.to_string())).collect()
+        });
+        print_line(&format_table(&["TABLE", "WRITTEN", "DELETED", "CREATED ENDPOINTS"], rows))?;
+    }
+    output.print_receipt(&WriteResponse { version, write_id, replayed })
+}

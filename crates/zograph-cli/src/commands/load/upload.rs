@@ -1,0 +1,196 @@
+//! Runs a load in a server: uploads the files in parts, starts the job and follows it.
+
+use std::collections::BTreeSet;
+use std::fs::File;
+use std::io::Read;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::Deserialize;
+use tokio::time::sleep;
+use zograph::load::{
+    Input, LoadContent, LoadOptions, LoadProgress, LoadRequest, LoadResponse, PART_BYTES, PartId,
+    Source, UploadId, UploadedInput, UploadedLoadRequest, UploadedPart, UploadedParts,
+};
+use zograph::{Error, ErrorCode};
+use zograph_commit::JobProgress;
+use zograph_server::{ErrorResponse, generate_write_id};
+use zograph_store::Runtime;
+
+use crate::client::{Client, append_query};
+
+const UPLOAD_CONCURRENCY: usize = 8;
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// How often the load is started again after its server has stopped.
+const MAX_JOB_COUNT: usize = 5;
+
+#[derive(Deserialize)]
+#[serde(untagged)]
+enum LoadReply {
+    Committed(LoadResponse),
+    Started { job_id: String },
+}
+
+/// The fields of a job's status that a load needs.
+#[derive(Deserialize)]
+struct JobReply {
+    state: String,
+    progress: Option<JobProgress>,
+    error: Option<serde_json::Value>,
+}
+
+pub(super) async fn load_through_server(
+    client: &Client,
+    request: LoadRequest,
+) -> Result<LoadResponse> {
+    let LoadRequest { branch, write_id, message, content, progress, .. } = request;
+    let upload = UploadId { branch, write_id: write_id.unwrap_or_else(generate_write_id) };
+    let (files, options, scip) = match content {
+        LoadContent::Tables(inputs, options) => {
+            (inputs.into_iter().map(|(table, input)| (Some(table), input)).collect(), options, None)
+        }
+        LoadContent::Scip(input, options) => {
+            (vec![(None, input)], LoadOptions::default(), Some(options))
+        }
+    };
+    progress.start_phase("uploading", files.iter().map(|(_, input)| input.measure_file()).sum());
+    let stored: UploadedParts = client.get_json("/v1/uploads", &upload).await?;
+    let uploader = Uploader {
+        client,
+        path: append_query("/v1/uploads", &upload)?,
+        stored_part_ids: stored.part_ids.into_iter().collect(),
+        progress: &progress,
+    };
+    let mut inputs = Vec::new();
+    for (table, Input { name, source, options }) in files {
+        let part_ids = uploader
+            .upload_source(source)
+            .await
+            .with_context(|| format!("cannot upload {name}"))?;
+        inputs.push(UploadedInput { table, name, part_ids, options });
+    }
+    let LoadOptions { mode, on_duplicate, create_missing_endpoints } = options;
+    let UploadId { branch, write_id } = upload;
+    let request = UploadedLoadRequest {
+        branch,
+        write_id,
+        message,
+        mode,
+        on_duplicate,
+        create_missing_endpoints,
+        scip,
+        inputs,
+    };
+    Ok(run_job(client, &request, &progress).await?)
+}
+
+struct Uploader<'a> {
+    client: &'a Client,
+    path: String,
+    stored_part_ids: BTreeSet<PartId>,
+    progress: &'a LoadProgress,
+}
+
+impl Uploader<'_> {
+    async fn upload_source(&self, source: Source) -> Result<Vec<PartId>> {
+        let runtime = &Runtime::system();
+        let reader: Box<dyn Read + Send> = match source {
+            Source::Path(path) => Box::new(runtime.run_blocking(|| File::open(path)).await?),
+            Source::Reader(reader) => reader,
+            _ => bail!("only files and streams can be uploaded"),
+        };
+        let parts = stream::try_unfold(reader, |mut reader| {
+            runtime.run_blocking(move || {
+                let mut part = Vec::with_capacity(PART_BYTES);
+                reader.by_ref().take(PART_BYTES as u64).read_to_end(&mut part)?;
+                anyhow::Ok((!part.is_empty()).then(|| (Bytes::from(part), reader)))
+            })
+        });
+        parts
+            .map(|part| async { self.upload_part(part?).await })
+            .buffered(UPLOAD_CONCURRENCY)
+            .try_collect()
+            .await
+    }
+
+    async fn upload_part(&self, content: Bytes) -> Result<PartId> {
+        let (part_id, byte_count) = (PartId::from_content(&content), content.len());
+        if !self.stored_part_ids.contains(&part_id) {
+            let stored: UploadedPart = self.client.post_bytes(&self.path, content).await?;
+            anyhow::ensure!(
+                stored.part_id == part_id,
+                "part {part_id} was changed on its way to the server"
+            );
+        }
+        self.progress.add_completed(byte_count as u64);
+        Ok(part_id)
+    }
+}
+
+/// Starts the load until the write ID is committed or one of this command's jobs is refused.
+async fn run_job(
+    client: &Client,
+    request: &UploadedLoadRequest,
+    progress: &LoadProgress,
+) -> Result<LoadResponse, Error> {
+    let mut job_count = 0;
+    loop {
+        // While another job holds the ID, the client resends the request.
+        let job_id = match client.post_json("/v1/loads", request).await {
+            Ok(LoadReply::Committed(response)) => {
+                return Ok(LoadResponse { replayed: job_count == 0, ..response });
+            }
+            Ok(LoadReply::Started { job_id }) => job_id,
+            Err(error) if error.code == ErrorCode::WriteInProgress => continue,
+            Err(error) if job_count > 0 && error.code == ErrorCode::Unavailable => {
+                return Err(describe_unknown_outcome(request, &error));
+            }
+            Err(error) => return Err(error),
+        };
+        job_count += 1;
+        let failure = wait_for_job(client, &job_id, progress).await;
+        match failure.map_err(|error| describe_unknown_outcome(request, &error))? {
+            Some(error) if error.code != ErrorCode::Unavailable || job_count >= MAX_JOB_COUNT => {
+                return Err(error);
+            }
+            _ => {}
+        }
+    }
+}
+
+fn describe_unknown_outcome(request: &UploadedLoadRequest, cause: &Error) -> Error {
+    let UploadedLoadRequest { branch, write_id, .. } = request;
+    let message = format!("the outcome of load {write_id} on branch {branch} is unknown: {cause}");
+    Error::new(ErrorCode::OutcomeUnknown, message)
+        .with_details(serde_json::json!({"branch": branch, "write_id": write_id}))
+}
+
+/// Returns the job's error, if it failed.
+async fn wait_for_job(
+    client: &Client,
+    job_id: &str,
+    progress: &LoadProgress,
+) -> Result<Option<Error>, Error> {
+    loop {
+        let job: JobReply = client.get_json(&format!("/v1/jobs/{job_id}"), &()).await?;
+        match job.state.as_str() {
+            "running" => {}
+            "succeeded" => return Ok(None),
+            _ => {
+                let error = serde_json::from_value::<ErrorResponse>(
+                    serde_json::json!({"error": job.error}),
+                );
+                let unexplained =
+                    || Error::new(ErrorCode::Unavailable, format!("job {job_id} failed"));
+                return Ok(Some(error.map_or_else(|_| unexplained(), Error::from)));
+            }
+        }
+        if let Some(JobProgress { phase, completed, total }) = job.progress {
+            progress.start_phase(&phase, total);
+            progress.add_completed(completed);
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+}

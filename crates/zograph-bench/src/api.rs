@@ -5,6 +5,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use hyper::Method;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -25,7 +27,8 @@ pub(crate) struct Api {
 
 #[derive(Clone, Copy)]
 pub(crate) struct RetryPolicy {
-    pub attempt_timeout: Duration,
+    /// Without a response for this long, another attempt starts, and the earlier one continues.
+    pub resend_delay: Duration,
     /// No attempt starts later than this after the first.
     pub total_timeout: Duration,
     /// Whether to resend after a 429 or 503. Resending multiplies the offered load of an overload.
@@ -38,7 +41,7 @@ impl Default for RetryPolicy {
     fn default() -> Self {
         let total_timeout = Duration::from_secs(90);
         Self {
-            attempt_timeout: PROXY_TIMEOUT,
+            resend_delay: PROXY_TIMEOUT,
             total_timeout,
             retries_refusals: true,
             first_server: None,
@@ -67,6 +70,32 @@ pub(crate) struct Attempts {
     /// Attempts that may have taken effect without a success response.
     pub unknown_count: u16,
     pub is_retry_after_missing: bool,
+}
+
+impl Attempts {
+    /// Counts `result`, and returns the delay before the next attempt if there is to be one.
+    fn record_result(
+        &mut self,
+        result: &Result<Response, RequestError>,
+        policy: RetryPolicy,
+    ) -> Option<Duration> {
+        let backoff = Duration::from_millis(5 << self.count.min(7));
+        match result {
+            Ok(response) if matches!(response.status, 429 | 503) => {
+                self.refusal_count += 1;
+                self.is_retry_after_missing |= response.retry_after.is_none();
+                policy
+                    .retries_refusals
+                    .then(|| response.retry_after.unwrap_or_default().max(backoff))
+            }
+            Ok(response) if !response.is_retryable() => None,
+            Err(RequestError::NotSent(_)) => Some(backoff),
+            Ok(_) | Err(RequestError::NoResponse(_)) => {
+                self.unknown_count += 1;
+                Some(backoff)
+            }
+        }
+    }
 }
 
 #[derive(Deserialize)]
@@ -108,35 +137,28 @@ impl Api {
         body: Bytes,
         policy: RetryPolicy,
     ) -> Exchange {
-        let start = Instant::now();
+        let deadline = Instant::now() + policy.total_timeout;
         let server_count = self.cluster.get_server_count();
         let mut server_index =
             policy.first_server.unwrap_or_else(|| rand::random_range(0..server_count));
         let mut attempts = Attempts::default();
+        let mut pending = FuturesUnordered::new();
         loop {
             let url = self.cluster.build_url(server_index, path);
-            let result =
-                self.client.send(method.clone(), url, body.clone(), policy.attempt_timeout).await;
-            attempts.count = attempts.count.saturating_add(1);
-            let backoff = Duration::from_millis(5 << attempts.count.min(7));
-            let delay = match &result {
-                Ok(response) if matches!(response.status, 429 | 503) => {
-                    attempts.refusal_count += 1;
-                    attempts.is_retry_after_missing |= response.retry_after.is_none();
-                    policy.retries_refusals.then(|| response.retry_after.unwrap_or(backoff))
+            pending.push(self.client.send(method.clone(), url, body.clone(), PROXY_TIMEOUT));
+            attempts.count += 1;
+            let mut resend_time = Instant::now() + policy.resend_delay;
+            loop {
+                let result = tokio::select! {
+                    Some(result) = pending.next() => result,
+                    () = tokio::time::sleep_until(resend_time.into()), if resend_time < deadline => break,
+                };
+                let delay = attempts.record_result(&result, policy);
+                resend_time = Instant::now() + delay.unwrap_or_default();
+                if delay.is_none() || (resend_time >= deadline && pending.is_empty()) {
+                    attempts.unknown_count += pending.len() as u16;
+                    return Exchange { result, attempts };
                 }
-                Ok(response) if !response.is_retryable() => None,
-                Err(RequestError::NotSent(_)) => Some(backoff),
-                Ok(_) | Err(RequestError::NoResponse(_)) => {
-                    attempts.unknown_count += 1;
-                    Some(backoff)
-                }
-            };
-            match delay {
-                Some(delay) if start.elapsed() + delay < policy.total_timeout => {
-                    tokio::time::sleep(delay.max(backoff)).await;
-                }
-                _ => return Exchange { result, attempts },
             }
             server_index =
                 (server_index + rand::random_range(1..server_count.max(2))) % server_count;

@@ -5,22 +5,22 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use hyper::Method;
-use rand::RngExt;
 use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
 use serde_json::{Value, json};
+use tokio::task::JoinSet;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::Feature;
 use super::history::{Answer, Effect, Operation};
 use super::payloads::Payloads;
 use super::recorder::{Recorder, Request, Route};
-use crate::http::{PROXY_TIMEOUT, encode_query_value};
+use crate::http::PROXY_TIMEOUT;
 
+const FOREGROUND_TIMEOUT: Duration = Duration::from_millis(400);
 /// A write that is not decided within this time is abandoned.
 const DECISION_TIMEOUT: Duration = Duration::from_secs(120);
-/// Longer than any run, so that a pinned version must stay readable to the end.
-const PIN_RETENTION_S: u64 = 86_400;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Decision {
@@ -35,7 +35,7 @@ pub(super) struct Client {
     pub recorder: Arc<Recorder>,
     pub name: String,
     pub random: SmallRng,
-    pub write_count: u64,
+    write_count: u64,
     pub pinned_versions: Vec<u64>,
     pub is_fork_live: bool,
 }
@@ -47,41 +47,55 @@ fn build_commit(branch: &str, write_id: &str, body: Value) -> Request {
 }
 
 impl Client {
-    /// Performs operations of `feature`, or plain reads and commits, until `stop` is cancelled.
-    pub(super) async fn run_until(&mut self, feature: Option<Feature>, stop: CancellationToken) {
-        while !stop.is_cancelled() {
-            match (feature, self.random.random_range(0..20)) {
-                (Some(Feature::Loads), _) => self.load_rows().await,
-                (Some(Feature::Queries), 0..12) => self.write_by_query().await,
-                (Some(Feature::Queries), _) => self.read_by_query().await,
-                (Some(Feature::Maintenance), _) => self.maintain_tables().await,
-                (Some(Feature::Branches), _) => {
-                    // The model needs every write on a fork to be decided before the next one.
-                    if self.fork_and_merge().await.is_none() {
-                        return;
-                    }
-                }
-                (None, 0..9) => self.commit_random().await,
-                (None, 9..12) => self.read_then_commit().await,
-                (None, 12..16) => drop(self.read_random("main", None, false).await),
-                (None, 16..18) => self.read_old_version().await,
-                (None, 18) => self.read_in_pages().await,
-                (None, _) => self.read_log_page().await,
-            }
-            self.sleep_up_to(20).await;
+    pub(super) fn new(recorder: Arc<Recorder>, name: String, seed: u64) -> Self {
+        let random = SmallRng::seed_from_u64(xxh3_64_with_seed(name.as_bytes(), seed));
+        Self {
+            recorder,
+            name,
+            random,
+            write_count: 0,
+            pinned_versions: Vec::new(),
+            is_fork_live: false,
         }
     }
 
-    async fn sleep_up_to(&mut self, limit_ms: u64) {
+    /// Performs reads and commits until `stop` is cancelled. A slow operation continues in the
+    /// background; otherwise all clients would soon wait for one paused server, and a takeover
+    /// would meet no load.
+    pub(super) async fn run_plain_operations(mut self, stop: CancellationToken) {
+        let mut operations = JoinSet::new();
+        for ordinal in (0..).take_while(|_| !stop.is_cancelled()) {
+            let mut client = Self::new(
+                self.recorder.clone(),
+                format!("{}.{ordinal}", self.name),
+                self.random.random(),
+            );
+            operations.spawn(async move {
+                match client.random.random_range(0..20) {
+                    0..9 => client.commit_random().await,
+                    9..12 => client.read_then_commit().await,
+                    12..16 => drop(client.read_random("main", None, false).await),
+                    16..18 => client.read_old_version().await,
+                    18 => client.read_in_pages().await,
+                    _ => client.read_log_page().await,
+                }
+            });
+            let _ = tokio::time::timeout(FOREGROUND_TIMEOUT, operations.join_next()).await;
+            self.sleep_up_to(20).await;
+        }
+        operations.join_all().await;
+    }
+
+    pub(super) async fn sleep_up_to(&mut self, limit_ms: u64) {
         sleep(Duration::from_millis(self.random.random_range(0..limit_ms))).await;
     }
 
-    fn generate_write_id(&mut self) -> String {
+    pub(super) fn generate_write_id(&mut self) -> String {
         self.write_count += 1;
         format!("{}{}-{}", self.recorder.write_id_prefix, self.name, self.write_count)
     }
 
-    fn create_payloads<'a>(&'a mut self, writer: &'a str) -> Payloads<'a> {
+    pub(super) fn create_payloads<'a>(&'a mut self, writer: &'a str) -> Payloads<'a> {
         Payloads { tables: &self.recorder.tables, random: &mut self.random, writer }
     }
 
@@ -117,7 +131,7 @@ impl Client {
     }
 
     /// Sends a write until its outcome is known, by resending it or by asking for its status.
-    async fn decide_write(&mut self, request: &Request) -> Decision {
+    pub(super) async fn decide_write(&mut self, request: &Request) -> Decision {
         let Operation::Write { write_id, .. } = &request.operation else {
             return Decision::Undecided;
         };
@@ -191,7 +205,12 @@ impl Client {
         }
     }
 
-    async fn read_random(&mut self, branch: &str, version: Option<u64>, is_pinned: bool) -> Answer {
+    pub(super) async fn read_random(
+        &mut self,
+        branch: &str,
+        version: Option<u64>,
+        is_pinned: bool,
+    ) -> Answer {
         let requests = self.create_payloads("").generate_read_requests();
         self.recorder.send(&Request::read(branch, version, is_pinned, requests)).await
     }
@@ -209,7 +228,7 @@ impl Client {
     }
 
     /// Returns a version of `main`: a recent one or any one, with equal probability.
-    fn choose_version(&mut self) -> u64 {
+    pub(super) fn choose_version(&mut self) -> u64 {
         let first = self.recorder.first_version.load(Ordering::Relaxed);
         let last = self.recorder.observed_version.load(Ordering::Relaxed);
         let lowest = if self.random.random() { first } else { first.max(last.saturating_sub(5)) };
@@ -240,143 +259,5 @@ impl Client {
         self.recorder
             .send(&Request { branch: "main".to_owned(), operation: Operation::Log, route })
             .await;
-    }
-
-    async fn write_by_query(&mut self) {
-        let write_id = self.generate_write_id();
-        let mut payloads = self.create_payloads(&write_id);
-        let transfer = payloads.choose_transfer();
-        let effect = Effect::Commit(
-            json!({"route": "query", "mutations": payloads.build_transfer(&transfer)}),
-        );
-        let table = &self.recorder.tables.account;
-        let body = json!({
-            "query": format!(
-                "MATCH (a:{table} {{id: $from}}), (b:{table} {{id: $to}}) SET a.value = a.value - $amount, \
-                 b.value = b.value + $amount, a.writer = $writer, b.writer = $writer"
-            ),
-            "parameters": {"from": transfer.0, "to": transfer.1, "amount": transfer.2, "writer": write_id},
-        });
-        self.decide_write(&Request::post(
-            "main",
-            Operation::Write { write_id, effect },
-            "/v1/query",
-            body,
-        ))
-        .await;
-    }
-
-    async fn read_by_query(&mut self) {
-        let scan = self.recorder.tables.build_scans().swap_remove(self.random.random_range(0..2));
-        let query = format!(
-            "MATCH (n:{}) RETURN n.id, n.value, n.writer",
-            scan["table"].as_str().unwrap_or_default()
-        );
-        let route = Route::ScanQuery { body: json!({"query": query}) };
-        self.recorder
-            .send(&Request { route, ..Request::read("main", None, false, vec![scan]) })
-            .await;
-    }
-
-    async fn load_rows(&mut self) {
-        let write_id = self.generate_write_id();
-        let mutations = self.create_payloads(&write_id).generate_load();
-        let effect = Effect::Commit(json!({"route": "load", "mutations": mutations}));
-        let route = Route::Load { write_id: write_id.clone(), mutations };
-        self.decide_write(&Request {
-            branch: "main".to_owned(),
-            operation: Operation::Write { write_id, effect },
-            route,
-        })
-        .await;
-    }
-
-    /// Pins a version, starts a compaction or a collection, or reads a pinned version.
-    async fn maintain_tables(&mut self) {
-        let table =
-            self.recorder.tables.build_scans()[self.random.random_range(0..3)]["table"].clone();
-        let (path, body) = match self.random.random_range(0..12) {
-            0 => ("/v1/pins", json!({"retention_s": PIN_RETENTION_S})),
-            1 | 2 => ("/v1/compact", json!({"table": table})),
-            3 => ("/v1/gc", json!({})),
-            _ if self.pinned_versions.is_empty() => {
-                ("/v1/pins", json!({"retention_s": PIN_RETENTION_S}))
-            }
-            _ => {
-                let version =
-                    self.pinned_versions[self.random.random_range(0..self.pinned_versions.len())];
-                return drop(self.read_random("main", Some(version), true).await);
-            }
-        };
-        let answer = self
-            .recorder
-            .send(&Request::post(
-                "main",
-                Operation::Maintenance { path: path.to_owned() },
-                path,
-                body,
-            ))
-            .await;
-        self.pinned_versions.extend(answer.get_version());
-        self.sleep_up_to(500).await;
-    }
-
-    /// Returns whether the write was committed, or `None` if it is undecided.
-    async fn write_branch(&mut self, branch: &str, effect: Effect) -> Option<bool> {
-        let write_id = self.generate_write_id();
-        let operation = Operation::Write { write_id: write_id.clone(), effect: effect.clone() };
-        let request = match effect {
-            Effect::Commit(body) => Request::post(branch, operation, "/v1/commit", body),
-            Effect::Merge { source } => {
-                Request::post(branch, operation, "/v1/merge", json!({"source": source}))
-            }
-            Effect::Fork { source, source_version } => Request::post(
-                branch,
-                operation,
-                "/v1/branches",
-                json!({"source": source, "source_version": source_version}),
-            ),
-            Effect::Delete => {
-                let path = format!(
-                    "/v1/branches?branch={}&write_id={write_id}",
-                    encode_query_value(branch)
-                );
-                let route = Route::Http { method: Method::DELETE, path, body: Value::Null };
-                Request { branch: branch.to_owned(), operation, route }
-            }
-        };
-        match self.decide_write(&request).await {
-            Decision::Undecided => None,
-            decision => Some(matches!(decision, Decision::Committed(_))),
-        }
-    }
-
-    /// Deletes this client's branch, creates it again, writes to it and merges it into `main`.
-    async fn fork_and_merge(&mut self) -> Option<()> {
-        let branch = format!("{}{}", self.recorder.write_id_prefix, self.name);
-        if self.is_fork_live {
-            self.is_fork_live = !self.write_branch(&branch, Effect::Delete).await?;
-            self.read_random(&branch, None, false).await;
-            return Some(());
-        }
-        let effect =
-            Effect::Fork { source: "main".to_owned(), source_version: self.choose_version() };
-        self.is_fork_live = self.write_branch(&branch, effect).await?;
-        if self.is_fork_live {
-            for _ in 0..self.random.random_range(1..4) {
-                let (writer, is_private) = (self.generate_write_id(), self.random.random_bool(0.9));
-                let mut payloads = self.create_payloads(&writer);
-                let body = if is_private {
-                    payloads.generate_private_commit(&branch)
-                } else {
-                    payloads.generate_commit()
-                };
-                self.write_branch(&branch, Effect::Commit(body)).await?;
-                self.read_random(&branch, None, false).await;
-            }
-            self.write_branch("main", Effect::Merge { source: branch.clone() }).await?;
-            self.read_random(&branch, None, false).await;
-        }
-        Some(())
     }
 }

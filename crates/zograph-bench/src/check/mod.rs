@@ -4,6 +4,7 @@
 //! replays the clients' own payloads in log order, and compares each answer with that replay.
 
 mod client;
+mod features;
 mod history;
 mod injector;
 mod payloads;
@@ -23,13 +24,12 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use clap::ValueEnum;
 use futures::{StreamExt, stream};
-use rand::SeedableRng;
-use rand::rngs::SmallRng;
 use serde_json::json;
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
 use self::client::Client;
+pub(crate) use self::features::Feature;
 use self::history::{Event, History, Operation};
 pub(crate) use self::injector::{FaultRecord, Injector};
 use self::payloads::Tables;
@@ -50,29 +50,6 @@ const TAKEOVER_FAULTS: [ServerFault; 4] =
     [ServerFault::Kill, ServerFault::Pause, ServerFault::Isolate, ServerFault::DelayStoreResponses];
 const SHORT_RETENTION_S: u64 = 6;
 const FINAL_READ_COUNT: u64 = 100;
-
-/// A group of operations that has clients of its own.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
-pub(crate) enum Feature {
-    /// `zograph load`, sometimes killed.
-    Loads,
-    /// Forks, commits on them, merges, deletions and re-creations.
-    Branches,
-    /// Read and write queries.
-    Queries,
-    /// Pins, compaction and garbage collection.
-    Maintenance,
-}
-
-impl Feature {
-    pub(crate) fn list_except(excluded: &[Self]) -> Vec<Self> {
-        Self::value_variants()
-            .iter()
-            .copied()
-            .filter(|feature| !excluded.contains(feature))
-            .collect()
-    }
-}
 
 #[derive(Clone, Debug, clap::Args)]
 pub(crate) struct CheckOptions {
@@ -209,17 +186,7 @@ impl HistoryChecker {
     }
 
     fn create_client(&self, name: &str) -> Client {
-        Client {
-            recorder: self.recorder.clone(),
-            name: name.to_owned(),
-            random: SmallRng::seed_from_u64(xxhash_rust::xxh3::xxh3_64_with_seed(
-                name.as_bytes(),
-                self.seed,
-            )),
-            write_count: 0,
-            pinned_versions: Vec::new(),
-            is_fork_live: false,
-        }
+        Client::new(self.recorder.clone(), name.to_owned(), self.seed)
     }
 
     /// Runs `client_count` plain clients, and two for each of `features`, until `stop` is cancelled.
@@ -229,14 +196,16 @@ impl HistoryChecker {
         features: &[Feature],
         stop: &CancellationToken,
     ) {
-        let feature_roles = features.iter().chain(features).copied().map(Some);
         let mut clients = JoinSet::new();
-        for (index, feature) in
-            std::iter::repeat_n(None, client_count).chain(feature_roles).enumerate()
-        {
-            let mut client = self.create_client(&format!("c{index}"));
-            let stop = stop.clone();
-            clients.spawn(async move { client.run_until(feature, stop).await });
+        for index in 0..client_count {
+            clients
+                .spawn(self.create_client(&format!("c{index}")).run_plain_operations(stop.clone()));
+        }
+        for (index, feature) in features.iter().chain(features).enumerate() {
+            clients.spawn(
+                self.create_client(&format!("f{index}"))
+                    .run_feature_operations(*feature, stop.clone()),
+            );
         }
         clients.join_all().await;
     }

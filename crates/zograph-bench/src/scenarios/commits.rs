@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 
-use super::{add_writes, parse_rate, parse_seconds, warm_up};
+use super::{add_writes, parse_rate, parse_resend_delay, parse_seconds, warm_up};
 use crate::api::RetryPolicy;
 use crate::faults::ServerFault;
 use crate::http::PROXY_TIMEOUT;
@@ -17,7 +17,7 @@ use crate::statistics::{Distribution, Outcome, split_windows};
 use crate::workload::WriteKind;
 
 /// A client that waits 30 s for a paused server would measure its own timeout, not the takeover.
-const FAULT_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
+const FAULT_RESEND_DELAY: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, clap::Args)]
 pub(crate) struct CommitsOptions {
@@ -45,9 +45,9 @@ pub(crate) struct CommitsOptions {
     /// Seconds that each fault lasts, and seconds between faults.
     #[arg(long, default_value = "5", value_parser = parse_seconds)]
     fault_duration: Duration,
-    /// Seconds until a request is resent to another server [default: 30, or 2 with --fault].
-    #[arg(long, value_parser = parse_seconds)]
-    attempt_timeout: Option<Duration>,
+    /// Seconds without a response until a request also goes to another server [default: 30, or 2 with --fault].
+    #[arg(long, value_parser = parse_resend_delay)]
+    resend_delay: Option<Duration>,
     #[command(flatten)]
     session: SessionOptions,
 }
@@ -61,9 +61,9 @@ pub(crate) async fn run_commits(options: CommitsOptions) -> Result<Report> {
     ensure!(rate > 0.0, "--rate must be above 0");
     let links = fault.map_or(&[][..], |fault| fault.get_link_failure().0);
     let session = Session::start(&options.session, links, rate + read_rate + overload_rate).await?;
-    let default_timeout = if fault.is_some() { FAULT_ATTEMPT_TIMEOUT } else { PROXY_TIMEOUT };
-    let attempt_timeout = options.attempt_timeout.unwrap_or(default_timeout);
-    let policy = RetryPolicy { attempt_timeout, ..RetryPolicy::default() };
+    let default_delay = if fault.is_some() { FAULT_RESEND_DELAY } else { PROXY_TIMEOUT };
+    let resend_delay = options.resend_delay.unwrap_or(default_delay);
+    let policy = RetryPolicy { resend_delay, ..RetryPolicy::default() };
     warm_up(&session, kind, rate, read_rate, options.warm_up).await;
 
     let mut report = Report::default();
@@ -108,7 +108,14 @@ async fn inject_faults(
         async || cluster.store.read_counts().await?.get("failed_swaps").copied();
     let mut failed_swap_counts = Vec::new();
     let mut fault_count = 0;
+    // The losing copies of hedged swaps fail without any fault, so their rate is measured first.
+    let initial_count = count_failed_swaps().await;
     tokio::time::sleep(options.fault_duration).await;
+    let counts = count_failed_swaps().await.zip(initial_count);
+    report.add(
+        "failed_swaps_per_faultless_cycle",
+        counts.map(|(after, before)| 2 * (after - before)),
+    );
     while Instant::now() + options.fault_duration < end {
         let committers = cluster.find_committers().await;
         let committer = committers.first().context("no server reports that it is the committer")?;
@@ -124,10 +131,11 @@ async fn inject_faults(
     }
     ensure!(fault_count > 0, "--duration must exceed twice --fault-duration");
     report.add("faults", fault_count);
-    report.add("max_failed_swaps_per_fault", failed_swap_counts.into_iter().max());
+    report.add("max_failed_swaps_per_fault_cycle", failed_swap_counts.into_iter().max());
     report.add_headlines(&[
         "faults",
-        "max_failed_swaps_per_fault",
+        "failed_swaps_per_faultless_cycle",
+        "max_failed_swaps_per_fault_cycle",
         "commit_max_ms",
         "commit_longest_stall_ms",
     ]);

@@ -8,7 +8,10 @@ use serde_json::json;
 
 use super::branches::{create_written_forks, measure_merge};
 use super::bulk::add_loads;
-use super::{DEFAULT_WARM_UP, UNLIMITED_DURATION, add_writes, parse_rate, parse_seconds, warm_up};
+use super::{
+    DEFAULT_WARM_UP, UNLIMITED_DURATION, add_writes, parse_rate, parse_resend_delay, parse_seconds,
+    warm_up,
+};
 use crate::api::RetryPolicy;
 use crate::check::{Feature, HistoryChecker, Injector};
 use crate::faults::ServerFault;
@@ -45,9 +48,9 @@ pub(crate) struct DayOptions {
     /// The probability that a fault hits a committer instead of a random server.
     #[arg(long, default_value_t = 0.05)]
     committer_share: f64,
-    /// Seconds until a request is resent to another server.
-    #[arg(long, default_value = "2", value_parser = parse_seconds)]
-    attempt_timeout: Duration,
+    /// Seconds without a response until a request also goes to another server.
+    #[arg(long, default_value = "2", value_parser = parse_resend_delay)]
+    resend_delay: Duration,
     /// Features that the history checker leaves out; comma-separated.
     #[arg(long, value_enum, value_delimiter = ',', default_value = "loads,maintenance")]
     without: Vec<Feature>,
@@ -121,7 +124,7 @@ pub(crate) async fn run_day(options: DayOptions) -> Result<Report> {
     let faults: &[ServerFault] =
         if has_faults { &[ServerFault::Kill, ServerFault::Pause] } else { &[] };
     let features = Feature::list_except(&options.without);
-    let policy = RetryPolicy { attempt_timeout: options.attempt_timeout, ..RetryPolicy::default() };
+    let policy = RetryPolicy { resend_delay: options.resend_delay, ..RetryPolicy::default() };
     let (work_result, fault_result, writes, reads, ()) = tokio::join!(
         run_work,
         injector.inject_server_faults(faults, options.committer_share, session.generate_seed()),

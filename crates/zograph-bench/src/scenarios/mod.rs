@@ -36,6 +36,12 @@ pub(crate) fn parse_seconds(text: &str) -> Result<Duration> {
     Ok(Duration::from_secs_f64(seconds))
 }
 
+fn parse_resend_delay(text: &str) -> Result<Duration> {
+    let delay = parse_seconds(text)?;
+    ensure!(delay >= Duration::from_millis(100), "the resend delay must be at least 0.1 seconds");
+    Ok(delay)
+}
+
 /// Runs unmeasured writes and reads, so that connections are open and caches are filled.
 async fn warm_up(
     session: &Arc<Session>,

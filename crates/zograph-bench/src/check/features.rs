@@ -1,0 +1,198 @@
+//! The clients' operations beyond plain reads and commits.
+
+use clap::ValueEnum;
+use hyper::Method;
+use rand::RngExt;
+use serde_json::{Value, json};
+use tokio_util::sync::CancellationToken;
+
+use super::client::{Client, Decision};
+use super::history::{Effect, Operation};
+use super::recorder::{Request, Route};
+use crate::http::encode_query_value;
+
+/// Longer than any run, so that a pinned version must stay readable to the end.
+const PIN_RETENTION_S: u64 = 86_400;
+
+/// A group of operations that has clients of its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub(crate) enum Feature {
+    /// `zograph load`, sometimes killed.
+    Loads,
+    /// Forks, commits on them, merges, deletions and re-creations.
+    Branches,
+    /// Read and write queries.
+    Queries,
+    /// Pins, compaction and garbage collection.
+    Maintenance,
+}
+
+impl Feature {
+    pub(crate) fn list_except(excluded: &[Self]) -> Vec<Self> {
+        Self::value_variants()
+            .iter()
+            .copied()
+            .filter(|feature| !excluded.contains(feature))
+            .collect()
+    }
+}
+
+impl Client {
+    /// Performs operations of `feature`, one at a time, until `stop` is cancelled.
+    pub(super) async fn run_feature_operations(
+        mut self,
+        feature: Feature,
+        stop: CancellationToken,
+    ) {
+        while !stop.is_cancelled() {
+            match feature {
+                Feature::Loads => self.load_rows().await,
+                Feature::Queries if self.random.random_bool(0.6) => self.write_by_query().await,
+                Feature::Queries => self.read_by_query().await,
+                Feature::Maintenance => self.maintain_tables().await,
+                // The model needs every write on a fork to be decided before the next one.
+                Feature::Branches if self.fork_and_merge().await.is_none() => return,
+                Feature::Branches => {}
+            }
+            self.sleep_up_to(20).await;
+        }
+    }
+
+    async fn write_by_query(&mut self) {
+        let write_id = self.generate_write_id();
+        let mut payloads = self.create_payloads(&write_id);
+        let transfer = payloads.choose_transfer();
+        let effect = Effect::Commit(
+            json!({"route": "query", "mutations": payloads.build_transfer(&transfer)}),
+        );
+        let table = &self.recorder.tables.account;
+        let body = json!({
+            "query": format!(
+                "MATCH (a:{table} {{id: $from}}), (b:{table} {{id: $to}}) SET a.value = a.value - $amount, \
+                 b.value = b.value + $amount, a.writer = $writer, b.writer = $writer"
+            ),
+            "parameters": {"from": transfer.0, "to": transfer.1, "amount": transfer.2, "writer": write_id},
+        });
+        self.decide_write(&Request::post(
+            "main",
+            Operation::Write { write_id, effect },
+            "/v1/query",
+            body,
+        ))
+        .await;
+    }
+
+    async fn read_by_query(&mut self) {
+        let scan = self.recorder.tables.build_scans().swap_remove(self.random.random_range(0..2));
+        let query = format!(
+            "MATCH (n:{}) RETURN n.id, n.value, n.writer",
+            scan["table"].as_str().unwrap_or_default()
+        );
+        let route = Route::ScanQuery { body: json!({"query": query}) };
+        self.recorder
+            .send(&Request { route, ..Request::read("main", None, false, vec![scan]) })
+            .await;
+    }
+
+    async fn load_rows(&mut self) {
+        let write_id = self.generate_write_id();
+        let mutations = self.create_payloads(&write_id).generate_load();
+        let effect = Effect::Commit(json!({"route": "load", "mutations": mutations}));
+        let route = Route::Load { write_id: write_id.clone(), mutations };
+        self.decide_write(&Request {
+            branch: "main".to_owned(),
+            operation: Operation::Write { write_id, effect },
+            route,
+        })
+        .await;
+    }
+
+    /// Pins a version, starts a compaction or a collection, or reads a pinned version.
+    async fn maintain_tables(&mut self) {
+        let table =
+            self.recorder.tables.build_scans()[self.random.random_range(0..3)]["table"].clone();
+        let (path, body) = match self.random.random_range(0..12) {
+            0 => ("/v1/pins", json!({"retention_s": PIN_RETENTION_S})),
+            1 | 2 => ("/v1/compact", json!({"table": table})),
+            3 => ("/v1/gc", json!({})),
+            _ if self.pinned_versions.is_empty() => {
+                ("/v1/pins", json!({"retention_s": PIN_RETENTION_S}))
+            }
+            _ => {
+                let version =
+                    self.pinned_versions[self.random.random_range(0..self.pinned_versions.len())];
+                return drop(self.read_random("main", Some(version), true).await);
+            }
+        };
+        let answer = self
+            .recorder
+            .send(&Request::post(
+                "main",
+                Operation::Maintenance { path: path.to_owned() },
+                path,
+                body,
+            ))
+            .await;
+        self.pinned_versions.extend(answer.get_version());
+        self.sleep_up_to(500).await;
+    }
+
+    /// Returns whether the write was committed, or `None` if it is undecided.
+    async fn write_branch(&mut self, branch: &str, effect: Effect) -> Option<bool> {
+        let write_id = self.generate_write_id();
+        let operation = Operation::Write { write_id: write_id.clone(), effect: effect.clone() };
+        let request = match effect {
+            Effect::Commit(body) => Request::post(branch, operation, "/v1/commit", body),
+            Effect::Merge { source } => {
+                Request::post(branch, operation, "/v1/merge", json!({"source": source}))
+            }
+            Effect::Fork { source, source_version } => Request::post(
+                branch,
+                operation,
+                "/v1/branches",
+                json!({"source": source, "source_version": source_version}),
+            ),
+            Effect::Delete => {
+                let path = format!(
+                    "/v1/branches?branch={}&write_id={write_id}",
+                    encode_query_value(branch)
+                );
+                let route = Route::Http { method: Method::DELETE, path, body: Value::Null };
+                Request { branch: branch.to_owned(), operation, route }
+            }
+        };
+        match self.decide_write(&request).await {
+            Decision::Undecided => None,
+            decision => Some(matches!(decision, Decision::Committed(_))),
+        }
+    }
+
+    /// Deletes this client's branch, creates it again, writes to it and merges it into `main`.
+    async fn fork_and_merge(&mut self) -> Option<()> {
+        let branch = format!("{}{}", self.recorder.write_id_prefix, self.name);
+        if self.is_fork_live {
+            self.is_fork_live = !self.write_branch(&branch, Effect::Delete).await?;
+            self.read_random(&branch, None, false).await;
+            return Some(());
+        }
+        let effect =
+            Effect::Fork { source: "main".to_owned(), source_version: self.choose_version() };
+        self.is_fork_live = self.write_branch(&branch, effect).await?;
+        if self.is_fork_live {
+            for _ in 0..self.random.random_range(1..4) {
+                let (writer, is_private) = (self.generate_write_id(), self.random.random_bool(0.9));
+                let mut payloads = self.create_payloads(&writer);
+                let body = if is_private {
+                    payloads.generate_private_commit(&branch)
+                } else {
+                    payloads.generate_commit()
+                };
+                self.write_branch(&branch, Effect::Commit(body)).await?;
+                self.read_random(&branch, None, false).await;
+            }
+            self.write_branch("main", Effect::Merge { source: branch.clone() }).await?;
+            self.read_random(&branch, None, false).await;
+        }
+        Some(())
+    }
+}

@@ -1,10 +1,175 @@
-//! Branches, tags, diffs and merges.
+//! `zograph branch`, `tag`, `merge`, `revert`, `restore`, `diff`, `changes` and `history`.
 
-use super::{Client, Output, Result, Subcommand};
+mod compare;
+mod merge;
+
+use axum::http::Method;
+use zograph::branches::{
+    CreateBranchRequest, CreateTagRequest, DeleteBranchRequest, DeleteTagRequest,
+    ListBranchesRequest, ListBranchesResponse, ListTagsRequest, ListTagsResponse, TagInfo,
+};
+
+use super::{BranchArgument, Client, Output, Result, Subcommand, WriteArguments};
+use crate::output::{escape_controls, format_table};
+
+const PAGE_LENGTH: usize = 1_000;
 
 #[derive(Subcommand)]
-pub(super) enum Command {}
+pub(super) enum Command {
+    /// Create, list and delete branches
+    #[command(subcommand)]
+    Branch(BranchCommand),
+    /// Create, list and delete tags: named versions that never expire
+    #[command(subcommand)]
+    Tag(TagCommand),
+    #[command(flatten)]
+    Merge(merge::Command),
+    #[command(flatten)]
+    Compare(compare::Command),
+}
 
-pub(super) async fn run_command(command: Command, _client: &Client, _output: Output) -> Result<()> {
-    match command {}
+#[derive(Subcommand)]
+pub(super) enum BranchCommand {
+    /// Fork a branch, without copying rows
+    Create {
+        /// The name of the new branch
+        name: String,
+        /// The branch to fork
+        #[arg(long, visible_alias = "from", default_value = zograph::MAIN_BRANCH)]
+        source: String,
+        /// Fork this version instead of the latest
+        #[arg(long, value_name = "VERSION")]
+        source_version: Option<u64>,
+        /// Fork the version with this tag
+        #[arg(long, value_name = "TAG", conflicts_with = "source_version")]
+        source_tag: Option<String>,
+        #[command(flatten)]
+        write: WriteArguments,
+    },
+    /// List the branches with their latest versions
+    List,
+    /// Delete a branch; its retained versions and its forks stay readable
+    Delete {
+        /// The branch to delete
+        name: String,
+        /// Refuse unless the branch is at this version
+        #[arg(long, value_name = "VERSION")]
+        expected_version: Option<u64>,
+        #[command(flatten)]
+        write: WriteArguments,
+    },
+}
+
+#[derive(Subcommand)]
+pub(super) enum TagCommand {
+    /// Name a version
+    Create {
+        /// The name of the tag
+        tag: String,
+        #[command(flatten)]
+        branch: BranchArgument,
+        /// Name this version instead of the latest
+        #[arg(long)]
+        version: Option<u64>,
+    },
+    /// List a branch's tags
+    List {
+        #[command(flatten)]
+        branch: BranchArgument,
+    },
+    /// Delete a tag, after which its version can expire
+    Delete {
+        /// The tag to delete
+        tag: String,
+        #[command(flatten)]
+        branch: BranchArgument,
+    },
+}
+
+pub(super) async fn run_command(command: Command, client: &Client, output: Output) -> Result<()> {
+    match command {
+        Command::Branch(command) => run_branch_command(command, client, output).await,
+        Command::Tag(command) => run_tag_command(command, client, output).await,
+        Command::Merge(command) => merge::run_command(command, client, output).await,
+        Command::Compare(command) => compare::run_command(command, client, output).await,
+    }
+}
+
+async fn run_branch_command(command: BranchCommand, client: &Client, output: Output) -> Result<()> {
+    const PATH: &str = "/v1/branches";
+    match command {
+        BranchCommand::Create { name: branch, source, source_version, source_tag, write } => {
+            let WriteArguments { write_id, message } = write;
+            let request = CreateBranchRequest {
+                branch,
+                source,
+                source_version,
+                source_tag,
+                write_id,
+                message,
+            };
+            output.print_receipt(&client.send_write(Method::POST, PATH, &request).await?)
+        }
+        BranchCommand::Delete { name: branch, expected_version, write } => {
+            let WriteArguments { write_id, message } = write;
+            let request = DeleteBranchRequest { branch, expected_version, write_id, message };
+            output.print_receipt(&client.send_write(Method::DELETE, PATH, &request).await?)
+        }
+        BranchCommand::List => {
+            let mut list = ListBranchesResponse { branches: Vec::new(), next_cursor: None };
+            loop {
+                let request =
+                    ListBranchesRequest { limit: Some(PAGE_LENGTH), cursor: list.next_cursor };
+                let page: ListBranchesResponse = client.get_json(PATH, &request).await?;
+                list.branches.extend(page.branches);
+                list.next_cursor = page.next_cursor;
+                if list.next_cursor.is_none() {
+                    break;
+                }
+            }
+            output.print_value(&list, |list| {
+                let rows = list
+                    .branches
+                    .iter()
+                    .map(|branch| vec![branch.name.clone(), branch.version.to_string()]);
+                format_table(&["BRANCH", "VERSION"], rows)
+            })
+        }
+    }
+}
+
+async fn run_tag_command(command: TagCommand, client: &Client, output: Output) -> Result<()> {
+    const PATH: &str = "/v1/tags";
+    let print_tag = |action: &str, tag: TagInfo| {
+        output.print_value(&tag, |tag| {
+            format!("{action} tag {} of version {}", escape_controls(&tag.tag), tag.version)
+        })
+    };
+    match command {
+        TagCommand::Create { tag, branch, version } => {
+            let write_id = Some(zograph_server::generate_write_id());
+            let request = CreateTagRequest { branch: branch.branch, tag, version, write_id };
+            print_tag("created", client.post_json(PATH, &request).await?)
+        }
+        TagCommand::Delete { tag, branch } => {
+            let request = DeleteTagRequest { branch: branch.branch, tag, expected_version: None };
+            print_tag("deleted", client.call_endpoint(Method::DELETE, PATH, &request).await?)
+        }
+        TagCommand::List { branch } => {
+            let mut request =
+                ListTagsRequest { branch: branch.branch, limit: Some(PAGE_LENGTH), cursor: None };
+            let mut list: ListTagsResponse = client.get_json(PATH, &request).await?;
+            while list.next_cursor.is_some() {
+                request.cursor = list.next_cursor;
+                let page: ListTagsResponse = client.get_json(PATH, &request).await?;
+                list.tags.extend(page.tags);
+                list.next_cursor = page.next_cursor;
+            }
+            output.print_value(&list, |list| {
+                let rows =
+                    list.tags.iter().map(|tag| vec![tag.tag.clone(), tag.version.to_string()]);
+                format_table(&["TAG", "VERSION"], rows)
+            })
+        }
+    }
 }

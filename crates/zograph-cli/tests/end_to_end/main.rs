@@ -5,6 +5,7 @@
 
 #![allow(clippy::disallowed_methods, clippy::unwrap_used)]
 
+mod branches;
 mod commands;
 mod local_clusters;
 mod logs;

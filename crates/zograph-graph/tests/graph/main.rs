@@ -2,4 +2,5 @@
 #![allow(clippy::unwrap_used)]
 
 mod encoding;
+mod mutations;
 mod values;

@@ -12,7 +12,7 @@ pub(crate) async fn create_token(server: &TestServer, name: &str, grants: Value)
 }
 
 /// Returns a server without tokens, and one on the same store that requires them.
-async fn start_open_and_protected_servers() -> (TestServer, TestServer) {
+pub(crate) async fn start_open_and_protected_servers() -> (TestServer, TestServer) {
     let open = TestServer::start().await;
     let store = open.store.clone();
     (

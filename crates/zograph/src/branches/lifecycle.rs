@@ -160,23 +160,35 @@ impl Database {
         &self,
         request: ListBranchesRequest,
     ) -> Result<ListBranchesResponse> {
+        self.list_matching_branches(request, |_| true).await
+    }
+
+    /// Like [`Self::list_branches`], but neither the page nor its cursor reveals a name for which
+    /// `is_listed` is false.
+    pub async fn list_matching_branches(
+        &self,
+        request: ListBranchesRequest,
+        is_listed: impl Fn(&str) -> bool,
+    ) -> Result<ListBranchesResponse> {
         let limit = resolve_page_length(request.limit, DEFAULT_LIST_PAGE_LENGTH)?
             .min(MAX_BRANCH_PAGE_LENGTH);
-        let after = decode_cursor::<String>(&"branches", request.cursor.as_deref())?;
-        let mut branches = self.node().list_branches(after.as_deref(), limit + 1).await?;
-        let mut next_cursor = None;
-        if branches.len() > limit {
-            branches.truncate(limit);
-            next_cursor = Some(encode_cursor(&"branches", &branches[limit - 1].name));
+        let mut after = decode_cursor::<String>(&"branches", request.cursor.as_deref())?;
+        let (mut branches, page_length) = (Vec::new(), DEFAULT_LIST_PAGE_LENGTH.max(limit + 1));
+        while branches.len() <= limit {
+            let page = self.node().list_branches(after.as_deref(), page_length).await?;
+            after = page.get(page_length - 1).map(|last| last.name.clone());
+            let listed = page.into_iter().filter(|branch| is_listed(&branch.name));
+            branches.extend(
+                listed.map(|branch| BranchInfo { name: branch.name, version: branch.version }),
+            );
+            if after.is_none() {
+                break;
+            }
         }
-        let describe = |branch: zograph_commit::BranchInfo| BranchInfo {
-            name: branch.name,
-            version: branch.version,
-        };
-        Ok(ListBranchesResponse {
-            branches: branches.into_iter().map(describe).collect(),
-            next_cursor,
-        })
+        let next_cursor =
+            (branches.len() > limit).then(|| encode_cursor(&"branches", &branches[limit - 1].name));
+        branches.truncate(limit);
+        Ok(ListBranchesResponse { branches, next_cursor })
     }
 
     /// Commits the tables and rows of an earlier version of a branch as its next version.

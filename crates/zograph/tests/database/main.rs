@@ -4,6 +4,8 @@
 mod branch_model;
 mod branches;
 mod commits;
+mod delayed_store;
 mod harness;
 mod load;
 mod merges;
+mod schema_merges;

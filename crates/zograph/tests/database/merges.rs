@@ -5,10 +5,11 @@ use std::{
     time::Duration,
 };
 
+use futures::{StreamExt, stream};
 use serde_json::{Value as Json, json};
 use zograph::{Error, ErrorCode::*};
 
-use crate::harness::*;
+use crate::{delayed_store::create_delayed_store, harness::*};
 
 /// Creates `main` with the files `a` and `b`, forks `work`, and commits to each.
 async fn diverge(on_main: Json, on_work: Json) -> Harness {
@@ -215,7 +216,7 @@ async fn updating_a_branch_writes_only_its_own_changes() {
     assert_eq!(harness.diff(json!({"from_branch": "main", "to_branch": "work"})).await.len(), 1);
 }
 
-/// Runs a merge of `work` while `main` takes the mutations of `write` without pause. Returns the
+/// Runs a merge of `work` while `main` takes 100 commits of `write` a second. Returns the
 /// merge's outcome and the version of each commit.
 async fn merge_while_writing(
     harness: &Harness,
@@ -228,14 +229,13 @@ async fn merge_while_writing(
         is_merged.store(true, Ordering::Relaxed);
         result
     };
-    let commit = async {
-        let mut versions = Vec::new();
-        while !is_merged.load(Ordering::Relaxed) {
-            versions.push(harness.try_commit("main", write(versions.len())).await);
-            tokio::time::sleep(Duration::from_millis(10)).await;
-        }
-        versions
-    };
+    let arrivals = stream::iter(0..).then(async |index| {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+        index
+    });
+    let arrivals = arrivals.take_while(|_| std::future::ready(!is_merged.load(Ordering::Relaxed)));
+    let commit =
+        arrivals.map(|index| harness.try_commit("main", write(index))).buffered(1_000).collect();
     tokio::join!(biased; merge, commit)
 }
 
@@ -244,7 +244,7 @@ async fn merge_lands_among_commits_to_its_own_rows() {
     for (row_count, has_new_index) in
         [(1_000, false), (1_000, true), (100_000, false), (6_000, true)]
     {
-        let harness = Harness::create(2).await;
+        let harness = Harness::create_in(create_delayed_store(2)).await;
         harness.create_index("main", "File", "size").await.unwrap();
         harness.commit("main", upsert_files("f", row_count, 1)).await;
         harness.fork("work", "main").await;

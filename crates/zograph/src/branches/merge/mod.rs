@@ -157,21 +157,21 @@ impl Merge {
                 break result;
             }
         };
-        // A job that cannot be closed here is aborted once it misses its heartbeats.
-        match (&self.job, &result) {
-            (Some(job), Err(error)) if is_refusal(error) => _ = job.fail(error.clone()).await,
-            (Some(job), Ok((_, outcome))) if self.is_dry_run => {
-                _ = job.succeed(outcome.encode()).await
-            }
-            _ => {}
-        }
-        let (write, MergeOutcome { tables, resolved_count }) = result?;
-        Ok(MergeResponse {
+        let result = result.map(|(write, MergeOutcome { tables, resolved_count })| MergeResponse {
             write,
             dry_run: self.is_dry_run,
             tables,
             resolved_conflict_count: resolved_count,
-        })
+        });
+        // A job that cannot be closed here is aborted once it misses its heartbeats.
+        match (&self.job, &result) {
+            (Some(job), Err(error)) if is_refusal(error) => _ = job.fail(error.clone()).await,
+            (Some(job), Ok(response)) if self.is_dry_run => {
+                _ = job.succeed(serde_json::to_vec(response).unwrap_or_default().into()).await;
+            }
+            _ => {}
+        }
+        result
     }
 
     async fn attempt(&mut self, may_adopt: bool) -> Result<(WriteResponse, MergeOutcome)> {

@@ -75,8 +75,8 @@ pub struct Segment {
 pub enum PinHolder {
     /// A client, until the pin expires.
     User,
-    /// A named version.
-    Tag,
+    /// A named version. `write_id` identifies the request that created it.
+    Tag { write_id: String },
     /// Another branch, whose commit `write_id` refers to the pinned files.
     Branch { name: String, write_id: String },
 }

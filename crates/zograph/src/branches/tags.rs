@@ -7,6 +7,7 @@ use crate::{
     Database,
     cursor::{decode_cursor, encode_cursor},
     limits::{DEFAULT_LIST_PAGE_LENGTH, resolve_page_length},
+    write::check_write_id,
 };
 
 const PIN_ID_PREFIX: &str = "tag/";
@@ -23,15 +24,17 @@ fn describe_tag(pin: &Pin) -> TagInfo {
 impl Database {
     /// Names a version. Repeating the request is harmless; moving a tag is a conflict.
     pub async fn create_tag(&self, request: CreateTagRequest) -> Result<TagInfo> {
-        let CreateTagRequest { branch, tag, version, .. } = request;
+        let CreateTagRequest { branch, tag, version, write_id } = request;
+        let write_id = write_id.unwrap_or_else(|| self.generate_write_id());
+        check_write_id(&write_id)?;
 
-        let holder = PinHolder::Tag;
+        let holder = PinHolder::Tag { write_id };
         let handle = self.get_branch(&branch)?;
         match handle.create_pin(&format_pin_id(&tag)?, version, None, holder.clone()).await {
             Ok((pin, _)) => Ok(describe_tag(&pin)),
             Err(error) if error.code == ErrorCode::Conflict => {
                 let pin = self.get_tag_pin(&branch, &tag).await?;
-                if version == Some(pin.version) {
+                if version.map_or(pin.holder == holder, |version| version == pin.version) {
                     return Ok(describe_tag(&pin));
                 }
                 let message = format!("tag {tag:?} already names version {}", pin.version);

@@ -120,8 +120,12 @@ impl SchemaMerger<'_> {
         let table = tables.target.or(tables.source)?;
         let subject = Subject { table: &table.name, member: None };
         if tables.source.is_none() || tables.target.is_none() {
-            let is_modified = self.modified_items.contains(&(id, None));
-            if tables.base == Some(table) && !is_modified {
+            // A column that was added and dropped again is no change.
+            let is_unchanged = |base: &Arc<TableSchema>| {
+                (&base.name, &base.columns, &base.indexes)
+                    == (&table.name, &table.columns, &table.indexes)
+            };
+            if tables.base.is_some_and(is_unchanged) && !self.modified_items.contains(&(id, None)) {
                 return None;
             } else if tables.base.is_none() {
                 return Some(Arc::clone(table));

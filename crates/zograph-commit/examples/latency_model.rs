@@ -12,7 +12,7 @@ use cluster::{Cluster, run_increments};
 use zograph_commit::{Counter, NodeOptions, PublishOptions, Result};
 use zograph_emulator::Profile;
 
-const NODE_COUNT: usize = 400;
+const PROCESS_COUNT: usize = 400;
 const COMMIT_COUNT: usize = 20_000;
 
 fn compute_percentile_ms(outcomes: &mut [(u64, Duration)], percent: f64) -> u128 {
@@ -27,10 +27,10 @@ async fn report_latency(
     publishing: PublishOptions,
 ) -> Result<()> {
     let options = NodeOptions { publishing, ..NodeOptions::default() };
-    let cluster = Cluster::start(1, profile, NODE_COUNT, has_peers, options).await?;
-    run_increments(&cluster, 0..NODE_COUNT, 100.0, 2000, 1000).await?;
+    let cluster = Cluster::start(1, profile, PROCESS_COUNT, has_peers, options).await?;
+    run_increments(&cluster, 0..PROCESS_COUNT, 100.0, 2000, 1000).await?;
     cluster.take_request_counts();
-    let mut outcomes = run_increments(&cluster, 0..NODE_COUNT, 100.0, COMMIT_COUNT, 1000).await?;
+    let mut outcomes = run_increments(&cluster, 0..PROCESS_COUNT, 100.0, COMMIT_COUNT, 1000).await?;
     let latencies = [50.0, 99.0, 99.9].map(|percent| compute_percentile_ms(&mut outcomes, percent));
     let counts = cluster.take_request_counts();
     let requests = ["put", "get", "list"]
@@ -43,13 +43,13 @@ async fn report_takeover(label: &str, from_store: bool, from_peers: bool) -> Res
     let (mut worst_delay_ms, mut worst_failed_swaps) = (0, 0);
     for seed in 0..20 {
         let cluster =
-            Cluster::start(seed, Profile::S3, NODE_COUNT, true, NodeOptions::default()).await?;
+            Cluster::start(seed, Profile::S3, PROCESS_COUNT, true, NodeOptions::default()).await?;
         let fault = async {
             tokio::time::sleep(Duration::from_secs(2)).await;
             cluster.disconnect(0, from_store, from_peers);
             cluster.get_node(0).get_statistics().committer_branches.len()
         };
-        let load = run_increments(&cluster, 1..NODE_COUNT, 1000.0, 6000, 1000);
+        let load = run_increments(&cluster, 1..PROCESS_COUNT, 1000.0, 6000, 1000);
         let (outcomes, role_count) = tokio::join!(load, fault);
         assert_eq!(role_count, 1, "node 0 must be the committer");
         worst_delay_ms = worst_delay_ms.max(compute_percentile_ms(&mut outcomes?, 100.0));
@@ -79,7 +79,7 @@ async fn main() -> Result<()> {
         ("intent spacing 0.8", PublishOptions { intent_spacing: 0.8, ..default }),
     ];
     for profile in [Profile::S3, Profile::S3Express] {
-        println!("{profile:?}, 100 commits/s through {NODE_COUNT} nodes");
+        println!("{profile:?}, 100 commits/s through {PROCESS_COUNT} nodes");
         for (label, publishing) in settings {
             report_latency(label, profile, true, publishing).await?;
         }

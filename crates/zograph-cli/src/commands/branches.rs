@@ -147,7 +147,7 @@ async fn run_tag_command(command: TagCommand, client: &Client, output: Output) -
     };
     match command {
         TagCommand::Create { tag, branch, version } => {
-            let write_id = Some(zograph_server::generate_write_id());
+            let write_id = Some(crate::client::generate_write_id());
             let request = CreateTagRequest { branch: branch.branch, tag, version, write_id };
             print_tag("created", client.post_json(PATH, &request).await?)
         }

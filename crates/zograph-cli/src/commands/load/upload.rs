@@ -16,7 +16,7 @@ use zograph::load::{
 };
 use zograph::{Error, ErrorCode};
 use zograph_commit::JobProgress;
-use zograph_server::{ErrorResponse, generate_write_id};
+use zograph_server::ErrorResponse;
 use zograph_store::Runtime;
 
 use crate::client::{Client, append_query};
@@ -46,7 +46,8 @@ pub(super) async fn load_through_server(
     request: LoadRequest,
 ) -> Result<LoadResponse> {
     let LoadRequest { branch, write_id, message, content, progress, .. } = request;
-    let upload = UploadId { branch, write_id: write_id.unwrap_or_else(generate_write_id) };
+    let upload =
+        UploadId { branch, write_id: write_id.unwrap_or_else(crate::client::generate_write_id) };
     let (files, options, scip) = match content {
         LoadContent::Tables(inputs, options) => {
             (inputs.into_iter().map(|(table, input)| (Some(table), input)).collect(), options, None)

@@ -41,6 +41,10 @@ pub(crate) struct SessionOptions {
     /// Seed of the data and the load [default: random].
     #[arg(long, help_heading = "Data")]
     pub seed: Option<u64>,
+    /// Split the import into loads of at most this many rows. A load sorts on local disk, with about
+    /// 120 bytes per row.
+    #[arg(long, default_value_t = 150_000_000, help_heading = "Data")]
+    pub rows_per_load: u64,
     /// Read back at most this many changed rows, chosen at random.
     #[arg(long, default_value_t = 2_000_000, help_heading = "Data")]
     pub verify_row_limit: usize,
@@ -111,8 +115,7 @@ impl Session {
                 populate::commit_initial_rows(&session.api, &session.workload).await?;
                 populate::mark_populated(&session.api, &session.workload.dataset).await?;
             } else {
-                let LoadResult { row_count, duration, .. } = session.import_dataset(true).await?;
-                eprintln!("loaded {row_count} rows in {duration:.1?}");
+                session.import_dataset(true).await?;
             }
         }
         Ok(session)
@@ -142,13 +145,13 @@ impl Session {
         }))
     }
 
-    /// Creates the tables and loads all initial rows with one `zograph load`.
+    /// Creates the tables and loads all initial rows with `zograph load`.
     pub(crate) async fn import_dataset(&self, uses_pipes: bool) -> Result<LoadResult> {
         anyhow::ensure!(!self.is_populated, "the database is populated already: use a new --store");
         populate::create_tables(&self.api, &self.workload.dataset).await?;
-        let inputs = populate::list_initial_inputs(&self.workload);
+        let rows_per_load = self.options.rows_per_load;
         let result =
-            populate::run_load(self.cluster(), &self.workload, "setup-import", inputs, uses_pipes)
+            populate::load_initial_rows(self.cluster(), &self.workload, rows_per_load, uses_pipes)
                 .await?;
         populate::mark_populated(&self.api, &self.workload.dataset).await?;
         Ok(result)
@@ -237,6 +240,7 @@ impl Session {
         }
         let build_input = |(table, groups): (_, Vec<_>)| LoadInput {
             table,
+            estimated_row_count: groups.len() as u64,
             groups: Box::new(groups.into_iter()),
         };
         let inputs = inputs.into_iter().map(build_input).collect();

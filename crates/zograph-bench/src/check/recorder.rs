@@ -198,8 +198,7 @@ impl Recorder {
                 &format!("{}\n", mutation["row"]);
         }
         let directory = tempfile::tempdir()?;
-        let mut command = self.api.cluster.create_command("load")?;
-        command.args(["--write-id", write_id, "--json"]);
+        let mut command = self.api.cluster.create_load_command(write_id)?;
         for (table, content) in files {
             let path = directory.path().join(format!("{table}.jsonl"));
             std::fs::write(&path, content)?;

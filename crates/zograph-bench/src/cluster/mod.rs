@@ -127,13 +127,23 @@ impl Cluster {
 
     /// Creates the command `zograph SUBCOMMAND`, directed at the store, or at a server if the
     /// store is unknown.
-    pub(crate) fn create_command(&self, subcommand: &str) -> Result<Command> {
+    fn create_command(&self, subcommand: &str) -> Result<Command> {
         let mut command = create_command(&self.options.find_executable()?);
         command.arg(subcommand);
         if self.owns_servers() || self.options.store_url.is_some() {
             self.store.configure_command(&mut command)?;
         } else {
             command.args(["--server", &self.build_url(0, "")]);
+        }
+        Ok(command)
+    }
+
+    /// Creates a `zograph load` command that still lacks its inputs.
+    pub(crate) fn create_load_command(&self, write_id: &str) -> Result<Command> {
+        let mut command = self.create_command("load")?;
+        command.args(["--write-id", write_id, "--json"]).args(&self.options.load_arguments);
+        if self.options.store_only {
+            command.arg("--store-only");
         }
         Ok(command)
     }

@@ -20,6 +20,9 @@ pub(crate) struct ClusterOptions {
     /// An extra argument for `zograph serve`; repeatable.
     #[arg(long = "server-argument", allow_hyphen_values = true)]
     pub server_arguments: Vec<String>,
+    /// An extra argument for `zograph load`; repeatable.
+    #[arg(long = "load-argument", allow_hyphen_values = true)]
+    pub load_arguments: Vec<String>,
     /// Use these running servers instead of starting any; comma-separated.
     #[arg(long = "server-urls", value_delimiter = ',')]
     pub server_urls: Vec<String>,

@@ -29,10 +29,12 @@ const MARKER_KEY: &str = "benchmark";
 /// The rows of one input file of a load.
 pub(crate) struct LoadInput {
     pub table: TableIndex,
+    pub estimated_row_count: u64,
     pub groups: Box<dyn Iterator<Item = (Group, Vec<Member>)> + Send>,
 }
 
 /// What one `zograph load` process did.
+#[derive(Default)]
 pub(crate) struct LoadResult {
     pub version: u64,
     pub row_count: u64,
@@ -75,7 +77,7 @@ pub(crate) async fn mark_populated(api: &Api, dataset: &Dataset) -> Result<()> {
 
 /// Returns the initial rows of every table, in parts that can be generated in parallel.
 /// Groups come in a permuted order, because sorted input would make an import easier.
-pub(crate) fn list_initial_inputs(workload: &Arc<Workload>) -> Vec<LoadInput> {
+fn list_initial_inputs(workload: &Arc<Workload>) -> Vec<LoadInput> {
     let dataset = &workload.dataset;
     let mut inputs = Vec::new();
     for table in dataset.list_tables() {
@@ -88,10 +90,45 @@ pub(crate) fn list_initial_inputs(workload: &Arc<Workload>) -> Vec<LoadInput> {
                 let group = workload.dataset.permute_rank(table, rank);
                 (group, workload.dataset.generate_members(group))
             });
-            inputs.push(LoadInput { table, groups: Box::new(groups) });
+            inputs.push(LoadInput {
+                table,
+                estimated_row_count: dataset.get_table(table).row_count / part_count,
+                groups: Box::new(groups),
+            });
         }
     }
     inputs
+}
+
+/// Loads the initial rows, nodes before edges, in loads of about `rows_per_load` rows at most.
+/// The result is their total.
+pub(crate) async fn load_initial_rows(
+    cluster: &Cluster,
+    workload: &Arc<Workload>,
+    rows_per_load: u64,
+    uses_pipes: bool,
+) -> Result<LoadResult> {
+    let mut remaining_inputs = list_initial_inputs(workload).into_iter().peekable();
+    let mut total = LoadResult::default();
+    while let Some(first_input) = remaining_inputs.next() {
+        let mut row_count = first_input.estimated_row_count;
+        let mut inputs = vec![first_input];
+        while let Some(input) =
+            remaining_inputs.next_if(|input| row_count + input.estimated_row_count <= rows_per_load)
+        {
+            row_count += input.estimated_row_count;
+            inputs.push(input);
+        }
+        let write_id = format!("setup-load-{}", total.row_count);
+        let load = run_load(cluster, workload, &write_id, inputs, uses_pipes).await?;
+        eprintln!("loaded {} rows in {:.1?}", load.row_count, load.duration);
+        total.version = load.version;
+        total.row_count += load.row_count;
+        total.duration += load.duration;
+        total.usage.cpu_seconds += load.usage.cpu_seconds;
+        total.usage.peak_memory_mib = total.usage.peak_memory_mib.max(load.usage.peak_memory_mib);
+    }
+    Ok(total)
 }
 
 /// Writes the initial rows with `/v1/commit`: all nodes first, then all edges.
@@ -153,8 +190,7 @@ pub(crate) async fn run_load(
     uses_pipes: bool,
 ) -> Result<LoadResult> {
     let directory = tempfile::Builder::new().prefix("zograph-bench-input-").tempdir()?;
-    let mut command = cluster.create_command("load")?;
-    command.args(["--write-id", write_id, "--json"]);
+    let mut command = cluster.create_load_command(write_id)?;
     let row_count = Arc::new(AtomicU64::new(0));
     let (mut paths, mut writers) = (Vec::<PathBuf>::new(), Vec::new());
     for (ordinal, input) in inputs.into_iter().enumerate() {

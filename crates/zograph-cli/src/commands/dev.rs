@@ -5,6 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use clap::Args;
+use zograph_emulator::ProxyFaults;
 
 use super::serve::{DEFAULT_LISTEN_ADDRESS, resolve_address};
 use crate::cluster::{Cluster, ClusterArguments};
@@ -21,6 +22,9 @@ pub(super) struct DevArguments {
     /// Keep the data in this directory instead of in memory
     #[arg(long = "data-dir", value_name = "DIR")]
     data_directory: Option<PathBuf>,
+    /// Make the proxy drop this share of the replies, to test a client's retries
+    #[arg(long, value_name = "PROBABILITY", default_value_t = 0.0)]
+    drop_reply: f64,
 }
 
 pub(super) async fn run_cluster(arguments: DevArguments) -> Result<()> {
@@ -29,10 +33,13 @@ pub(super) async fn run_cluster(arguments: DevArguments) -> Result<()> {
         listen.ip().is_loopback(),
         "--listen {listen} is not a loopback address; use `zograph serve`"
     );
+    let drop_reply = arguments.drop_reply;
+    ensure!((0.0..=1.0).contains(&drop_reply), "--drop-reply {drop_reply} is not between 0 and 1");
     let mut options = arguments.cluster.build_options()?;
     options.proxy_address = listen;
     options.data_directory = arguments.data_directory;
     let cluster = Cluster::start(options).await?;
+    cluster.get_proxy().set_faults(ProxyFaults { drop_reply, ..ProxyFaults::default() })?;
     let stop_signal = listen_for_stop_signal()?;
 
     print_line(&format!("listening on {}", cluster.get_url()))?;

@@ -1,0 +1,50 @@
+"""Client of zograph, a versioned graph database on an object store."""
+
+from . import models, mutations, options
+from ._client import AsyncClient, Client
+from .errors import (
+    ConflictError,
+    ConstraintViolationError,
+    DamagedError,
+    ForbiddenError,
+    InvalidRequestError,
+    LimitExceededError,
+    NotFoundError,
+    OutcomeUnknownError,
+    ResultLostError,
+    ThrottledError,
+    UnauthenticatedError,
+    UnavailableError,
+    VersionExpiredError,
+    WriteIdFencedError,
+    WriteIdReusedError,
+    WriteInProgressError,
+    ZographError,
+)
+from .mutations import Column
+
+__all__ = [
+    "AsyncClient",
+    "Client",
+    "Column",
+    "ConflictError",
+    "ConstraintViolationError",
+    "DamagedError",
+    "ForbiddenError",
+    "InvalidRequestError",
+    "LimitExceededError",
+    "NotFoundError",
+    "OutcomeUnknownError",
+    "ResultLostError",
+    "ThrottledError",
+    "UnauthenticatedError",
+    "UnavailableError",
+    "VersionExpiredError",
+    "WriteIdFencedError",
+    "WriteIdReusedError",
+    "WriteInProgressError",
+    "ZographError",
+    "models",
+    "mutations",
+    "options",
+]

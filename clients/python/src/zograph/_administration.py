@@ -1,0 +1,132 @@
+"""Pins, maintenance, tokens and the state of a server."""
+
+from collections.abc import Iterable
+from typing import Any, Unpack
+
+from msgspec import Struct
+
+from ._jobs import JobOperations
+from ._json import encode_json
+from ._session import Request, build_request
+from .models import PinInfo, RetentionInfo, TokenInfo
+from .options import BranchOptions, CompactionOptions, VersionOptions
+
+
+class _StartedJob(Struct):
+    job_id: str
+
+
+class _PinPage(Struct):
+    pins: list[PinInfo]
+    next_cursor: str | None
+
+
+class _CreatedToken(Struct):
+    secret: str
+
+
+class _TokenList(Struct):
+    tokens: list[TokenInfo]
+
+
+class _Readiness(Struct):
+    release: str
+
+
+class AdministrationOperations(JobOperations):
+    async def create_pin(
+        self, *, retention_s: int | None = None, **options: Unpack[VersionOptions]
+    ) -> PinInfo:
+        """Keeps a version readable for `retention_s`, by default 7 days.
+
+        A lost reply can leave a second pin, which expires in the same way.
+        """
+        fields = self._build_fields(options, retention_s=retention_s)
+        return await self._session.fetch_json("POST", "/v1/pins", fields, PinInfo)
+
+    async def renew_pin(
+        self, pin_id: str, *, retention_s: int | None = None, **options: Unpack[BranchOptions]
+    ) -> PinInfo:
+        """Extends a pin to `retention_s` from now."""
+        fields = self._build_fields(options, pin_id=pin_id, retention_s=retention_s)
+        return await self._session.fetch_json("POST", "/v1/pins/renew", fields, PinInfo)
+
+    async def release_pin(self, pin_id: str, **options: Unpack[BranchOptions]) -> None:
+        """Removes a pin before it expires."""
+        fields = self._build_fields(options, pin_id=pin_id)
+        await self._session.send_deletion(build_request("DELETE", "/v1/pins", fields))
+
+    async def list_pins(self, **options: Unpack[BranchOptions]) -> list[PinInfo]:
+        """Returns the pins, including those that have expired and are not yet collected."""
+        fields = self._build_fields(options)
+        pages = self._session.iterate_pages("GET", "/v1/pins", fields, _PinPage)
+        return [pin async for page in pages for pin in page.pins]
+
+    async def get_retention(self, **options: Unpack[BranchOptions]) -> RetentionInfo:
+        """Returns how long a superseded version stays readable."""
+        fields = self._build_fields(options)
+        return await self._session.fetch_json("GET", "/v1/retention", fields, RetentionInfo)
+
+    async def set_retention(
+        self, retention_s: int | None, **options: Unpack[BranchOptions]
+    ) -> RetentionInfo:
+        """Sets the retention, or with None inherits that of `main`, the default of all branches."""
+        body = encode_json(self._build_fields(options, retention_s=retention_s))
+        request = Request("POST", "/v1/retention", body)
+        return await self._session.send_control(request, RetentionInfo)
+
+    async def _start_job(self, path: str, fields: dict[str, Any]) -> str:
+        return (await self._session.fetch_json("POST", path, fields, _StartedJob)).job_id
+
+    async def start_compaction(self, **options: Unpack[CompactionOptions]) -> str:
+        """Starts a job that rewrites each table as one sorted run, and returns the job's ID."""
+        return await self._start_job("/v1/compact", self._build_fields(options))
+
+    async def start_collection(
+        self, *, all_branches: bool = False, dry_run: bool = False, **options: Unpack[BranchOptions]
+    ) -> str:
+        """Starts a job that deletes the objects that nothing needs, and returns the job's ID."""
+        fields = self._build_fields(options, all_branches=all_branches, dry_run=dry_run)
+        return await self._start_job("/v1/gc", fields)
+
+    async def start_verification(
+        self, *, all_branches: bool = False, **options: Unpack[BranchOptions]
+    ) -> str:
+        """Starts a job whose `result["problems"]` lists any damage, and returns the job's ID."""
+        fields = self._build_fields(options, all_branches=all_branches)
+        return await self._start_job("/v1/verify", fields)
+
+    async def create_token(
+        self,
+        name: str,
+        *,
+        read: Iterable[str] = (),
+        write: Iterable[str] = (),
+        admin: Iterable[str] = (),
+    ) -> str:
+        """Creates a token with rights on the given branch patterns, and returns its secret.
+
+        The secret is lost with a reply: after `OutcomeUnknownError`, revoke the token.
+        """
+        grants = {}
+        for right, patterns in {"read": read, "write": write, "admin": admin}.items():
+            # The characters of "agent/*" would include the pattern "*".
+            grants[right] = [patterns] if isinstance(patterns, str) else list(patterns)
+        request = build_request("POST", "/v1/tokens", {"name": name, "grants": grants})
+        return (await self._session.send_control(request, _CreatedToken)).secret
+
+    async def list_tokens(self) -> list[TokenInfo]:
+        """Returns the tokens, without their secrets."""
+        return (await self._session.fetch_json("GET", "/v1/tokens", {}, _TokenList)).tokens
+
+    async def revoke_token(self, name: str) -> None:
+        """Revokes a token. Every server refuses it within 5 seconds."""
+        await self._session.send_deletion(build_request("DELETE", "/v1/tokens", {"name": name}))
+
+    async def get_release(self) -> str:
+        """Waits for a server to be ready, and returns its release."""
+        return (await self._session.fetch_json("GET", "/readyz", {}, _Readiness)).release
+
+    async def get_metrics(self) -> str:
+        """Returns the OpenMetrics text of one server."""
+        return (await self._session.send_idempotent(Request("GET", "/metrics"), bytes)).decode()

@@ -1,0 +1,207 @@
+"""Commits, reads and queries."""
+
+from collections.abc import AsyncIterator, Iterable, Mapping
+from datetime import datetime
+from functools import partial
+from typing import TYPE_CHECKING, Any, Unpack
+
+from msgspec import Struct
+
+from . import errors
+from ._session import Session
+from .models import CommitInfo, QueryResult, ReadResult, Receipt, Row, TableInfo, WriteStatus
+from .mutations import Mutation, Record
+from .options import BranchOptions, SnapshotOptions, VersionOptions, WriteOptions
+
+if TYPE_CHECKING:
+    import pandas as pd
+    import pyarrow as pa
+
+_ROW_PAGE_LENGTH = 10_000
+_TABLE_PAGE_LENGTH = 100_000
+
+
+class _LogPage(Struct):
+    commits: list[CommitInfo]
+    next_cursor: str | None
+
+
+class _Version(Struct):
+    version: int
+
+
+class _TableList(Struct):
+    tables: list[TableInfo]
+
+
+class Operations:
+    """The state that all groups of methods share."""
+
+    def __init__(self, session: Session, branch: str) -> None:
+        self._session = session
+        self.branch = branch
+
+    def _build_fields(self, options: Mapping[str, Any], **fields: Any) -> dict[str, Any]:
+        fields.update(options)
+        if fields.get("branch") is None:
+            fields["branch"] = self.branch
+        return fields
+
+
+def _get_column_types(tables: Iterable[TableInfo], name: str) -> dict[str, str]:
+    by_name = {table.name: table for table in tables}
+    if name not in by_name:
+        raise errors.NotFoundError(f"table {name!r} does not exist")
+    table = by_name[name]
+    # A node table's key is its first column.
+    endpoints = {"from": table.from_table, "to": table.to_table}
+    types = {end: by_name[nodes].columns[0].type for end, nodes in endpoints.items() if nodes}
+    return types | {column.name: column.type for column in table.columns}
+
+
+class GraphOperations(Operations):
+    async def commit(
+        self,
+        mutations: Iterable[Mutation],
+        *,
+        expected_version: int | None = None,
+        preconditions: Iterable[Mapping[str, Any]] = (),
+        **options: Unpack[WriteOptions],
+    ) -> Receipt:
+        """Applies `mutations` in order, as one commit. `zograph.mutations` builds them."""
+        fields = self._build_fields(
+            options,
+            mutations=list(mutations),
+            expected_version=expected_version,
+            preconditions=list(preconditions),
+        )
+        return await self._session.send_write("POST", "/v1/commit", fields, Receipt)
+
+    async def get_write_status(
+        self, write_id: str, *, cancel: bool = False, **options: Unpack[BranchOptions]
+    ) -> WriteStatus:
+        """Decides whether `write_id` is committed; if it is not, it never will be.
+
+        Waits for a job that holds the ID, or aborts the job if `cancel` is true.
+        """
+        fields = self._build_fields(options, write_id=write_id, cancel=cancel)
+        return await self._session.fetch_json("POST", "/v1/write-status", fields, WriteStatus)
+
+    async def query(
+        self, query: str, parameters: Record | None = None, **options: Unpack[SnapshotOptions]
+    ) -> QueryResult:
+        """Runs a query that only reads. `$name` in `query` refers to `parameters["name"]`."""
+        fields = self._build_fields(options, query=query, parameters=parameters, read_only=True)
+        return await self._session.fetch_json("POST", "/v1/query", fields, QueryResult)
+
+    async def execute(
+        self,
+        query: str,
+        parameters: Record | None = None,
+        *,
+        expected_version: int | None = None,
+        **options: Unpack[WriteOptions],
+    ) -> QueryResult:
+        """Runs a query that may write, as one commit."""
+        fields = self._build_fields(
+            options, query=query, parameters=parameters, expected_version=expected_version
+        )
+        return await self._session.send_write("POST", "/v1/query", fields, QueryResult)
+
+    async def read(
+        self, requests: Iterable[Mapping[str, Any]], **options: Unpack[SnapshotOptions]
+    ) -> ReadResult:
+        """Runs `get`, `edges` and `scan` requests on one snapshot, and returns a page of each."""
+        fields = self._build_fields(options, requests=list(requests))
+        return await self._session.fetch_json("POST", "/v1/read", fields, ReadResult)
+
+    async def get_version(self, **options: Unpack[SnapshotOptions]) -> int:
+        """Returns the number of the selected version, so that several calls can read it."""
+        return (await self.read([], **options)).version
+
+    async def find_version_at(self, time: datetime, **options: Unpack[BranchOptions]) -> int:
+        """Returns the version that was the latest at `time`, which needs a time zone."""
+        fields = self._build_fields(options, time=time.isoformat())
+        return (await self._session.fetch_json("GET", "/v1/version", fields, _Version)).version
+
+    async def get_row(
+        self, table: str, key: Record, **options: Unpack[SnapshotOptions]
+    ) -> Row | None:
+        """Returns the row with `key`, or None."""
+        result = await self.read([{"op": "get", "table": table, "key": key}], **options)
+        return next(iter(result.results[0].rows), None)
+
+    async def _iterate_row_pages(
+        self, request: dict[str, Any], options: SnapshotOptions
+    ) -> AsyncIterator[list[Row]]:
+        while True:
+            result = await self.read([request], **options)
+            [page] = result.results
+            yield page.rows
+            if page.next_cursor is None:
+                return
+            # The cursor selects the version, even if a tag has been moved since.
+            request = {**request, "cursor": page.next_cursor}
+            options = {"branch": self._build_fields(options)["branch"]}
+
+    async def iterate_rows(
+        self, table: str, *, page_length: int = _ROW_PAGE_LENGTH, **options: Unpack[SnapshotOptions]
+    ) -> AsyncIterator[Row]:
+        """Yields the rows of `table` in key order. All pages read one version."""
+        request = {"op": "scan", "table": table, "limit": page_length}
+        async for rows in self._iterate_row_pages(request, options):
+            for row in rows:
+                yield row
+
+    async def iterate_edges(
+        self,
+        table: str,
+        *,
+        from_key: Any = None,
+        to_key: Any = None,
+        page_length: int = _ROW_PAGE_LENGTH,
+        **options: Unpack[SnapshotOptions],
+    ) -> AsyncIterator[Row]:
+        """Yields the edges with `from_key`, `to_key` or both. All pages read one version."""
+        endpoints = {"from": from_key, "to": to_key}
+        request = {"op": "edges", "table": table, "limit": page_length, **endpoints}
+        async for rows in self._iterate_row_pages(request, options):
+            for row in rows:
+                yield row
+
+    async def read_arrow(self, table: str, **options: Unpack[SnapshotOptions]) -> "pa.Table":
+        """Returns all rows of `table`, with the Arrow types that match its columns."""
+        from . import _arrow
+
+        branch, version = self._build_fields(options)["branch"], await self.get_version(**options)
+        types = _get_column_types(await self.list_tables(branch=branch, version=version), table)
+        request = {"op": "scan", "table": table, "limit": _TABLE_PAGE_LENGTH}
+        pages = [
+            await self._session.transport.run_blocking(
+                partial(_arrow.build_typed_table, rows, types)
+            )
+            async for rows in self._iterate_row_pages(
+                request, {"branch": branch, "version": version}
+            )
+        ]
+        return _arrow.concatenate_tables(pages)
+
+    async def read_pandas(self, table: str, **options: Unpack[SnapshotOptions]) -> "pd.DataFrame":
+        """Returns `read_arrow(table)` as a DataFrame whose integers and booleans are nullable."""
+        from . import _arrow
+
+        return _arrow.convert_to_pandas(await self.read_arrow(table, **options))
+
+    async def list_tables(self, **options: Unpack[VersionOptions]) -> list[TableInfo]:
+        """Returns the tables in name order."""
+        fields = self._build_fields(options)
+        return (await self._session.fetch_json("GET", "/v1/tables", fields, _TableList)).tables
+
+    async def iterate_log(
+        self, *, ancestors: bool = False, page_length: int = 100, **options: Unpack[BranchOptions]
+    ) -> AsyncIterator[CommitInfo]:
+        """Yields the commits, newest first. `ancestors` continues into the source of a fork."""
+        fields = self._build_fields(options, ancestors=ancestors, limit=page_length)
+        async for page in self._session.iterate_pages("GET", "/v1/log", fields, _LogPage):
+            for commit in page.commits:
+                yield commit

@@ -1,0 +1,249 @@
+"""The results of calls. A row is a dictionary of JSON values."""
+
+from datetime import datetime
+from typing import TYPE_CHECKING, Any, Literal
+
+from msgspec import Struct, field
+
+if TYPE_CHECKING:
+    import pandas as pd
+    import pyarrow as pa
+
+Row = dict[str, Any]
+
+
+class Receipt(Struct, frozen=True):
+    """A committed write. `replayed` is also true if the client's own earlier attempt committed."""
+
+    version: int
+    write_id: str
+    replayed: bool
+
+
+class WriteStatus(Struct, frozen=True):
+    """The final outcome of a write ID. `version` is None if it is not committed."""
+
+    status: Literal["committed", "not_committed"]
+    version: int | None = None
+
+
+class RowPage(Struct, frozen=True):
+    rows: list[Row]
+    next_cursor: str | None
+
+
+class ReadResult(Struct, frozen=True):
+    """One page for each request, all at `version`."""
+
+    version: int
+    results: list[RowPage]
+
+
+class QueryResult(Struct, frozen=True):
+    """The rows of a query at `version`, which a write query created."""
+
+    version: int
+    columns: list[str]
+    rows: list[list[Any]]
+    write_id: str | None = None
+    replayed: bool = False
+
+    def to_dicts(self) -> list[Row]:
+        """Returns each row by column name."""
+        return [dict(zip(self.columns, row, strict=True)) for row in self.rows]
+
+    def to_arrow(self) -> "pa.Table":
+        """Returns a table whose types are inferred from the JSON values."""
+        from . import _arrow
+
+        return _arrow.build_inferred_table(self.columns, self.rows)
+
+    def to_pandas(self) -> "pd.DataFrame":
+        """Returns `to_arrow()` as a DataFrame whose integers and booleans are nullable."""
+        from . import _arrow
+
+        return _arrow.convert_to_pandas(self.to_arrow())
+
+
+class ColumnInfo(Struct, frozen=True):
+    name: str
+    type: str
+    nullable: bool = False
+    default: Any = None
+
+
+class IndexInfo(Struct, frozen=True):
+    name: str
+    columns: list[str]
+    state: str
+
+
+class TableInfo(Struct, frozen=True):
+    """The definition and the storage of a table. `columns` omits an edge's `from` and `to`."""
+
+    name: str
+    kind: Literal["node", "edge"]
+    columns: list[ColumnInfo]
+    indexes: list[IndexInfo]
+    version: int
+    fragment_count: int
+    stored_bytes: int
+    primary_key: str | None = None
+    from_table: str | None = field(default=None, name="from")
+    to_table: str | None = field(default=None, name="to")
+    key_columns: list[str] = []
+
+
+class CommitInfo(Struct, frozen=True, kw_only=True):
+    """A log entry. `source` is the branch that was forked, merged, reverted or restored."""
+
+    branch: str
+    version: int
+    write_id: str
+    author: str | None
+    message: str | None
+    time: datetime
+    tables: list[str]
+    kind: str
+    source: str | None = None
+    source_version: int | None = None
+
+
+class BranchInfo(Struct, frozen=True):
+    name: str
+    version: int
+
+
+class TagInfo(Struct, frozen=True):
+    tag: str
+    version: int
+
+
+class MergeResult(Receipt, frozen=True):
+    """After a dry run, `version` is the target's version that was tried."""
+
+    dry_run: bool
+    tables: list[str]
+    resolved_conflict_count: int
+
+
+class RowChange(Struct, frozen=True):
+    """`before` is None for an insertion, and `after` for a deletion."""
+
+    version: int
+    table: str
+    key: Row
+    before: Row | None
+    after: Row | None
+
+
+class SchemaChange(Struct, frozen=True):
+    table: str
+    before: dict[str, Any] | None
+    after: dict[str, Any] | None
+
+
+class ChangeCounts(Struct):
+    table: str
+    inserted: int = 0
+    updated: int = 0
+    deleted: int = 0
+
+
+class DiffSummary(Struct):
+    """The two states of a diff, the changed definitions, and the changed rows by table."""
+
+    from_branch: str
+    from_version: int
+    to_branch: str
+    to_version: int
+    schema_changes: list[SchemaChange]
+    tables: list[ChangeCounts]
+
+
+class FeedCommit(CommitInfo, frozen=True, kw_only=True):
+    schema_changes: list[SchemaChange]
+
+
+class ChangePage(Struct, frozen=True):
+    """A page of the change feed. `commits` are those whose changes are now complete."""
+
+    changes: list[RowChange]
+    commits: list[FeedCommit]
+    next_cursor: str
+
+
+class RowVersion(CommitInfo, frozen=True, kw_only=True):
+    before: Row | None
+    after: Row | None
+
+
+class RowHistory(Struct, frozen=True):
+    """Newest first. `is_truncated` means that older versions have expired."""
+
+    changes: list[RowVersion]
+    is_truncated: bool
+    next_cursor: str | None
+
+
+class LoadedTable(Struct, frozen=True):
+    table: str
+    row_count: int
+    deleted_row_count: int
+    created_node_count: int
+
+
+class LoadResult(Receipt, frozen=True):
+    tables: list[LoadedTable]
+
+
+class ErrorInfo(Struct, frozen=True):
+    code: str
+    message: str
+    details: dict[str, Any] = {}
+
+
+class JobProgress(Struct, frozen=True):
+    phase: str
+    completed: int
+    total: int | None
+
+
+class JobInfo(Struct, frozen=True):
+    """`version` is that of the job's commit. The fields of `result` depend on `kind`."""
+
+    job_id: str
+    branch: str
+    kind: str
+    state: Literal["running", "succeeded", "failed"]
+    progress: JobProgress
+    version: int | None
+    write_id: str | None
+    result: Any
+    error: ErrorInfo | None
+
+
+class PinInfo(Struct, frozen=True):
+    pin_id: str
+    version: int
+    expires_at: datetime
+
+
+class RetentionInfo(Struct, frozen=True):
+    retention_s: int
+    inherited: bool
+    min_retained_version: int
+
+
+class Grants(Struct, frozen=True):
+    """The branch patterns of each right."""
+
+    read: list[str]
+    write: list[str]
+    admin: list[str]
+
+
+class TokenInfo(Struct, frozen=True):
+    name: str
+    grants: Grants
+    created_at: datetime

@@ -1,8 +1,8 @@
 //! The envelope of metadata objects: magic, format version, postcard body and checksum.
 
 use bytes::Bytes;
-use serde::Serialize;
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, Error};
+use serde::{Deserialize, Deserializer, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{Result, StoreError};
@@ -49,4 +49,12 @@ pub fn decode_object<T: DeserializeOwned>(key: &str, bytes: &[u8]) -> Result<T> 
     }
     postcard::from_bytes_exact(body)
         .map_err(|error| StoreError::damaged(key, format!("cannot decode its body: {error:?}")))
+}
+
+/// Decodes a count, a position or a time, for `#[serde(deserialize_with)]`.
+///
+/// No database reaches 2^48 of anything. Refusing more here keeps later sums from overflowing.
+pub fn deserialize_counter<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
+    let counter = u64::deserialize(deserializer)?;
+    if counter >> 48 == 0 { Ok(counter) } else { Err(Error::custom("a counter exceeds 2^48")) }
 }

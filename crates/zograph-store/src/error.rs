@@ -13,7 +13,11 @@ pub enum StoreError {
     #[error("object {key} is damaged: {reason}")]
     Damaged { key: String, reason: String },
     /// The object is intact, but its format version is unknown to this release.
-    #[error("object {key} has format version {format_version}, which this release cannot read")]
+    #[error(
+        "object {key} has format version {format_version}, but this release reads only version {}; \
+         upgrade zograph",
+        crate::FORMAT_VERSION
+    )]
     UnsupportedFormat { key: String, format_version: u16 },
     /// The request failed or timed out. A put or delete may still take effect.
     #[error("the store is unavailable: {message}")]

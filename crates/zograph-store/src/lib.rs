@@ -22,7 +22,7 @@ mod statistics;
 mod store;
 
 pub use backend::{Backend, ETag, ListPage, Object, ObjectInfo, SwapOutcome};
-pub use codec::{FORMAT_VERSION, decode_object, encode_object};
+pub use codec::{FORMAT_VERSION, decode_object, deserialize_counter, encode_object};
 pub use directory::DirectoryBackend;
 pub use error::{Result, StoreError};
 pub use hedge::{compute_backoff, run_hedged};

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
-use zograph_store::Runtime;
+use zograph_store::{Runtime, deserialize_counter};
 
 use crate::format::{Extent, Fragment};
 use crate::{FileId, FileNamer, KeyRange, OwnerId};
@@ -77,8 +77,11 @@ pub(crate) enum ManifestLocation {
 pub(crate) struct RunDescriptor {
     id: RunId,
     namer: FileNamer,
+    #[serde(deserialize_with = "deserialize_counter")]
     row_count: u64,
+    #[serde(deserialize_with = "deserialize_counter")]
     stored_bytes: u64,
+    #[serde(deserialize_with = "deserialize_counter")]
     fragment_count: u64,
     max_version: u64,
     first_key_prefix: Bytes,

@@ -10,6 +10,8 @@ use crate::Result;
 const COMPRESSION_LEVEL: i32 = 1;
 /// Bounds the allocation that a malformed frame header can cause.
 const MAX_CONTENT_BYTES: u64 = 1 << 30;
+/// A block of a frame has at least 4 bytes, and expands to at most 128 KiB.
+const MAX_COMPRESSION_RATIO: u64 = 32 << 10;
 
 thread_local! {
     static COMPRESSOR: RefCell<CCtx<'static>> = RefCell::new(CCtx::create());
@@ -26,7 +28,10 @@ pub(super) fn compress(content: &[u8]) -> Result<Vec<u8>> {
 
 pub(super) fn decompress(frame: &[u8]) -> Option<Vec<u8>> {
     let length = zstd_safe::get_frame_content_size(frame).ok()??;
-    let mut content = Vec::with_capacity(length.min(MAX_CONTENT_BYTES) as usize);
+    if length > MAX_CONTENT_BYTES.min(frame.len() as u64 * MAX_COMPRESSION_RATIO) {
+        return None;
+    }
+    let mut content = Vec::with_capacity(length as usize);
     DECOMPRESSOR.with_borrow_mut(|context| context.decompress(&mut content, frame)).ok()?;
     Some(content)
 }

@@ -4,7 +4,7 @@ use std::mem::take;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use zograph_store::{decode_object, encode_object};
+use zograph_store::{decode_object, deserialize_counter, encode_object};
 
 use super::compression::{compress, decompress};
 use super::key_list::compare_keys;
@@ -30,6 +30,7 @@ pub(crate) struct Fragment {
     /// Where the first block starts. The fragment ends with its index.
     pub offset: u64,
     pub index_extent: Extent,
+    #[serde(deserialize_with = "deserialize_counter")]
     pub row_count: u64,
     pub max_version: u64,
 }

@@ -23,7 +23,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
-use zograph_store::StoreError;
+use zograph_store::{StoreError, deserialize_counter};
 
 pub(crate) use self::block::{Block, BlockHandle};
 pub(crate) use self::filter::{BloomFilter, hash_key};
@@ -34,7 +34,9 @@ use crate::{FileId, Result};
 /// A byte range of a file and the checksum of its content.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Extent {
+    #[serde(deserialize_with = "deserialize_counter")]
     pub offset: u64,
+    #[serde(deserialize_with = "deserialize_counter")]
     pub length: u64,
     checksum: u64,
 }

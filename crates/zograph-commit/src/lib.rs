@@ -12,11 +12,16 @@
 //! | `routing` | Delivers a request to the committer, and takes over from a failed one |
 //! | `committer` | Orders, publishes and checkpoints requests |
 //! | `reader` | Follows the head, and reconstructs earlier versions |
+//! | `jobs`, `compaction` | Long operations that publish files by reference |
+//! | `pins`, `retention`, `collection` | What must stay readable, and the deletion of the rest |
+//! | `verification` | Checks every retained object |
 //!
 //! This crate knows nothing of graphs: an [`Evaluator`] gives payloads their meaning.
 
 mod branch;
+mod collection;
 mod committer;
+mod compaction;
 mod error;
 pub mod format;
 mod jobs;
@@ -26,21 +31,27 @@ mod peer;
 mod pins;
 mod reader;
 mod request;
+mod retention;
 mod routing;
 mod state;
 mod statistics;
+mod verification;
 
 pub use branch::Branch;
+pub use collection::{CollectionOptions, CollectionReport, Collector, PinPolicy};
+pub use compaction::{Compaction, CompactionOptions, CompactionReport, RunTotals};
 pub use error::{Error, ErrorCode, Result};
 pub use format::{
     BulkEdit, CATALOG_TREE, Claim, JobId, JobProgress, LogEntry, MAX_TREE_COUNT, Pin, PinHolder,
     Rewrite,
 };
-pub use jobs::{Job, JobRequest, JobStart, JobState, JobStatus};
+pub use jobs::{COLLECTION_JOB_KIND, Job, JobRequest, JobStart, JobState, JobStatus};
 pub use name::{BranchName, MAIN_BRANCH};
 pub use node::{BranchInfo, Node, NodeOptions, PublishOptions};
 pub use peer::{Transport, TransportError};
 pub use reader::Commit;
 pub use request::{Evaluator, MAX_RESULT_BYTES, MAX_WRITE_ID_BYTES, Receipt, Write};
+pub use retention::{DEFAULT_RETENTION, Retention};
 pub use state::{Snapshot, Transaction};
 pub use statistics::{BATCH_SIZE_BOUNDS, Counter, NodeStatistics};
+pub use verification::VerificationReport;

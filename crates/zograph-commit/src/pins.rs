@@ -4,18 +4,19 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use zograph_table::KeyRange;
+use zograph_table::{KeyRange, ScanOptions};
 
 use crate::format::{PIN_TREE, Pin, PinHolder, decode_row, encode_row};
 use crate::request::{Request, check_length};
 use crate::{Branch, Error, ErrorCode, Result, Snapshot, Transaction};
 
 const MAX_PIN_ID_BYTES: usize = 1024;
+const PIN_PAGE_LENGTH: usize = 1000;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum PinOperation {
     Create(Pin),
-    /// Replaces the pin with the same ID and nonce.
+    /// Extends the pin with the same ID and nonce. An expiry, once stated, never moves earlier.
     Renew(Pin),
     /// Removes the pin only if it is unchanged, so that a concurrent renewal wins over expiry.
     Release(Pin),
@@ -38,7 +39,7 @@ fn encode_version_key(pin: &Pin) -> Bytes {
 }
 
 impl PinOperation {
-    /// Answers with whether the stored pin is now as requested.
+    /// Answers a renewal with the stored pin, and a release with whether the pin is gone.
     pub(crate) async fn decide(&self, transaction: &mut Transaction) -> Result<Bytes> {
         let (Self::Create(pin) | Self::Renew(pin) | Self::Release(pin)) = self;
         let key = encode_id_key(&pin.id);
@@ -57,12 +58,15 @@ impl PinOperation {
                 transaction.put(PIN_TREE, key, encode_row(pin));
                 transaction.put(PIN_TREE, encode_version_key(pin), encode_row(&pin.position));
             }
-            Self::Renew(_) if is_same_pin => transaction.put(PIN_TREE, key, encode_row(pin)),
             Self::Renew(_) => {
-                return Err(Error::new(
-                    ErrorCode::NotFound,
-                    format!("pin {:?} does not exist", pin.id),
-                ));
+                let message = format!("pin {:?} does not exist", pin.id);
+                let mut renewed = (existing.filter(|_| is_same_pin))
+                    .ok_or_else(|| Error::new(ErrorCode::NotFound, message))?;
+                renewed.expires_at_ms =
+                    renewed.expires_at_ms.zip(pin.expires_at_ms).map(|(old, new)| old.max(new));
+                let row = encode_row(&renewed);
+                transaction.put(PIN_TREE, key, row.clone());
+                return Ok(row);
             }
             Self::Release(_) if existing.as_ref() == Some(pin) => {
                 transaction.delete(PIN_TREE, key);
@@ -104,6 +108,25 @@ impl Snapshot {
         self.scan_rows(PIN_TREE, range, limit).await
     }
 
+    pub(crate) async fn list_all_pins(&self) -> Result<Vec<Pin>> {
+        let mut pins: Vec<Pin> = Vec::new();
+        loop {
+            let after = pins.last().map(|pin| pin.id.as_str());
+            let page = self.list_pins("", after, PIN_PAGE_LENGTH).await?;
+            let is_last_page = page.len() < PIN_PAGE_LENGTH;
+            pins.extend(page);
+            if is_last_page {
+                return Ok(pins);
+            }
+        }
+    }
+
+    pub(crate) async fn find_oldest_pinned_version(&self) -> Result<Option<u64>> {
+        let options = ScanOptions { limit_hint: Some(1), ..ScanOptions::default() };
+        let entry = self.scan(PIN_TREE, KeyRange::with_prefix(b"v"), options).next().await?;
+        Ok(entry.and_then(|entry| Some(u64::from_be_bytes(*entry.key[1..].first_chunk()?))))
+    }
+
     pub(crate) async fn find_pinned_position(&self, version: u64) -> Result<Option<u64>> {
         let range = KeyRange::with_prefix(&encode_version_prefix(version));
         Ok(self.scan_rows(PIN_TREE, range, 1).await?.pop())
@@ -134,6 +157,7 @@ impl Branch {
                 nonce: self.runtime().generate_u64(),
                 version: snapshot.version(),
                 position: snapshot.position(),
+                created_at_ms: self.store().estimate_clock_ms(),
                 expires_at_ms,
                 holder: holder.clone(),
             };
@@ -147,11 +171,11 @@ impl Branch {
         }
     }
 
-    /// Makes `pin` expire `retention` from now.
+    /// Makes `pin` last at least `retention` from now.
     pub async fn renew_pin(&self, pin: &Pin, retention: Duration) -> Result<Pin> {
         let pin = Pin { expires_at_ms: self.compute_expiry(Some(retention)).await?, ..pin.clone() };
-        self.submit(Request::Pin(PinOperation::Renew(pin.clone()))).await?;
-        Ok(pin)
+        let receipt = self.submit(Request::Pin(PinOperation::Renew(pin))).await?;
+        Ok(decode_row("reply", &receipt.result)?)
     }
 
     /// Removes `pin` unless it has been renewed since it was read. Returns whether it is gone.

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use tokio::time::Instant;
 
-use crate::{ETag, Result, Store, StoreError};
+use crate::{ETag, ObjectInfo, Result, Store, StoreError};
 
 const PROBE_PREFIX: &str = "probes/";
 const PROBE_CONTENT: Bytes = Bytes::from_static(b"zograph probe");
@@ -88,10 +88,15 @@ impl Store {
     async fn delete_probes(&self, key: String, should_sweep: bool) -> Result<()> {
         let mut keys = vec![key];
         if should_sweep && let Some(now_ms) = self.shared.clock.estimate_ms() {
-            let probes = self.list(PROBE_PREFIX).await?.into_iter();
-            let abandoned = probes.filter(|probe| probe.modified_ms + ABANDONED_AGE_MS < now_ms);
-            keys.extend(abandoned.map(|probe| probe.key));
+            keys.extend(self.list_abandoned_probes(now_ms).await?.into_iter().map(|it| it.key));
         }
         self.delete(keys).await
+    }
+
+    /// Lists the probe objects that no process can still be using at the store's time `now_ms`.
+    pub async fn list_abandoned_probes(&self, now_ms: u64) -> Result<Vec<ObjectInfo>> {
+        let mut probes = self.list(PROBE_PREFIX).await?;
+        probes.retain(|probe| probe.modified_ms + ABANDONED_AGE_MS < now_ms);
+        Ok(probes)
     }
 }

@@ -53,7 +53,7 @@ async fn write_checkpoint(committer: &Arc<Committer>, sealed: &Snapshot) -> Resu
         base: control.checkpoint,
         end: CheckpointRef { file, position: sealed.position(), version: sealed.version() },
         intents: stored.head.intents.select(control.get_checkpoint_position(), sealed.position()),
-        added_runs: sealed.layout.added_runs.iter().map(|(_, run)| run.clone()).collect(),
+        added_runs: sealed.layout.added_runs.clone(),
     });
     let installation = MaintenanceOperation::InstallCheckpoint { segment, runs };
     committer.submit_own(Request::Maintenance(installation)).await.map(drop)

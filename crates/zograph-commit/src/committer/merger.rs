@@ -7,6 +7,7 @@ use std::sync::Arc;
 use zograph_table::{FileNamer, KeyRange, Layer, Run, RunId, TreeId};
 
 use super::{Committer, MaintenanceOperation, RewriteWriter};
+use crate::compaction::create_tombstone_policy;
 use crate::format::Rewrite;
 use crate::request::Request;
 use crate::{Branch, Counter, MAIN_BRANCH, Result, Snapshot};
@@ -88,13 +89,17 @@ pub(super) async fn run_merge(committer: &Arc<Committer>, plan: &MergePlan) -> R
     let namer = FileNamer { owner: branch.name().owner(), sequence: file_sequence };
     // Two ranges at a time leave the other cores to commits.
     let tables = &branch.0.context.tables;
-    let output = tables.merge_runs(&namer, &plan.runs, KeyRange::all(), plan.is_bottom, 2).await?;
-    let max_version = plan.runs.iter().map(Run::max_version).max().unwrap_or(0);
+    let purged_version = match branch.0.view.get_published().filter(|_| plan.is_bottom) {
+        Some(published) => published.snapshot.choose_purged_version(plan.tree, &plan.runs).await?,
+        None => 0,
+    };
+    let tombstones = create_tombstone_policy(purged_version);
+    let output = tables.merge_runs(&namer, &plan.runs, KeyRange::all(), tombstones, 2).await?;
     let rewrite = Rewrite {
         tree: plan.tree,
         inputs: plan.runs.iter().map(Run::id).collect(),
         outputs: output.into_iter().collect(),
-        purged_version: if plan.is_bottom { max_version } else { 0 },
+        purged_version,
     };
     let writer = RewriteWriter::Committer { file_sequence };
     committer

@@ -1,14 +1,18 @@
 //! Requests that change how a branch is stored, but none of its rows.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zograph_table::{Run, TreeId};
 
 use crate::format::{
-    Bounds, Control, Edit, JobId, OrderedRun, Rewrite, SEGMENT_TREE, Segment, encode_row,
+    Bounds, Control, Edit, JobId, OpenJob, OrderedRun, Rewrite, SEGMENT_TREE, SETTING_TREE,
+    Segment, encode_row,
 };
+use crate::retention::RETENTION_KEY;
 use crate::state::compute_order;
-use crate::{Error, ErrorCode, Result, Transaction};
+use crate::{COLLECTION_JOB_KIND, Error, ErrorCode, Result, Transaction};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum MaintenanceOperation {
@@ -26,6 +30,7 @@ pub(crate) enum MaintenanceOperation {
     },
     RaiseBounds(Bounds),
     DeleteSegments(Vec<Bytes>),
+    SetRetention(Option<Duration>),
 }
 
 /// What protects the output files of a rewrite from the collector.
@@ -66,7 +71,7 @@ impl MaintenanceOperation {
             }
             Self::Rewrite { rewrite, writer } => decide_rewrite(rewrite, *writer, transaction)?,
             Self::RaiseBounds(requested) => {
-                let bounds = raise_bounds(&control, *requested);
+                let bounds = control.compute_raised_bounds(*requested);
                 if bounds != control.bounds {
                     transaction.edits.push(Edit::RaiseBounds(bounds));
                 }
@@ -74,6 +79,9 @@ impl MaintenanceOperation {
             }
             Self::DeleteSegments(keys) => {
                 keys.iter().for_each(|key| transaction.delete(SEGMENT_TREE, key.clone()));
+            }
+            Self::SetRetention(retention) => {
+                transaction.put(SETTING_TREE, RETENTION_KEY, encode_row(retention));
             }
         }
         Ok(Bytes::new())
@@ -86,6 +94,29 @@ impl Control {
         self.jobs
             .iter()
             .any(|job| job.claim.contains(tree) && order <= compute_order(job.position, true))
+    }
+
+    /// The highest value that `Bounds::min_position` may take.
+    pub(crate) fn get_position_limit(&self) -> u64 {
+        let positions = self.list_protected_jobs().map(|job| job.position);
+        positions.fold(self.get_checkpoint_position(), u64::min)
+    }
+
+    /// No bound decreases, and none passes the start of an open job or the checkpoint.
+    pub(crate) fn compute_raised_bounds(&self, requested: Bounds) -> Bounds {
+        let mut bounds = self.bounds;
+        if (bounds.min_position + 1..=self.get_position_limit()).contains(&requested.min_position) {
+            bounds.min_position = requested.min_position;
+            bounds.min_version = requested.min_version;
+        }
+        let sequences = self.list_protected_jobs().map(|job| job.file_sequence);
+        let file_sequence = sequences.fold(requested.min_file_sequence, u64::min);
+        bounds.min_file_sequence = bounds.min_file_sequence.max(file_sequence);
+        bounds
+    }
+
+    fn list_protected_jobs(&self) -> impl Iterator<Item = &OpenJob> {
+        self.jobs.iter().filter(|job| job.kind != COLLECTION_JOB_KIND)
     }
 }
 
@@ -119,21 +150,6 @@ fn decide_rewrite(
     }
     transaction.edits.push(Edit::Rewrite(rewrite.clone()));
     Ok(())
-}
-
-/// No bound decreases, and none passes the start of an open job or the checkpoint.
-fn raise_bounds(control: &Control, requested: Bounds) -> Bounds {
-    let mut bounds = control.bounds;
-    let positions = control.jobs.iter().map(|job| job.position);
-    let max_position = positions.fold(control.get_checkpoint_position(), u64::min);
-    if (bounds.min_position + 1..=max_position).contains(&requested.min_position) {
-        bounds.min_position = requested.min_position;
-        bounds.min_version = requested.min_version;
-    }
-    let sequences = control.jobs.iter().map(|job| job.file_sequence);
-    let file_sequence = sequences.fold(requested.min_file_sequence, u64::min);
-    bounds.min_file_sequence = bounds.min_file_sequence.max(file_sequence);
-    bounds
 }
 
 fn create_conflict(message: &str) -> Error {

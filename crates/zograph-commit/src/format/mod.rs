@@ -15,5 +15,6 @@ pub use intent::{Batch, EncodedBatch, Intent, IntentIndex, IntentRef};
 pub use record::{BulkEdit, Changes, CommitInfo, Edit, Record, Rewrite};
 pub use system::{
     CATALOG_TREE, JOB_TREE, LOG_TREE, LogEntry, MAX_TREE_COUNT, PIN_TREE, Pin, PinHolder,
-    SEGMENT_TREE, Segment, WRITE_ID_TREE, WriteRecord, decode_row, encode_row, is_system_tree,
+    SEGMENT_TREE, SETTING_TREE, Segment, WRITE_ID_TREE, WriteRecord, decode_row, encode_row,
+    is_system_tree,
 };

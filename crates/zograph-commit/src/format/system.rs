@@ -19,6 +19,8 @@ pub const SEGMENT_TREE: TreeId = TreeId(3);
 pub const PIN_TREE: TreeId = TreeId(4);
 /// Holds the final status of every job.
 pub const JOB_TREE: TreeId = TreeId(5);
+/// Holds the retention period, if the branch name has its own.
+pub const SETTING_TREE: TreeId = TreeId(6);
 /// The first user tree, reserved for the schema.
 pub const CATALOG_TREE: TreeId = TreeId(16);
 
@@ -66,8 +68,8 @@ pub struct Segment {
     pub base: Option<CheckpointRef>,
     pub end: CheckpointRef,
     pub intents: IntentIndex,
-    /// The runs that bulk edits and rewrites introduced.
-    pub added_runs: Vec<Run>,
+    /// The runs that bulk edits and rewrites introduced, with the positions of those edits.
+    pub added_runs: Vec<(u64, Run)>,
 }
 
 /// Why a pin exists, and so who may release it.
@@ -88,8 +90,10 @@ pub struct Pin {
     /// Distinguishes this pin from earlier and later pins with the same ID.
     pub nonce: u64,
     pub version: u64,
-    /// The pin protects the whole segment that contains this position.
+    /// The pin protects the states of its segment up to this position.
     pub position: u64,
+    /// An estimate of the store's clock. It only decides when a holder's write is fenced.
+    pub created_at_ms: u64,
     /// Unix time on the store's clock.
     pub expires_at_ms: Option<u64>,
     pub holder: PinHolder,

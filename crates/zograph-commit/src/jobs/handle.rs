@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout_at};
@@ -73,6 +74,25 @@ impl Job {
         let error = ending.wait_for(Option::is_some).await.ok().and_then(|error| error.clone());
         error
             .unwrap_or_else(|| Error::new(ErrorCode::Conflict, "the job's heartbeats have stopped"))
+    }
+
+    /// Runs `work` until it ends or the job is aborted, and closes the job with its outcome.
+    pub async fn run_to_end<T>(
+        &self,
+        work: impl Future<Output = Result<T>>,
+        encode_result: impl FnOnce(&T) -> Bytes,
+    ) -> Result<T> {
+        let outcome = tokio::select! {
+            biased;
+            error = self.wait_for_abort() => Err(error),
+            outcome = work => outcome,
+        };
+        match &outcome {
+            Ok(value) => self.succeed(encode_result(value)).await?,
+            // If this fails too, the job is aborted after its timeout.
+            Err(error) => drop(self.fail(error.clone()).await),
+        }
+        outcome
     }
 
     /// The runs of `tree` that this job has claimed, newest first; nothing lies beneath them.
@@ -152,6 +172,31 @@ impl Branch {
         });
         let message = format!("job {} does not exist", id.to_text(self.name()));
         status.await?.ok_or_else(|| Error::new(ErrorCode::NotFound, message))
+    }
+
+    /// Lists the running jobs, after aborting those that have missed their heartbeats.
+    pub async fn list_running_jobs(&self) -> Result<Vec<(JobId, JobStatus)>> {
+        let stored = self.read_head().await?.ok_or_else(|| self.create_not_found_error())?;
+        let jobs = stored
+            .head
+            .state
+            .control
+            .jobs
+            .iter()
+            .map(|job| async move { Ok::<_, Error>((job.id, self.get_job(job.id).await?)) });
+        let mut jobs = try_join_all(jobs).await?;
+        jobs.retain(|(_, status)| status.state == JobState::Running);
+        Ok(jobs)
+    }
+
+    /// Opens a job that has no write ID, and so cannot be committed already.
+    pub async fn open_maintenance_job(&self, request: JobRequest) -> Result<Job> {
+        match self.open_job(request).await? {
+            JobStart::Opened(job) => Ok(job),
+            JobStart::AlreadyCommitted { .. } => {
+                Err(Error::new(ErrorCode::InvalidRequest, "a maintenance job takes no write_id"))
+            }
+        }
     }
 
     /// Aborts a job unless it has ended.

@@ -19,6 +19,10 @@ pub(crate) use operations::{
 use crate::format::{Claim, JobId, JobProgress};
 use crate::{BranchName, Error, ErrorCode, Result};
 
+/// The kind of a job that only reports the progress of a collection. It does not hold back the
+/// bounds that the collection raises, and so must publish no file.
+pub const COLLECTION_JOB_KIND: &str = "gc";
+
 /// What a job will do.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct JobRequest {

@@ -142,7 +142,7 @@ pub(crate) fn close_job(transaction: &mut Transaction, id: JobId, state: JobStat
 
 pub(crate) fn abort_all_jobs(transaction: &mut Transaction, reason: &str) {
     for job in &transaction.snapshot().state.control.clone().jobs {
-        abort_job(transaction, job.id, reason);
+        abort_job(transaction, job.id, ErrorCode::Conflict, reason);
     }
 }
 
@@ -159,7 +159,7 @@ pub(crate) fn free_write_id(
     match jobs.iter().find(|job| job.write_id_hash == hash).cloned() {
         None => Ok(()),
         Some(job) if cancel => {
-            abort_job(transaction, job.id, "it was cancelled");
+            abort_job(transaction, job.id, ErrorCode::Conflict, "it was cancelled");
             Ok(())
         }
         Some(job) => {
@@ -197,10 +197,11 @@ fn abort_overdue_job(branch: &Branch, transaction: &mut Transaction, id: JobId) 
         job = id.to_text(branch.name()),
         "aborting a job that has missed its heartbeats"
     );
-    abort_job(transaction, id, "it missed its heartbeats");
+    // `Unavailable` tells the client that the same job is worth starting again.
+    abort_job(transaction, id, ErrorCode::Unavailable, "it missed its heartbeats");
 }
 
-fn abort_job(transaction: &mut Transaction, id: JobId, reason: &str) {
-    let error = Error::new(ErrorCode::Conflict, format!("the job was aborted because {reason}"));
+fn abort_job(transaction: &mut Transaction, id: JobId, code: ErrorCode, reason: &str) {
+    let error = Error::new(code, format!("the job was aborted because {reason}"));
     close_job(transaction, id, JobState::Failed(error));
 }

@@ -1,0 +1,123 @@
+//! Decides what has expired, and raises the bounds. Age only chooses the bounds: the swap that
+//! publishes them is what makes a deletion safe.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures::TryStreamExt;
+use zograph_store::ObjectInfo;
+use zograph_table::{FileId, FileKind};
+
+use super::listing::scan_pages;
+use super::roots::select_segments_after;
+use super::{Collector, format_file_prefix};
+use crate::format::Bounds;
+use crate::{Branch, Result, Snapshot};
+
+/// `Last-Modified` is truncated to a second, so an object may be this much newer than it says.
+const TIMESTAMP_RESOLUTION: Duration = Duration::from_secs(1);
+
+/// The store's present time and a branch's retention.
+#[derive(Clone, Copy)]
+struct Cutoff {
+    now_ms: u64,
+    retention: Duration,
+}
+
+/// The files of a branch that were written at least one retention period ago.
+#[derive(Default)]
+struct OldFiles {
+    checkpoints: BTreeSet<FileId>,
+    /// Above the sequence of every old file. Bounds that stop here do not disturb a writer that
+    /// has run for less than the retention.
+    sequence_limit: u64,
+}
+
+impl Cutoff {
+    fn is_old(self, modified_ms: u64) -> bool {
+        let age = Duration::from_millis(self.now_ms.saturating_sub(modified_ms));
+        self.retention.is_zero() || age >= self.retention.saturating_add(TIMESTAMP_RESOLUTION)
+    }
+}
+
+impl Collector {
+    /// Releases expired pins and raises the bounds of `branch`.
+    pub(super) async fn expire_history(&self, branch: &Branch) -> Result<()> {
+        let cutoff = Cutoff {
+            now_ms: self.now_ms,
+            retention: self.node.get_retention(branch).await?.period,
+        };
+        let observation = self.observe_head(branch).await?;
+        let idle_version = cutoff.is_old(observation.modified_ms).then_some(observation.version);
+        if !self.options.dry_run {
+            // Aborts the jobs of crashed processes, which would hold the bounds back.
+            branch.list_running_jobs().await?;
+            let (_, snapshot) = branch.read_state().await?;
+            if has_superseded_states_in_tail(&snapshot) {
+                branch.checkpoint().await?;
+            }
+        }
+        let old_files = list_old_files(branch, cutoff).await?;
+        let roots = self.read_roots(branch).await?;
+        let expired_pins = roots.pins.iter();
+        let expired_pins =
+            expired_pins.filter(|pin| pin.expires_at_ms.is_some_and(|time| time <= self.now_ms));
+        self.release_pins(branch, expired_pins.cloned().collect()).await?;
+        let mut bounds = choose_bounds(&roots.snapshot, &old_files, idle_version).await?;
+        if self.options.dry_run {
+            self.state.lock().planned_bounds.insert(branch.name().owner(), bounds);
+        } else if bounds != roots.bounds {
+            bounds = branch.raise_bounds(bounds).await?;
+        }
+        self.state.lock().report.expired_version_count +=
+            bounds.min_version.max(1) - roots.bounds.min_version.max(1);
+        Ok(())
+    }
+}
+
+/// Only whole segments expire, so these states would stay forever on a branch that is idle.
+fn has_superseded_states_in_tail(snapshot: &Snapshot) -> bool {
+    snapshot.version() > snapshot.control().checkpoint.map_or(0, |checkpoint| checkpoint.version)
+        || !snapshot.layout.added_runs.is_empty()
+}
+
+async fn list_old_files(branch: &Branch, cutoff: Cutoff) -> Result<OldFiles> {
+    let is_recent = |page: &[ObjectInfo]| page.iter().all(|it| !cutoff.is_old(it.modified_ms));
+    let mut pages = scan_pages(branch.store(), format_file_prefix(branch), is_recent);
+    let mut old_files = OldFiles::default();
+    while let Some(mut page) = pages.try_next().await? {
+        page.retain(|object| cutoff.is_old(object.modified_ms));
+        for file in page.iter().filter_map(|object| FileId::parse_key(&object.key)) {
+            old_files.sequence_limit =
+                old_files.sequence_limit.max(file.sequence.saturating_add(1));
+            if file.kind == FileKind::Checkpoint {
+                old_files.checkpoints.insert(file);
+            }
+        }
+    }
+    Ok(old_files)
+}
+
+/// A checkpoint is written after its version is published, and so is a head. If either is old,
+/// every earlier version was superseded at least one retention period ago.
+async fn choose_bounds(
+    snapshot: &Snapshot,
+    old_files: &OldFiles,
+    idle_version: Option<u64>,
+) -> Result<Bounds> {
+    let control = snapshot.control();
+    let mut bounds = Bounds { min_file_sequence: old_files.sequence_limit, ..control.bounds };
+    let mut segments =
+        snapshot.scan_segments(select_segments_after(bounds.min_version, bounds.min_position));
+    while let Some(end) = segments.try_next().await?.map(|segment| segment.end) {
+        let is_idle = idle_version.is_some_and(|version| end.version <= version);
+        let is_recent = !is_idle && end.file.sequence >= old_files.sequence_limit;
+        if is_recent || end.position > control.get_position_limit() {
+            break;
+        }
+        if is_idle || old_files.checkpoints.contains(&end.file) {
+            (bounds.min_version, bounds.min_position) = (end.version, end.position);
+        }
+    }
+    Ok(control.compute_raised_bounds(bounds))
+}

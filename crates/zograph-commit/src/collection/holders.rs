@@ -1,0 +1,132 @@
+//! Releases the pins that forks and merges hold on their sources.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures::TryStreamExt;
+use zograph_table::FileId;
+
+use super::roots::Roots;
+use super::{Collector, retry_while_changing};
+use crate::format::{WRITE_ID_TREE, WriteRecord};
+use crate::request::Request;
+use crate::{Branch, ErrorCode, Pin, PinHolder, Result};
+
+/// A pin that the write `write_id` of another branch has taken on `source`.
+#[derive(Clone)]
+pub(super) struct HeldPin {
+    source: String,
+    pin: Pin,
+    write_id: String,
+}
+
+/// The files of other branches that a holder reaches, each with the latest version that does.
+type ForeignFiles = BTreeMap<FileId, u64>;
+
+impl Collector {
+    /// Records the pins on `source` under the names of their holders.
+    pub(super) async fn gather_held_pins(&self, source: &Branch) -> Result<()> {
+        let pins = self.read_roots(source).await?.pins;
+        let mut state = self.state.lock();
+        for pin in pins {
+            if let PinHolder::Branch { name, write_id } = pin.holder.clone() {
+                let held = HeldPin { source: source.name().to_string(), pin, write_id };
+                state.held_pins.entry(name).or_default().push(held);
+            }
+        }
+        Ok(())
+    }
+
+    /// Releases those of the gathered pins of `holder` that it no longer needs.
+    pub(super) async fn release_held_pins(&self, holder: &Branch) -> Result<()> {
+        let pins = self.state.lock().held_pins.get(holder.name().as_str()).cloned();
+        let mut pins = pins.unwrap_or_default();
+        pins.retain(|held| !self.is_released(&held.pin));
+        for held in &pins {
+            self.fence_abandoned_write(holder, held).await?;
+        }
+        if pins.is_empty() || holder.read_head().await?.is_none() {
+            return Ok(());
+        }
+        for held in retry_while_changing(holder, || self.find_unused_pins(holder, &pins)).await? {
+            let source = self.node.get_branch(&held.source)?;
+            self.release_pins(&source, vec![held.pin]).await?;
+            self.state.lock().changed_holders.insert(held.source);
+        }
+        Ok(())
+    }
+
+    /// Until its write is decided, a pin may protect a commit that is still on its way.
+    async fn fence_abandoned_write(&self, holder: &Branch, held: &HeldPin) -> Result<()> {
+        let age = Duration::from_millis(self.now_ms.saturating_sub(held.pin.created_at_ms));
+        if self.options.dry_run || age < self.options.abandoned_write_age {
+            return Ok(());
+        }
+        if holder.read_head().await?.is_some() && holder.find_write(&held.write_id).await?.is_some()
+        {
+            return Ok(());
+        }
+        let status = Request::Status { write_id: held.write_id.clone(), cancel: false };
+        match holder.submit(status).await {
+            Err(error) if error.code == ErrorCode::WriteInProgress => Ok(()),
+            result => result.map(drop),
+        }
+    }
+
+    /// The decisions and the roots come from one head of the holder. A later state of the holder
+    /// takes a file only from one of these roots or under a later pin.
+    async fn find_unused_pins(&self, holder: &Branch, pins: &[HeldPin]) -> Result<Vec<HeldPin>> {
+        let roots = self.read_roots(holder).await?;
+        let (mut unused, mut committed) = (Vec::new(), Vec::new());
+        for held in pins {
+            match roots.snapshot.get_row(WRITE_ID_TREE, held.write_id.as_bytes()).await? {
+                None => {}
+                Some(WriteRecord::Fenced) => unused.push(held.clone()),
+                Some(WriteRecord::Committed { version, .. }) => {
+                    let (source, holder) = (&held.source, holder.name().as_str());
+                    if !self.policy.is_version_needed(source, held.pin.version, holder).await? {
+                        committed.push((held, version));
+                    }
+                }
+            }
+        }
+        if committed.is_empty() {
+            return Ok(unused);
+        }
+        let foreign_files = list_foreign_files(&roots).await?;
+        for (held, commit_version) in committed {
+            let source = self.node.get_branch(&held.source)?;
+            let files = retry_while_changing(&source, || list_pinned_files(&source, &held.pin));
+            // An earlier version of the holder has its files under an earlier pin.
+            let is_reached = |file: &FileId| {
+                foreign_files.get(file).is_some_and(|&version| version >= commit_version)
+            };
+            if !files.await?.iter().any(is_reached) {
+                unused.push(held.clone());
+            }
+        }
+        Ok(unused)
+    }
+}
+
+async fn list_foreign_files(roots: &Roots) -> Result<ForeignFiles> {
+    let (owner, mut foreign_files) = (roots.branch.name().owner(), ForeignFiles::new());
+    let mut ranges = roots.scan_files(0);
+    while let Some((range, files)) = ranges.try_next().await? {
+        for file in files.into_iter().filter(|file| file.owner != owner) {
+            let version = foreign_files.entry(file).or_default();
+            *version = range.max_version.max(*version);
+        }
+    }
+    Ok(foreign_files)
+}
+
+/// Empty if another collector has released the pin.
+async fn list_pinned_files(source: &Branch, pin: &Pin) -> Result<BTreeSet<FileId>> {
+    let roots = Roots::read_without_pins(source).await?;
+    if roots.snapshot.get_pin(&pin.id).await?.as_ref() != Some(pin) {
+        return Ok(BTreeSet::new());
+    }
+    let range = roots.locate_pin(pin.version, pin.position).await?;
+    Ok(roots.list_files(&range, 0).await?.into_iter().collect())
+}

@@ -1,0 +1,277 @@
+//! Garbage collection: fence, then delete.
+//!
+//! 1. `expiry` releases expired pins and raises each branch's bounds by a swap.
+//! 2. `holders` releases the pins that other branches no longer need.
+//! 3. `sweep` deletes what is below the bounds and unreachable from the `roots` of one head.
+//!
+//! Every step is safe on its own, so any number of collectors may run, pause or crash.
+
+mod expiry;
+mod holders;
+mod listing;
+mod roots;
+mod sweep;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use zograph_store::StoreError;
+use zograph_table::OwnerId;
+
+pub(crate) use roots::{RetainedRange, Roots};
+
+use crate::format::{Bounds, StoredHead};
+use crate::{Branch, COLLECTION_JOB_KIND, Error, ErrorCode, Job, JobRequest, Node, Pin, Result};
+use holders::HeldPin;
+
+const MAX_CONCURRENT_BRANCHES: usize = 32;
+const MAX_CONCURRENT_RELEASES: usize = 256;
+
+/// How often a step starts again because another collector has deleted an object that it read.
+const MAX_STEP_RETRIES: usize = 8;
+
+/// Reasons other than its files for which a branch keeps a pin on its source.
+#[async_trait]
+pub trait PinPolicy: Send + Sync {
+    /// Whether `holder` still needs to read `version` of `source`, for example as a merge base.
+    async fn is_version_needed(&self, source: &str, version: u64, holder: &str) -> Result<bool>;
+}
+
+/// The settings of one collection. Retention is not among them: it is stored with the branch.
+#[derive(Clone, Copy, Debug)]
+pub struct CollectionOptions {
+    /// Count what would be deleted, and change no branch.
+    pub dry_run: bool,
+    /// After this time, the undecided write ID of a fork or merge is fenced so that its pin can be
+    /// released. A retry of that write then needs a new ID.
+    pub abandoned_write_age: Duration,
+}
+
+/// What a collection has removed, or in a dry run would remove.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct CollectionReport {
+    pub branch_count: u64,
+    /// Versions that are now readable only if they are pinned.
+    pub expired_version_count: u64,
+    pub released_pin_count: u64,
+    /// Fragments, run manifests and checkpoints.
+    pub deleted_file_count: u64,
+    pub deleted_intent_count: u64,
+    /// Submitted requests and probe objects.
+    pub deleted_temporary_count: u64,
+    pub deleted_bytes: u64,
+}
+
+/// One collection.
+pub struct Collector {
+    node: Node,
+    options: CollectionOptions,
+    policy: Arc<dyn PinPolicy>,
+    /// The store's time at the start, never ahead of it. No host's clock takes part.
+    now_ms: u64,
+    state: Mutex<State>,
+}
+
+/// The version in a head, and when the store wrote that head.
+#[derive(Clone, Copy)]
+struct HeadObservation {
+    version: u64,
+    modified_ms: u64,
+}
+
+#[derive(Default)]
+struct State {
+    report: CollectionReport,
+    observations: BTreeMap<OwnerId, HeadObservation>,
+    /// By the name of the holder.
+    held_pins: BTreeMap<String, Vec<HeldPin>>,
+    /// Branches that have lost a root, and so may need fewer pins of their own.
+    changed_holders: BTreeSet<String>,
+    released_pin_nonces: BTreeSet<u64>,
+    /// The bounds that a dry run would have raised.
+    planned_bounds: BTreeMap<OwnerId, Bounds>,
+    /// The first error of each branch. No later step touches such a branch.
+    failures: BTreeMap<String, Error>,
+}
+
+#[derive(Clone, Copy)]
+enum Step {
+    Expire,
+    ReleaseHeldPins,
+    Sweep,
+}
+
+impl Default for CollectionOptions {
+    fn default() -> Self {
+        Self { dry_run: false, abandoned_write_age: Duration::from_secs(24 * 3600) }
+    }
+}
+
+fn format_file_prefix(branch: &Branch) -> String {
+    format!("data/{}/", branch.name().owner())
+}
+
+/// Runs `step` again after a missing object, as long as the head has moved since its last start.
+pub(crate) async fn retry_while_changing<T, F>(branch: &Branch, step: impl Fn() -> F) -> Result<T>
+where
+    F: Future<Output = Result<T>>,
+{
+    let mut failed_sequence = None;
+    for _ in 0..MAX_STEP_RETRIES {
+        match step().await {
+            Err(error) if error.code == ErrorCode::Damaged => {
+                let sequence = branch.read_head().await?.map(|stored| stored.head.sequence);
+                if failed_sequence.replace(sequence) == Some(sequence) {
+                    return Err(error);
+                }
+            }
+            result => return result,
+        }
+    }
+    step().await
+}
+
+impl Collector {
+    /// Reads the store's clock, by which the whole collection judges expiry.
+    pub async fn new(
+        node: Node,
+        options: CollectionOptions,
+        policy: Arc<dyn PinPolicy>,
+    ) -> Result<Self> {
+        let now_ms = node.store().read_clock_ms().await?;
+        Ok(Self { node, options, policy, now_ms, state: Mutex::default() })
+    }
+
+    /// Opens a job on `branch` that can report this collection's progress.
+    pub async fn open_job(&self, branch: &Branch) -> Result<Job> {
+        // The job's own swaps would hide how long the branch has been idle.
+        self.observe_head(branch).await?;
+        let request = JobRequest::new(COLLECTION_JOB_KIND);
+        branch.open_maintenance_job(JobRequest { creates_branch: true, ..request }).await
+    }
+
+    /// Collects the branch `name`, or every branch including deleted ones. A branch that fails is
+    /// left alone from then on, and the result is an error once the others are done.
+    pub async fn collect_garbage(
+        &self,
+        name: Option<&str>,
+        job: Option<&Job>,
+    ) -> Result<CollectionReport> {
+        let names = match name {
+            Some(name) => BTreeSet::from([name.to_owned()]),
+            None => self.list_names().await?,
+        };
+        self.run_step(Step::Expire, &names, job).await;
+        let mut holders: BTreeSet<_> = self.state.lock().held_pins.keys().cloned().collect();
+        while !holders.is_empty() {
+            self.run_step(Step::ReleaseHeldPins, &holders, job).await;
+            holders = std::mem::take(&mut self.state.lock().changed_holders);
+        }
+        if name.is_none() {
+            // Fencing an abandoned fork gives it a head, under which its files can be collected.
+            let new_names = &self.list_names().await? - &names;
+            self.run_step(Step::Expire, &new_names, job).await;
+            self.run_step(Step::Sweep, &new_names, job).await;
+        }
+        self.run_step(Step::Sweep, &names, job).await;
+        let probes = self.node.store().list_abandoned_probes(self.now_ms).await?;
+        self.delete_objects(probes, |report| &mut report.deleted_temporary_count).await?;
+        let state = self.state.lock();
+        let Some((name, error)) = state.failures.first_key_value() else {
+            return Ok(CollectionReport { branch_count: names.len() as u64, ..state.report });
+        };
+        let failure_count = state.failures.len();
+        let message = format!("cannot collect branch {name:?} ({failure_count} failed): {error}");
+        Err(Error::new(error.code, message))
+    }
+
+    async fn list_names(&self) -> Result<BTreeSet<String>> {
+        let names = self.node.list_branch_names(None, usize::MAX).await?;
+        Ok(names.iter().map(ToString::to_string).collect())
+    }
+
+    async fn run_step(&self, step: Step, names: &BTreeSet<String>, job: Option<&Job>) {
+        let phase = match step {
+            Step::Expire => "expire branches",
+            Step::ReleaseHeldPins => "release pins of branches",
+            Step::Sweep => "sweep branches",
+        };
+        let run = |name: String| async move {
+            let has_failed = self.state.lock().failures.contains_key(&name);
+            if !has_failed && let Err(error) = self.run_branch_step(step, &name).await {
+                tracing::warn!(branch = name, phase, %error, "collection failed");
+                self.state.lock().failures.insert(name, error);
+            }
+        };
+        let mut steps =
+            stream::iter(names.clone()).map(run).buffer_unordered(MAX_CONCURRENT_BRANCHES);
+        for completed_count in 0..names.len() as u64 {
+            job.inspect(|job| job.set_progress(phase, completed_count, Some(names.len() as u64)));
+            steps.next().await;
+        }
+    }
+
+    async fn run_branch_step(&self, step: Step, name: &str) -> Result<()> {
+        let branch = &self.node.get_branch(name)?;
+        match step {
+            Step::Expire => {
+                retry_while_changing(branch, || self.expire_history(branch)).await?;
+                retry_while_changing(branch, || self.gather_held_pins(branch)).await
+            }
+            Step::ReleaseHeldPins => self.release_held_pins(branch).await,
+            Step::Sweep => retry_while_changing(branch, || self.sweep_branch(branch)).await,
+        }
+    }
+
+    /// Returns the first head of `branch` that this collection has seen.
+    async fn observe_head(&self, branch: &Branch) -> Result<HeadObservation> {
+        let (key, owner) = (branch.name().head_key(), branch.name().owner());
+        if let Some(observation) = self.state.lock().observations.get(&owner) {
+            return Ok(*observation);
+        }
+        let object = match self.node.store().get(key).await {
+            Err(StoreError::NotFound { .. }) => return Err(branch.create_not_found_error()),
+            result => result?,
+        };
+        let version = StoredHead::decode(key, object.bytes, object.etag)?.head.state.version;
+        let observation = HeadObservation { version, modified_ms: object.modified_ms };
+        self.state.lock().observations.insert(owner, observation);
+        Ok(observation)
+    }
+
+    /// In a dry run, the roots are those that would remain.
+    async fn read_roots(&self, branch: &Branch) -> Result<Roots> {
+        let mut roots = Roots::read(branch).await?;
+        if self.options.dry_run {
+            roots.pins.retain(|pin| !self.is_released(pin));
+            let planned = self.state.lock().planned_bounds.get(&branch.name().owner()).copied();
+            roots.bounds =
+                roots.snapshot.control().compute_raised_bounds(planned.unwrap_or_default());
+        }
+        Ok(roots)
+    }
+
+    fn is_released(&self, pin: &Pin) -> bool {
+        self.state.lock().released_pin_nonces.contains(&pin.nonce)
+    }
+
+    async fn release_pins(&self, branch: &Branch, pins: Vec<Pin>) -> Result<()> {
+        let release = |pin: Pin| async move {
+            if self.options.dry_run || branch.release_pin(&pin).await? {
+                let mut state = self.state.lock();
+                state.released_pin_nonces.insert(pin.nonce);
+                state.report.released_pin_count += 1;
+            }
+            Ok(())
+        };
+        stream::iter(pins)
+            .map(release)
+            .buffer_unordered(MAX_CONCURRENT_RELEASES)
+            .try_collect()
+            .await
+    }
+}

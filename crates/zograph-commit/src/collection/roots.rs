@@ -1,0 +1,221 @@
+//! The parts of a branch's log that must stay readable, and the objects that they refer to.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt, stream};
+use zograph_store::StoreError;
+use zograph_table::{FileId, KeyRange, Run, ScanOptions};
+
+use crate::format::{
+    Bounds, CheckpointRef, IntentIndex, Pin, SEGMENT_TREE, Segment, StoredHead, decode_row,
+};
+use crate::{Branch, Error, Result, Snapshot};
+
+const MAX_CONCURRENT_RANGES: usize = 16;
+const MAX_CONCURRENT_MANIFESTS: usize = 32;
+
+/// All roots of one branch, from one head.
+pub(crate) struct Roots {
+    pub(crate) branch: Branch,
+    pub(crate) stored: Arc<StoredHead>,
+    pub(crate) snapshot: Snapshot,
+    /// Those of the head, except in a dry run.
+    pub(super) bounds: Bounds,
+    pub(super) pins: Vec<Pin>,
+}
+
+/// Consecutive readable states. They refer only to the runs of `base` and to `added_runs`.
+pub(crate) struct RetainedRange {
+    pub(crate) base: Option<CheckpointRef>,
+    pub(crate) intents: IntentIndex,
+    /// The end of the log that a reader of the range fetches.
+    pub(crate) last_position: u64,
+    added_runs: Vec<Run>,
+    /// Whether the range before this one is retained up to `base`.
+    has_predecessor: bool,
+    /// The pinned version, or `u64::MAX` if the bounds retain the range.
+    pub(super) max_version: u64,
+}
+
+impl RetainedRange {
+    fn from_segment(segment: Segment, max_position: u64, max_version: u64) -> Self {
+        let added_runs = segment.added_runs.into_iter().filter(|added| added.0 <= max_position);
+        Self {
+            base: segment.base,
+            intents: segment.intents,
+            last_position: segment.end.position,
+            added_runs: added_runs.map(|(_, run)| run).collect(),
+            has_predecessor: false,
+            max_version,
+        }
+    }
+}
+
+pub(super) fn get_base_position(base: Option<CheckpointRef>) -> u64 {
+    base.map_or(0, |base| base.position)
+}
+
+/// The keys of the segments that end after `position`, which has `version`.
+pub(super) fn select_segments_after(version: u64, position: u64) -> KeyRange {
+    KeyRange { start: Segment::encode_key(version, position + 1), end: None }
+}
+
+impl Snapshot {
+    /// Streams the segments in `keys`, oldest first.
+    pub(super) fn scan_segments(&self, keys: KeyRange) -> BoxStream<'static, Result<Segment>> {
+        let options = ScanOptions { bypass_cache: true, ..ScanOptions::default() };
+        let scanner = self.scan(SEGMENT_TREE, keys, options);
+        let segments = stream::try_unfold(scanner, |mut scanner| async move {
+            let Some(entry) = scanner.next().await? else { return Ok(None) };
+            Ok(Some((decode_row("segment", &entry.value.unwrap_or_default())?, scanner)))
+        });
+        segments.boxed()
+    }
+}
+
+impl Roots {
+    pub(crate) async fn read(branch: &Branch) -> Result<Self> {
+        let roots = Self::read_without_pins(branch).await?;
+        Ok(Self { pins: roots.snapshot.list_all_pins().await?, ..roots })
+    }
+
+    pub(super) async fn read_without_pins(branch: &Branch) -> Result<Self> {
+        let (stored, snapshot) = branch.read_state().await?;
+        let bounds = snapshot.control().bounds;
+        Ok(Self { branch: branch.clone(), stored, snapshot, bounds, pins: Vec::new() })
+    }
+
+    /// The version of each pinned position that the bounds do not retain.
+    pub(super) fn list_pinned_positions(&self) -> BTreeMap<u64, u64> {
+        let pins = self.pins.iter().filter(|pin| pin.position < self.bounds.min_position);
+        pins.map(|pin| (pin.position, pin.version)).collect()
+    }
+
+    /// Whether `later` still has all these roots, so that none of their objects can be collected.
+    pub(crate) fn is_retained_by(&self, later: &Self) -> bool {
+        let later_positions = later.list_pinned_positions();
+        self.bounds.min_position == later.bounds.min_position
+            && self.list_pinned_positions().keys().all(|it| later_positions.contains_key(it))
+    }
+
+    /// Streams every retained range. A gap in the segments is an error, never a smaller set.
+    pub(crate) fn scan_ranges(&self) -> BoxStream<'_, Result<RetainedRange>> {
+        let pinned = stream::iter(self.list_pinned_positions())
+            .map(|(position, version)| self.locate_pin(version, position))
+            .buffered(MAX_CONCURRENT_RANGES);
+        let Bounds { min_version, min_position, .. } = self.bounds;
+        let segments =
+            self.snapshot.scan_segments(select_segments_after(min_version, min_position));
+        let tail = stream::iter([Ok(self.create_tail(u64::MAX, u64::MAX))]);
+        let mut next_position = min_position;
+        let check_continuity = move |range: Result<RetainedRange>| {
+            let range = range?;
+            let position = std::mem::replace(&mut next_position, range.last_position);
+            if get_base_position(range.base) != position {
+                return Err(self.create_gap_error(position));
+            }
+            Ok(RetainedRange { has_predecessor: position > min_position, ..range })
+        };
+        let retained = segments.map_ok(|it| RetainedRange::from_segment(it, u64::MAX, u64::MAX));
+        pinned.chain(retained.chain(tail).map(check_continuity)).boxed()
+    }
+
+    /// The range that a pin protects. It leaves out the runs that were added after the pin, so
+    /// that the pins of two branches never keep each other alive.
+    pub(super) async fn locate_pin(&self, version: u64, position: u64) -> Result<RetainedRange> {
+        if position >= self.snapshot.control().get_checkpoint_position() {
+            return Ok(self.create_tail(position, version));
+        }
+        let keys = select_segments_after(version, position);
+        let segment = self.snapshot.scan_rows::<Segment>(SEGMENT_TREE, keys, 1).await?.pop();
+        match segment.filter(|segment| get_base_position(segment.base) <= position) {
+            Some(segment) => Ok(RetainedRange::from_segment(segment, position, version)),
+            None => Err(self.create_gap_error(position)),
+        }
+    }
+
+    /// The runs of `range`, except some that a preceding range has too or whose files all have a
+    /// sequence of at least `sequence_limit`.
+    ///
+    /// A checkpoint adds to the runs of the range before it only those that it has flushed, under
+    /// its own sequence. So a collection reads few checkpoints, however long the history is.
+    pub(crate) async fn list_runs(
+        &self,
+        range: &RetainedRange,
+        sequence_limit: u64,
+    ) -> Result<Vec<Run>> {
+        let mut runs = range.added_runs.clone();
+        if let Some(base) = range.base
+            && (!range.has_predecessor || base.file.sequence < sequence_limit)
+        {
+            let trees = self.branch.read_checkpoint(base).await?.trees;
+            runs.extend(trees.into_iter().flat_map(|tree| tree.runs).map(|entry| entry.run));
+        }
+        Ok(runs)
+    }
+
+    /// The checkpoint of `range`, and the files of [`list_runs`](Self::list_runs).
+    pub(super) async fn list_files(
+        &self,
+        range: &RetainedRange,
+        sequence_limit: u64,
+    ) -> Result<Vec<FileId>> {
+        let tables = self.snapshot.tables();
+        let mut files = stream::iter(self.list_runs(range, sequence_limit).await?)
+            .map(|run| async move { tables.list_files(&run).await })
+            .buffered(MAX_CONCURRENT_MANIFESTS)
+            .try_concat()
+            .await?;
+        files.extend(range.base.map(|base| base.file));
+        Ok(files)
+    }
+
+    /// Streams every retained range with its files. Together they are all reachable files of
+    /// other branches, and all own files with a sequence below `sequence_limit`.
+    pub(super) fn scan_files(
+        &self,
+        sequence_limit: u64,
+    ) -> BoxStream<'_, Result<(RetainedRange, Vec<FileId>)>> {
+        let attach_files = move |range: RetainedRange| async move {
+            let files = self.list_files(&range, sequence_limit).await?;
+            Ok((range, files))
+        };
+        self.scan_ranges().map_ok(attach_files).try_buffered(MAX_CONCURRENT_RANGES).boxed()
+    }
+
+    fn create_tail(&self, max_position: u64, max_version: u64) -> RetainedRange {
+        let added_runs = self.snapshot.layout.added_runs.iter();
+        let added_runs = added_runs.filter(|added| added.0 <= max_position);
+        RetainedRange {
+            base: self.snapshot.control().checkpoint,
+            intents: self.stored.head.intents.clone(),
+            last_position: self.snapshot.position(),
+            added_runs: added_runs.map(|(_, run)| run.clone()).collect(),
+            has_predecessor: false,
+            max_version,
+        }
+    }
+
+    fn create_gap_error(&self, position: u64) -> Error {
+        let reason = format!("no segment of its history holds position {position}");
+        StoreError::damaged(self.branch.name().head_key(), reason).into()
+    }
+}
+
+impl Branch {
+    /// The keys of the head and of every object that a retained or pinned version needs, including
+    /// files of other branches. Its memory grows with the history: it is meant for checks.
+    pub async fn list_reachable_keys(&self) -> Result<BTreeSet<String>> {
+        let (roots, name) = (Roots::read(self).await?, self.name());
+        let mut keys = BTreeSet::from([name.head_key().to_owned()]);
+        let mut ranges = roots.scan_files(u64::MAX);
+        while let Some((range, files)) = ranges.try_next().await? {
+            keys.extend(files.iter().map(FileId::to_key));
+            let intents = range.intents.list_references();
+            keys.extend(intents.map(|intent| name.format_intent_key(intent.epoch, intent.number)));
+        }
+        Ok(keys)
+    }
+}

@@ -1,0 +1,192 @@
+//! Checks every object that the retained and pinned versions of a branch need.
+
+use std::collections::BTreeSet;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use xxhash_rust::xxh3::xxh3_128;
+use zograph_store::StoreError;
+use zograph_table::{KeyRange, Run, ScanOptions};
+
+use crate::collection::{RetainedRange, Roots, retry_while_changing};
+use crate::format::{
+    LOG_TREE, LogEntry, LogState, WRITE_ID_TREE, WriteRecord, decode_row, encode_row,
+};
+use crate::{Branch, Error, ErrorCode, Result, Snapshot};
+
+const MAX_CONCURRENT_RANGES: usize = 2;
+/// Each holds one whole file in memory.
+const MAX_CONCURRENT_RUNS: usize = 4;
+const MAX_PROBLEM_COUNT: usize = 100;
+
+/// What a verification has read and found. One report may serve several branches, and then the
+/// files that they share are read once.
+#[derive(Clone, Debug, Default)]
+pub struct VerificationReport {
+    pub commit_count: u64,
+    pub intent_count: u64,
+    pub fragment_count: u64,
+    /// Each names a damaged object. At most 100 are kept.
+    pub problems: BTreeSet<String>,
+    /// Hashes of the runs that were read.
+    verified_runs: BTreeSet<u128>,
+}
+
+impl VerificationReport {
+    /// Records `result` if it shows damage. Any other error, such as an outage, is no finding.
+    pub fn record_damage<T>(&mut self, result: Result<T>) -> Result<Option<T>> {
+        match result {
+            Err(error) if error.code == ErrorCode::Damaged => {
+                if self.problems.len() < MAX_PROBLEM_COUNT {
+                    self.problems.insert(error.message);
+                }
+                Ok(None)
+            }
+            result => result.map(Some),
+        }
+    }
+
+    fn add_report(&mut self, mut other: Self) {
+        self.commit_count += other.commit_count;
+        self.intent_count += other.intent_count;
+        self.fragment_count += other.fragment_count;
+        self.verified_runs.extend(std::mem::take(&mut other.verified_runs));
+        let free_count = MAX_PROBLEM_COUNT.saturating_sub(self.problems.len());
+        self.problems.extend(other.problems.into_iter().take(free_count));
+    }
+}
+
+/// One pass over the roots of one head.
+struct Verifier<'a> {
+    roots: Roots,
+    earlier: &'a VerificationReport,
+    report: Mutex<VerificationReport>,
+}
+
+impl Branch {
+    /// Checks the head, checkpoints, intents, runs, commit log and write-ID index of this branch,
+    /// and adds the findings to `report`. It writes nothing.
+    pub async fn verify_storage(&self, report: &mut VerificationReport) -> Result<()> {
+        let (earlier, last_pass) = (&*report, &Mutex::new(VerificationReport::default()));
+        // An object that is missing is damage only if no collector can have deleted it meanwhile.
+        let result = retry_while_changing(self, || async move {
+            let roots = Roots::read(self).await?;
+            let verifier = Verifier { roots, earlier, report: Mutex::default() };
+            verifier.verify_roots().await?;
+            let pass = verifier.report.into_inner();
+            let has_problems = !pass.problems.is_empty();
+            *last_pass.lock() = pass;
+            if has_problems && !verifier.roots.is_retained_by(&Roots::read(self).await?) {
+                let message = "a collector removed versions while they were verified";
+                return Err(Error::new(ErrorCode::Damaged, message));
+            }
+            Ok(())
+        })
+        .await;
+        let pass = std::mem::take(&mut *last_pass.lock());
+        report.add_report(pass);
+        report.record_damage(result).map(drop)
+    }
+}
+
+impl Verifier<'_> {
+    async fn verify_roots(&self) -> Result<()> {
+        let ranges = self.roots.scan_ranges().map_ok(|range| self.verify_range(range));
+        let result = ranges.try_buffered(MAX_CONCURRENT_RANGES).try_collect::<()>().await;
+        self.record_damage(result)?;
+        let commit_count = self.verify_log().await;
+        let commit_count = self.record_damage(commit_count)?.unwrap_or(0);
+        self.report.lock().commit_count += commit_count;
+        Ok(())
+    }
+
+    fn record_damage<T>(&self, result: Result<T>) -> Result<Option<T>> {
+        self.report.lock().record_damage(result)
+    }
+
+    async fn verify_range(&self, range: RetainedRange) -> Result<()> {
+        let result = self.verify_intents(&range).await;
+        self.record_damage(result)?;
+        let runs = self.roots.list_runs(&range, u64::MAX).await;
+        stream::iter(self.record_damage(runs)?.unwrap_or_default())
+            .map(|run| async move { self.record_damage(self.verify_run(&run).await).map(drop) })
+            .buffer_unordered(MAX_CONCURRENT_RUNS)
+            .try_collect()
+            .await
+    }
+
+    /// The records after the checkpoint must decode, and for the tail lead to the head's state.
+    async fn verify_intents(&self, range: &RetainedRange) -> Result<()> {
+        let branch = &self.roots.branch;
+        let mut state = match range.base {
+            Some(base) => branch.read_checkpoint(base).await?.state,
+            None => LogState::default(),
+        };
+        self.report.lock().intent_count += range.intents.count_after(state.position) as u64;
+        for batch in
+            branch.read_batches(&range.intents, state.position, range.last_position).await?
+        {
+            for (_, record) in batch.list_records_after(state.position) {
+                record.changes.iter().try_for_each(|changes| changes.visit_rows(|_, _| {}))?;
+                state.advance(record);
+            }
+        }
+        let head_state = &self.roots.stored.head.state;
+        if range.last_position == head_state.position && state != *head_state {
+            return Err(self.create_damage_error("its state differs from the result of its log"));
+        }
+        Ok(())
+    }
+
+    async fn verify_run(&self, run: &Run) -> Result<()> {
+        let tables = self.roots.snapshot.tables();
+        // The ID also changes with a run's version and lower bound, which need no second read.
+        let files = tables.list_files(run).await?;
+        let hash = xxh3_128(&encode_row(&(files, run.row_count(), run.stored_bytes())));
+        if !self.earlier.verified_runs.contains(&hash)
+            && self.report.lock().verified_runs.insert(hash)
+        {
+            self.report.lock().fragment_count += run.fragment_count();
+            tables.verify_run(run).await?;
+        }
+        Ok(())
+    }
+
+    /// The log must hold every version, and the write-ID index exactly the log's write IDs.
+    /// Comparing sums of hashes needs two scans, and no lookup. Returns the number of commits.
+    async fn verify_log(&self) -> Result<u64> {
+        let snapshot: &Snapshot = &self.roots.snapshot;
+        let options = ScanOptions { bypass_cache: true, ..ScanOptions::default() };
+        let hash_write =
+            |write_id: &[u8], version: u64| xxh3_128(&encode_row(&(write_id, version)));
+        let (mut next_version, mut later_time_ms, mut sum) = (snapshot.version(), u64::MAX, 0u128);
+        let mut rows = snapshot.scan(LOG_TREE, KeyRange::all(), options.clone());
+        while let Some(row) = rows.next().await? {
+            let entry: LogEntry = decode_row("commit log", &row.value.unwrap_or_default())?;
+            if next_version == 0 || entry.version != next_version || entry.time_ms > later_time_ms {
+                let reason = format!("its log is out of order at version {next_version}");
+                return Err(self.create_damage_error(&reason));
+            }
+            sum = sum.wrapping_add(hash_write(entry.write_id.as_bytes(), entry.version));
+            (next_version, later_time_ms) = (next_version - 1, entry.time_ms);
+        }
+        if next_version != 0 {
+            return Err(self.create_damage_error(&format!("its log lacks version {next_version}")));
+        }
+        let mut rows = snapshot.scan(WRITE_ID_TREE, KeyRange::all(), options);
+        while let Some(row) = rows.next().await? {
+            let record = decode_row("write-ID index", &row.value.unwrap_or_default())?;
+            if let WriteRecord::Committed { version, .. } = record {
+                sum = sum.wrapping_sub(hash_write(&row.key, version));
+            }
+        }
+        if sum != 0 {
+            return Err(self.create_damage_error("its write-ID index differs from its log"));
+        }
+        Ok(snapshot.version())
+    }
+
+    fn create_damage_error(&self, reason: &str) -> Error {
+        StoreError::damaged(self.roots.branch.name().head_key(), reason).into()
+    }
+}

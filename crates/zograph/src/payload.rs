@@ -5,7 +5,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zograph_commit::{Error, ErrorCode, Evaluator, Result, Transaction, format::encode_row};
 
-use crate::{CommitKind, branches, history::CommitDetails, load, maintenance, query};
+use crate::{CommitKind, branches, history::CommitDetails, load, query};
 
 /// The first byte of a payload, which selects the module that evaluates the rest.
 #[derive(Clone, Copy)]
@@ -14,12 +14,10 @@ pub(crate) enum PayloadKind {
     Query = 2,
     Load = 3,
     Branches = 4,
-    Maintenance = 5,
 }
 
 impl PayloadKind {
-    const ALL: [Self; 5] =
-        [Self::Mutations, Self::Query, Self::Load, Self::Branches, Self::Maintenance];
+    const ALL: [Self; 4] = [Self::Mutations, Self::Query, Self::Load, Self::Branches];
 
     /// Encodes `body` as a payload of this kind.
     pub(crate) fn encode_payload(self, body: &impl Serialize) -> Bytes {
@@ -58,9 +56,6 @@ impl Evaluator for PayloadEvaluator {
             }
             Some(PayloadKind::Branches) => {
                 Box::pin(branches::evaluate(payload.slice(1..), transaction)).await
-            }
-            Some(PayloadKind::Maintenance) => {
-                Box::pin(maintenance::evaluate(payload.slice(1..), transaction)).await
             }
             None => Err(Error::new(
                 ErrorCode::InvalidRequest,

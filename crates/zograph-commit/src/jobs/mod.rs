@@ -40,6 +40,7 @@ pub struct JobRequest {
 
 /// The answer to [`Branch::open_job`](crate::Branch).
 #[must_use]
+#[expect(clippy::large_enum_variant, reason = "it is only returned, once for each job")]
 pub enum JobStart {
     Opened(Job),
     /// The write ID is already committed. A write under it is a replay or `WriteIdReused`.

@@ -1,9 +1,15 @@
-//! Pins, compaction, collection and verification.
+//! Jobs, pins, retention, compaction, garbage collection and verification.
 
-use bytes::Bytes;
-use zograph_commit::{Error, ErrorCode, Result, Transaction};
+mod api;
+mod collection;
+mod compaction;
+mod graph_check;
+mod jobs;
+mod pins;
+mod retention;
+mod verification;
 
-/// Evaluates a payload of this module, given without its first byte.
-pub(crate) async fn evaluate(_payload: Bytes, _transaction: &mut Transaction) -> Result<Bytes> {
-    Err(Error::new(ErrorCode::InvalidRequest, "this release has no maintenance payloads"))
-}
+pub use api::*;
+pub use compaction::MAX_COMPACTION_PARALLELISM;
+pub use jobs::{StartedJob, parse_job_branch};
+pub use retention::MAX_RETENTION_S;

@@ -1,0 +1,85 @@
+//! `zograph pin`.
+
+use axum::http::Method;
+use zograph::maintenance::{
+    CreatePinRequest, ListPinsRequest, ListPinsResponse, PinInfo, ReleasePinRequest,
+    RenewPinRequest,
+};
+
+use super::{BranchArgument, Client, Output, Result, Subcommand, parse_seconds};
+use crate::output::format_table;
+
+const PAGE_LENGTH: usize = 10_000;
+
+#[derive(Subcommand)]
+pub(crate) enum Command {
+    /// Pin a version
+    Create {
+        #[command(flatten)]
+        branch: BranchArgument,
+        /// The version [default: the latest]
+        #[arg(long)]
+        version: Option<u64>,
+        /// How long the pin lasts, such as 90s, 12h or 30d [default: 7d]
+        #[arg(long = "retention", value_name = "DURATION", value_parser = parse_seconds)]
+        retention_s: Option<u64>,
+    },
+    /// List a branch's pins
+    List {
+        #[command(flatten)]
+        branch: BranchArgument,
+    },
+    /// Extend a pin
+    Renew {
+        pin_id: String,
+        #[command(flatten)]
+        branch: BranchArgument,
+        /// How long the pin lasts from now [default: 7d]
+        #[arg(long = "retention", value_name = "DURATION", value_parser = parse_seconds)]
+        retention_s: Option<u64>,
+    },
+    /// Remove a pin before it expires
+    Release {
+        pin_id: String,
+        #[command(flatten)]
+        branch: BranchArgument,
+    },
+}
+
+pub(super) async fn run_command(command: Command, client: &Client, output: Output) -> Result<()> {
+    match command {
+        Command::Create { branch: BranchArgument { branch }, version, retention_s } => {
+            let request = CreatePinRequest { branch, version, retention_s };
+            output.print_value(&client.post_json("/v1/pins", &request).await?, format_pin)
+        }
+        Command::Renew { pin_id, branch: BranchArgument { branch }, retention_s } => {
+            let request = RenewPinRequest { branch, pin_id, retention_s };
+            output.print_value(&client.post_json("/v1/pins/renew", &request).await?, format_pin)
+        }
+        Command::Release { pin_id, branch: BranchArgument { branch } } => {
+            let request = ReleasePinRequest { branch, pin_id };
+            let pin: PinInfo = client.call_endpoint(Method::DELETE, "/v1/pins", &request).await?;
+            output.print_value(&pin, |pin| format!("released pin {}", pin.pin_id))
+        }
+        Command::List { branch: BranchArgument { branch } } => {
+            let mut request = ListPinsRequest { branch, limit: Some(PAGE_LENGTH), cursor: None };
+            let mut list: ListPinsResponse = client.get_json("/v1/pins", &request).await?;
+            while let Some(cursor) = list.next_cursor.take() {
+                request.cursor = Some(cursor);
+                let page: ListPinsResponse = client.get_json("/v1/pins", &request).await?;
+                list.pins.extend(page.pins);
+                list.next_cursor = page.next_cursor;
+            }
+            output.print_value(&list, |list| {
+                let rows = list.pins.iter().map(|pin| {
+                    vec![pin.pin_id.clone(), pin.version.to_string(), pin.expires_at.clone()]
+                });
+                format_table(&["PIN_ID", "VERSION", "EXPIRES_AT"], rows)
+            })
+        }
+    }
+}
+
+fn format_pin(pin: &PinInfo) -> String {
+    format!("pin {} keeps version {} until {}", pin.pin_id, pin.version, pin.expires_at)
+}

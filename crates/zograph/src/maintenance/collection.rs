@@ -1,0 +1,56 @@
+//! Garbage collection of one branch or of the whole database.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use zograph_commit::{CollectionOptions, Collector, PinPolicy, Result};
+
+use super::jobs::encode_result;
+use super::{CollectRequest, CollectResponse, StartedJob};
+use crate::Database;
+
+#[async_trait]
+impl PinPolicy for Database {
+    async fn is_version_needed(&self, source: &str, version: u64, holder: &str) -> Result<bool> {
+        Ok(source != holder && self.is_merge_base(source, version, holder).await?)
+    }
+}
+
+impl Database {
+    /// Deletes the objects that no retained version, pin or running job needs. Any number of
+    /// collections may run at once, and alongside any other operation.
+    pub async fn collect_garbage(&self, request: CollectRequest) -> Result<CollectResponse> {
+        self.start_collection(request).await?.run_to_end().await
+    }
+
+    /// Opens the job of [`collect_garbage`](Self::collect_garbage).
+    pub async fn start_collection(
+        &self,
+        request: CollectRequest,
+    ) -> Result<StartedJob<CollectResponse>> {
+        let CollectRequest { branch: name, all_branches, dry_run } = request;
+        let (database, branch) = (self.clone(), self.get_branch(&name)?);
+        let options = CollectionOptions { dry_run, ..CollectionOptions::default() };
+        let collector =
+            Collector::new(self.node().clone(), options, Arc::new(self.clone())).await?;
+        let job = collector.open_job(&branch).await?;
+        Ok(StartedJob::new(job.format_id(), async move {
+            let work = async {
+                let name = (!all_branches).then_some(name.as_str());
+                let report = collector.collect_garbage(name, Some(&job)).await?;
+                let part_count = if dry_run { 0 } else { database.delete_expired_parts().await? };
+                Ok(CollectResponse {
+                    dry_run,
+                    branch_count: report.branch_count,
+                    expired_version_count: report.expired_version_count,
+                    released_pin_count: report.released_pin_count,
+                    deleted_file_count: report.deleted_file_count,
+                    deleted_intent_count: report.deleted_intent_count,
+                    deleted_temporary_count: report.deleted_temporary_count + part_count as u64,
+                    deleted_bytes: report.deleted_bytes,
+                })
+            };
+            job.run_to_end(work, encode_result).await
+        }))
+    }
+}

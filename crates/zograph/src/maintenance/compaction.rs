@@ -1,0 +1,85 @@
+//! Compaction of tables on request.
+
+use std::num::NonZero;
+use std::thread::available_parallelism;
+
+use zograph_commit::{Claim, CompactionOptions, CompactionReport, Error, ErrorCode, Result};
+use zograph_graph::Schema;
+
+use super::jobs::encode_result;
+use super::{CompactRequest, CompactResponse, StartedJob};
+use crate::Database;
+
+/// The limit on [`CompactRequest::parallelism`].
+pub const MAX_COMPACTION_PARALLELISM: usize = 256;
+
+/// Bounds the memory of a server that compacts.
+const MAX_DEFAULT_PARALLELISM: usize = 8;
+
+fn resolve_parallelism(parallelism: Option<usize>) -> Result<usize> {
+    match parallelism {
+        // The other half remains for the commits and reads of this process.
+        None => {
+            Ok((available_parallelism().map_or(1, NonZero::get) / 2)
+                .clamp(1, MAX_DEFAULT_PARALLELISM))
+        }
+        Some(count @ 1..=MAX_COMPACTION_PARALLELISM) => Ok(count),
+        Some(count) => {
+            let message =
+                format!("`parallelism` is {count}; it must be 1 to {MAX_COMPACTION_PARALLELISM}");
+            Err(Error::new(ErrorCode::InvalidRequest, message))
+        }
+    }
+}
+
+impl From<CompactionReport> for CompactResponse {
+    fn from(report: CompactionReport) -> Self {
+        let (input, output) = (report.input, report.output);
+        Self {
+            tree_count: report.tree_count,
+            replaced_tree_count: report.replaced_tree_count,
+            unit_count: report.unit_count,
+            input_fragment_count: input.fragment_count,
+            input_row_count: input.row_count,
+            input_bytes: input.byte_count,
+            output_fragment_count: output.fragment_count,
+            output_row_count: output.row_count,
+            output_bytes: output.byte_count,
+        }
+    }
+}
+
+impl Database {
+    /// Compacts one table or all of them. It changes no row and takes no version.
+    pub async fn compact_tables(&self, request: CompactRequest) -> Result<CompactResponse> {
+        self.start_compaction(request).await?.run_to_end().await
+    }
+
+    /// Opens the job of [`compact_tables`](Self::compact_tables).
+    pub async fn start_compaction(
+        &self,
+        request: CompactRequest,
+    ) -> Result<StartedJob<CompactResponse>> {
+        let CompactRequest { branch, table, parallelism, include_inherited, drop_tombstones } =
+            request;
+        let (branch, parallelism) = (self.get_branch(&branch)?, resolve_parallelism(parallelism)?);
+        let mut claim = Claim::All;
+        if let Some(table) = table {
+            let read_schema = |snapshot| async move { Schema::read_snapshot(&snapshot).await };
+            let schema = branch.read(None, read_schema).await?;
+            claim = Claim::Trees(schema.get_table(&table)?.list_trees());
+        }
+        let options = CompactionOptions {
+            claim,
+            parallelism,
+            include_inherited,
+            drop_tombstones,
+            ..CompactionOptions::default()
+        };
+        let compaction = branch.start_compaction(options).await?;
+        Ok(StartedJob::new(compaction.job().format_id(), async move {
+            let work = async { Ok(compaction.rewrite_trees().await?.into()) };
+            compaction.job().run_to_end(work, encode_result).await
+        }))
+    }
+}

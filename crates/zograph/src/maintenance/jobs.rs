@@ -1,0 +1,117 @@
+//! The status and cancellation of jobs, from any process.
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{BoxFuture, try_join_all};
+use serde::Serialize;
+use zograph_commit::format::WriteRecord;
+use zograph_commit::{Branch, Error, ErrorCode, JobId, JobStatus, Result};
+
+use super::{BranchRequest, JobError, JobInfo, JobProgress, JobState, ListJobsResponse};
+use crate::Database;
+
+/// A job that every process can already see, and whose work has not begun.
+///
+/// If it is dropped, the job fails a few seconds later.
+#[must_use = "the job does nothing until run_to_end is awaited"]
+pub struct StartedJob<T> {
+    job_id: String,
+    work: BoxFuture<'static, Result<T>>,
+}
+
+impl<T> StartedJob<T> {
+    pub(super) fn new(
+        job_id: String,
+        work: impl Future<Output = Result<T>> + Send + 'static,
+    ) -> Self {
+        Self { job_id, work: work.boxed() }
+    }
+
+    /// Returns the ID for [`Database::get_job`].
+    pub fn job_id(&self) -> &str {
+        &self.job_id
+    }
+
+    /// Does the work, and records its outcome as that of the job.
+    pub async fn run_to_end(self) -> Result<T> {
+        self.work.await
+    }
+}
+
+impl From<JobError> for Error {
+    fn from(error: JobError) -> Self {
+        Self::new(error.code, error.message).with_details(error.details)
+    }
+}
+
+/// Serializing a struct of numbers and strings cannot fail.
+pub(super) fn encode_result(result: &impl Serialize) -> Bytes {
+    serde_json::to_vec(result).unwrap_or_default().into()
+}
+
+/// Returns the branch that the job `job_id` runs on, without a request.
+pub fn parse_job_branch(job_id: &str) -> Result<String> {
+    Ok(JobId::parse_text(job_id)?.0.to_string())
+}
+
+async fn describe_job(branch: &Branch, id: JobId, status: JobStatus) -> Result<JobInfo> {
+    let zograph_commit::JobProgress { phase, completed, total } = status.progress;
+    let mut info = JobInfo {
+        job_id: id.to_text(branch.name()),
+        branch: branch.name().to_string(),
+        kind: status.kind,
+        state: JobState::Running,
+        progress: JobProgress { phase, completed, total },
+        version: None,
+        write_id: None,
+        result: None,
+        error: None,
+    };
+    match status.state {
+        zograph_commit::JobState::Running => {}
+        zograph_commit::JobState::Succeeded { write_id, result } => {
+            if let Some(write_id) = &write_id
+                && let Some(WriteRecord::Committed { version, .. }) =
+                    branch.find_write(write_id).await?
+            {
+                info.version = Some(version);
+            }
+            (info.state, info.write_id) = (JobState::Succeeded, write_id);
+            info.result = serde_json::from_slice(&result).ok();
+        }
+        zograph_commit::JobState::Failed(error) => {
+            let details = error.get_details();
+            info.state = JobState::Failed;
+            info.error = Some(JobError { code: error.code, message: error.message, details });
+        }
+    }
+    Ok(info)
+}
+
+impl Database {
+    /// Returns the status of a job, after aborting it if it has missed its heartbeats.
+    pub async fn get_job(&self, job_id: &str) -> Result<JobInfo> {
+        let (name, id) = JobId::parse_text(job_id)?;
+        let branch = self.get_branch(name.as_str())?;
+        let status = branch.get_job(id).await.map_err(|error| match error.code {
+            ErrorCode::NotFound => Error::new(error.code, format!("job {job_id} does not exist")),
+            _ => error,
+        })?;
+        describe_job(&branch, id, status).await
+    }
+
+    /// Aborts a job unless it has ended, and returns its final status.
+    pub async fn cancel_job(&self, job_id: &str) -> Result<JobInfo> {
+        let (name, id) = JobId::parse_text(job_id)?;
+        self.get_branch(name.as_str())?.abort_job(id).await?;
+        self.get_job(job_id).await
+    }
+
+    /// Lists the running jobs of a branch.
+    pub async fn list_jobs(&self, request: BranchRequest) -> Result<ListJobsResponse> {
+        let branch = self.get_branch(&request.branch)?;
+        let jobs = branch.list_running_jobs().await?.into_iter();
+        let jobs = try_join_all(jobs.map(|(id, status)| describe_job(&branch, id, status))).await?;
+        Ok(ListJobsResponse { jobs })
+    }
+}

@@ -19,7 +19,8 @@ use crate::http::extract::Path;
 /// The number of compactions, collections and verifications that one process runs at once.
 const MAX_JOB_COUNT: usize = 16;
 
-/// Jobs of these kinds need the admin right to start, and so to cancel.
+/// Jobs of these kinds need the admin right to start, and also to cancel or to read: their results
+/// may name rows of other branches.
 const ADMIN_JOB_KINDS: [&str; 3] = ["compact", "gc", "verify"];
 
 static JOB_PERMITS: LazyLock<Arc<Semaphore>> =
@@ -45,6 +46,22 @@ fn authorize_admin(caller: &Caller, branch: &str, all_branches: bool) -> zograph
         true => caller.authorize_all_branches(Right::Admin),
         false => caller.authorize_branch(Right::Admin, branch),
     }
+}
+
+/// Checks `right` on the job's branch, and returns the job's status.
+async fn authorize_job(
+    caller: &Caller,
+    right: Right,
+    job_id: &str,
+) -> zograph::Result<(Database, JobInfo)> {
+    // A malformed ID is refused by the lookup.
+    let branch = parse_job_branch(job_id).unwrap_or_else(|_| zograph::get_main_branch());
+    let database = caller.authorize_branch(right, &branch)?;
+    let job = database.get_job(job_id).await?;
+    if ADMIN_JOB_KINDS.contains(&job.kind.as_str()) && !caller.has_right(Right::Admin, &branch) {
+        caller.authorize_branch(Right::Admin, &branch)?;
+    }
+    Ok((database, job))
 }
 
 /// Opens a job with `start`, and runs it in the background.
@@ -109,19 +126,14 @@ async fn list_jobs(
 #[utoipa::path(get, path = "/v1/jobs/{job_id}", params(("job_id" = String, Path)),
     responses((status = 200, description = "The job", body = JobInfo)))]
 async fn get_job(caller: Caller, Path(job_id): Path<String>) -> JsonResult<JobInfo> {
-    let database = caller.authorize_branch(Right::Read, &parse_job_branch(&job_id)?)?;
-    Ok(Json(database.get_job(&job_id).await?))
+    Ok(Json(authorize_job(&caller, Right::Read, &job_id).await?.1))
 }
 
 /// Cancel a job unless it has ended. Afterwards it can publish nothing.
 #[utoipa::path(delete, path = "/v1/jobs/{job_id}", params(("job_id" = String, Path)),
     responses((status = 200, description = "The job's final status", body = JobInfo)))]
 async fn cancel_job(caller: Caller, Path(job_id): Path<String>) -> JsonResult<JobInfo> {
-    let branch = parse_job_branch(&job_id)?;
-    let database = caller.authorize_branch(Right::Write, &branch)?;
-    if ADMIN_JOB_KINDS.contains(&database.get_job(&job_id).await?.kind.as_str()) {
-        caller.authorize_branch(Right::Admin, &branch)?;
-    }
+    let (database, _) = authorize_job(&caller, Right::Write, &job_id).await?;
     Ok(Json(database.cancel_job(&job_id).await?))
 }
 

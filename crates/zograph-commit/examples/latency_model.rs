@@ -30,7 +30,8 @@ async fn report_latency(
     let cluster = Cluster::start(1, profile, PROCESS_COUNT, has_peers, options).await?;
     run_increments(&cluster, 0..PROCESS_COUNT, 100.0, 2000, 1000).await?;
     cluster.take_request_counts();
-    let mut outcomes = run_increments(&cluster, 0..PROCESS_COUNT, 100.0, COMMIT_COUNT, 1000).await?;
+    let mut outcomes =
+        run_increments(&cluster, 0..PROCESS_COUNT, 100.0, COMMIT_COUNT, 1000).await?;
     let latencies = [50.0, 99.0, 99.9].map(|percent| compute_percentile_ms(&mut outcomes, percent));
     let counts = cluster.take_request_counts();
     let requests = ["put", "get", "list"]

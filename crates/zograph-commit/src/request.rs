@@ -20,6 +20,7 @@ pub const MAX_WRITE_ID_BYTES: usize = 256;
 pub const MAX_RESULT_BYTES: usize = 1 << 20;
 
 const MAX_MESSAGE_BYTES: usize = 64 * 1024;
+const SMALL_PAYLOAD_BYTES: usize = 32 * 1024;
 const MAX_PAYLOAD_BYTES: usize = 64 << 20;
 
 /// Gives payloads their meaning. Every process that opens a store must use the same evaluator.
@@ -126,6 +127,11 @@ impl Request {
 
     pub(crate) fn get_payload_bytes(&self) -> usize {
         self.get_write().map_or(0, |write| write.payload.len())
+    }
+
+    /// Whether the payload is small enough to evaluate without delaying other requests.
+    pub(crate) fn is_small(&self) -> bool {
+        self.get_payload_bytes() <= SMALL_PAYLOAD_BYTES
     }
 
     /// Whether refusing the request under overload would waste a job's work or stall maintenance.

@@ -145,8 +145,10 @@ impl Inbox {
 
 async fn receive_submission(committer: Arc<Committer>, key: String) -> Event {
     let object = committer.branch.store().get(&key).await;
-    match object.and_then(|object| decode_object::<Attempt>(&key, &object.bytes)) {
-        Ok(attempt) => admit_submission(&committer, attempt),
+    match object.and_then(|object| decode_object::<Vec<Attempt>>(&key, &object.bytes)) {
+        Ok(attempts) => {
+            attempts.into_iter().for_each(|attempt| admit_submission(&committer, attempt))
+        }
         Err(error) if error.is_transient() => return Event::Received(key, false),
         Err(error) => tracing::debug!(%error, "cannot read a submitted request"),
     }
@@ -169,6 +171,7 @@ fn admit_submission(committer: &Arc<Committer>, attempt: Attempt) {
 
 fn echo_reply(committer: &Committer, id: AttemptId, reply: Reply) {
     if !committer.ledger.lock().is_backlogged {
-        let _ = committer.sequencer.send(Input::Echo(id, reply));
+        // If the queue is full, the submitter sends again.
+        let _ = committer.sequencer.try_send(Input::Echo(id, reply));
     }
 }

@@ -10,6 +10,7 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::queue_limit::QueueLimit;
 use crate::request::{Attempt, AttemptId, Reply, Request};
 use crate::{Error, ErrorCode};
 
@@ -38,7 +39,7 @@ pub(super) struct Ledger {
     pending: BTreeMap<AttemptId, Pending>,
     pending_bytes: usize,
     pending_by_author: HashMap<u64, usize>,
-    max_pending_count: usize,
+    pub(super) queue_limit: QueueLimit,
     /// Newest first.
     decisions: VecDeque<HashMap<AttemptId, Reply>>,
     generation: u64,
@@ -56,7 +57,7 @@ impl Ledger {
             pending: BTreeMap::new(),
             pending_bytes: 0,
             pending_by_author: HashMap::new(),
-            max_pending_count,
+            queue_limit: QueueLimit::new(max_pending_count),
             decisions: VecDeque::from([HashMap::new()]),
             generation: 0,
             generation_bytes: 0,
@@ -160,7 +161,7 @@ impl Ledger {
             return Some("the branch's checkpoints have fallen behind its commits");
         }
         let factor = if attempt.is_repeated || attempt.request.has_priority() { 2 } else { 1 };
-        let free_count = (self.max_pending_count * factor).saturating_sub(self.pending.len());
+        let free_count = (self.queue_limit.get_limit() * factor).saturating_sub(self.pending.len());
         if free_count == 0 || self.pending_bytes >= MAX_PENDING_BYTES * factor {
             return Some("the branch's commit queue is full");
         }

@@ -9,6 +9,7 @@
 
 mod checkpointer;
 mod decision;
+mod evaluation;
 mod inbox;
 mod intents;
 mod ledger;
@@ -16,6 +17,7 @@ mod maintenance;
 mod merger;
 mod operations;
 mod publisher;
+mod queue_limit;
 mod sequencer;
 
 use std::collections::VecDeque;
@@ -32,9 +34,10 @@ pub(crate) use operations::{MaintenanceOperation, RewriteWriter};
 use crate::format::{EncodedBatch, Epoch, StoredHead};
 use crate::request::{Attempt, AttemptId, Reply, Request};
 use crate::{Branch, Counter, Error, ErrorCode, PublishOptions, Receipt, Result, Snapshot};
+use evaluation::{Work, WorkQueue};
 use ledger::{Admission, Ledger};
 use publisher::Ending;
-use sequencer::{Input, Work};
+use sequencer::{Input, MAX_QUEUED_INPUTS};
 
 /// Durable batches are kept in memory for followers, up to these limits.
 const MAX_RECENT_BATCH_BYTES: usize = 32 << 20;
@@ -47,7 +50,8 @@ pub(crate) struct Committer {
     branch: Branch,
     epoch: Epoch,
     ledger: Mutex<Ledger>,
-    sequencer: mpsc::UnboundedSender<Input>,
+    work_queue: Mutex<WorkQueue>,
+    sequencer: mpsc::Sender<Input>,
     /// The state after every sequenced record, published or not; `None` while it loads.
     speculative: watch::Sender<Option<Snapshot>>,
     /// The state at the last seal, until the checkpointer takes it.
@@ -63,10 +67,11 @@ pub(crate) struct Committer {
 impl Committer {
     /// Starts the committer of the epoch that `stored` begins.
     pub(crate) fn start(branch: Branch, stored: Arc<StoredHead>) {
-        let (sequencer, inputs) = mpsc::unbounded_channel();
+        let (sequencer, inputs) = mpsc::channel(MAX_QUEUED_INPUTS);
         let committer = Arc::new(Self {
             epoch: stored.head.epoch,
             ledger: Mutex::new(Ledger::new(branch.0.context.options.max_pending_requests)),
+            work_queue: Mutex::default(),
             sequencer,
             speculative: watch::Sender::new(None),
             sealed: Mutex::default(),
@@ -82,7 +87,7 @@ impl Committer {
         branch.runtime().spawn(committer.run(stored, inputs)).detach();
     }
 
-    async fn run(self: Arc<Self>, stored: Arc<StoredHead>, inputs: mpsc::UnboundedReceiver<Input>) {
+    async fn run(self: Arc<Self>, stored: Arc<StoredHead>, inputs: mpsc::Receiver<Input>) {
         // Dropped on a panic too, so that no request waits for a committer that is gone.
         let mut guard = EndGuard { committer: self.clone(), ending: Ending::Abandoned };
         let runtime = self.branch.runtime();
@@ -181,10 +186,7 @@ impl Committer {
             Admission::New(_) => {
                 let work =
                     Work { id: attempt.id, request: attempt.request, is_submitted, round: 0 };
-                self.branch
-                    .runtime()
-                    .spawn(sequencer::evaluate_concurrently(self.clone(), work))
-                    .detach();
+                self.queue_work(work);
             }
             Admission::Settled(Reply::Expired) => self.branch.count(Counter::ExpiredAttempts),
             Admission::Settled(Reply::Decided(Err(error)))

@@ -224,9 +224,13 @@ impl Publisher {
         branch.0.context.counters.record_swap(head.state.version - previous.head.state.version);
         if let Some(last) = batches.last() {
             let snapshot = last.snapshot.clone();
-            self.committer.ledger.lock().is_backlogged = head.count_tail_intents()
-                > MAX_TAIL_INTENTS
+            let is_backlogged = head.count_tail_intents() > MAX_TAIL_INTENTS
                 || snapshot.layout.count_memtable_bytes() > MAX_MEMTABLE_BYTES;
+            let record_count = head.state.position - previous.head.state.position;
+            let mut ledger = self.committer.ledger.lock();
+            ledger.is_backlogged = is_backlogged;
+            ledger.queue_limit.record_swap(record_count, branch.store().get_median_put_latency());
+            drop(ledger);
             branch.0.view.adopt(self.committer.epoch, Published { head: stored.clone(), snapshot });
         }
         for batch in batches {

@@ -1,51 +1,32 @@
-//! Puts requests in a serial order.
-//!
-//! Requests are first evaluated concurrently, each on a recent snapshot, so that parsing and cold
-//! reads use all cores and delay no other request. The sequencer then checks that what a request
-//! read is unchanged, evaluates it again if not, and applies its record.
+//! Puts evaluated requests in a serial order: it checks that what a request read is unchanged,
+//! evaluates it again if not, and applies its record.
 
-use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
 use tokio::sync::mpsc;
-use tokio::time::timeout;
 
 use super::Committer;
-use super::decision::decide_request;
+use super::evaluation::{Evaluation, Work};
 use crate::branch::REQUEST_TIMEOUT;
-use crate::format::{Edit, LogState, Record, StoredHead};
-use crate::request::{AttemptId, Reply, Request};
-use crate::state::{Layout, ReadSet};
-use crate::{Counter, Error, ErrorCode, Receipt, Result, Snapshot, Transaction};
+use crate::format::{Edit, Record, StoredHead};
+use crate::request::{AttemptId, Reply};
+use crate::state::Layout;
+use crate::{Counter, Error, ErrorCode, Snapshot};
 
 /// The most inputs that are sequenced before their records are handed to the publisher.
 const MAX_GROUP_SIZE: usize = 128;
 
-/// A request up to this size is cheap enough to evaluate again on the sequencer itself.
+/// Evaluation waits while this many inputs are queued, so that few go stale in the queue.
+pub(super) const MAX_QUEUED_INPUTS: usize = 1024;
+
+/// A small request that read at most this many rows is evaluated again on the sequencer itself.
 const MAX_INLINE_ROWS: usize = 256;
-const MAX_INLINE_BYTES: usize = 32 * 1024;
 
 /// After this many invalid evaluations, the other requests wait for the next one.
 const MAX_OPTIMISTIC_ROUNDS: u32 = 3;
 const EXCLUSIVE_TIMEOUT: Duration = Duration::from_secs(2);
-
-/// An admitted attempt that has no record yet.
-pub(super) struct Work {
-    pub(super) id: AttemptId,
-    pub(super) request: Arc<Request>,
-    /// Whether the reply must travel through the log.
-    pub(super) is_submitted: bool,
-    pub(super) round: u32,
-}
-
-pub(super) struct Evaluation {
-    base: LogState,
-    outcome: Result<Receipt>,
-    record: Record,
-    reads: ReadSet,
-}
 
 #[expect(clippy::large_enum_variant, reason = "nearly every input is the large variant")]
 pub(super) enum Input {
@@ -72,7 +53,7 @@ struct Sequencer {
 pub(super) async fn run(
     committer: Arc<Committer>,
     stored: Arc<StoredHead>,
-    mut inputs: mpsc::UnboundedReceiver<Input>,
+    mut inputs: mpsc::Receiver<Input>,
     groups: mpsc::UnboundedSender<Group>,
 ) {
     let snapshot = match committer.branch.take_state(stored).await {
@@ -103,52 +84,6 @@ pub(super) async fn run(
         }
         sequencer.flush_group();
     }
-}
-
-pub(super) async fn evaluate_concurrently(committer: Arc<Committer>, work: Work) {
-    let mut snapshot = committer.speculative.borrow().clone();
-    if snapshot.is_none() {
-        let mut speculative = committer.speculative.subscribe();
-        snapshot = tokio::select! {
-            biased;
-            loaded = speculative.wait_for(Option::is_some) => loaded.ok().and_then(|loaded| loaded.clone()),
-            () = committer.wait_for_end() => None,
-        };
-    }
-    if let Some(snapshot) = snapshot {
-        let evaluation =
-            evaluate(committer.clone(), work.request.clone(), snapshot, REQUEST_TIMEOUT).await;
-        let _ = committer.sequencer.send(Input::Evaluated(work, evaluation));
-    }
-}
-
-async fn evaluate(
-    committer: Arc<Committer>,
-    request: Arc<Request>,
-    snapshot: Snapshot,
-    time_limit: Duration,
-) -> Evaluation {
-    let base = snapshot.state.clone();
-    let mut transaction = Transaction::new(snapshot);
-    let decision = AssertUnwindSafe(decide_request(&committer.branch, &request, &mut transaction));
-    let outcome = match timeout(time_limit, decision.catch_unwind()).await {
-        Ok(Ok(outcome)) => outcome,
-        Ok(Err(_)) => Err(Error::new(ErrorCode::Damaged, "the evaluation of the request panicked")),
-        Err(_) => {
-            let message =
-                format!("the request was not evaluated within {} s", time_limit.as_secs());
-            Err(Error::new(ErrorCode::Unavailable, message))
-        }
-    };
-    if let Err(error) = &outcome {
-        transaction.discard_effects();
-        if error.code == ErrorCode::Damaged {
-            // The collector may have deleted a file that only this older snapshot refers to.
-            transaction.watch_position();
-        }
-    }
-    let (record, reads) = transaction.finish();
-    Evaluation { base, outcome, record, reads }
 }
 
 impl Sequencer {
@@ -186,24 +121,19 @@ impl Sequencer {
         work: Work,
         previous: &Evaluation,
     ) -> Option<(Work, Evaluation)> {
-        let committer = self.committer.clone();
-        let (request, snapshot) = (work.request.clone(), self.group.snapshot.clone());
+        let snapshot = self.group.snapshot.clone();
         if work.round >= MAX_OPTIMISTIC_ROUNDS {
-            committer.branch.count(Counter::ExclusiveEvaluations);
+            self.committer.branch.count(Counter::ExclusiveEvaluations);
             self.flush_group();
-            return Some((work, evaluate(committer, request, snapshot, EXCLUSIVE_TIMEOUT).await));
+            let evaluation = self.committer.evaluate(&work, snapshot, EXCLUSIVE_TIMEOUT).await;
+            return Some((work, evaluation));
         }
-        let is_cheap = previous.reads.row_count <= MAX_INLINE_ROWS
-            && request.get_payload_bytes() <= MAX_INLINE_BYTES;
-        let mut evaluation =
-            Box::pin(evaluate(committer.clone(), request, snapshot, REQUEST_TIMEOUT));
+        let mut evaluation = self.committer.evaluate(&work, snapshot, REQUEST_TIMEOUT);
+        let is_cheap = previous.reads.row_count <= MAX_INLINE_ROWS && work.request.is_small();
         if is_cheap && let Some(evaluation) = (&mut evaluation).now_or_never() {
             return Some((work, evaluation));
         }
-        let runtime = committer.branch.runtime().clone();
-        let remainder =
-            async move { drop(committer.sequencer.send(Input::Evaluated(work, evaluation.await))) };
-        runtime.spawn(remainder).detach();
+        self.committer.park_evaluation(work, evaluation);
         None
     }
 

@@ -11,7 +11,8 @@ use zograph_table::TreeId;
 use super::{
     Batch, Edit, IntentIndex, IntentRef, LogState, MAX_TREE_COUNT, Record, is_system_tree,
 };
-use crate::request::{AttemptId, Receipt, Reply};
+use crate::ErrorCode;
+use crate::request::{Receipt, Reply};
 
 /// The limits on trees, jobs, replies and intents together keep a head below this size.
 pub const MAX_HEAD_BYTES: usize = 64 * 1024;
@@ -59,6 +60,8 @@ pub(crate) enum ShortReply {
     Committed { version: u64 },
     /// The reply is in the record at this position.
     InRecord { position: u64 },
+    /// Common under overload, when a get per reply would add to it.
+    Throttled,
 }
 
 /// The contents of a head object. No two are equal, because `sequence` and `epoch` never repeat.
@@ -128,8 +131,9 @@ impl Head {
         self.intents.count_after(self.state.control.get_checkpoint_position())
     }
 
-    pub(crate) fn find_reply(&self, attempt: AttemptId) -> Option<ShortReply> {
-        self.replies.iter().rev().find(|entry| entry.1 == attempt.get_tag()).map(|entry| entry.2)
+    /// The replies with the tags of their attempts.
+    pub(crate) fn list_replies(&self) -> impl Iterator<Item = (u64, ShortReply)> {
+        self.replies.iter().map(|&(_, tag, reply)| (tag, reply))
     }
 
     /// Publishes `intent`, whose `batches` must include the record after this head's position.
@@ -181,6 +185,9 @@ impl Head {
                     if result.is_empty() =>
                 {
                     ShortReply::Committed { version: *version }
+                }
+                Reply::Decided(Err(error)) if error.code == ErrorCode::Throttled => {
+                    ShortReply::Throttled
                 }
                 _ => ShortReply::InRecord { position },
             };

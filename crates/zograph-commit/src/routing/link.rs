@@ -1,10 +1,12 @@
 //! What this process has learned about its network route to the current committer.
 
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use tokio::time::Instant;
 
+use super::watcher::Watcher;
 use crate::format::{Epoch, Head, Role};
 use crate::peer::PeerResponse;
 use crate::{Branch, TransportError};
@@ -24,6 +26,7 @@ struct LinkState {
     last_ping: Option<Instant>,
     /// The committer advanced the head although its address refuses connections.
     has_outlived_refusal: bool,
+    watcher: Weak<Watcher>,
 }
 
 #[derive(Default)]
@@ -63,6 +66,11 @@ impl Link {
         self.lock_epoch(head.epoch).map_or(generation, |state| state.generation.max(generation))
     }
 
+    /// The number of this process's requests whose replies are late.
+    pub(super) fn count_late_requests(&self) -> usize {
+        self.0.lock().watcher.strong_count()
+    }
+
     pub(super) fn is_unreachable(&self, epoch: Epoch) -> bool {
         let silent_since = self.lock_epoch(epoch).and_then(|state| state.silent_since);
         silent_since.is_some_and(|start| start.elapsed() > UNREACHABLE_SILENCE)
@@ -90,6 +98,15 @@ impl Link {
 }
 
 impl Branch {
+    /// The watcher of the epoch of `head`, started if necessary; `None` if a later epoch is known.
+    pub(super) fn join_watcher(&self, head: &Head) -> Option<Arc<Watcher>> {
+        let mut state = self.0.link.lock_epoch(head.epoch)?;
+        let watcher =
+            state.watcher.upgrade().unwrap_or_else(|| Arc::new(Watcher::start(self, head)));
+        state.watcher = Arc::downgrade(&watcher);
+        Some(watcher)
+    }
+
     /// Whether a read should go through the committer that `head` names, which is another process.
     pub(crate) fn can_call_committer(&self, head: &Head) -> bool {
         let options = &self.0.context.options;

@@ -2,9 +2,11 @@
 
 mod delivery;
 mod link;
+mod outbox;
 mod role;
 mod shedder;
 mod takeover;
+mod watcher;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -40,8 +42,11 @@ impl Branch {
     /// Returns the outcome of `request`, a definite refusal, or `OutcomeUnknown`.
     pub(crate) async fn submit(&self, request: Request) -> Result<Receipt> {
         let request = Arc::new(request);
-        let permit =
-            self.0.shedder.admit(&request).inspect_err(|_| self.count(Counter::Throttled))?;
+        let permit = self
+            .0
+            .shedder
+            .admit(&request, self.0.link.count_late_requests())
+            .inspect_err(|_| self.count(Counter::Throttled))?;
         let mut may_have_effect = false;
         let mut last_error = None;
         let attempts = self.repeat_attempts(&request, &mut may_have_effect, &mut last_error);

@@ -1,4 +1,4 @@
-//! Refuses writes locally while the committer is throttling, so that overload costs it no CPU.
+//! Refuses writes locally while the committer is throttling or late, so that overload costs it no CPU.
 
 use std::time::Duration;
 
@@ -14,6 +14,9 @@ const WINDOW_COUNT: usize = 32;
 
 /// How long one throttled reply limits a window. The next requests then probe the committer.
 const LIMIT_DURATION: Duration = Duration::from_millis(100);
+
+/// A committer that has stalled or failed cannot throttle, so this bounds what piles up for it.
+const MAX_LATE_REQUESTS: usize = 4096;
 
 #[derive(Clone, Copy, Default)]
 struct Window {
@@ -32,12 +35,14 @@ pub(super) struct Permit<'a> {
 }
 
 impl Shedder {
-    pub(super) fn admit(&self, request: &Request) -> Result<Permit<'_>> {
+    pub(super) fn admit(&self, request: &Request, late_count: usize) -> Result<Permit<'_>> {
         let author = request.get_write().and_then(|write| write.author.as_deref());
         let index = xxh3_64(author.unwrap_or_default().as_bytes()) as usize % WINDOW_COUNT;
         let window = &mut self.0.lock()[index];
         let is_full = |(limit, end)| window.in_flight >= limit && Instant::now() < end;
-        if window.limit.is_some_and(is_full) && !request.has_priority() {
+        if (window.limit.is_some_and(is_full) || late_count >= MAX_LATE_REQUESTS)
+            && !request.has_priority()
+        {
             return Err(Error::new(ErrorCode::Throttled, "the branch's commit queue is full"));
         }
         window.in_flight += 1;

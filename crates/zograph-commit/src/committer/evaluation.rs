@@ -1,0 +1,165 @@
+//! Evaluates requests concurrently, each on a recent snapshot, so that parsing and cold reads use
+//! all cores and delay no other request.
+
+use std::collections::VecDeque;
+use std::panic::AssertUnwindSafe;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use tokio::time::timeout;
+
+use super::Committer;
+use super::decision::decide_request;
+use super::sequencer::Input;
+use crate::branch::REQUEST_TIMEOUT;
+use crate::format::{LogState, Record};
+use crate::request::{AttemptId, Request};
+use crate::state::ReadSet;
+use crate::{Error, ErrorCode, Receipt, Result, Snapshot, Transaction};
+
+/// With a task per request, a burst would queue thousands of tasks ahead of every step of a swap,
+/// and waiting processes would take the stalled head for a failed committer.
+const MAX_WORKER_COUNT: usize = 16;
+
+/// A further worker starts when this many requests per worker are queued.
+const QUEUE_LENGTH_PER_WORKER: usize = 2;
+
+const REQUESTS_PER_YIELD: usize = 8;
+
+/// An admitted attempt that has no record yet.
+pub(super) struct Work {
+    pub(super) id: AttemptId,
+    pub(super) request: Arc<Request>,
+    /// Whether the reply must travel through the log.
+    pub(super) is_submitted: bool,
+    /// The number of evaluations that were invalidated.
+    pub(super) round: u32,
+}
+
+pub(super) struct Evaluation {
+    pub(super) base: LogState,
+    pub(super) outcome: Result<Receipt>,
+    pub(super) record: Record,
+    pub(super) reads: ReadSet,
+}
+
+#[derive(Default)]
+pub(super) struct WorkQueue {
+    works: VecDeque<Work>,
+    worker_count: usize,
+}
+
+impl Committer {
+    pub(super) fn queue_work(self: &Arc<Self>, work: Work) {
+        // A large request keeps its worker busy, so the next one must not queue behind it.
+        if !work.request.is_small() {
+            return self.branch.runtime().spawn(self.clone().evaluate_alone(work)).detach();
+        }
+        let mut queue = self.work_queue.lock();
+        queue.works.push_back(work);
+        if queue.worker_count < MAX_WORKER_COUNT
+            && queue.works.len() > queue.worker_count * QUEUE_LENGTH_PER_WORKER
+        {
+            queue.worker_count += 1;
+            drop(queue);
+            self.branch.runtime().spawn(self.clone().run_worker()).detach();
+        }
+    }
+
+    /// Lets an evaluation that waits, for example for a cold block, finish in a task of its own.
+    pub(super) fn park_evaluation(
+        self: &Arc<Self>,
+        work: Work,
+        evaluation: BoxFuture<'static, Evaluation>,
+    ) {
+        let sequencer = self.sequencer.clone();
+        let remainder =
+            async move { drop(sequencer.send(Input::Evaluated(work, evaluation.await)).await) };
+        self.branch.runtime().spawn(remainder).detach();
+    }
+
+    pub(super) fn evaluate(
+        self: &Arc<Self>,
+        work: &Work,
+        snapshot: Snapshot,
+        time_limit: Duration,
+    ) -> BoxFuture<'static, Evaluation> {
+        Box::pin(evaluate_request(self.clone(), work.request.clone(), snapshot, time_limit))
+    }
+
+    async fn evaluate_alone(self: Arc<Self>, work: Work) {
+        if let Some(snapshot) = self.wait_for_snapshot().await {
+            let evaluation = self.evaluate(&work, snapshot, REQUEST_TIMEOUT).await;
+            let _ = self.sequencer.send(Input::Evaluated(work, evaluation)).await;
+        }
+    }
+
+    async fn run_worker(self: Arc<Self>) {
+        for request_count in 1.. {
+            // Waiting for the sequencer first keeps the snapshot recent when that is the bottleneck.
+            let Ok(permit) = self.sequencer.reserve().await else { return };
+            let Some(snapshot) = self.wait_for_snapshot().await else { return };
+            let Some(work) = self.take_work() else { return };
+            let mut evaluation = self.evaluate(&work, snapshot, REQUEST_TIMEOUT);
+            match (&mut evaluation).now_or_never() {
+                Some(evaluation) => permit.send(Input::Evaluated(work, evaluation)),
+                None => self.park_evaluation(work, evaluation),
+            }
+            if request_count % REQUESTS_PER_YIELD == 0 {
+                tokio::task::yield_now().await;
+            }
+        }
+    }
+
+    /// The worker must end if there is none.
+    fn take_work(&self) -> Option<Work> {
+        let mut queue = self.work_queue.lock();
+        let work = queue.works.pop_front();
+        queue.worker_count -= usize::from(work.is_none());
+        work
+    }
+
+    /// The speculative state, or `None` if the epoch ends before it is loaded.
+    async fn wait_for_snapshot(&self) -> Option<Snapshot> {
+        if let Some(snapshot) = &*self.speculative.borrow() {
+            return Some(snapshot.clone());
+        }
+        let mut speculative = self.speculative.subscribe();
+        tokio::select! {
+            biased;
+            loaded = speculative.wait_for(Option::is_some) => loaded.ok()?.clone(),
+            () = self.wait_for_end() => None,
+        }
+    }
+}
+
+async fn evaluate_request(
+    committer: Arc<Committer>,
+    request: Arc<Request>,
+    snapshot: Snapshot,
+    time_limit: Duration,
+) -> Evaluation {
+    let base = snapshot.state.clone();
+    let mut transaction = Transaction::new(snapshot);
+    let decision = AssertUnwindSafe(decide_request(&committer.branch, &request, &mut transaction));
+    let outcome = match timeout(time_limit, decision.catch_unwind()).await {
+        Ok(Ok(outcome)) => outcome,
+        Ok(Err(_)) => Err(Error::new(ErrorCode::Damaged, "the evaluation of the request panicked")),
+        Err(_) => {
+            let message =
+                format!("the request was not evaluated within {} s", time_limit.as_secs());
+            Err(Error::new(ErrorCode::Unavailable, message))
+        }
+    };
+    if let Err(error) = &outcome {
+        transaction.discard_effects();
+        if error.code == ErrorCode::Damaged {
+            // The collector may have deleted a file that only this older snapshot refers to.
+            transaction.watch_position();
+        }
+    }
+    let (record, reads) = transaction.finish();
+    Evaluation { base, outcome, record, reads }
+}

@@ -1,0 +1,184 @@
+//! Submits attempts through the store, many per object, and finds their replies in the head.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, oneshot};
+use tokio::time::{Instant, sleep, sleep_until};
+use zograph_store::encode_object;
+
+use crate::format::{Epoch, Head, ShortReply, StoredHead};
+use crate::request::{Attempt, Reply};
+use crate::{Branch, Counter, Error, ErrorCode, Receipt, Result};
+
+const MAX_ATTEMPTS_PER_OBJECT: usize = 256;
+const MAX_OBJECT_BYTES: usize = 1 << 20;
+
+/// An attempt without a reply is submitted again, in case the head has dropped the reply.
+const FIRST_RESEND_DELAY: Duration = Duration::from_secs(2);
+
+/// The committer acknowledges a submission by deleting it.
+const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(5);
+
+const MAX_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+struct Entry {
+    attempt: Attempt,
+    queued_at: Instant,
+    put_at: Instant,
+    resend_delay: Duration,
+    sender: oneshot::Sender<(Arc<StoredHead>, ShortReply)>,
+}
+
+#[derive(Default)]
+pub(super) struct Outbox {
+    /// By the attempt's tag.
+    entries: Mutex<BTreeMap<u64, Entry>>,
+    put_wakeup: Notify,
+    poll_wakeup: Notify,
+    is_ignored: AtomicBool,
+}
+
+impl Outbox {
+    /// Whether the committer has left a submission unread for a long time.
+    pub(super) fn is_ignored(&self) -> bool {
+        self.is_ignored.load(Ordering::Relaxed)
+    }
+
+    /// Returns the reply to `attempt`. It needs [`run`](Self::run) to be running.
+    pub(super) async fn submit(&self, branch: &Branch, attempt: &Attempt) -> Reply {
+        loop {
+            let (sender, receiver) = oneshot::channel();
+            let now = Instant::now();
+            let entry = Entry {
+                attempt: attempt.clone(),
+                queued_at: now,
+                put_at: now,
+                resend_delay: FIRST_RESEND_DELAY,
+                sender,
+            };
+            self.entries.lock().insert(attempt.id.get_tag(), entry);
+            self.put_wakeup.notify_one();
+            self.poll_wakeup.notify_one();
+            if let Ok((stored, reply)) = receiver.await
+                && let Ok(Some(reply)) = expand_reply(branch, &stored.head, attempt, reply).await
+            {
+                return reply;
+            }
+        }
+    }
+
+    /// Never returns.
+    pub(super) async fn run(&self, branch: &Branch, epoch: Epoch) {
+        futures::join!(self.put_attempts(branch, epoch), self.poll_replies(branch));
+    }
+
+    async fn put_attempts(&self, branch: &Branch, epoch: Epoch) {
+        let prefix = branch.name().format_inbox_prefix(epoch);
+        let mut puts = FuturesUnordered::new();
+        let mut next_put_at = Instant::now();
+        loop {
+            let now = Instant::now();
+            let attempts =
+                if now >= next_put_at { self.take_due_attempts(now) } else { Vec::new() };
+            if !attempts.is_empty() {
+                branch.0.context.counters.add(Counter::SubmittedRequests, attempts.len() as u64);
+                let key = format!("{prefix}{:016x}", branch.runtime().generate_u64());
+                puts.push(self.put_object(branch, key, attempts));
+                next_put_at = now + branch.store().get_median_put_latency() * 2 / 5;
+            }
+            let is_spacing = now < next_put_at;
+            tokio::select! {
+                biased;
+                Some(()) = puts.next() => {}
+                () = self.put_wakeup.notified(), if !is_spacing => {}
+                () = sleep_until(if is_spacing { next_put_at } else { now + MAX_POLL_INTERVAL }) => {}
+            }
+        }
+    }
+
+    fn take_due_attempts(&self, now: Instant) -> Vec<Attempt> {
+        let mut entries = self.entries.lock();
+        entries.retain(|_, entry| !entry.sender.is_closed());
+        let (mut attempts, mut byte_count) = (Vec::new(), 0);
+        for entry in entries.values_mut().filter(|entry| entry.put_at <= now) {
+            entry.put_at = now + entry.resend_delay;
+            entry.resend_delay *= 2;
+            byte_count += entry.attempt.request.get_payload_bytes();
+            attempts.push(entry.attempt.clone());
+            if attempts.len() == MAX_ATTEMPTS_PER_OBJECT || byte_count >= MAX_OBJECT_BYTES {
+                break;
+            }
+        }
+        attempts
+    }
+
+    async fn put_object(&self, branch: &Branch, key: String, attempts: Vec<Attempt>) {
+        let body = encode_object(&attempts);
+        drop(attempts);
+        if branch.store().put_immutable(&key, body).await.is_ok() {
+            sleep(ACKNOWLEDGEMENT_TIMEOUT).await;
+            // A put that lands late can leave an object behind although everything is answered.
+            let is_overdue = |entry: &Entry| entry.queued_at.elapsed() >= ACKNOWLEDGEMENT_TIMEOUT;
+            let is_waiting = self.entries.lock().values().any(is_overdue);
+            let is_ignored = is_waiting && branch.store().get_once(&key).await.is_ok();
+            self.is_ignored.store(is_ignored, Ordering::Relaxed);
+        }
+    }
+
+    async fn poll_replies(&self, branch: &Branch) {
+        let mut last_sequence = 0;
+        loop {
+            let Some(queued_at) = self.entries.lock().values().map(|entry| entry.queued_at).min()
+            else {
+                self.poll_wakeup.notified().await;
+                continue;
+            };
+            // A reply needs the submission, a listing, a get, an intent and a swap in sequence.
+            sleep_until(queued_at + branch.store().get_median_put_latency() * 7 / 2).await;
+            // Poll less often the longer the wait: hundreds of processes may be waiting.
+            let interval =
+                (queued_at.elapsed() / 16).clamp(Duration::from_millis(1), MAX_POLL_INTERVAL);
+            if let Ok(Some(stored)) = branch.read_recent_head(interval).await
+                && std::mem::replace(&mut last_sequence, stored.head.sequence) != last_sequence
+            {
+                let mut entries = self.entries.lock();
+                for (tag, reply) in stored.head.list_replies() {
+                    if let Some(entry) = entries.remove(&tag) {
+                        let _ = entry.sender.send((stored.clone(), reply));
+                    }
+                }
+            }
+            sleep(interval).await;
+        }
+    }
+}
+
+async fn expand_reply(
+    branch: &Branch,
+    head: &Head,
+    attempt: &Attempt,
+    reply: ShortReply,
+) -> Result<Option<Reply>> {
+    Ok(match reply {
+        ShortReply::Committed { version } => {
+            Some(Reply::Decided(Ok(Receipt { version, ..Receipt::default() })))
+        }
+        ShortReply::Throttled => Some(Reply::Decided(Err(Error::new(
+            ErrorCode::Throttled,
+            "the branch's committer is overloaded",
+        )))),
+        ShortReply::InRecord { position } => {
+            let batches =
+                branch.read_batches(&head.intents, position.saturating_sub(1), position).await?;
+            let records = batches.into_iter().flat_map(|batch| batch.records);
+            let mut replies = records.filter_map(|record| record.reply);
+            replies.find(|(id, _)| *id == attempt.id).map(|(_, reply)| reply)
+        }
+    })
+}

@@ -16,6 +16,10 @@ use super::error::ApiError;
 /// Larger bodies are parsed on a blocking thread, since 1 MiB takes several milliseconds.
 const MAX_INLINE_PARSE_BYTES: usize = 128 << 10;
 
+/// A parsed value takes this much memory, and as few as 2 bytes of the body.
+const PARSED_VALUE_BYTES: usize = 32;
+const MAX_JSON_VALUE_COUNT: usize = 2_000_000;
+
 /// A JSON request or response body. The request's `Content-Type` is not checked.
 pub(crate) struct Json<T>(pub(crate) T);
 
@@ -70,6 +74,34 @@ fn parse_json<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
     })
 }
 
+/// Counts the values in `json`. An empty array or object counts twice.
+fn count_json_values(json: &[u8]) -> usize {
+    let (mut count, mut is_in_string, mut bytes) = (1, false, json.iter());
+    while let Some(byte) = bytes.next() {
+        match byte {
+            b'"' => is_in_string = !is_in_string,
+            b'\\' => drop(bytes.next()),
+            b',' | b'[' | b'{' if !is_in_string => count += 1,
+            _ => {}
+        }
+    }
+    count
+}
+
+/// Parses a body whose parsed form may be much larger than its text, after reserving that memory.
+fn parse_large_json<T: DeserializeOwned>(caller: &Caller, bytes: &[u8]) -> Result<T> {
+    let value_count = count_json_values(bytes);
+    if value_count > MAX_JSON_VALUE_COUNT {
+        let message =
+            format!("the body has {value_count} JSON values; the limit is {MAX_JSON_VALUE_COUNT}");
+        return Err(Error::new(ErrorCode::LimitExceeded, message));
+    }
+    // More than one client's share would be throttled forever.
+    let max_share = caller.get_state().limits.max_buffered_bytes / 2;
+    caller.reserve_body_bytes(max_share.min(value_count * PARSED_VALUE_BYTES))?;
+    parse_json(bytes)
+}
+
 impl<S: Sync, T: DeserializeOwned + Send + 'static> FromRequest<S> for Json<T> {
     type Rejection = ApiError;
 
@@ -84,8 +116,9 @@ impl<S: Sync, T: DeserializeOwned + Send + 'static> FromRequest<S> for Json<T> {
         if bytes.len() <= MAX_INLINE_PARSE_BYTES {
             return Ok(Self(parse_json(&bytes)?));
         }
-        let runtime = caller.get_state().database.store().runtime();
-        Ok(Self(runtime.run_blocking(move || parse_json(&bytes)).await?))
+        let runtime = caller.get_state().database.store().runtime().clone();
+        // The closure owns `caller`, so the reservation lasts even if the client disconnects.
+        Ok(Self(runtime.run_blocking(move || parse_large_json(&caller, &bytes)).await?))
     }
 }
 

@@ -39,7 +39,7 @@ struct StartedLoad {
 
 /// Store one part of a file, of at most 4 MiB, for a later load.
 #[utoipa::path(post, path = "/v1/uploads", params(UploadId),
-    request_body(content = String, content_type = "application/octet-stream"),
+    request_body(content = Option<String>, content_type = "application/octet-stream"),
     responses((status = 200, description = "The part is durable", body = UploadedPart)))]
 async fn upload_part(
     caller: Caller,

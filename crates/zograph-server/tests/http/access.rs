@@ -116,6 +116,18 @@ async fn rights_are_checked_and_the_author_is_recorded() {
 }
 
 #[tokio::test]
+async fn log_does_not_continue_into_an_unreadable_ancestor() {
+    let (open, server) = start_open_and_protected_servers().await;
+    open.post_json("/v1/branches", json!({"branch": "fork"})).await.into_success();
+    let token = create_token(&open, "agent", json!({"read": ["fork"]})).await;
+    let read_log = async |path| {
+        send_request(server.build_request(Method::GET, path).bearer_auth(&token)).await
+    };
+    read_log("/v1/log?branch=fork").await.into_success();
+    read_log("/v1/log?branch=fork&ancestors=true").await.assert_error(403, "forbidden", "main");
+}
+
+#[tokio::test]
 async fn revocation_reaches_another_server_and_secrets_are_not_stored() {
     let (open, server) = start_open_and_protected_servers().await;
     let token = create_token(&open, "reader", json!({"read": ["*"]})).await;

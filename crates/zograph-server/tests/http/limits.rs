@@ -33,6 +33,19 @@ async fn oversized_body_is_refused_with_or_without_a_declared_length() {
 }
 
 #[tokio::test]
+async fn too_many_json_values_are_refused_but_punctuation_in_strings_does_not_count() {
+    let server = TestServer::start().await;
+    let build_get =
+        |key| json!({"requests": [{"op": "get", "table": "Absent", "key": {"a": key}}]});
+    let reply = server.post_json("/v1/read", build_get(json!(vec![0; 2_000_000]))).await;
+    reply.assert_error(413, "limit_exceeded", "2000007 JSON values");
+    let reply = server
+        .post_json("/v1/read", build_get(json!("\"".to_owned() + &"[,".repeat(2_000_000))))
+        .await;
+    assert!(reply.body["error"]["message"].as_str().unwrap().contains("Absent"), "{reply:?}");
+}
+
+#[tokio::test]
 async fn client_at_its_share_is_throttled_while_another_is_served() {
     for (stalled_count, body_bytes, resource) in [(4, 1, "4 requests"), (1, 500, "500 body bytes")]
     {

@@ -387,6 +387,7 @@ pub struct ChangesRequest {
     pub limit: Option<usize>,
     /// Waits up to this many seconds, at most 20, if there is no new commit.
     #[serde(default)]
+    #[param(format = "uint64")]
     pub wait_s: u64,
 }
 

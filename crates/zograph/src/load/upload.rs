@@ -163,6 +163,7 @@ impl UploadedLoadRequest {
 impl Database {
     /// Stores one part, of at most [`PART_BYTES`], of an input of the load `upload`.
     pub async fn upload_part(&self, upload: &UploadId, content: Bytes) -> Result<UploadedPart> {
+        zograph_commit::BranchName::new(&upload.branch)?;
         if content.len() > PART_BYTES {
             let message =
                 format!("the part has {} bytes; the limit is {PART_BYTES}", content.len());

@@ -85,7 +85,9 @@ async fn token_without_grants_is_forbidden_on_every_endpoint() {
             allowed.extend((status != 403).then(|| format!("{method} {path} {status}")));
         }
     }
-    assert_eq!(allowed, ["get /metrics 200", "get /readyz 200"]);
+    assert_eq!(allowed, ["get /metrics 200", "get /readyz 200", "get /v1/branches 200"]);
+    let request = server.build_request(Method::GET, "/v1/branches").bearer_auth(&token);
+    assert_eq!(send_request(request).await.into_success()["branches"], json!([]));
 }
 
 #[tokio::test]

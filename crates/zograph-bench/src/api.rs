@@ -105,7 +105,7 @@ pub(crate) struct Receipt {
 }
 
 /// One commit of a branch's log.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct LogEntry {
     pub version: u64,
     pub write_id: String,

@@ -172,6 +172,7 @@ impl Client {
         let branch = format!("{}{}", self.recorder.write_id_prefix, self.name);
         if self.is_fork_live {
             self.is_fork_live = !self.write_branch(&branch, Effect::Delete).await?;
+            self.recorder.record_log(&branch).await.ok()?;
             self.read_random(&branch, None, false).await;
             return Some(());
         }

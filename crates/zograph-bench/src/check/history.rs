@@ -14,7 +14,7 @@ pub(super) struct History {
     /// How long a superseded version stays readable, if that is shorter than the run.
     pub retention_s: Option<u64>,
     pub events: Vec<Event>,
-    /// The log of each branch name, oldest first, read after the last event.
+    /// The log of each branch name, oldest first and across deletions.
     pub logs: BTreeMap<String, Vec<LogEntry>>,
 }
 
@@ -132,7 +132,7 @@ impl Event {
 
     /// Returns the event as JSON, shortened for a message.
     pub(super) fn describe(&self) -> String {
-        serde_json::to_string(self).unwrap_or_default().chars().take(2000).collect()
+        serde_json::to_string(self).unwrap_or_default().chars().take(1000).collect()
     }
 
     /// Names the kind of operation and of answer, for coverage counts.

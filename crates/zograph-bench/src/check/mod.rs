@@ -163,6 +163,7 @@ impl HistoryChecker {
             tables: Tables::new(&run_id),
             write_id_prefix: format!("check-{run_id}-"),
             events: Default::default(),
+            logs: Default::default(),
             first_version: Default::default(),
             observed_version: Default::default(),
             start: Instant::now(),
@@ -262,15 +263,15 @@ impl HistoryChecker {
             stream::iter(requests).map(read_until_final).buffer_unordered(16).collect().await;
         report.violations.extend(failures.into_iter().flatten());
 
-        let mut history = History {
+        for branch in branches {
+            recorder.record_log(&branch).await?;
+        }
+        let history = History {
             write_id_prefix: recorder.write_id_prefix.clone(),
             retention_s: self.retention_s,
             events: std::mem::take(&mut *recorder.events.lock()),
-            logs: BTreeMap::new(),
+            logs: std::mem::take(&mut *recorder.logs.lock()),
         };
-        for branch in branches {
-            history.logs.insert(branch.clone(), recorder.api.read_log(&branch).await?);
-        }
         if recorder.api.cluster.owns_servers() {
             report.violations.extend(find_late_answers(&history.events, faults, recorder.start));
         }

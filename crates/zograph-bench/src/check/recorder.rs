@@ -13,7 +13,7 @@ use serde_json::{Value, json};
 use super::history::{Answer, Event, Operation};
 use super::payloads::Tables;
 use super::state::{get_text, list_items};
-use crate::api::Api;
+use crate::api::{Api, LogEntry};
 use crate::http::{PROXY_TIMEOUT, RequestError, encode_body};
 
 /// How an operation reaches the product.
@@ -52,6 +52,7 @@ pub(super) struct Recorder {
     pub tables: Tables,
     pub write_id_prefix: String,
     pub events: Mutex<Vec<Event>>,
+    pub logs: Mutex<BTreeMap<String, Vec<LogEntry>>>,
     /// The version of `main` that created the tables, and the highest that was observed.
     pub first_version: AtomicU64,
     pub observed_version: AtomicU64,
@@ -86,6 +87,21 @@ impl Recorder {
 
     pub(super) fn choose_server(&self) -> usize {
         rand::random_range(0..self.api.cluster.get_server_count())
+    }
+
+    /// Records the log of `branch`. A log ends at the branch's creation, so it must also be
+    /// recorded between a deletion and the next creation.
+    pub(super) async fn record_log(&self, branch: &str) -> Result<()> {
+        let entries = self.api.read_log(branch).await?;
+        let mut logs = self.logs.lock();
+        let log = logs.entry(branch.to_owned()).or_default();
+        // An entry that differs from its earlier reading stays, and fails the check of the order.
+        let first_index =
+            entries.first().map_or(0, |entry| entry.version.saturating_sub(1) as usize);
+        let known_count =
+            log.iter().skip(first_index).zip(&entries).take_while(|(a, b)| a == b).count();
+        log.extend(entries.into_iter().skip(known_count));
+        Ok(())
     }
 
     /// Sends `request` once to a random server, behind a proxy's timeout.

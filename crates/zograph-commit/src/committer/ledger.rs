@@ -15,7 +15,8 @@ use crate::request::{Attempt, AttemptId, Reply, Request};
 use crate::{Error, ErrorCode};
 
 const GENERATION_COUNT: usize = 4;
-const GENERATION_BYTES: usize = 6 << 20;
+/// A generation holds this much per slot of the queue: 6 MiB by default.
+const GENERATION_BYTES_PER_SLOT: usize = 256;
 const DECISION_BYTES: usize = 112;
 
 const MAX_PENDING_BYTES: usize = 192 << 20;
@@ -173,7 +174,8 @@ impl Ledger {
     }
 
     fn remember(&mut self, id: AttemptId, reply: Reply) {
-        if self.generation_bytes >= GENERATION_BYTES {
+        if self.generation_bytes >= self.max_pending_count.saturating_mul(GENERATION_BYTES_PER_SLOT)
+        {
             self.generation += 1;
             self.generation_bytes = 0;
             let mut replies = match self.decisions.len() {

@@ -175,8 +175,7 @@ impl Branch {
             let first_number = head.next_intent_number + window * PROBE_WINDOW;
             let probes = (first_number..first_number + PROBE_WINDOW).map(|number| async move {
                 let key = self.name().format_intent_key(head.epoch, number);
-                let object =
-                    timeout(probe_timeout, self.store().get_once(&key)).await.ok()?.ok()?;
+                let object = timeout(probe_timeout, self.store().get(&key)).await.ok()?.ok()?;
                 let intent: Intent = decode_object(&key, &object.bytes).ok()?;
                 ((intent.epoch, intent.number) == (head.epoch, number)).then_some(intent)
             });

@@ -1,10 +1,169 @@
-//! Queries.
+//! `zograph query`: one statement, a script, or the interactive shell.
 
-use super::{Client, Output, Result, Subcommand};
+mod shell;
+
+use std::io::{self, IsTerminal};
+use std::path::PathBuf;
+
+use anyhow::{Context, ensure};
+use axum::http::Method;
+use serde_json::Value as Json;
+use zograph::query::{QueryRequest, QueryResponse, is_write_statement, split_statements};
+use zograph::{ErrorCode, Runtime};
+
+use super::{BranchArgument, Client, Output, Result, Subcommand, WriteArguments};
+use crate::output::{escape_controls, format_table};
 
 #[derive(Subcommand)]
-pub(super) enum Command {}
+pub(super) enum Command {
+    /// Run graph queries; with no statement, start the interactive shell
+    #[command(
+        after_help = "Example:\n  zograph query 'MATCH (f:File {path: $path}) RETURN f' -p path=a.py"
+    )]
+    Query {
+        /// Statements separated by `;`, each a request of its own [default: stdin, or the shell]
+        statements: Option<String>,
+        /// Read the statements from this file
+        #[arg(long, short, conflicts_with = "statements")]
+        file: Option<PathBuf>,
+        /// The value of $NAME: JSON, or else a string
+        #[arg(long = "parameter", short, value_name = "NAME=VALUE", value_parser = parse_parameter)]
+        parameters: Vec<(String, Json)>,
+        #[command(flatten)]
+        branch: BranchArgument,
+        /// Read this version instead of the latest
+        #[arg(long)]
+        version: Option<u64>,
+        /// Read the version with this tag
+        #[arg(long, conflicts_with = "version")]
+        tag: Option<String>,
+        /// Refuse statements that write
+        #[arg(long)]
+        read_only: bool,
+        #[command(flatten)]
+        write: WriteArguments,
+        /// Refuse a write unless the branch is at this version
+        #[arg(long, value_name = "VERSION")]
+        expected_version: Option<u64>,
+    },
+}
 
-pub(super) async fn run_command(command: Command, _client: &Client, _output: Output) -> Result<()> {
-    match command {}
+fn parse_parameter(text: &str) -> Result<(String, Json)> {
+    let (name, value) = text.split_once('=').context("expected NAME=VALUE")?;
+    let value = serde_json::from_str(value).unwrap_or_else(|_| value.into());
+    Ok((name.trim().trim_start_matches('$').to_owned(), value))
+}
+
+pub(super) async fn run_command(command: Command, client: &Client, output: Output) -> Result<()> {
+    let Command::Query {
+        statements,
+        file,
+        parameters,
+        branch,
+        version,
+        tag,
+        read_only,
+        write,
+        expected_version,
+    } = command;
+    let WriteArguments { write_id, message } = write;
+    let is_guarded = write_id.is_some() || expected_version.is_some();
+    let parameters = parameters.into_iter().collect();
+    let template = QueryRequest {
+        branch: branch.branch,
+        query: String::new(),
+        parameters,
+        version,
+        tag,
+        read_only,
+        write_id,
+        message,
+        expected_version,
+    };
+    let guard_error = "--write-id and --expected-version apply to one statement";
+    let script = match (statements, file) {
+        (Some(statements), _) => statements,
+        (None, Some(file)) => std::fs::read_to_string(&file)
+            .with_context(|| format!("cannot read {}", file.display()))?,
+        (None, None) if io::stdin().is_terminal() => {
+            ensure!(!is_guarded, guard_error);
+            return shell::run_shell(template, client, output).await;
+        }
+        (None, None) => io::read_to_string(io::stdin()).context("cannot read stdin")?,
+    };
+    let (mut statements, remainder) = split_statements(&script);
+    statements.extend((!remainder.is_empty() || statements.is_empty()).then_some(remainder));
+    ensure!(statements.len() == 1 || !is_guarded, guard_error);
+    for (position, statement) in statements.iter().enumerate() {
+        let result = run_statement(statement, &template, client, output).await;
+        match statements.len() {
+            1 => result?,
+            count => result.with_context(|| {
+                format!(
+                    "statement {} of {count} failed; the earlier ones took effect",
+                    position + 1
+                )
+            })?,
+        }
+    }
+    Ok(())
+}
+
+async fn run_statement(
+    text: &str,
+    template: &QueryRequest,
+    client: &Client,
+    output: Output,
+) -> Result<()> {
+    let write_id = template.write_id.clone().unwrap_or_else(crate::client::generate_write_id);
+    let request =
+        QueryRequest { query: text.to_owned(), write_id: Some(write_id), ..template.clone() };
+    let response = match is_write_statement(text, &Runtime::system()).await {
+        // The server's error has the same text, and one path reports them all.
+        Ok(false) | Err(_) => client.post_json("/v1/query", &request).await?,
+        Ok(true) => send_write_query(&request, client).await?,
+    };
+    output.print_value(&response, format_response)
+}
+
+/// Sends a write, and resends it for as long as one job builds its index.
+async fn send_write_query(request: &QueryRequest, client: &Client) -> Result<QueryResponse> {
+    let mut first_job_id = None;
+    loop {
+        match client.send_write(Method::POST, "/v1/query", request).await {
+            Err(error) if error.code == ErrorCode::WriteInProgress => {
+                let job_id = error.get_details()["job_id"].clone();
+                if job_id.is_null() || *first_job_id.get_or_insert_with(|| job_id.clone()) != job_id
+                {
+                    return Err(error.into());
+                }
+            }
+            response => return Ok(response?),
+        }
+    }
+}
+
+fn format_response(response: &QueryResponse) -> String {
+    let format_value =
+        |value: &Json| value.as_str().map_or_else(|| value.to_string(), str::to_owned);
+    let mut lines = Vec::new();
+    let mut summary = Vec::new();
+    if !response.columns.is_empty() {
+        let rows = response.rows.iter().map(|row| row.iter().map(format_value).collect());
+        lines.push(format_table(&response.columns, rows));
+        summary.push(format!(
+            "{} row{}",
+            response.rows.len(),
+            if response.rows.len() == 1 { "" } else { "s" }
+        ));
+    }
+    summary.push(match (&response.write_id, response.replayed) {
+        (Some(write_id), replayed) => {
+            let action = if replayed == Some(true) { "already committed as" } else { "committed" };
+            format!("{action} version {}, write ID {}", response.version, escape_controls(write_id))
+        }
+        (None, _) => format!("version {}", response.version),
+    });
+    lines.push(format!("({})", summary.join(", ")));
+    lines.join("\n")
 }

@@ -10,5 +10,6 @@ mod commands;
 mod local_clusters;
 mod logs;
 mod manual;
+mod queries;
 mod restarts;
 mod support;

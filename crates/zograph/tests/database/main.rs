@@ -8,4 +8,5 @@ mod delayed_store;
 mod harness;
 mod load;
 mod merges;
+mod queries;
 mod schema_merges;

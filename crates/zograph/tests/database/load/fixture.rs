@@ -73,8 +73,8 @@ impl Backend for DelayedBackend {
     }
 }
 
-pub(super) struct Cluster {
-    pub(super) runtime: Runtime,
+pub(crate) struct Cluster {
+    pub(crate) runtime: Runtime,
     objects: Arc<MemoryBackend>,
 }
 
@@ -86,7 +86,7 @@ impl Cluster {
     }
 
     /// Creates the nodes `File(path, size)` and the edges `Imports(from, to, size)`.
-    pub(super) async fn with_tables(seed: u64, has_indexes: bool) -> Self {
+    pub(crate) async fn with_tables(seed: u64, has_indexes: bool) -> Self {
         let cluster = Self::new(seed);
         let harness = Harness::create_in(cluster.connect().0).await;
         let size = json!({"name": "size", "type": "int64", "default": 0});
@@ -114,7 +114,7 @@ impl Cluster {
         (Store::new(Arc::new(backend), self.runtime.clone()), switch)
     }
 
-    pub(super) async fn open_database(&self) -> Database {
+    pub(crate) async fn open_database(&self) -> Database {
         // Frequent checkpoints and merges remove tombstones while loads run.
         let options = NodeOptions { checkpoint_intent_count: 8, ..NodeOptions::default() };
         Database::from_store(self.connect().0, options).await.unwrap()
@@ -140,7 +140,7 @@ pub(super) fn limit_resources() -> LoadResources {
 }
 
 /// Returns a load of CSV texts by table. The inputs are named `0.csv`, `1.csv` and so on.
-pub(super) fn create_request(files: &[(&str, &str)], options: LoadOptions) -> LoadRequest {
+pub(crate) fn create_request(files: &[(&str, &str)], options: LoadOptions) -> LoadRequest {
     let inputs = files.iter().enumerate();
     let inputs = inputs.map(|(index, (table, text))| {
         (table.to_string(), create_input(&format!("{index}.csv"), *text))

@@ -1,8 +1,8 @@
 //! Bulk loads, exports and SCIP imports.
 
 mod concurrency;
-mod fixture;
+pub(crate) mod fixture;
 mod interruptions;
 mod modes;
-mod scip;
+pub(crate) mod scip;
 mod uploads;

@@ -8,15 +8,15 @@ use zograph::{Database, ErrorCode, Result};
 
 use super::fixture::*;
 
-fn format_symbol(descriptors: &str) -> String {
+pub(crate) fn format_symbol(descriptors: &str) -> String {
     format!("s m p 1.0 {descriptors}")
 }
 
-fn create_reference(descriptors: &str, line: i32) -> Occurrence {
+pub(crate) fn create_reference(descriptors: &str, line: i32) -> Occurrence {
     Occurrence { symbol: format_symbol(descriptors), range: vec![line, 4, 8], ..Default::default() }
 }
 
-fn create_definition(descriptors: &str, line: i32, end_line: i32) -> Occurrence {
+pub(crate) fn create_definition(descriptors: &str, line: i32, end_line: i32) -> Occurrence {
     Occurrence {
         symbol_roles: 1,
         enclosing_range: vec![line, 0, end_line, 99],
@@ -24,11 +24,11 @@ fn create_definition(descriptors: &str, line: i32, end_line: i32) -> Occurrence 
     }
 }
 
-fn create_document(path: &str, occurrences: Vec<Occurrence>) -> Document {
+pub(crate) fn create_document(path: &str, occurrences: Vec<Occurrence>) -> Document {
     Document { relative_path: path.into(), occurrences, ..Default::default() }
 }
 
-async fn import_documents(
+pub(crate) async fn import_documents(
     database: &Database,
     documents: Vec<Document>,
     prune: bool,

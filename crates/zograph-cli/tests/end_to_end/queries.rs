@@ -1,0 +1,60 @@
+//! `zograph query`, on a directory and through servers.
+
+use serde_json::json;
+
+use crate::support::{create_command, run_command, start_cluster};
+
+const SCRIPT: &str =
+    "CREATE NODE TABLE File(path STRING PRIMARY KEY, size INT64); // a comment; not a statement
+                      CREATE (:File {path: 'a;\\u001b', size: $size})";
+
+#[tokio::test]
+async fn a_script_runs_in_order_and_stops_at_an_error() {
+    let directory = tempfile::tempdir().unwrap();
+    let run_query = async |arguments: &[&str], input: &str| {
+        run_command(
+            create_command(&["query", "--store", directory.path().to_str().unwrap()])
+                .args(arguments),
+            input,
+        )
+        .await
+    };
+
+    run_query(&["-p", "size=10"], SCRIPT).await.into_text();
+
+    let table =
+        run_query(&["MATCH (f:File) RETURN f.path, f.size + 1 AS next"], "").await.into_text();
+    assert_eq!(table, "f.path    next\na;\\u{1b}  11\n(1 row, version 3)\n");
+    run_query(&["RETURN x; MATCH (f) DELETE f"], "").await.assert_failure(2, "line 1, column 8");
+    run_query(&["--write-id", "w1", "RETURN 1; RETURN 2"], "")
+        .await
+        .assert_failure(1, "one statement");
+    let count = run_query(&["--json", "MATCH (f) RETURN count(f)"], "").await.into_json();
+    assert_eq!(count, json!({"version": 3, "columns": ["count(f)"], "rows": [[1]]}));
+}
+
+#[tokio::test]
+async fn a_write_through_servers_takes_effect_once() {
+    let cluster = start_cluster(2).await;
+    let url = cluster.get_url();
+    run_command(&mut create_command(&["query", "--server", &url, "-p", "size=1"]), SCRIPT)
+        .await
+        .into_text();
+
+    for replayed in [false, true] {
+        let arguments = [
+            "query",
+            "--server",
+            &url,
+            "--json",
+            "--write-id",
+            "w1",
+            "MATCH (f:File) SET f.size = f.size + 1 RETURN f.size",
+        ];
+        let response = run_command(&mut create_command(&arguments), "").await.into_json();
+        assert_eq!(
+            response,
+            json!({"version": 4, "columns": ["f.size"], "rows": [[2]], "write_id": "w1", "replayed": replayed})
+        );
+    }
+}

@@ -1,0 +1,205 @@
+//! Execution of schema statements.
+
+use std::sync::Arc;
+
+use zograph_commit::{Error, ErrorCode, Result};
+use zograph_graph::{Graph, IndexState, Schema, TableDefinition, TableKind, TableSchema};
+
+use crate::catalog::{format_pair_name, get_label};
+use crate::engine::QueryOutput;
+use crate::parse::schema::{Alteration, IndexDefinition, NewTable, SchemaChange, SchemaStatement};
+
+/// The rows up to which an index is built within the commit that creates it.
+pub const MAX_INLINE_INDEX_ROWS: usize = 10_000;
+
+/// Lists the table `name`, or all tables of the relationship type `name`.
+fn list_named_tables(schema: &Schema, name: &str) -> Vec<Arc<TableSchema>> {
+    let is_named = |table: &&Arc<TableSchema>| {
+        table.name == name || table.is_edge() && get_label(table) == Some(name)
+    };
+    schema.list_tables().iter().filter(is_named).cloned().collect()
+}
+
+/// Applies `statement`, and returns a description of what it did.
+pub(crate) async fn apply_schema_statement(
+    statement: &SchemaStatement,
+    graph: &mut Graph<'_>,
+) -> Result<String> {
+    let SchemaStatement { change, is_conditional } = statement;
+    match change {
+        SchemaChange::CreateTable(table) => {
+            if list_named_tables(graph.schema(), &table.name).is_empty() {
+                create_tables(table, graph)?;
+                return Ok(format!("created table {}", table.name));
+            }
+            let message = format!("table {:?} already exists", table.name);
+            if *is_conditional {
+                Ok(message)
+            } else {
+                Err(Error::new(ErrorCode::Conflict, message))
+            }
+        }
+        SchemaChange::DropTable(name) => {
+            let tables = list_named_tables(graph.schema(), name);
+            if tables.is_empty() && *is_conditional {
+                return Ok(format!("table {name:?} does not exist"));
+            }
+            check_existence(&tables, name, graph)?;
+            for table in tables {
+                graph.drop_table(&table.name)?;
+            }
+            Ok(format!("dropped table {name}"))
+        }
+        SchemaChange::AlterTable(name, alteration) => {
+            let tables = list_named_tables(graph.schema(), name);
+            check_existence(&tables, name, graph)?;
+            alter_tables(&tables, name, alteration, *is_conditional, graph).await?;
+            Ok(format!("altered table {name}"))
+        }
+        SchemaChange::CreateIndex(index) => {
+            if index.is_present(graph.schema())? {
+                return Ok(index.describe_outcome(false));
+            }
+            graph.add_index(&index.table, &index.name, &index.columns)?;
+            if !graph.backfill_index(&index.table, &index.name, MAX_INLINE_INDEX_ROWS).await? {
+                let message = format!(
+                    "table {:?} has more than {MAX_INLINE_INDEX_ROWS} rows, so a job must build the index",
+                    index.table
+                );
+                return Err(Error::new(ErrorCode::LimitExceeded, message)
+                    .with_details(serde_json::json!({ "needs_job": true })));
+            }
+            Ok(index.describe_outcome(true))
+        }
+        SchemaChange::DropIndex { name, table } => {
+            let has_index = |other: &&Arc<TableSchema>| {
+                table.as_ref().is_none_or(|table| *table == other.name)
+                    && other.indexes.iter().any(|index| index.name == *name)
+            };
+            let tables: Vec<_> =
+                graph.schema().list_tables().iter().filter(has_index).cloned().collect();
+            match tables.as_slice() {
+                [table] => {
+                    graph.drop_index(&table.name, name).map(|()| format!("dropped index {name}"))
+                }
+                [] if *is_conditional => Ok(format!("index {name:?} does not exist")),
+                [] => {
+                    Err(Error::new(ErrorCode::NotFound, format!("index {name:?} does not exist")))
+                }
+                _ => Err(Error::new(
+                    ErrorCode::InvalidRequest,
+                    format!("several tables have an index {name:?}; add ON and the table"),
+                )),
+            }
+        }
+    }
+}
+
+impl IndexDefinition {
+    /// Returns whether `IF NOT EXISTS` finds a ready index of this name or on these columns.
+    pub fn is_present(&self, schema: &Schema) -> Result<bool> {
+        let table = schema.get_table(&self.table)?;
+        let columns =
+            self.columns.iter().map(|name| Ok(table.columns[table.get_column_position(name)?].id));
+        let columns = columns.collect::<Result<Vec<_>>>()?;
+        let mut indexes = table.indexes.iter().filter(|index| index.state == IndexState::Ready);
+        Ok(self.is_conditional
+            && indexes.any(|index| index.name == self.name || index.columns == columns))
+    }
+
+    /// Returns the result of the statement.
+    pub fn create_output(&self, is_created: bool) -> QueryOutput {
+        QueryOutput::from_message(&self.describe_outcome(is_created))
+    }
+
+    fn describe_outcome(&self, is_created: bool) -> String {
+        if is_created {
+            format!("created index {}", self.name)
+        } else {
+            format!("index {:?} already exists", self.name)
+        }
+    }
+}
+
+fn check_existence(tables: &[Arc<TableSchema>], name: &str, graph: &Graph<'_>) -> Result<()> {
+    if tables.is_empty() { graph.schema().get_table(name).map(|_| ()) } else { Ok(()) }
+}
+
+fn create_tables(table: &NewTable, graph: &mut Graph<'_>) -> Result<()> {
+    let definition = TableDefinition {
+        table: table.name.clone(),
+        kind: TableKind::Edge,
+        primary_key: None,
+        from: None,
+        to: None,
+        key_columns: table.key_columns.clone(),
+        columns: table.columns.clone(),
+    };
+    if table.endpoints.is_empty() {
+        let primary_key = table.key_columns.first().cloned();
+        graph.create_table(&TableDefinition {
+            kind: TableKind::Node,
+            primary_key,
+            key_columns: Vec::new(),
+            ..definition.clone()
+        })?;
+    }
+    table.endpoints.iter().try_for_each(|(source, target)| {
+        add_endpoints(&table.name, &definition, source, target, false, graph)
+    })
+}
+
+/// Creates the table of the relationship type `name` between two node tables.
+fn add_endpoints(
+    name: &str,
+    template: &TableDefinition,
+    source: &str,
+    target: &str,
+    is_conditional: bool,
+    graph: &mut Graph<'_>,
+) -> Result<()> {
+    let ids = [graph.schema().get_table(source)?.id, graph.schema().get_table(target)?.id];
+    let tables = list_named_tables(graph.schema(), name);
+    if tables.iter().any(|table| table.endpoints.is_some_and(|ends| [ends.from, ends.to] == ids)) {
+        let message = format!("table {name:?} already connects {source:?} to {target:?}");
+        return if is_conditional { Ok(()) } else { Err(Error::new(ErrorCode::Conflict, message)) };
+    }
+    let table =
+        if tables.is_empty() { name.to_owned() } else { format_pair_name(name, source, target) };
+    let (from, to) = (Some(source.to_owned()), Some(target.to_owned()));
+    graph.create_table(&TableDefinition { table, from, to, ..template.clone() }).map(|_| ())
+}
+
+async fn alter_tables(
+    tables: &[Arc<TableSchema>],
+    name: &str,
+    alteration: &Alteration,
+    is_conditional: bool,
+    graph: &mut Graph<'_>,
+) -> Result<()> {
+    for table in tables {
+        let has_column = |name: &str| table.find_column(name).is_some();
+        match alteration {
+            Alteration::AddColumn(column) if is_conditional && has_column(&column.name) => {}
+            Alteration::AddColumn(column) => graph.add_column(&table.name, column).await?,
+            Alteration::DropColumn(column) if is_conditional && !has_column(column) => {}
+            Alteration::DropColumn(column) => graph.drop_column(&table.name, column)?,
+            Alteration::RenameColumn(column, new_name) => {
+                graph.rename_column(&table.name, column, new_name)?
+            }
+            Alteration::Rename(new_name) => graph
+                .rename_table(&table.name, &format!("{new_name}{}", &table.name[name.len()..]))?,
+            Alteration::AddEndpoints(..) if !table.is_edge() => {
+                return Err(Error::new(
+                    ErrorCode::InvalidRequest,
+                    format!("table {name:?} is not a relationship table"),
+                ));
+            }
+            Alteration::AddEndpoints(source, target) => {
+                let template = graph.schema().describe_table(table)?;
+                return add_endpoints(name, &template, source, target, is_conditional, graph);
+            }
+        }
+    }
+    Ok(())
+}

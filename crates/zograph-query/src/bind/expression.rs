@@ -1,0 +1,452 @@
+//! Binding of expressions.
+
+use std::sync::Arc;
+
+use open_cypher::Span;
+use open_cypher::ast::{
+    self, BinaryOperator as Operator, Expr, ExprKind, IsPredicate, LiteralKind, UnaryOperator,
+};
+use serde_json::json;
+
+use super::literal::convert_literal;
+use super::{Binder, Variable, check_type, reject_unsupported};
+use crate::error::{Reason, Result};
+use crate::limits::MAX_EXPRESSION_DEPTH;
+use crate::plan::{Expression, Kind, Operation, Slot};
+use crate::types::{Kinds, Type};
+use crate::value::Value;
+
+fn is_comparison(operator: Operator) -> bool {
+    use Operator::{Equal, Greater, GreaterEqual, Less, LessEqual, NotEqual};
+    matches!(operator, Equal | NotEqual | Less | LessEqual | Greater | GreaterEqual)
+}
+
+/// Splits a left-nested chain of operators without recursion. Parentheses end the chain.
+fn flatten_chain(
+    mut expression: &Expr,
+    is_member: impl Fn(Operator) -> bool,
+) -> (Vec<&Expr>, Vec<Operator>) {
+    let (mut operands, mut operators) = (Vec::new(), Vec::new());
+    while let ExprKind::Binary { left, operator, right } = &expression.kind
+        && is_member(operator.kind)
+    {
+        operands.push(&**right);
+        operators.push(operator.kind);
+        expression = left;
+    }
+    operands.push(expression);
+    operands.reverse();
+    operators.reverse();
+    (operands, operators)
+}
+
+pub(super) fn merge_types<'a>(expressions: impl IntoIterator<Item = &'a Expression>) -> Type {
+    expressions
+        .into_iter()
+        .map(|expression| expression.value_type.clone())
+        .fold(Type::Null, Type::merge)
+}
+
+impl Binder<'_> {
+    pub(super) fn enter_expression(&mut self, span: Span) -> Result<()> {
+        self.expression_depth += 1;
+        if self.expression_depth > MAX_EXPRESSION_DEPTH {
+            let message =
+                format!("the expression is more than {MAX_EXPRESSION_DEPTH} operators deep");
+            return Reason::LimitExceeded.fail_at(span, message);
+        }
+        Ok(())
+    }
+
+    pub(super) fn bind_expression(&mut self, expression: &Expr) -> Result<Expression> {
+        if let Some(variable) = self.find_computed(expression) {
+            return Ok(self.read_variable(variable, expression.span));
+        }
+        self.enter_expression(expression.span)?;
+        let bound = self.bind_expression_kind(expression)?;
+        self.expression_depth -= 1;
+        Ok(bound)
+    }
+
+    pub(super) fn bind_expressions<'e>(
+        &mut self,
+        expressions: impl IntoIterator<Item = &'e Expr>,
+    ) -> Result<Vec<Expression>> {
+        expressions.into_iter().map(|expression| self.bind_expression(expression)).collect()
+    }
+
+    pub(super) fn bind_typed(&mut self, expression: &Expr, kinds: Kinds) -> Result<Expression> {
+        let bound = self.bind_expression(expression)?;
+        check_type(&bound, kinds)?;
+        Ok(bound)
+    }
+
+    /// Binds an expression that is used as a boolean, the only place where a pattern is one.
+    pub(super) fn bind_predicate(&mut self, expression: &Expr) -> Result<Expression> {
+        let mut inner = expression;
+        while let ExprKind::Parenthesized(nested) = &inner.kind {
+            inner = nested;
+        }
+        match &inner.kind {
+            ExprKind::Pattern(pattern) => self.bind_pattern_predicate(pattern),
+            _ => self.bind_typed(expression, Kinds::BOOLEAN),
+        }
+    }
+
+    pub(super) fn bind_variable(&mut self, name: &ast::Name) -> Result<Expression> {
+        match self.find_variable(name)? {
+            Some(variable) => Ok(self.read_variable(variable, name.span)),
+            None => Reason::UndefinedVariable
+                .fail_at(name.span, format!("the variable `{}` is not defined", name.kind.text)),
+        }
+    }
+
+    pub(super) fn bind_parameter(&mut self, name: &str, span: Span) -> Expression {
+        let position =
+            self.parameters.iter().position(|(other, _)| other == name).unwrap_or_else(|| {
+                self.parameters.push((name.to_owned(), span));
+                self.parameters.len() - 1
+            });
+        Expression::new(Kind::Parameter(position), Vec::new(), Type::Any, span)
+    }
+
+    fn bind_expression_kind(&mut self, expression: &Expr) -> Result<Expression> {
+        let span = expression.span;
+        match &expression.kind {
+            ExprKind::Literal(literal) => Ok(Expression::from_value(convert_literal(&literal.kind, false, span)?, span)),
+            ExprKind::Variable(name) => self.bind_variable(name),
+            ExprKind::Parameter(parameter) => {
+                let (ast::ParameterName::Named(name) | ast::ParameterName::Positional(name)) = &parameter.name else { return reject_unsupported(span, "this parameter") };
+                Ok(self.bind_parameter(name, span))
+            }
+            ExprKind::Parenthesized(inner) => self.bind_expression(inner),
+            ExprKind::List(elements) => self.bind_list(elements, span),
+            ExprKind::Map(entries) => self.bind_map(entries, span),
+            ExprKind::MapProjection(projection) => self.bind_map_projection(projection, span),
+            ExprKind::Unary { operator, operand } => self.bind_unary(operator.kind, operand, span),
+            ExprKind::Binary { operator, .. } => self.bind_binary(operator.kind, expression),
+            ExprKind::Is { expression, negated, predicate } => self.bind_test(expression, *negated, predicate, span),
+            ExprKind::Property { expression, key } => {
+                let subject = self.bind_expression(expression)?;
+                self.bind_property(subject, key, span)
+            }
+            ExprKind::Index { expression, index } | ExprKind::DynamicProperty { expression, key: index } => {
+                let operands = self.bind_expressions([&**expression, index])?;
+                let value_type = operands[0].value_type.get_element_type();
+                Ok(Expression::from_operation(Operation::Index, operands, value_type, span))
+            }
+            ExprKind::Slice { expression, lower, upper } => self.bind_slice(expression, [lower, upper], span),
+            ExprKind::Function(call) => self.bind_function_call(call, span),
+            ExprKind::Case(case) => self.bind_case(case, span),
+            ExprKind::ListComprehension(comprehension) => self.bind_comprehension(comprehension, span),
+            ExprKind::QuantifiedPredicate(quantified) => {
+                let list = self.bind_typed(&quantified.list, Kinds::LIST)?;
+                let locals = [(&quantified.variable, list.value_type.get_element_type())];
+                let ([slot], predicate) = self.bind_with_locals(locals, |binder| binder.bind_predicate(&quantified.predicate))?;
+                Ok(Expression::new(Kind::Quantifier(slot, quantified.kind.kind), vec![list, predicate], Type::Boolean, span))
+            }
+            ExprKind::Reduce(reduce) => self.bind_reduce(reduce, span),
+            ExprKind::PatternComprehension(comprehension) => self.bind_pattern_comprehension(comprehension, span),
+            ExprKind::Subquery(subquery) => self.bind_subquery(subquery, span),
+            ExprKind::Pattern(_) => Reason::UnexpectedSyntax
+                .fail_at(span, "a pattern is allowed only as a predicate; use EXISTS { }, COUNT { } or a pattern comprehension"),
+            _ => Reason::UnexpectedSyntax.fail_at(span, "expected an expression"),
+        }
+    }
+
+    fn bind_list(&mut self, elements: &[Expr], span: Span) -> Result<Expression> {
+        let operands = self.bind_expressions(elements)?;
+        let value_type = merge_types(&operands).into_list();
+        let get_literal = |operand: &Expression| {
+            if let Kind::Literal(value) = &operand.kind { Some(value.clone()) } else { None }
+        };
+        Ok(match operands.iter().map(get_literal).collect() {
+            Some(values) => Expression::new(
+                Kind::Literal(Value::create_list(values)?),
+                Vec::new(),
+                value_type,
+                span,
+            ),
+            None => Expression::from_operation(Operation::List, operands, value_type, span),
+        })
+    }
+
+    fn bind_map(&mut self, entries: &[ast::MapEntry], span: Span) -> Result<Expression> {
+        let keys = entries.iter().map(|entry| entry.key.kind.text.as_str().into()).collect();
+        let operands = self.bind_expressions(entries.iter().map(|entry| &entry.value))?;
+        Ok(Expression::from_operation(Operation::Map(keys), operands, Type::Map, span))
+    }
+
+    fn bind_map_projection(
+        &mut self,
+        projection: &ast::MapProjection,
+        span: Span,
+    ) -> Result<Expression> {
+        use ast::MapProjectionItemKind as Item;
+        // The subject is bound to a local once, so that its properties do not repeat it.
+        let subject = self.bind_typed(&projection.base, Kinds::MAP_OR_ENTITY)?;
+        let local = Variable {
+            slot: self.allocator.create_slot(None),
+            value_type: subject.value_type.clone(),
+        };
+        let mut operands = vec![self.read_variable(local.clone(), span)];
+        let (mut keys, mut includes_all) = (Vec::<Arc<str>>::new(), false);
+        for item in &projection.items {
+            let (key, value) = match &item.kind {
+                Item::AllProperties => {
+                    includes_all = true;
+                    continue;
+                }
+                Item::Property(key) => {
+                    (key, self.bind_property(operands[0].clone(), key, item.span)?)
+                }
+                Item::Variable(name) => (name, self.bind_variable(name)?),
+                Item::Entry(entry) => (&entry.key, self.bind_expression(&entry.value)?),
+                _ => return reject_unsupported(item.span, "this item"),
+            };
+            keys.push(key.kind.text.as_str().into());
+            operands.push(value);
+        }
+        let map = Expression::from_operation(
+            Operation::MapProjection { keys, includes_all },
+            operands,
+            Type::Map,
+            span,
+        );
+        Ok(Expression::new(Kind::Let(local.slot), vec![subject, map], Type::Map, span))
+    }
+
+    pub(super) fn bind_property(
+        &mut self,
+        subject: Expression,
+        key: &ast::Name,
+        span: Span,
+    ) -> Result<Expression> {
+        check_type(&subject, Kinds::MAP_OR_ENTITY)?;
+        let name = key.kind.text.as_str();
+        if let Some(tables) =
+            subject.value_type.get_tables().filter(|_| !self.options.allows_unknown_names)
+        {
+            let tables: Vec<_> = tables.iter().map(|&table| &self.catalog.tables[table]).collect();
+            if !tables.is_empty() && tables.iter().all(|table| table.find_column(name).is_none()) {
+                let message = match tables.as_slice() {
+                    [table] => format!("table {:?} has no column {name:?}", table.name),
+                    _ => format!("no table that the variable can belong to has a column {name:?}"),
+                };
+                return Err(Reason::UnknownColumn
+                    .to_error(message)
+                    .with_details(json!({ "column_name": name }))
+                    .with_span(key.span));
+            }
+        }
+        Ok(Expression::from_operation(
+            Operation::Property(name.into()),
+            vec![subject],
+            Type::Any,
+            span,
+        ))
+    }
+
+    fn bind_unary(
+        &mut self,
+        operator: UnaryOperator,
+        operand: &Expr,
+        span: Span,
+    ) -> Result<Expression> {
+        if operator == UnaryOperator::Minus
+            && let ExprKind::Literal(literal) = &operand.kind
+            && matches!(literal.kind, LiteralKind::Integer(_) | LiteralKind::Float(_))
+        {
+            return Ok(Expression::from_value(convert_literal(&literal.kind, true, span)?, span));
+        }
+        let (operation, operand) = match operator {
+            UnaryOperator::Not => (Operation::Not, self.bind_predicate(operand)?),
+            UnaryOperator::Minus => (Operation::Negate, self.bind_typed(operand, Kinds::NUMBER)?),
+            UnaryOperator::Plus => (Operation::Plus, self.bind_typed(operand, Kinds::NUMBER)?),
+            _ => return reject_unsupported(span, "this operator"),
+        };
+        let value_type =
+            if operator == UnaryOperator::Not { Type::Boolean } else { operand.value_type.clone() };
+        Ok(Expression::from_operation(operation, vec![operand], value_type, span))
+    }
+
+    fn bind_binary(&mut self, operator: Operator, expression: &Expr) -> Result<Expression> {
+        let span = expression.span;
+        if matches!(operator, Operator::And | Operator::Or) {
+            let (operands, _) = flatten_chain(expression, |other| other == operator);
+            let operands = operands
+                .into_iter()
+                .map(|operand| self.bind_predicate(operand))
+                .collect::<Result<_>>()?;
+            let kind = Kind::Connective { is_conjunction: operator == Operator::And };
+            return Ok(Expression::new(kind, operands, Type::Boolean, span));
+        }
+        if is_comparison(operator) {
+            let (operands, operators) = flatten_chain(expression, is_comparison);
+            let operation = if operators.len() == 1 {
+                Operation::Binary(operator)
+            } else {
+                Operation::Chain(operators)
+            };
+            return Ok(Expression::from_operation(
+                operation,
+                self.bind_expressions(operands)?,
+                Type::Boolean,
+                span,
+            ));
+        }
+        let ExprKind::Binary { left, right, .. } = &expression.kind else {
+            return reject_unsupported(span, "this operator");
+        };
+        let operands = match operator {
+            Operator::Xor => vec![self.bind_predicate(left)?, self.bind_predicate(right)?],
+            _ => self.bind_expressions([&**left, right])?,
+        };
+        let value_type = infer_binary_type(operator, &operands)?;
+        Ok(Expression::from_operation(Operation::Binary(operator), operands, value_type, span))
+    }
+
+    fn bind_test(
+        &mut self,
+        subject: &Expr,
+        is_negated: bool,
+        predicate: &IsPredicate,
+        span: Span,
+    ) -> Result<Expression> {
+        let (operation, subject) = match predicate {
+            IsPredicate::Null => (Operation::IsNull { is_negated }, self.bind_expression(subject)?),
+            IsPredicate::Label(labels) if !is_negated => {
+                let subject = self.bind_typed(subject, Kinds::ENTITY)?;
+                (Operation::InTables(self.bind_labels(Some(labels), None)?), subject)
+            }
+            _ => return reject_unsupported(span, "this IS predicate"),
+        };
+        Ok(Expression::from_operation(operation, vec![subject], Type::Boolean, span))
+    }
+
+    fn bind_slice(
+        &mut self,
+        list: &Expr,
+        bounds: [&Option<Box<Expr>>; 2],
+        span: Span,
+    ) -> Result<Expression> {
+        let mut operands = vec![self.bind_typed(list, Kinds::LIST)?];
+        for (bound, default) in bounds.into_iter().zip([0, i64::MAX]) {
+            operands.push(match bound {
+                Some(bound) => self.bind_expression(bound)?,
+                None => Expression::from_value(Value::Integer(default), span),
+            });
+        }
+        let value_type = operands[0].value_type.clone();
+        Ok(Expression::from_operation(Operation::Slice, operands, value_type, span))
+    }
+
+    fn bind_case(&mut self, case: &ast::CaseExpression, span: Span) -> Result<Expression> {
+        let has_subject = case.operand.is_some();
+        let mut operands = self.bind_expressions(case.operand.as_deref())?;
+        let mut value_type = Type::Null;
+        for alternative in &case.alternatives {
+            for value in &alternative.when {
+                operands.push(if has_subject {
+                    self.bind_expression(value)?
+                } else {
+                    self.bind_predicate(value)?
+                });
+            }
+            operands.push(self.bind_expression(&alternative.then)?);
+            value_type = value_type.merge(merge_types(operands.last()));
+        }
+        operands.push(match &case.else_expression {
+            Some(result) => self.bind_expression(result)?,
+            None => Expression::from_value(Value::Null, span),
+        });
+        let value_type = value_type.merge(merge_types(operands.last()));
+        let value_counts =
+            case.alternatives.iter().map(|alternative| alternative.when.len()).collect();
+        Ok(Expression::new(Kind::Case { has_subject, value_counts }, operands, value_type, span))
+    }
+
+    /// Calls `bind` with variables that exist only within it, and with aggregates forbidden.
+    fn bind_with_locals<T, const N: usize>(
+        &mut self,
+        locals: [(&ast::Name, Type); N],
+        bind: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<([Slot; N], T)> {
+        let (variables, aggregation) = (self.scope.variables.clone(), self.aggregation.take());
+        let slots =
+            locals.map(|(name, value_type)| self.declare_variable(&name.kind.text, value_type));
+        let bound = bind(self)?;
+        (self.scope.variables, self.aggregation) = (variables, aggregation);
+        Ok((slots, bound))
+    }
+
+    fn bind_comprehension(
+        &mut self,
+        comprehension: &ast::ListComprehension,
+        span: Span,
+    ) -> Result<Expression> {
+        let list = self.bind_typed(&comprehension.list, Kinds::LIST)?;
+        let locals = [(&comprehension.variable, list.value_type.get_element_type())];
+        let ([slot], [predicate, projection]) = self.bind_with_locals(locals, |binder| {
+            let predicate = match &comprehension.predicate {
+                Some(predicate) => binder.bind_predicate(predicate)?,
+                None => Expression::from_value(Value::Boolean(true), span),
+            };
+            Ok([
+                predicate,
+                match &comprehension.projection {
+                    Some(projection) => binder.bind_expression(projection)?,
+                    None => binder.bind_variable(&comprehension.variable)?,
+                },
+            ])
+        })?;
+        let value_type = projection.value_type.clone().into_list();
+        Ok(Expression::new(
+            Kind::Comprehension(slot),
+            vec![list, predicate, projection],
+            value_type,
+            span,
+        ))
+    }
+
+    fn bind_reduce(&mut self, reduce: &ast::ReduceExpression, span: Span) -> Result<Expression> {
+        let initial = self.bind_expression(&reduce.initial)?;
+        let list = self.bind_typed(&reduce.list, Kinds::LIST)?;
+        let locals = [
+            (&reduce.accumulator, Type::Any),
+            (&reduce.variable, list.value_type.get_element_type()),
+        ];
+        let ([accumulator, element], step) =
+            self.bind_with_locals(locals, |binder| binder.bind_expression(&reduce.expression))?;
+        Ok(Expression::new(
+            Kind::Reduce { accumulator, element },
+            vec![list, initial, step],
+            Type::Any,
+            span,
+        ))
+    }
+}
+
+/// Checks the operands of an operator other than `AND`, `OR` and the comparisons.
+fn infer_binary_type(operator: Operator, operands: &[Expression]) -> Result<Type> {
+    use Operator::{Add, Concat, Divide, In, Multiply, Power, Remainder, Subtract};
+    match operator {
+        In => check_type(&operands[1], Kinds::LIST)?,
+        Subtract | Multiply | Divide | Remainder | Power => {
+            operands.iter().try_for_each(|operand| check_type(operand, Kinds::NUMBER))?;
+        }
+        _ => {}
+    }
+    Ok(match (operator, &operands[0].value_type, &operands[1].value_type) {
+        (Power, ..) => Type::Float,
+        (Add | Subtract | Multiply | Divide | Remainder | Concat, left, right) => {
+            match (left, right) {
+                (Type::Integer, Type::Integer) => Type::Integer,
+                (Type::Integer | Type::Float, Type::Integer | Type::Float) => Type::Float,
+                (Type::String, Type::String) => Type::String,
+                _ => Type::Any,
+            }
+        }
+        _ => Type::Boolean,
+    })
+}

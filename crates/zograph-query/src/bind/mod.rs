@@ -1,0 +1,283 @@
+//! Syntax tree to plan: resolves variables, tables and functions, and rejects invalid queries.
+
+mod calls;
+mod expression;
+mod literal;
+mod pattern;
+mod projection;
+mod write;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+pub(crate) use literal::convert_literal;
+use open_cypher::Span;
+use open_cypher::ast::{self, ClauseKind, RegularQuery, UnionOperator};
+
+use crate::catalog::Catalog;
+use crate::engine::EngineOptions;
+use crate::error::{Reason, Result};
+use crate::limits::MAX_PIPELINE_OPERATORS;
+use crate::parse::{Syntax, is_write, list_branches};
+use crate::plan::{Allocator, Branch, Expression, Operator, Plan, Query, Slot, Step, plan_pattern};
+use crate::types::{Kinds, Type};
+
+#[derive(Clone)]
+struct Variable {
+    slot: Slot,
+    value_type: Type,
+}
+
+/// Sorted by name, which is the column order of `RETURN *`.
+type Variables = BTreeMap<String, Variable>;
+
+/// What names mean at one point of a query.
+#[derive(Clone, Default)]
+struct Scope {
+    variables: Variables,
+    /// In a subquery, the variables of the enclosing query, which `WITH` does not remove.
+    imported: Variables,
+    /// Beside an aggregate: the names that exist, but have no single value in a group.
+    ungrouped: Vec<String>,
+    /// Expressions that a projection has computed, and that later parts of it may repeat.
+    computed: Vec<projection::Computed>,
+}
+
+struct Binder<'a> {
+    /// The user's text.
+    text: &'a str,
+    syntax: &'a Syntax,
+    catalog: &'a Catalog,
+    options: &'a EngineOptions,
+    allocator: Allocator,
+    parameters: Vec<(String, Span)>,
+    row_counts: Vec<Expression>,
+    scope: Scope,
+    /// Present where an aggregate function is allowed.
+    aggregation: Option<projection::Aggregation>,
+    /// Every slot that an expression has read, in order: the dependencies of subqueries.
+    read_slots: Vec<Slot>,
+    /// The latest `rand()` call.
+    random_call: Option<Expression>,
+    expression_depth: usize,
+    /// The operators of the pipelines that are being bound, nested ones included.
+    pipeline_depth: usize,
+    has_delete: bool,
+}
+
+pub(crate) fn bind_plan(
+    query: &RegularQuery,
+    text: &str,
+    syntax: &Syntax,
+    catalog: &Arc<Catalog>,
+    options: &EngineOptions,
+) -> Result<Plan> {
+    let mut binder = Binder {
+        text,
+        syntax,
+        catalog,
+        options,
+        allocator: Allocator::default(),
+        parameters: Vec::new(),
+        row_counts: Vec::new(),
+        scope: Scope::default(),
+        aggregation: None,
+        read_slots: Vec::new(),
+        random_call: None,
+        expression_depth: 0,
+        pipeline_depth: 0,
+        has_delete: false,
+    };
+    let query = binder.bind_query(query, false)?;
+    let Binder { allocator, parameters, row_counts, .. } = binder;
+    Ok(Plan { catalog: Arc::clone(catalog), query, allocator, parameters, row_counts })
+}
+
+fn reject_unsupported<T>(span: Span, feature: &str) -> Result<T> {
+    Reason::Unsupported.fail_at(span, format!("{feature} is not supported"))
+}
+
+/// Fails if `expression` can never be one of `kinds`.
+fn check_type(expression: &Expression, kinds: Kinds) -> Result<()> {
+    if kinds.admits(&expression.value_type) {
+        return Ok(());
+    }
+    let (expected, found) = (kinds.describe(), expression.value_type.get_kinds().describe());
+    Reason::InvalidArgumentType
+        .fail_at(expression.span, format!("expected {expected}, found {found}"))
+}
+
+impl Binder<'_> {
+    fn find_variable(&self, name: &ast::Name) -> Result<Option<Variable>> {
+        let text = &name.kind.text;
+        let variable = self.scope.variables.get(text).or_else(|| self.scope.imported.get(text));
+        if variable.is_none() && self.scope.ungrouped.contains(text) {
+            let message =
+                format!("`{text}` is used beside an aggregate, but is not a grouping key");
+            return Reason::AmbiguousAggregationExpression.fail_at(name.span, message);
+        }
+        Ok(variable.cloned())
+    }
+
+    /// Adds a variable, which hides any other of its name.
+    fn declare_variable(&mut self, name: &str, value_type: Type) -> Slot {
+        let slot = self.allocator.create_slot(Some(name));
+        self.scope.variables.insert(name.to_owned(), Variable { slot, value_type });
+        slot
+    }
+
+    fn declare_new_variable(&mut self, name: &ast::Name, value_type: Type) -> Result<Slot> {
+        if self.find_variable(name)?.is_some() {
+            let message = format!("the variable `{}` is already defined", name.kind.text);
+            return Reason::VariableAlreadyBound.fail_at(name.span, message);
+        }
+        Ok(self.declare_variable(&name.kind.text, value_type))
+    }
+
+    fn read_variable(&mut self, variable: Variable, span: Span) -> Expression {
+        self.allocator.slots[variable.slot].read_count += 1;
+        self.read_slots.push(variable.slot);
+        Expression::from_slot(variable.slot, variable.value_type, span)
+    }
+
+    fn add_operator(&mut self, operators: &mut Vec<Operator>, step: Step, span: Span) {
+        operators.push(self.allocator.create_operator(step, span));
+    }
+
+    fn bind_query(&mut self, query: &RegularQuery, is_subquery: bool) -> Result<Query> {
+        let is_all = |union: &ast::UnionBranch| union.operator.kind == UnionOperator::All;
+        if let Some(pair) =
+            query.unions.windows(2).find(|pair| is_all(&pair[0]) != is_all(&pair[1]))
+        {
+            return Reason::InvalidClauseComposition
+                .fail_at(pair[1].operator.span, "a query cannot mix UNION and UNION ALL");
+        }
+        let is_distinct = query.unions.first().is_some_and(|union| !is_all(union));
+        let (mut columns, mut branches) = (Vec::new(), Vec::new());
+        let initial_scope = self.scope.clone();
+        for branch in list_branches(query) {
+            self.scope = initial_scope.clone();
+            let (operators, outputs) = self.bind_clauses(&branch.kind.clauses, is_subquery)?;
+            if branches.is_empty() {
+                columns = outputs.iter().map(|(name, _)| name.clone()).collect();
+            }
+            let find_slot = |column: &String| {
+                outputs.iter().find(|(name, _)| name == column).map(|(_, slot)| *slot)
+            };
+            match columns.iter().map(find_slot).collect::<Option<Vec<_>>>() {
+                Some(slots) if slots.len() == outputs.len() => {
+                    branches.push(Branch { operators, outputs: slots })
+                }
+                _ => {
+                    let message = "the branches of a UNION must return the same column names";
+                    return Reason::DifferentColumnsInUnion.fail_at(branch.span, message);
+                }
+            }
+        }
+        Ok(Query { columns, branches, is_distinct })
+    }
+
+    /// Returns the operators, and the name and slot of each result column.
+    fn bind_clauses(
+        &mut self,
+        clauses: &[ast::Clause],
+        is_subquery: bool,
+    ) -> Result<(Vec<Operator>, Vec<(String, Slot)>)> {
+        let (mut operators, mut outputs) = (Vec::new(), Vec::new());
+        let outer_depth = self.pipeline_depth;
+        for (position, clause) in clauses.iter().enumerate() {
+            if is_subquery && is_write(&clause.kind) {
+                return Reason::InvalidClauseComposition
+                    .fail_at(clause.span, "a subquery cannot write");
+            }
+            let is_last = position + 1 == clauses.len();
+            let is_valid_end = match &clause.kind {
+                ClauseKind::Return(_) => true,
+                ClauseKind::Call(call) => position == 0 || call.yield_clause.is_none(),
+                other => is_subquery || is_write(other),
+            };
+            let first_new_position = operators.len();
+            match &clause.kind {
+                ClauseKind::Match(clause_match) => {
+                    self.bind_match(clause_match, clause.span, &mut operators)?
+                }
+                ClauseKind::Unwind(unwind) => {
+                    let list = self.bind_expression(&unwind.expression)?;
+                    let slot = self.declare_new_variable(
+                        &unwind.variable,
+                        list.value_type.get_element_type(),
+                    )?;
+                    self.add_operator(&mut operators, Step::Unwind { slot, list }, clause.span);
+                }
+                ClauseKind::With(with) => {
+                    self.bind_projection(
+                        &with.projection,
+                        with.where_clause.as_ref(),
+                        false,
+                        &mut operators,
+                    )?;
+                }
+                ClauseKind::Return(clause_return) => {
+                    outputs = self.bind_projection(
+                        &clause_return.projection,
+                        None,
+                        true,
+                        &mut operators,
+                    )?;
+                }
+                ClauseKind::Call(call) => {
+                    outputs = self.bind_procedure_call(
+                        call,
+                        clauses.len() == 1,
+                        clause.span,
+                        &mut operators,
+                    )?
+                }
+                _ => {
+                    let write = self.bind_write(clause)?;
+                    self.add_operator(&mut operators, Step::Write(write), clause.span);
+                }
+            }
+            if is_last && !is_valid_end {
+                return Reason::InvalidClauseComposition
+                    .fail_at(clause.span, "a query must end with RETURN or a clause that writes");
+            }
+            self.extend_pipeline(&operators[first_new_position..], clause.span)?;
+            if is_write(&clause.kind) {
+                self.pipeline_depth = outer_depth;
+            }
+        }
+        self.pipeline_depth = outer_depth;
+        Ok((operators, outputs))
+    }
+
+    fn extend_pipeline(&mut self, operators: &[Operator], span: Span) -> Result<()> {
+        self.pipeline_depth += operators.len();
+        if self.pipeline_depth > MAX_PIPELINE_OPERATORS {
+            let message =
+                format!("the query needs more than {MAX_PIPELINE_OPERATORS} consecutive operators");
+            return Reason::LimitExceeded.fail_at(span, message);
+        }
+        Ok(())
+    }
+
+    fn bind_match(
+        &mut self,
+        clause: &ast::MatchClause,
+        span: Span,
+        operators: &mut Vec<Operator>,
+    ) -> Result<()> {
+        if let Some(mode) = clause.mode.as_ref().filter(|mode| mode.kind != ast::PathMode::Trail) {
+            return reject_unsupported(mode.span, "a path mode other than TRAIL");
+        }
+        let pattern =
+            self.bind_pattern(&clause.pattern.parts, None, clause.where_clause.as_ref())?;
+        let steps = plan_pattern(&pattern, self.catalog, &mut self.allocator, self.has_delete);
+        if clause.optional {
+            self.add_operator(operators, Step::Optional(steps), span);
+        } else {
+            operators.extend(steps);
+        }
+        Ok(())
+    }
+}

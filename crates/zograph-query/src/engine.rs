@@ -1,0 +1,262 @@
+//! Prepared statements, their cache, and the entry point of execution.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use quick_cache::Weighter;
+use quick_cache::sync::Cache;
+use serde_json::{Map, Value as Json};
+use tokio::sync::Semaphore;
+use zograph_commit::{Error, ErrorCode};
+use zograph_graph::{Graph, Schema};
+use zograph_store::Runtime;
+
+use crate::alter::apply_schema_statement;
+use crate::bind::bind_plan;
+use crate::catalog::Catalog;
+use crate::error::{Reason, Result, WithSpan};
+use crate::execute::State;
+use crate::function::procedure::{Procedure, list_builtin_procedures};
+use crate::limits::{Limits, MEBIBYTE};
+use crate::memory::{Memory, MemoryPool};
+use crate::parse::schema::{IndexDefinition, SchemaChange};
+use crate::parse::{Body, Mode, Syntax, parse_statement};
+use crate::plan::Plan;
+use crate::plan::explain::describe_plan;
+use crate::value::Value;
+
+/// The estimated memory of all cached statements.
+const STATEMENT_CACHE_BYTES: u64 = 64 * MEBIBYTE as u64;
+/// The estimated memory of a token's share of the syntax tree and the plans.
+const BYTES_PER_TOKEN: usize = 512;
+/// The plans kept per statement: branches with different schemas run the same queries.
+const CACHED_PLAN_COUNT: usize = 4;
+/// A longer text is parsed and planned on a blocking thread, since neither step can yield.
+const MAX_INLINE_TEXT_BYTES: usize = 512;
+/// The long texts that are parsed or planned at once, so that they cannot occupy every core.
+const MAX_BLOCKING_COMPILATIONS: usize = 2;
+
+/// The settings of an [`Engine`].
+pub struct EngineOptions {
+    /// A label, type or property that no table has matches nothing or is null, as in a database
+    /// without a schema. By default it is an error, which catches misspelled names.
+    pub allows_unknown_names: bool,
+    /// A written value must have its column's type. By default, integers convert to floats and
+    /// strings to dates, timestamps and bytes, as in a commit.
+    pub requires_exact_types: bool,
+    /// The procedures that `CALL` can run.
+    pub procedures: Vec<Arc<Procedure>>,
+    /// The memory of all running queries together.
+    pub memory_bytes: usize,
+}
+
+impl Default for EngineOptions {
+    fn default() -> Self {
+        Self {
+            allows_unknown_names: false,
+            requires_exact_types: false,
+            procedures: list_builtin_procedures(),
+            memory_bytes: 384 * MEBIBYTE,
+        }
+    }
+}
+
+/// The result of a statement.
+#[derive(Debug, Default)]
+pub struct QueryOutput {
+    /// The column names; none if the statement has no `RETURN`.
+    pub columns: Vec<String>,
+    /// The rows, each with one value per column.
+    pub rows: Vec<Vec<Value>>,
+}
+
+impl QueryOutput {
+    /// Creates the result of a schema statement.
+    pub(crate) fn from_message(message: &str) -> Self {
+        Self { columns: vec!["result".to_owned()], rows: vec![vec![message.into()]] }
+    }
+}
+
+/// A parsed statement, with its plans for recently used schemas.
+pub struct Statement {
+    text: Arc<str>,
+    syntax: Syntax,
+    plans: Mutex<Vec<Arc<Plan>>>,
+}
+
+impl Statement {
+    /// Returns whether the statement must run in a transaction that is then committed.
+    pub fn is_write(&self) -> bool {
+        self.syntax.is_write()
+    }
+
+    /// Returns the index of a `CREATE INDEX` statement.
+    pub fn get_new_index(&self) -> Option<&IndexDefinition> {
+        let Body::Schema(statement) = &self.syntax.body else { return None };
+        if let SchemaChange::CreateIndex(index) = &statement.change { Some(index) } else { None }
+    }
+}
+
+#[derive(Clone)]
+struct StatementWeighter;
+
+impl Weighter<Arc<str>, Arc<Statement>> for StatementWeighter {
+    fn weight(&self, text: &Arc<str>, statement: &Arc<Statement>) -> u64 {
+        (4 * text.len() + BYTES_PER_TOKEN * statement.syntax.tokens.len()) as u64
+    }
+}
+
+/// Runs statements. It holds no data, so one engine can serve all databases of a process.
+pub struct Engine {
+    options: Arc<EngineOptions>,
+    statements: Cache<Arc<str>, Arc<Statement>, StatementWeighter>,
+    /// By the address of the schema, which the catalog keeps allocated.
+    catalogs: Cache<usize, Arc<Catalog>>,
+    pool: Arc<MemoryPool>,
+    compilations: Arc<Semaphore>,
+}
+
+impl Engine {
+    /// Creates an engine with an empty cache.
+    pub fn new(options: EngineOptions) -> Self {
+        Self {
+            statements: Cache::with_weighter(512, STATEMENT_CACHE_BYTES, StatementWeighter),
+            catalogs: Cache::new(32),
+            pool: MemoryPool::new(options.memory_bytes),
+            compilations: Arc::new(Semaphore::new(MAX_BLOCKING_COMPILATIONS)),
+            options: Arc::new(options),
+        }
+    }
+
+    /// Parses `text`, or finds it in the cache.
+    pub async fn prepare(&self, text: &str, runtime: &Runtime) -> Result<Arc<Statement>, Error> {
+        if let Some(statement) = self.statements.get(text) {
+            return Ok(statement);
+        }
+        let shared_text = Arc::<str>::from(text);
+        let parse = move || {
+            let syntax = parse_statement(&shared_text)?;
+            Ok(Arc::new(Statement { text: shared_text, syntax, plans: Mutex::default() }))
+        };
+        let statement =
+            self.compile(text, runtime, parse).await.map_err(|error| error.into_error(text))?;
+        self.statements.insert(Arc::clone(&statement.text), Arc::clone(&statement));
+        Ok(statement)
+    }
+
+    async fn compile<T: Send + 'static>(
+        &self,
+        text: &str,
+        runtime: &Runtime,
+        work: impl FnOnce() -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        if text.len() <= MAX_INLINE_TEXT_BYTES {
+            return work();
+        }
+        let waiting = tokio::time::timeout(
+            Limits::WRITE.timeout,
+            Arc::clone(&self.compilations).acquire_owned(),
+        );
+        let Ok(permit) = waiting.await else {
+            return Err(Error::new(
+                ErrorCode::Throttled,
+                "too many long queries are waiting to be parsed",
+            )
+            .into());
+        };
+        runtime.run_blocking(move || (work(), permit).0).await
+    }
+
+    /// Runs `statement`. After a write, the caller must call [`Graph::finish`], which checks the
+    /// constraints. `seed` determines `rand()` and generated keys.
+    pub async fn execute(
+        &self,
+        statement: &Arc<Statement>,
+        parameters: &Map<String, Json>,
+        graph: &mut Graph<'_>,
+        limits: Limits,
+        seed: u64,
+    ) -> Result<QueryOutput, Error> {
+        if let Body::Schema(change) = &statement.syntax.body {
+            let message = Box::pin(apply_schema_statement(change, graph)).await?;
+            return Ok(QueryOutput::from_message(&message));
+        }
+        self.run_query(statement, parameters, graph, limits, seed).await.map_err(|error| {
+            error.restore_offset(&statement.syntax.source).into_error(&statement.text)
+        })
+    }
+
+    async fn run_query(
+        &self,
+        statement: &Arc<Statement>,
+        parameters: &Map<String, Json>,
+        graph: &mut Graph<'_>,
+        limits: Limits,
+        seed: u64,
+    ) -> Result<QueryOutput> {
+        let runtime = graph.transaction().snapshot().tables().store().runtime();
+        let plan = self.get_plan(statement, graph.schema(), runtime).await?;
+        let mode = statement.syntax.mode;
+        let mut operator_rows = None;
+        if mode != Mode::Explain {
+            let memory = Memory::new(&self.pool, limits.memory_bytes);
+            let mut values = Vec::with_capacity(plan.parameters.len());
+            for (name, span) in &plan.parameters {
+                let Some(json) = parameters.get(name) else {
+                    return Reason::MissingParameter
+                        .fail_at(*span, format!("the parameter ${name} has no value"));
+                };
+                let value = Value::from_json(json).with_span(*span)?;
+                memory.track_value(&value)?;
+                values.push(value);
+            }
+            let profiled_count =
+                if mode == Mode::Profile { plan.allocator.operator_count } else { 0 };
+            let state =
+                State::new(values, memory, seed, profiled_count, self.options.requires_exact_types);
+            let rows = state.run_plan(&plan, graph, limits).await?;
+            if mode == Mode::Rows {
+                return Ok(QueryOutput { columns: plan.query.columns.clone(), rows });
+            }
+            operator_rows = Some(state.list_operator_rows());
+        }
+        let (columns, rows) =
+            describe_plan(&plan, &statement.syntax.source.text, operator_rows.as_deref());
+        Ok(QueryOutput { columns, rows })
+    }
+
+    async fn get_plan(
+        &self,
+        statement: &Arc<Statement>,
+        schema: &Arc<Schema>,
+        runtime: &Runtime,
+    ) -> Result<Arc<Plan>> {
+        if let Some(plan) =
+            statement.plans.lock().iter().find(|plan| Arc::ptr_eq(&plan.catalog.schema, schema))
+        {
+            return Ok(Arc::clone(plan));
+        }
+        let address = Arc::as_ptr(schema).addr();
+        let catalog = self.catalogs.get(&address).unwrap_or_else(|| {
+            let catalog = Arc::new(Catalog::new(Arc::clone(schema)));
+            self.catalogs.insert(address, Arc::clone(&catalog));
+            catalog
+        });
+        let (shared_statement, options) = (Arc::clone(statement), Arc::clone(&self.options));
+        let bind = move || match &shared_statement.syntax.body {
+            Body::Query(query) => bind_plan(
+                query,
+                &shared_statement.text,
+                &shared_statement.syntax,
+                &catalog,
+                &options,
+            ),
+            Body::Schema(_) => Reason::Unsupported.fail("a schema statement has no plan"),
+        };
+        let plan = Arc::new(self.compile(&statement.text, runtime, bind).await?);
+        let mut plans = statement.plans.lock();
+        plans.truncate(CACHED_PLAN_COUNT - 1);
+        plans.insert(0, Arc::clone(&plan));
+        Ok(plan)
+    }
+}

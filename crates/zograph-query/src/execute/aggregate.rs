@@ -1,0 +1,127 @@
+//! Grouping and duplicate removal. Groups are returned in the order of their first rows.
+
+use std::collections::HashSet;
+
+use async_fn_stream::try_fn_stream;
+use futures::{StreamExt, TryStreamExt};
+use indexmap::IndexMap;
+use smallvec::SmallVec;
+
+use super::{Execution, Row, Rows};
+use crate::error::{Result, WithSpan};
+use crate::function::aggregate::Accumulator;
+use crate::memory::Reservation;
+use crate::plan::{Aggregate, Slot};
+use crate::value::{GroupKey, Value};
+
+/// The bytes of a hash table entry besides its values.
+const ENTRY_BYTES: usize = 64;
+
+pub(super) fn copy_slots(row: &Row, slots: &[Slot]) -> GroupKey {
+    GroupKey(slots.iter().map(|&slot| row[slot].clone()).collect())
+}
+
+impl<'a> Execution<'a> {
+    /// Counts the work of hashing `key`, and returns the bytes that a table holding it must count.
+    fn measure_key(self, key: &GroupKey) -> Result<usize> {
+        self.state.scheduler.add_bytes(key.0.iter().map(Value::get_size).sum());
+        Ok(self.state.memory.track_values(&key.0)? + ENTRY_BYTES)
+    }
+
+    /// Adds `key` to `seen`, and returns whether it is new.
+    pub(super) fn insert_key(
+        self,
+        seen: &mut HashSet<GroupKey>,
+        key: GroupKey,
+        reservation: &mut Reservation,
+    ) -> Result<bool> {
+        let byte_count = self.measure_key(&key)?;
+        let is_new = seen.insert(key);
+        reservation.grow(if is_new { byte_count } else { 0 })?;
+        Ok(is_new)
+    }
+
+    pub(super) fn remove_duplicates(self, input: Rows<'a>, slots: &'a [Slot]) -> Rows<'a> {
+        let (mut seen, mut reservation) = (HashSet::new(), self.state.memory.create_reservation());
+        let filter = move |row: Row| {
+            let is_new = self.insert_key(&mut seen, copy_slots(&row, slots), &mut reservation);
+            std::future::ready(is_new.map(|is_new| is_new.then_some(row)))
+        };
+        input.try_filter_map(filter).boxed()
+    }
+
+    /// Returns one copy of `template` per group, with the keys and the aggregates set.
+    pub(super) fn aggregate_rows(
+        self,
+        mut input: Rows<'a>,
+        keys: &'a [Slot],
+        aggregates: &'a [Aggregate],
+        template: Row,
+    ) -> Rows<'a> {
+        try_fn_stream(move |output| async move {
+            let create_group = || {
+                aggregates
+                    .iter()
+                    .map(|aggregate| Accumulator::new(aggregate.function))
+                    .collect::<Vec<_>>()
+            };
+            let mut reservation = self.state.memory.create_reservation();
+            let mut groups = IndexMap::new();
+            if keys.is_empty() {
+                groups.insert(GroupKey(Vec::new()), create_group());
+            }
+            // Per aggregate, the pairs of a group position and a value.
+            let mut seen: Vec<_> = aggregates.iter().map(|_| HashSet::new()).collect();
+            while let Some(row) = input.try_next().await? {
+                let mut position = 0;
+                if !keys.is_empty() {
+                    let key = copy_slots(&row, keys);
+                    let (byte_count, group_count) = (self.measure_key(&key)?, groups.len());
+                    let entry = groups.entry(key);
+                    position = entry.index();
+                    entry.or_insert_with(create_group);
+                    if position == group_count {
+                        reservation
+                            .grow(byte_count + aggregates.len() * size_of::<Accumulator>())?;
+                    }
+                }
+                for ((aggregate, accumulator), seen) in
+                    aggregates.iter().zip(&mut groups[position]).zip(&mut seen)
+                {
+                    let arguments: SmallVec<[Value; 2]> =
+                        aggregate.arguments.iter().map(|&slot| row[slot].clone()).collect();
+                    if let Some(value) = arguments.first() {
+                        let create_key = || GroupKey(vec![position.into(), value.clone()]);
+                        if value.is_null()
+                            || aggregate.is_distinct
+                                && !self.insert_key(seen, create_key(), &mut reservation)?
+                        {
+                            continue;
+                        }
+                        let is_first_extreme =
+                            matches!(accumulator, Accumulator::Extreme(Value::Null));
+                        if aggregate.function.retains_values() || is_first_extreme {
+                            reservation.grow(self.state.memory.track_value(value)?)?;
+                        }
+                    }
+                    accumulator
+                        .add_row(aggregate.function, &arguments)
+                        .with_span(aggregate.span)?;
+                }
+            }
+            drop(seen);
+            for (key, accumulators) in groups {
+                self.state.scheduler.spend(1).await;
+                let mut row = template.clone();
+                keys.iter().zip(key.0).for_each(|(&slot, value)| row[slot] = value);
+                for (aggregate, accumulator) in aggregates.iter().zip(accumulators) {
+                    row[aggregate.output] =
+                        accumulator.into_value(aggregate.function).with_span(aggregate.span)?;
+                }
+                output.emit(row).await;
+            }
+            Ok(())
+        })
+        .boxed()
+    }
+}

@@ -1,0 +1,216 @@
+//! Execution of plans.
+
+mod aggregate;
+mod concurrent;
+mod evaluate;
+mod expand;
+mod operation;
+mod pipeline;
+mod properties;
+mod ranges;
+mod result;
+mod scan;
+mod scheduler;
+mod shortest;
+mod sort;
+mod traverse;
+mod write;
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+
+use concurrent::{Items, stream_items};
+use parking_lot::Mutex;
+use regex::Regex;
+use result::ResultBuilder;
+use scheduler::Scheduler;
+use zograph_commit::Transaction;
+use zograph_graph::{Direction, Graph};
+
+use crate::error::{Reason, Result, WithSpan};
+use crate::limits::Limits;
+use crate::memory::Memory;
+use crate::plan::{Plan, Step};
+use crate::value::{Entity, EntityId, EntityRow, Value};
+
+/// One value per slot of the plan.
+type Row = Vec<Value>;
+type Rows<'a> = Items<'a, Row>;
+
+/// The rows that a query has written; `None` is a deletion. They supersede the rows cached in
+/// entities that were read earlier.
+type Changes = HashMap<EntityId, Option<Arc<EntityRow>>>;
+
+/// What the operators of one run share.
+pub(crate) struct State {
+    parameters: Vec<Value>,
+    memory: Memory,
+    scheduler: Scheduler,
+    seed: u64,
+    random_count: AtomicU64,
+    /// The most recently compiled regular expressions.
+    patterns: Mutex<Vec<(Arc<str>, Regex)>>,
+    /// The rows that each operator has returned; empty unless the query is profiled.
+    operator_rows: Vec<AtomicUsize>,
+    requires_exact_types: bool,
+}
+
+/// The context of every operator and expression.
+#[derive(Clone, Copy)]
+struct Execution<'a> {
+    plan: &'a Plan,
+    state: &'a State,
+    transaction: &'a Transaction,
+    changes: &'a Changes,
+    /// The values of the plan's `SKIP` and `LIMIT` expressions.
+    row_counts: &'a [usize],
+    /// The rows that later operators are expected to take. It sizes reads, never results.
+    demand: usize,
+}
+
+impl State {
+    pub(crate) fn new(
+        parameters: Vec<Value>,
+        memory: Memory,
+        seed: u64,
+        profiled_operator_count: usize,
+        requires_exact_types: bool,
+    ) -> Self {
+        Self {
+            parameters,
+            memory,
+            scheduler: Scheduler::default(),
+            seed,
+            random_count: AtomicU64::new(0),
+            patterns: Mutex::default(),
+            operator_rows: (0..profiled_operator_count).map(|_| AtomicUsize::new(0)).collect(),
+            requires_exact_types,
+        }
+    }
+
+    pub(crate) fn list_operator_rows(&self) -> Vec<usize> {
+        self.operator_rows.iter().map(|count| count.load(Relaxed)).collect()
+    }
+
+    /// Runs `plan` and returns its rows. The caller finishes `graph` if the plan writes.
+    pub(crate) async fn run_plan(
+        &self,
+        plan: &Plan,
+        graph: &mut Graph<'_>,
+        limits: Limits,
+    ) -> Result<Vec<Vec<Value>>> {
+        self.scheduler.run(limits.timeout, self.run_branches(plan, graph, limits)).await
+    }
+
+    async fn run_branches(
+        &self,
+        plan: &Plan,
+        graph: &mut Graph<'_>,
+        limits: Limits,
+    ) -> Result<Vec<Vec<Value>>> {
+        let mut writer = write::Writer::new(plan, self, graph);
+        writer.row_counts = writer.get_execution().evaluate_row_counts().await?;
+        let mut result =
+            ResultBuilder::new(plan.query.is_distinct, limits.result_bytes, &self.memory);
+        for branch in &plan.query.branches {
+            let mut rows = vec![writer.get_execution().create_row()];
+            let mut _reservation = None;
+            let mut operators = branch.operators.as_slice();
+            // A write sees all rows before it, and the operators after it see all its effects.
+            while let Some(position) =
+                operators.iter().position(|operator| matches!(operator.step, Step::Write(_)))
+            {
+                if position > 0 {
+                    let execution = writer.get_execution();
+                    let mut reservation = self.memory.create_reservation();
+                    let input =
+                        execution.build_pipeline(&operators[..position], stream_items(rows), None);
+                    rows = execution.collect_rows(input, &mut reservation).await?;
+                    _reservation = Some(reservation);
+                }
+                let operator = &operators[position];
+                rows = Box::pin(writer.apply_operator(operator, rows))
+                    .await
+                    .with_span(operator.span)?;
+                self.operator_rows
+                    .get(operator.id)
+                    .map(|count| count.fetch_add(rows.len(), Relaxed));
+                operators = &operators[position + 1..];
+            }
+            let execution = writer.get_execution();
+            result
+                .add_rows(
+                    execution,
+                    execution.build_pipeline(operators, stream_items(rows), None),
+                    &branch.outputs,
+                )
+                .await?;
+        }
+        writer.check_required_columns()?;
+        Ok(result.rows)
+    }
+}
+
+impl Execution<'_> {
+    fn create_row(self) -> Row {
+        vec![Value::Null; self.plan.allocator.slots.len()]
+    }
+
+    fn with_demand(self, demand: usize) -> Self {
+        Self { demand, ..self }
+    }
+
+    async fn evaluate_row_counts(self) -> Result<Vec<usize>> {
+        let mut row_counts = Vec::new();
+        for expression in &self.plan.row_counts {
+            let count = self
+                .evaluate(expression, &mut self.create_row())
+                .await?
+                .to_integer()
+                .with_span(expression.span)?;
+            let message = "SKIP and LIMIT cannot be negative";
+            row_counts.push(
+                count.try_into().or_else(|_| {
+                    Reason::NegativeIntegerArgument.fail_at(expression.span, message)
+                })?,
+            );
+        }
+        Ok(row_counts)
+    }
+
+    fn decode_row(self, entity: &Entity, value: &[u8]) -> Result<Arc<EntityRow>> {
+        self.state.scheduler.add_bytes(value.len());
+        EntityRow::from_stored(
+            entity.table.decode_row(Direction::Outgoing, &entity.key, value)?,
+            &self.state.memory,
+        )
+    }
+
+    /// Returns what this query has written to `entity`, if anything.
+    fn find_change(&self, entity: &Entity) -> Option<Option<&Arc<EntityRow>>> {
+        (!self.changes.is_empty()).then(|| self.changes.get(&entity.get_id()))?.map(Option::as_ref)
+    }
+
+    /// Returns the current row of `entity`, or `None` if this query has deleted it.
+    async fn find_row(self, entity: &Entity) -> Result<Option<Arc<EntityRow>>> {
+        if let Some(row) = self.find_change(entity).or_else(|| entity.row.get().map(Some)) {
+            return Ok(row.cloned());
+        }
+        self.state.scheduler.add_work(8);
+        let value =
+            Box::pin(self.transaction.get(entity.table.get_primary_tree(), &entity.key)).await?;
+        let row = value.map(|value| self.decode_row(entity, &value)).transpose()?;
+        Ok(row.map(|row| Arc::clone(entity.row.get_or_init(|| row))))
+    }
+
+    async fn load_row(self, entity: &Entity) -> Result<Arc<EntityRow>> {
+        self.find_row(entity).await?.map_or_else(|| reject_deleted(entity), Ok)
+    }
+}
+
+fn reject_deleted<T>(entity: &Entity) -> Result<T> {
+    let key = entity.table.describe_key(&entity.key)?;
+    Reason::DeletedEntityAccess
+        .fail(format!("this query has deleted row {key} of table {:?}", entity.table.name))
+}

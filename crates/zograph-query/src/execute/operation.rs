@@ -1,0 +1,275 @@
+//! Operations on evaluated operands.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use open_cypher::ast::BinaryOperator;
+use regex::{Regex, RegexBuilder};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::{Execution, reject_deleted};
+use crate::error::{Reason, Result};
+use crate::function::{Function, Implementation, get_date_field};
+use crate::limits::{MAX_REGEX_BYTES, MAX_REGEX_WORK};
+use crate::plan::Operation;
+use crate::types::Kinds;
+use crate::value::operators::{apply_binary, get_element, negate_value, slice_list};
+use crate::value::{Entity, EntityRow, Entries, Path, Value, test_equality};
+
+const CACHED_PATTERN_COUNT: usize = 8;
+
+/// Lists the relationships in the slot of a link: one, or a list.
+pub(super) fn list_relationships(value: &Value) -> &[Value] {
+    match value {
+        Value::List(list) => list,
+        Value::Null => &[],
+        single => std::slice::from_ref(single),
+    }
+}
+
+impl Execution<'_> {
+    /// Returns the row of `entity` if it needs no read.
+    fn find_loaded_row<'e>(&'e self, entity: &'e Entity) -> Option<Result<&'e EntityRow>> {
+        match self.find_change(entity).or_else(|| entity.row.get().map(Some))? {
+            Some(row) => Some(Ok(row)),
+            None => Some(reject_deleted(entity)),
+        }
+    }
+
+    /// Evaluates `subject.name`; `None` if the subject's row must be read first.
+    pub(super) fn find_property(&self, subject: &Value, name: &str) -> Option<Result<Value>> {
+        let entity = match subject {
+            Value::Node(entity) | Value::Relationship(entity) => entity,
+            Value::Map(map) => return Some(Ok(map.get(name).cloned().unwrap_or_default())),
+            Value::Null => return Some(Ok(Value::Null)),
+            Value::Date(_) | Value::Timestamp(_) => return Some(get_date_field(subject, name)),
+            other => return Some(Err(other.reject_type(&Kinds::MAP_OR_ENTITY.describe()))),
+        };
+        match (self.find_loaded_row(entity), entity.table.find_column(name)) {
+            (Some(row), position) => {
+                Some(row.map(|row| {
+                    position.map_or(Value::Null, |position| row.values[position].clone())
+                }))
+            }
+            (None, None) => Some(Ok(Value::Null)),
+            (None, Some(position)) if position < entity.table.key_column_count => Some(
+                entity
+                    .table
+                    .decode_column(position, &entity.key, &[])
+                    .map_err(Into::into)
+                    .and_then(Value::from_stored),
+            ),
+            (None, Some(_)) => None,
+        }
+    }
+
+    /// Returns the entity whose row must be read before [`Self::apply_operation`].
+    pub(super) fn find_unloaded_operand<'v>(
+        &self,
+        operation: &Operation,
+        values: &'v [Value],
+    ) -> Option<&'v Entity> {
+        let entity = values.first()?.as_entity()?;
+        let needs_read = match (operation, values.get(1)) {
+            (Operation::Property(name), _) | (Operation::Index, Some(Value::String(name))) => {
+                self.find_property(&values[0], name).is_none()
+            }
+            (Operation::MapProjection { includes_all: true, .. }, _)
+            | (
+                Operation::Call(Function {
+                    implementation: Implementation::Keys | Implementation::Properties,
+                    ..
+                }),
+                _,
+            ) => self.find_loaded_row(entity).is_none(),
+            _ => false,
+        };
+        needs_read.then_some(entity)
+    }
+
+    /// Returns the entries of a map, or the properties of a loaded node or relationship.
+    pub(super) fn get_entries(&self, subject: &Value) -> Result<Entries> {
+        match subject {
+            Value::Map(map) => Ok((***map).clone()),
+            Value::Node(entity) | Value::Relationship(entity) => Ok(self
+                .find_loaded_row(entity)
+                .unwrap_or_else(|| reject_deleted(entity))?
+                .to_entries(&entity.table)),
+            other => Err(other.reject_type(&Kinds::MAP_OR_ENTITY.describe())),
+        }
+    }
+
+    pub(super) fn apply_operation(&self, operation: &Operation, values: &[Value]) -> Result<Value> {
+        let pair_entries = |keys: &[Arc<str>], values: &[Value]| {
+            keys.iter().cloned().zip(values.iter().cloned()).collect::<Entries>()
+        };
+        let get_property = |name| self.find_property(&values[0], name).unwrap_or(Ok(Value::Null));
+        let is_constant_time = matches!(
+            operation,
+            Operation::Property(_) | Operation::Index | Operation::IsNull { .. }
+        );
+        if !is_constant_time {
+            self.state.scheduler.add_bytes(values.iter().map(Value::get_size).sum());
+        }
+        match operation {
+            Operation::Property(name) => get_property(name),
+            Operation::Index => match (&values[0], &values[1]) {
+                (Value::Null, _) | (_, Value::Null) => Ok(Value::Null),
+                (Value::List(list), index) => get_element(list, index),
+                (Value::Map(_) | Value::Node(_) | Value::Relationship(_), Value::String(name)) => {
+                    get_property(name)
+                }
+                (Value::Map(_) | Value::Node(_) | Value::Relationship(_), key) => {
+                    Reason::MapElementAccessByNonString
+                        .fail(format!("a key must be a string, not {}", key.get_type_name()))
+                }
+                (other, _) => Err(other.reject_type("a list, a map, a node or a relationship")),
+            },
+            Operation::Slice => slice_list(&values[0], &values[1], &values[2]),
+            Operation::List => Value::create_list(values.to_vec()),
+            Operation::Map(keys) => Value::create_map(pair_entries(keys, values)),
+            Operation::IsNull { is_negated } => {
+                Ok(Value::Boolean(values[0].is_null() != *is_negated))
+            }
+            Operation::Binary(BinaryOperator::RegexMatch) => match values {
+                [Value::String(text), Value::String(pattern)] => {
+                    Ok(Value::Boolean(self.test_pattern(text, pattern)?))
+                }
+                _ => Ok(Value::Null),
+            },
+            Operation::Binary(operator) => apply_binary(*operator, &values[0], &values[1]),
+            Operation::Chain(operators) => {
+                let comparisons = operators.iter().zip(values.windows(2));
+                let truths = comparisons.map(|(&operator, pair)| {
+                    apply_binary(operator, &pair[0], &pair[1])?.to_truth()
+                });
+                let truths = truths.collect::<Result<Vec<_>>>()?;
+                Ok(if truths.contains(&Some(false)) {
+                    Some(false)
+                } else {
+                    (!truths.contains(&None)).then_some(true)
+                }
+                .into())
+            }
+            Operation::Call(function) => self.call_function(function, values),
+            Operation::Path => self.create_path(values),
+            Operation::Disjoint => Ok(Value::Boolean(are_disjoint(values))),
+            _ if values[0].is_null() => Ok(Value::Null),
+            Operation::MapProjection { keys, includes_all } => {
+                let mut entries =
+                    if *includes_all { self.get_entries(&values[0])? } else { Entries::new() };
+                entries.extend(pair_entries(keys, &values[1..]));
+                Value::create_map(entries)
+            }
+            Operation::Not => Ok(values[0].to_truth()?.map(|truth| !truth).into()),
+            Operation::Negate => negate_value(&values[0]),
+            Operation::Plus => values[0].to_float().map(|_| values[0].clone()),
+            Operation::InTables(tables) => {
+                Ok(Value::Boolean(tables.contains(&values[0].to_entity()?.table.position)))
+            }
+        }
+    }
+
+    fn call_function(&self, function: &Function, arguments: &[Value]) -> Result<Value> {
+        match function.implementation {
+            Implementation::Random => {
+                Ok(Value::Float((self.generate_u64() >> 11) as f64 / (1u64 << 53) as f64))
+            }
+            Implementation::NullIf if test_equality(&arguments[0], &arguments[1]) == Some(true) => {
+                Ok(Value::Null)
+            }
+            Implementation::NullIf => Ok(arguments[0].clone()),
+            _ if arguments.iter().any(Value::is_null) => Ok(Value::Null),
+            Implementation::Pure(call) => {
+                let value = call(arguments)?;
+                self.state.scheduler.add_bytes(value.get_size());
+                Ok(value)
+            }
+            Implementation::Keys => Value::create_list(
+                self.get_entries(&arguments[0])?.into_keys().map(Value::String).collect(),
+            ),
+            Implementation::Properties => Value::create_map(self.get_entries(&arguments[0])?),
+            Implementation::Labels => {
+                let node = arguments[0].to_node()?;
+                self.find_loaded_row(node).transpose()?;
+                Value::create_list(node.get_label().map(Value::from).into_iter().collect())
+            }
+            Implementation::Endpoint(position) => Ok(Value::Node(Arc::clone(
+                &arguments[0].to_relationship()?.get_endpoints(&self.plan.catalog)?[position],
+            ))),
+        }
+    }
+
+    fn generate_u64(&self) -> u64 {
+        xxh3_64_with_seed(
+            &self.state.random_count.fetch_add(1, Relaxed).to_le_bytes(),
+            self.state.seed,
+        )
+    }
+
+    /// Builds a path from its first node and its links. The other nodes are their endpoints.
+    fn create_path(&self, elements: &[Value]) -> Result<Value> {
+        if elements.iter().any(Value::is_null) {
+            return Ok(Value::Null);
+        }
+        let relationships: Vec<_> =
+            elements[1..].iter().flat_map(list_relationships).cloned().collect();
+        let mut current = Arc::clone(elements[0].to_node()?);
+        let mut nodes = vec![elements[0].clone()];
+        for relationship in &relationships {
+            let [source, target] =
+                relationship.to_relationship()?.get_endpoints(&self.plan.catalog)?;
+            current = if source.is_same(&current) { target } else { source };
+            nodes.push(Value::Node(Arc::clone(&current)));
+        }
+        Value::create_path(Path { nodes, relationships })
+    }
+
+    /// Evaluates `text =~ pattern`, which must match the whole text.
+    fn test_pattern(&self, text: &str, pattern: &Arc<str>) -> Result<bool> {
+        // A match cannot yield, and its worst case is the product of the two lengths.
+        let work = text.len().saturating_mul(pattern.len());
+        if work > MAX_REGEX_WORK {
+            return Reason::LimitExceeded.fail(format!(
+                "the text length times the pattern length exceeds {MAX_REGEX_WORK}"
+            ));
+        }
+        self.state.scheduler.add_bytes(work);
+        let mut patterns = self.state.patterns.lock();
+        if let Some((_, regex)) = patterns.iter().find(|(other, _)| other == pattern) {
+            return Ok(regex.is_match(text));
+        }
+        self.state.scheduler.add_work(1_024);
+        let regex = compile_pattern(pattern)?;
+        let is_match = regex.is_match(text);
+        patterns.truncate(CACHED_PATTERN_COUNT - 1);
+        patterns.insert(0, (Arc::clone(pattern), regex));
+        Ok(is_match)
+    }
+}
+
+fn compile_pattern(pattern: &str) -> Result<Regex> {
+    if pattern.len() > MAX_REGEX_BYTES {
+        return Reason::LimitExceeded
+            .fail(format!("a regular expression exceeds {MAX_REGEX_BYTES} bytes"));
+    }
+    let compile =
+        |source: &str| RegexBuilder::new(source).size_limit(1 << 20).nest_limit(64).build();
+    // The pattern is checked alone first, since one such as `a)|(b` is valid only inside the group.
+    compile(pattern).and_then(|_| compile(&format!(r"\A(?:{pattern})\z"))).or_else(|error| {
+        Reason::InvalidArgumentValue.fail(format!("invalid regular expression: {error}"))
+    })
+}
+
+fn are_disjoint(values: &[Value]) -> bool {
+    let list = |value| list_relationships(value).iter().filter_map(Value::as_entity);
+    let mut others = values[1..].iter().flat_map(list);
+    match &values[0] {
+        Value::Relationship(own) => !others.any(|other| other.is_same(own)),
+        own => {
+            let own: HashSet<_> = list(own).map(|entity| entity.get_id()).collect();
+            !others.any(|other| own.contains(&other.get_id()))
+        }
+    }
+}

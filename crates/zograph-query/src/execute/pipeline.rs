@@ -1,0 +1,253 @@
+//! Operators to streams of rows.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+
+use super::{Execution, Row, Rows, stream_items};
+use crate::error::{Result, WithSpan};
+use crate::function::IntegerRange;
+use crate::function::procedure::Procedure;
+use crate::memory::Reservation;
+use crate::plan::{Expression, Operator, Slot, Step};
+use crate::value::Value;
+
+/// The rows up to which the alternatives of a choice are counted, round by round.
+const PROBE_ROW_COUNTS: [usize; 3] = [16, 256, 4_096];
+
+impl<'a> Execution<'a> {
+    /// Chains `operators`, none of which writes. `outer` is the row of the enclosing query.
+    pub(super) fn build_pipeline(
+        self,
+        operators: &'a [Operator],
+        input: Rows<'a>,
+        outer: Option<&Row>,
+    ) -> Rows<'a> {
+        let mut rows = input;
+        for (position, operator) in operators.iter().enumerate() {
+            let later_operators = &operators[position + 1..];
+            rows = self.with_demand(self.compute_demand(later_operators)).build_operator(
+                operator,
+                later_operators,
+                rows,
+                outer,
+            );
+            if let Some(count) = self.state.operator_rows.get(operator.id) {
+                rows = rows.inspect_ok(|_| _ = count.fetch_add(1, Relaxed)).boxed();
+            }
+        }
+        rows
+    }
+
+    /// Returns the rows that `step` skips, and the rows that it takes from its input at most.
+    fn get_slice_bounds(self, step: &Step) -> Option<(usize, usize)> {
+        let Step::Slice { skip, limit } = step else { return None };
+        let skip = skip.map_or(0, |position| self.row_counts[position]);
+        Some((
+            skip,
+            limit.map_or(usize::MAX, |position| self.row_counts[position].saturating_add(skip)),
+        ))
+    }
+
+    fn compute_demand(self, later_operators: &[Operator]) -> usize {
+        let demands = later_operators.iter().find_map(|operator| match &operator.step {
+            Step::Sort(_) | Step::Aggregate { .. } => Some(usize::MAX),
+            step => Some(self.get_slice_bounds(step)?.1),
+        });
+        demands.unwrap_or(self.demand)
+    }
+
+    fn build_operator(
+        self,
+        operator: &'a Operator,
+        later_operators: &[Operator],
+        input: Rows<'a>,
+        outer: Option<&Row>,
+    ) -> Rows<'a> {
+        let span = operator.span;
+        match &operator.step {
+            Step::Scan { slot, accesses, checks_existence } => self
+                .flat_map_items(input, move |row| {
+                    self.open_scan(*slot, accesses, *checks_existence, row)
+                }),
+            Step::Expand(hop) => {
+                self.flat_map_items(input, move |row| self.open_expansion(hop, row))
+            }
+            Step::Traverse(traversal) => {
+                self.flat_map_items(input, move |row| self.open_traversal(traversal, row))
+            }
+            Step::Endpoints(endpoints) => self.flat_map_items(input, move |row| {
+                std::future::ready(
+                    self.resolve_endpoints(endpoints, &row).with_span(span).map(stream_items),
+                )
+            }),
+            Step::Choose(alternatives) => {
+                self.flat_map_items(input, move |row| self.choose_alternative(alternatives, row))
+            }
+            Step::Optional(operators) => self.flat_map_items(input, move |row: Row| async move {
+                let mut matches =
+                    self.build_pipeline(operators, stream_items([row.clone()]), None).fuse();
+                let first_row = matches.try_next().await?.unwrap_or(row);
+                Ok(stream::iter([Ok(first_row)]).chain(matches).boxed())
+            }),
+            Step::Filter(predicate) => self.map_items(input, move |mut row| async move {
+                Ok((self.test_predicate(predicate, &mut row).await? == Some(true)).then_some(row))
+            }),
+            Step::Project(assignments) => self.map_items(input, move |mut row| async move {
+                for (slot, expression) in assignments {
+                    row[*slot] = self.evaluate(expression, &mut row).await?;
+                }
+                Ok(Some(row))
+            }),
+            Step::Unwind { slot, list } => {
+                self.flat_map_items(input, move |row| self.open_unwind(*slot, list, row))
+            }
+            Step::Call { procedure, arguments, outputs } => {
+                self.flat_map_items(input, move |row| async move {
+                    self.call_procedure(procedure, arguments, outputs, row).await.with_span(span)
+                })
+            }
+            Step::Aggregate { keys, aggregates } => self.aggregate_rows(
+                input,
+                keys,
+                aggregates,
+                outer.cloned().unwrap_or_else(|| self.create_row()),
+            ),
+            Step::Distinct(slots) => self.remove_duplicates(input, slots),
+            Step::Sort(keys) => {
+                let bounds =
+                    later_operators.first().and_then(|next| self.get_slice_bounds(&next.step));
+                self.sort_rows(input, keys, bounds.map_or(usize::MAX, |(_, end)| end))
+            }
+            Step::Slice { .. } | Step::Write(_) => {
+                let (mut skip, end) =
+                    self.get_slice_bounds(&operator.step).unwrap_or((0, usize::MAX));
+                // Only rows are skipped: an error among them still fails the query.
+                let is_skipped = move |_: &Row| {
+                    std::future::ready(Ok(skip
+                        .checked_sub(1)
+                        .map(|remaining| skip = remaining)
+                        .is_some()))
+                };
+                input.take(end).try_skip_while(is_skipped).boxed()
+            }
+        }
+    }
+
+    pub(super) async fn collect_rows(
+        self,
+        mut input: Rows<'a>,
+        reservation: &mut Reservation,
+    ) -> Result<Vec<Row>> {
+        let mut rows = Vec::new();
+        while let Some(row) = input.try_next().await? {
+            reservation.grow(self.state.memory.track_values(&row)?)?;
+            rows.push(row);
+        }
+        Ok(rows)
+    }
+
+    /// Counts the rows of both first operators up to a growing bound, and continues with the
+    /// alternative that has fewer. The counts depend only on the data, so the choice is repeatable.
+    async fn choose_alternative(
+        self,
+        alternatives: &'a [Vec<Operator>; 2],
+        row: Row,
+    ) -> Result<Rows<'a>> {
+        let [mut first, mut second] = alternatives.each_ref().map(|operators| Probe {
+            rows: Vec::new(),
+            remainder: self
+                .with_demand(PROBE_ROW_COUNTS[0])
+                .build_pipeline(&operators[..1], stream_items([row.clone()]), None)
+                .fuse(),
+        });
+        let mut reservation = self.state.memory.create_reservation();
+        for row_count in PROBE_ROW_COUNTS {
+            reservation.grow(2 * row_count * size_of_val(row.as_slice()))?;
+            let (first_result, second_result) =
+                futures::join!(first.fill(row_count), second.fill(row_count));
+            first_result.and(second_result)?;
+            if first.rows.len().min(second.rows.len()) < row_count {
+                break;
+            }
+        }
+        let (operators, probe) = if second.rows.len() < first.rows.len() {
+            (&alternatives[1], second)
+        } else {
+            (&alternatives[0], first)
+        };
+        let rows = stream_items(probe.rows).chain(probe.remainder).boxed();
+        Ok(self.build_pipeline(&operators[1..], rows, None))
+    }
+
+    async fn open_unwind(self, slot: Slot, list: &'a Expression, mut row: Row) -> Result<Rows<'a>> {
+        let mut arguments = Vec::new();
+        for operand in
+            if list.is_call("range") { &list.operands } else { std::slice::from_ref(list) }
+        {
+            arguments.push(self.evaluate(operand, &mut row).await?);
+        }
+        let elements: Box<dyn Iterator<Item = Value> + Send> = match arguments.as_slice() {
+            all if all.iter().any(Value::is_null) => Box::new(std::iter::empty()),
+            [Value::List(list)] => {
+                let list = list.clone();
+                Box::new((0..list.len()).map(move |position| list[position].clone()))
+            }
+            [single] => Box::new(std::iter::once(single.clone())),
+            bounds => Box::new(IntegerRange::new(bounds).with_span(list.span)?),
+        };
+        let bind = move |element| {
+            let mut output = row.clone();
+            output[slot] = element;
+            self.state.scheduler.spend(1 + output.len() / 32).map(|()| Ok(output))
+        };
+        Ok(stream::iter(elements).then(bind).boxed())
+    }
+
+    async fn call_procedure(
+        self,
+        procedure: &Procedure,
+        arguments: &'a [Expression],
+        outputs: &[(usize, Slot)],
+        mut row: Row,
+    ) -> Result<Rows<'a>> {
+        let mut values = Vec::new();
+        for (argument, (_, kinds)) in arguments.iter().zip(&procedure.parameters) {
+            let value = self.evaluate(argument, &mut row).await?;
+            if !kinds.admits(&crate::types::Type::from_value(&value)) {
+                return Err(value.reject_type(&kinds.describe()).with_span(argument.span));
+            }
+            values.push(value.to_json());
+        }
+        let results = (procedure.body)(&self.plan.catalog.schema, &values)?;
+        self.state.scheduler.add_work(8 * results.len());
+        if procedure.columns.is_empty() {
+            return Ok(stream_items([row]));
+        }
+        let mut rows = Vec::new();
+        for result in results {
+            for &(column, slot) in outputs {
+                row[slot] = result.get(column).map_or(Ok(Value::Null), Value::from_json)?;
+            }
+            rows.push(row.clone());
+        }
+        Ok(stream_items(rows))
+    }
+}
+
+/// The first operator of an alternative, and the rows that it has returned so far.
+struct Probe<'a> {
+    rows: Vec<Row>,
+    remainder: stream::Fuse<Rows<'a>>,
+}
+
+impl Probe<'_> {
+    async fn fill(&mut self, row_count: usize) -> Result<()> {
+        while self.rows.len() < row_count
+            && let Some(row) = self.remainder.try_next().await?
+        {
+            self.rows.push(row);
+        }
+        Ok(())
+    }
+}

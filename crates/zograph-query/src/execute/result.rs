@@ -1,0 +1,133 @@
+//! The rows of a result, in which every node and relationship has its current columns.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use futures::TryStreamExt;
+
+use super::aggregate::copy_slots;
+use super::{Execution, Rows};
+use crate::error::{Reason, Result};
+use crate::memory::{Memory, Reservation};
+use crate::plan::Slot;
+use crate::value::{Entity, GroupKey, Path, Value};
+
+/// The bytes of a column's name and entry in the JSON object of an entity.
+const FIELD_BYTES: usize = 64;
+
+pub(super) struct ResultBuilder {
+    pub(super) rows: Vec<Vec<Value>>,
+    /// Present for `UNION`.
+    seen: Option<HashSet<GroupKey>>,
+    byte_count: usize,
+    limit_bytes: usize,
+    reservation: Reservation,
+}
+
+fn list_entities(value: &Value, entities: &mut Vec<Arc<Entity>>) {
+    match value {
+        Value::Node(entity) | Value::Relationship(entity) => entities.push(Arc::clone(entity)),
+        Value::List(_) | Value::Map(_) | Value::Path(_) => {
+            value.list_children().for_each(|child| list_entities(child, entities))
+        }
+        _ => {}
+    }
+}
+
+impl ResultBuilder {
+    pub(super) fn new(is_distinct: bool, limit_bytes: usize, memory: &Memory) -> Self {
+        let seen = is_distinct.then(HashSet::new);
+        Self {
+            rows: Vec::new(),
+            seen,
+            byte_count: 0,
+            limit_bytes,
+            reservation: memory.create_reservation(),
+        }
+    }
+
+    pub(super) async fn add_rows<'a>(
+        &mut self,
+        execution: Execution<'a>,
+        input: Rows<'a>,
+        outputs: &'a [Slot],
+    ) -> Result<()> {
+        if outputs.is_empty() {
+            return input.try_for_each(|_| std::future::ready(Ok(()))).await;
+        }
+        let mut rows = execution.map_items(input, move |row| async move {
+            execution.load_entities(copy_slots(&row, outputs).0).await.map(Some)
+        });
+        while let Some((values, byte_count)) = rows.try_next().await? {
+            if let Some(seen) = &mut self.seen
+                && !execution.insert_key(seen, GroupKey(values.clone()), &mut self.reservation)?
+            {
+                continue;
+            }
+            self.byte_count += byte_count;
+            if self.byte_count > self.limit_bytes {
+                return Reason::LimitExceeded.fail(format!(
+                    "the result exceeds {} KiB after {} rows; add LIMIT, or return fewer properties",
+                    self.limit_bytes / 1_024,
+                    self.rows.len()
+                ));
+            }
+            self.reservation.grow(execution.state.memory.track_values(&values)?)?;
+            self.rows.push(values);
+        }
+        Ok(())
+    }
+}
+
+impl Execution<'_> {
+    /// Loads the entities in `values`. Returns the values and their size.
+    async fn load_entities(self, mut values: Vec<Value>) -> Result<(Vec<Value>, usize)> {
+        let mut byte_count: usize = values.iter().map(Value::get_size).sum();
+        self.state.scheduler.add_bytes(byte_count);
+        let mut entities = Vec::new();
+        values.iter().for_each(|value| list_entities(value, &mut entities));
+        if entities.len() > 1 {
+            Box::pin(self.prefetch_rows(entities.clone())).await;
+        }
+        for entity in &entities {
+            let row = self.find_row(entity).await?;
+            byte_count += row
+                .iter()
+                .flat_map(|row| &row.values)
+                .map(|value| value.get_size() + FIELD_BYTES)
+                .sum::<usize>();
+        }
+        if !entities.is_empty() && !self.changes.is_empty() {
+            values = values.iter().map(|value| self.apply_changes(value)).collect::<Result<_>>()?;
+        }
+        Ok((values, byte_count))
+    }
+
+    /// Replaces the entities in `value` that this query has written.
+    fn apply_changes(&self, value: &Value) -> Result<Value> {
+        let apply_to_all = |values: &[Value]| {
+            values.iter().map(|value| self.apply_changes(value)).collect::<Result<Vec<_>>>()
+        };
+        match value {
+            Value::Node(entity) | Value::Relationship(entity) => {
+                Ok(match self.find_change(entity) {
+                    Some(row) => {
+                        Entity::new(&entity.table, entity.key.clone(), row.cloned()).into_value()
+                    }
+                    None => value.clone(),
+                })
+            }
+            Value::List(list) => Value::create_list(apply_to_all(list)?),
+            Value::Map(map) => Value::create_map(
+                map.iter()
+                    .map(|(key, value)| Ok((Arc::clone(key), self.apply_changes(value)?)))
+                    .collect::<Result<_>>()?,
+            ),
+            Value::Path(path) => Value::create_path(Path {
+                nodes: apply_to_all(&path.nodes)?,
+                relationships: apply_to_all(&path.relationships)?,
+            }),
+            _ => Ok(value.clone()),
+        }
+    }
+}

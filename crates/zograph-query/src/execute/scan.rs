@@ -1,0 +1,164 @@
+//! Reads of tables and indexes.
+
+use std::sync::Arc;
+
+use async_fn_stream::try_fn_stream;
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt};
+use zograph_graph::Direction;
+use zograph_table::KeyRange;
+
+use super::{Execution, Items, Row, Rows, stream_items};
+use crate::error::Result;
+use crate::limits::MEBIBYTE;
+use crate::plan::{KeyAccess, KeyOrder, Slot};
+use crate::value::Entity;
+
+/// The bounds on the first page of a range. Pages then grow, so that a short range or an early
+/// `LIMIT` reads little, and a long range needs few calls.
+const FIRST_PAGE_ROWS: (usize, usize) = (8, 128);
+const MAX_PAGE_ROWS: usize = 4_096;
+const MAX_PAGE_BYTES: usize = 4 * MEBIBYTE;
+
+impl<'a> Execution<'a> {
+    /// Streams the rows in one range of the tree of `access`. With `decodes`, they get their columns.
+    pub(super) fn scan_range(
+        self,
+        access: &'a KeyAccess,
+        mut range: KeyRange,
+        decodes: bool,
+    ) -> Items<'a, Arc<Entity>> {
+        let table = &self.plan.catalog.tables[access.table];
+        let tree = match access.order {
+            KeyOrder::Table(direction) => table.get_tree(direction),
+            KeyOrder::Index(position) => table.indexes[position].tree,
+        };
+        let mut page_rows = self.demand.clamp(FIRST_PAGE_ROWS.0, FIRST_PAGE_ROWS.1);
+        try_fn_stream(move |output| async move {
+            loop {
+                self.state.scheduler.spend(16).await;
+                let page = self.transaction.scan(tree, range.clone(), page_rows).await?;
+                let page_bytes: usize =
+                    page.iter().map(|(key, value)| key.len() + value.len() + 64).sum();
+                let mut reservation = self.state.memory.create_reservation();
+                reservation.grow(page_bytes)?;
+                let last_key =
+                    page.last().filter(|_| page.len() == page_rows).map(|(key, _)| key.clone());
+                for (key, value) in page {
+                    self.state.scheduler.spend(1).await;
+                    let key = match access.order {
+                        KeyOrder::Table(Direction::Outgoing) => key,
+                        KeyOrder::Table(Direction::Incoming) => {
+                            table.reverse_edge_key(Direction::Incoming, &key)?
+                        }
+                        KeyOrder::Index(position) => {
+                            table.extract_primary_key(&table.indexes[position], &key)?
+                        }
+                    };
+                    let entity = Entity::new(table, key, None);
+                    if decodes && matches!(access.order, KeyOrder::Table(_)) {
+                        let _ = entity.row.set(self.decode_row(&entity, &value)?);
+                    }
+                    output.emit(entity).await;
+                }
+                let Some(last_key) = last_key else { return Ok(()) };
+                range = range.after(&last_key);
+                page_rows = (page_rows * 4)
+                    .min(MAX_PAGE_ROWS)
+                    .min(MAX_PAGE_BYTES * page_rows / page_bytes)
+                    .max(1);
+            }
+        })
+        .boxed()
+    }
+
+    /// Streams several ranges in order, and fetches their first pages concurrently.
+    pub(super) fn scan_ranges(
+        self,
+        mut ranges: Vec<(&'a KeyAccess, KeyRange)>,
+        decodes: bool,
+    ) -> Items<'a, Arc<Entity>> {
+        if ranges.len() == 1
+            && let Some((access, range)) = ranges.pop()
+        {
+            return self.scan_range(access, range, decodes);
+        }
+        self.flat_map_items(stream_items(ranges), move |(access, range)| {
+            std::future::ready(Ok(self.scan_range(access, range, decodes)))
+        })
+    }
+
+    async fn find_entity(
+        self,
+        entity: Arc<Entity>,
+        decodes: bool,
+        checks_existence: bool,
+    ) -> Result<Option<Arc<Entity>>> {
+        let exists = if !checks_existence {
+            true
+        } else if decodes {
+            self.find_row(&entity).await?.is_some()
+        } else {
+            // Unlike a read of the row, this does not conflict with updates of its columns.
+            self.state.scheduler.add_work(8);
+            Box::pin(self.transaction.contains(entity.table.get_primary_tree(), &entity.key))
+                .await?
+        };
+        Ok(exists.then_some(entity))
+    }
+
+    async fn open_access(
+        self,
+        access: &'a KeyAccess,
+        mut row: Row,
+        decodes: bool,
+        checks_existence: bool,
+    ) -> Result<Items<'a, Arc<Entity>>> {
+        let table = &self.plan.catalog.tables[access.table];
+        if !access.is_lookup(table) {
+            let ranges = self.list_ranges(access, Bytes::new(), &mut row).await?;
+            return Ok(self
+                .scan_ranges(ranges.into_iter().map(|range| (access, range)).collect(), decodes));
+        }
+        let mut keys = self.list_prefixes(access, Bytes::new(), &mut row).await?;
+        let find =
+            move |key| self.find_entity(Entity::new(table, key, None), decodes, checks_existence);
+        if keys.len() == 1
+            && let Some(key) = keys.pop()
+        {
+            return Ok(stream_items(find(key).await?));
+        }
+        Ok(self.map_items(stream_items(keys), find))
+    }
+
+    /// Returns a copy of `row` for each row that `accesses` find.
+    pub(super) async fn open_scan(
+        self,
+        slot: Slot,
+        accesses: &'a [KeyAccess],
+        checks_existence: bool,
+        row: Row,
+    ) -> Result<Rows<'a>> {
+        let (decodes, input) = (self.plan.is_read(slot), row.clone());
+        let entities = match accesses {
+            [access] => self.open_access(access, input, decodes, checks_existence).await?,
+            _ => self.flat_map_items(stream_items(accesses), move |access| {
+                self.open_access(access, input.clone(), decodes, checks_existence)
+            }),
+        };
+        let bind = move |entity: Arc<Entity>| {
+            let mut output = row.clone();
+            output[slot] = entity.into_value();
+            output
+        };
+        Ok(entities.map_ok(bind).boxed())
+    }
+
+    /// Loads the rows of `entities` concurrently. A failed read is left for the real access.
+    pub(super) async fn prefetch_rows(self, entities: Vec<Arc<Entity>>) {
+        let load = move |entity: Arc<Entity>| async move {
+            self.find_row(&entity).await.map(|_| None::<()>)
+        };
+        self.with_demand(usize::MAX).map_items(stream_items(entities), load).next().await;
+    }
+}

@@ -1,0 +1,70 @@
+//! Cooperative yielding and the time limit.
+//!
+//! A query shares its threads with commits. It counts its work, and after about a millisecond of
+//! it every part of the query returns `Pending` until the runtime has run other tasks.
+
+use std::future::poll_fn;
+use std::pin::pin;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use crate::error::{Reason, Result};
+
+/// A unit is about one row in one operator, or 100 to 200 ns.
+const WORK_UNITS_PER_SLICE: usize = 4_096;
+const BYTES_PER_WORK_UNIT: usize = 256;
+
+#[derive(Default)]
+pub(crate) struct Scheduler {
+    /// The work since the query was last polled. One task updates it, so it needs no atomic add.
+    work_units: AtomicUsize,
+    /// The futures that wait in all [`super::concurrent`] queues.
+    pub(super) queued_count: AtomicUsize,
+}
+
+impl Scheduler {
+    pub(super) fn add_work(&self, work_units: usize) {
+        self.work_units.store(self.work_units.load(Relaxed) + work_units, Relaxed);
+    }
+
+    pub(super) fn add_bytes(&self, byte_count: usize) {
+        self.add_work(byte_count / BYTES_PER_WORK_UNIT);
+    }
+
+    /// Returns `Pending`, and schedules a wake-up, if the time slice is used up.
+    pub(super) fn poll_slice(&self, context: &mut Context<'_>) -> Poll<()> {
+        if self.work_units.load(Relaxed) < WORK_UNITS_PER_SLICE {
+            return Poll::Ready(());
+        }
+        // Unlike an immediate wake-up, `yield_now` lets the runtime poll its sockets and timers.
+        let _ = pin!(tokio::task::yield_now()).poll(context);
+        Poll::Pending
+    }
+
+    /// Counts work, and yields if the time slice is used up.
+    pub(super) fn spend(&self, work_units: usize) -> impl Future<Output = ()> + Send {
+        self.add_work(work_units);
+        poll_fn(|context| self.poll_slice(context))
+    }
+
+    /// Runs `query`, with a new time slice at each poll.
+    pub(super) async fn run<T>(
+        &self,
+        timeout: Duration,
+        query: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let mut query = pin!(query);
+        let sliced = poll_fn(|context| {
+            self.work_units.store(0, Relaxed);
+            query.as_mut().poll(context)
+        });
+        tokio::time::timeout_at(Instant::now() + timeout, sliced).await.unwrap_or_else(|_| {
+            Reason::LimitExceeded.fail(format!(
+                "the query exceeded its time limit of {timeout:?}; EXPLAIN shows whether it scans a table"
+            ))
+        })
+    }
+}

@@ -1,0 +1,285 @@
+//! Shortest paths: a breadth-first search, from both ends if both are bound.
+
+use std::sync::Arc;
+
+use async_fn_stream::{TryStreamEmitter, try_fn_stream};
+use futures::{StreamExt, TryStreamExt};
+use indexmap::IndexMap;
+
+use super::traverse::VISIT_BYTES;
+use super::{Execution, Row, Rows};
+use crate::catalog::reverse_direction;
+use crate::error::{QueryError, Result};
+use crate::memory::Reservation;
+use crate::plan::{KeyAccess, KeyOrder, Shortest, Traversal};
+use crate::value::{Entity, EntityId, Value};
+
+struct Visit {
+    node: Arc<Entity>,
+    /// The relationships from the previous level, each with the position of its other node.
+    parents: Vec<(Arc<Entity>, usize)>,
+}
+
+/// The nodes reached from one end, in the order of their distance.
+struct Search {
+    visits: IndexMap<EntityId, Visit>,
+    /// The position of the first node of the last level.
+    level_start: usize,
+    reservation: Reservation,
+}
+
+impl Search {
+    fn new(execution: Execution<'_>, root: &Arc<Entity>) -> Self {
+        let visits = IndexMap::from([(
+            root.get_id(),
+            Visit { node: Arc::clone(root), parents: Vec::new() },
+        )]);
+        Self { visits, level_start: 0, reservation: execution.state.memory.create_reservation() }
+    }
+
+    fn get_level_size(&self) -> usize {
+        self.visits.len() - self.level_start
+    }
+
+    /// Lists the shortest paths from the node at `position` back to the root.
+    fn list_paths(&self, position: usize) -> impl Iterator<Item = Vec<Value>> + Send {
+        // The chosen parent of each node on the current path, advanced like an odometer.
+        let extend = move |mut choices: Vec<(usize, usize)>| {
+            let mut node = choices
+                .last()
+                .map_or(position, |&(node, choice)| self.visits[node].parents[choice].1);
+            while let Some(&(_, parent)) = self.visits[node].parents.first() {
+                choices.push((node, 0));
+                node = parent;
+            }
+            choices
+        };
+        let paths = std::iter::successors(Some(extend(Vec::new())), move |choices| {
+            let last = choices
+                .iter()
+                .rposition(|&(node, choice)| choice + 1 < self.visits[node].parents.len())?;
+            let mut choices = choices[..=last].to_vec();
+            choices[last].1 += 1;
+            Some(extend(choices))
+        });
+        let get_relationship = |(node, choice): (usize, usize)| {
+            Value::Relationship(Arc::clone(&self.visits[node].parents[choice].0))
+        };
+        paths.map(move |choices| choices.into_iter().map(get_relationship).collect())
+    }
+}
+
+/// One run of the operator.
+struct Finder<'a> {
+    execution: Execution<'a>,
+    traversal: &'a Traversal,
+    origin: Arc<Entity>,
+    row: &'a Row,
+    output: &'a TryStreamEmitter<Row, QueryError>,
+}
+
+impl<'a> Execution<'a> {
+    pub(super) fn find_shortest_paths(
+        self,
+        traversal: &'a Traversal,
+        origin: Arc<Entity>,
+        target: Option<Arc<Entity>>,
+        row: Row,
+    ) -> Rows<'a> {
+        try_fn_stream(move |output| async move {
+            let finder = Finder { execution: self, traversal, origin, row: &row, output: &output };
+            // A node is joined to itself only by the empty path.
+            if traversal.min_length == 0
+                && target.as_ref().is_none_or(|target| target.is_same(&finder.origin))
+            {
+                finder
+                    .emit_if_accepted(self.bind_path(
+                        traversal,
+                        &row,
+                        Vec::new(),
+                        &finder.origin,
+                    )?)
+                    .await?;
+            }
+            match target {
+                Some(target) if target.is_same(&finder.origin) => Ok(()),
+                Some(target) => finder.search_from_both_ends(&target).await,
+                None => finder.search_from_origin().await,
+            }
+        })
+        .boxed()
+    }
+}
+
+impl Finder<'_> {
+    /// Returns whether the first path found to a node is the only one needed.
+    fn needs_one_path(&self) -> bool {
+        self.traversal.shortest == Some(Shortest::One) && self.traversal.path_filters.is_empty()
+    }
+
+    /// Adds a level to `search`. If one path is enough, it stops at the first node that `other` has.
+    async fn add_level(
+        &self,
+        search: &mut Search,
+        accesses: &[KeyAccess],
+        other: Option<&Search>,
+    ) -> Result<()> {
+        let level = search.visits.values().enumerate().skip(search.level_start);
+        let frontier = level.map(|(position, visit)| (position, Arc::clone(&visit.node))).collect();
+        search.level_start = search.visits.len();
+        let mut edges = self.execution.with_demand(usize::MAX).expand_frontier(
+            self.traversal,
+            accesses,
+            frontier,
+            None,
+            self.row,
+        );
+        while let Some((parent, (relationship, node))) = edges.try_next().await? {
+            let entry = search.visits.entry(node.get_id());
+            let is_meeting = other.is_some_and(|other| other.visits.contains_key(entry.key()));
+            if entry.index() >= search.level_start {
+                let visit = entry.or_insert_with(|| Visit { node, parents: Vec::with_capacity(1) });
+                if visit.parents.is_empty() || !self.needs_one_path() {
+                    search.reservation.grow(2 * VISIT_BYTES + relationship.key.len())?;
+                    visit.parents.push((relationship, parent));
+                }
+            }
+            if is_meeting && self.needs_one_path() {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    async fn search_from_origin(&self) -> Result<()> {
+        let mut search = Search::new(self.execution, &self.origin);
+        for length in 1..=self.traversal.max_length {
+            self.add_level(&mut search, &self.traversal.hop.accesses, None).await?;
+            if search.get_level_size() == 0 {
+                break;
+            }
+            for position in search.level_start..search.visits.len() {
+                let paths =
+                    search.list_paths(position).map(|path| path.into_iter().rev().collect());
+                self.emit_paths(Box::new(paths), length, &search.visits[position].node).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn search_from_both_ends(&self, target: &Arc<Entity>) -> Result<()> {
+        if !self
+            .execution
+            .test_element(&self.traversal.node_filters, target, &mut self.row.clone())
+            .await?
+        {
+            return Ok(());
+        }
+        let mut reversed = self.traversal.hop.accesses.clone();
+        for access in &mut reversed {
+            if let KeyOrder::Table(direction) = &mut access.order {
+                *direction = reverse_direction(*direction);
+            }
+        }
+        let [mut forward, mut backward] =
+            [&self.origin, target].map(|root| Search::new(self.execution, root));
+        for length in 1..=self.traversal.max_length {
+            let (near, far, accesses) = if forward.get_level_size() <= backward.get_level_size() {
+                (&mut forward, &backward, &self.traversal.hop.accesses)
+            } else {
+                (&mut backward, &forward, &reversed)
+            };
+            self.add_level(near, accesses, Some(far)).await?;
+            if near.get_level_size() == 0 {
+                break;
+            }
+            let meetings: Vec<_> = near
+                .visits
+                .keys()
+                .skip(near.level_start)
+                .filter(|id| far.visits.contains_key(*id))
+                .cloned()
+                .collect();
+            if meetings.is_empty() {
+                continue;
+            }
+            let (forward, backward) = (&forward, &backward);
+            let positions = meetings.iter().filter_map(|id| {
+                forward.visits.get_index_of(id).zip(backward.visits.get_index_of(id))
+            });
+            let paths = positions.flat_map(|(forward_position, backward_position)| {
+                forward.list_paths(forward_position).flat_map(move |head| {
+                    backward
+                        .list_paths(backward_position)
+                        .map(move |tail| head.iter().rev().cloned().chain(tail).collect())
+                })
+            });
+            return self.emit_paths(Box::new(paths), length, target).await;
+        }
+        Ok(())
+    }
+
+    /// Emits those of the shortest `paths` to `end` that satisfy the predicates. If none does, the
+    /// result is the shortest among the longer paths that do, which only enumeration finds.
+    async fn emit_paths(
+        &self,
+        paths: Box<dyn Iterator<Item = Vec<Value>> + Send + '_>,
+        length: usize,
+        end: &Arc<Entity>,
+    ) -> Result<()> {
+        let needs_all = self.traversal.shortest == Some(Shortest::All);
+        let mut accepted_length = None;
+        if length >= self.traversal.min_length {
+            for path in paths {
+                if self
+                    .emit_if_accepted(self.execution.bind_path(
+                        self.traversal,
+                        self.row,
+                        path,
+                        end,
+                    )?)
+                    .await?
+                {
+                    accepted_length = Some(length);
+                    if !needs_all {
+                        break;
+                    }
+                }
+            }
+        }
+        if accepted_length.is_some() {
+            return Ok(());
+        }
+        let (origin, target) = (Arc::clone(&self.origin), Some(Arc::clone(end)));
+        let mut paths =
+            self.execution.enumerate_paths(self.traversal, origin, target, self.row.clone(), false);
+        while let Some((row, length)) = paths.try_next().await? {
+            if accepted_length.is_some_and(|accepted_length| length > accepted_length) {
+                break;
+            }
+            if self.emit_if_accepted(row).await? {
+                accepted_length = Some(length);
+                if !needs_all {
+                    break;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn emit_if_accepted(&self, mut row: Row) -> Result<bool> {
+        self.execution.state.scheduler.spend(1).await;
+        if let Some(path) =
+            self.traversal.path.as_ref().filter(|_| !self.traversal.path_filters.is_empty())
+        {
+            row[path.slot] = self.execution.evaluate(&path.to_expression(), &mut row).await?;
+        }
+        for predicate in &self.traversal.path_filters {
+            if self.execution.test_predicate(predicate, &mut row).await? != Some(true) {
+                return Ok(false);
+            }
+        }
+        self.output.emit(row).await;
+        Ok(true)
+    }
+}

@@ -1,0 +1,324 @@
+//! The clauses that write. Each applies to its rows one by one, in order.
+
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt};
+use open_cypher::Span;
+use zograph_graph::{Graph, Value as Stored};
+use zograph_table::KeyRange;
+
+use super::{Changes, Execution, Row, State, reject_deleted, stream_items};
+use crate::catalog::Table;
+use crate::error::{Reason, Result, WithSpan};
+use crate::memory::Reservation;
+use crate::plan::{Assignment, AssignmentKind, Creation, Expression, Operator, Plan, Step, Write};
+use crate::value::{Entity, EntityRow, Entries, Value};
+
+/// The bytes that a written row takes in the transaction and in `changes`, besides its encoding.
+const WRITE_BYTES: usize = 256;
+
+pub(super) struct Writer<'a, 'g> {
+    plan: &'a Plan,
+    state: &'a State,
+    graph: &'a mut Graph<'g>,
+    changes: Changes,
+    pub(super) row_counts: Vec<usize>,
+    /// Rows written with null in a column that is not nullable. A later `SET` can still fill it.
+    incomplete_rows: Vec<(Arc<Entity>, Span)>,
+    /// `DETACH DELETE` has removed edges that `changes` does not list.
+    has_detached: bool,
+    generated_key_count: i64,
+    reservation: Reservation,
+}
+
+impl<'a, 'g> Writer<'a, 'g> {
+    pub(super) fn new(plan: &'a Plan, state: &'a State, graph: &'a mut Graph<'g>) -> Self {
+        Self {
+            plan,
+            state,
+            graph,
+            changes: Changes::new(),
+            row_counts: Vec::new(),
+            incomplete_rows: Vec::new(),
+            has_detached: false,
+            generated_key_count: 0,
+            reservation: state.memory.create_reservation(),
+        }
+    }
+
+    pub(super) fn get_execution(&self) -> Execution<'_> {
+        let Self { plan, state, graph, changes, row_counts, .. } = self;
+        Execution {
+            plan,
+            state,
+            transaction: graph.transaction(),
+            changes,
+            row_counts,
+            demand: usize::MAX,
+        }
+    }
+
+    pub(super) async fn apply_operator(
+        &mut self,
+        operator: &'a Operator,
+        mut rows: Vec<Row>,
+    ) -> Result<Vec<Row>> {
+        let Step::Write(write) = &operator.step else { return Ok(rows) };
+        if rows.len() > 1 {
+            self.get_execution().prefetch_write(write, &rows).await;
+        }
+        let mut merged_rows = Vec::new();
+        for row in &mut rows {
+            self.state.scheduler.spend(16).await;
+            match write {
+                Write::Create(creation) => self.create_elements(creation, false, row).await?,
+                Write::Set(assignments) => self.apply_assignments(assignments, row).await?,
+                Write::Delete { targets, detach } => {
+                    self.delete_targets(targets, *detach, row).await?
+                }
+                Write::Merge { search, creation, on_create, on_match } => {
+                    let (execution, mut reservation) =
+                        (self.get_execution(), self.state.memory.create_reservation());
+                    let matches =
+                        execution.build_pipeline(search, stream_items([row.clone()]), None);
+                    let mut matches = execution.collect_rows(matches, &mut reservation).await?;
+                    let mut assignments = on_match;
+                    if matches.is_empty() {
+                        self.create_elements(creation, true, row).await?;
+                        matches.push(std::mem::take(row));
+                        assignments = on_create;
+                    }
+                    for mut row in matches {
+                        self.apply_assignments(assignments, &mut row).await?;
+                        self.reservation.grow(self.state.memory.track_values(&row)?)?;
+                        merged_rows.push(row);
+                    }
+                }
+            }
+        }
+        Ok(if matches!(write, Write::Merge { .. }) { merged_rows } else { rows })
+    }
+
+    async fn create_elements(
+        &mut self,
+        creation: &'a Creation,
+        is_merge: bool,
+        row: &mut Row,
+    ) -> Result<()> {
+        for element in &creation.elements {
+            let (table, mut values) = self
+                .get_execution()
+                .build_new_row(element, is_merge, row)
+                .await
+                .with_span(element.span)?;
+            let table = &self.plan.catalog.tables[table.position];
+            for position in
+                (0..table.key_column_count).filter(|&position| table.is_generated(position))
+            {
+                if values[position].is_null() {
+                    // A random base keeps keys apart across commits and branches with no shared counter.
+                    self.generated_key_count += 1;
+                    values[position] = Stored::Int(
+                        (self.state.seed >> 2).cast_signed() + self.generated_key_count,
+                    );
+                }
+            }
+            for (position, value) in values.iter_mut().enumerate().take(table.key_column_count) {
+                *value =
+                    table.convert_value(position, std::mem::take(value)).with_span(element.span)?;
+            }
+            let key = self.graph.insert_row(table, &values).await.with_span(element.span)?;
+            let entity = Entity::new(table, key, None);
+            self.record_row(&entity, values, element.span)?;
+            row[element.slot] = entity.into_value();
+        }
+        for path in &creation.paths {
+            row[path.slot] = self.get_execution().evaluate(&path.to_expression(), row).await?;
+        }
+        creation.copies.iter().for_each(|&(source, target)| row[target] = row[source].clone());
+        Ok(())
+    }
+
+    fn record_row(&mut self, entity: &Arc<Entity>, values: Vec<Stored>, span: Span) -> Result<()> {
+        if entity
+            .table
+            .columns
+            .iter()
+            .zip(&values)
+            .any(|(column, value)| !column.nullable && value.is_null())
+        {
+            self.incomplete_rows.push((Arc::clone(entity), span));
+        }
+        let row = EntityRow::from_stored(values, &self.state.memory)?;
+        let byte_count = WRITE_BYTES + row.values.iter().map(Value::get_size).sum::<usize>();
+        self.state.scheduler.add_bytes(byte_count);
+        self.reservation.grow(byte_count)?;
+        self.changes.insert(entity.get_id(), Some(row));
+        Ok(())
+    }
+
+    /// Fails if the query leaves null in a column that is not nullable.
+    pub(super) fn check_required_columns(&self) -> Result<()> {
+        for (entity, span) in &self.incomplete_rows {
+            let values = self
+                .changes
+                .get(&entity.get_id())
+                .into_iter()
+                .flatten()
+                .flat_map(|row| &row.values);
+            for (position, _) in values.enumerate().filter(|(_, value)| value.is_null()) {
+                entity.table.convert_value(position, Stored::Null).with_span(*span)?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn apply_assignments(
+        &mut self,
+        assignments: &'a [Assignment],
+        row: &mut Row,
+    ) -> Result<()> {
+        for assignment in assignments {
+            self.apply_assignment(assignment, row).await.with_span(assignment.span)?;
+        }
+        Ok(())
+    }
+
+    async fn apply_assignment(&mut self, assignment: &'a Assignment, row: &mut Row) -> Result<()> {
+        let execution = self.get_execution();
+        let target = execution.evaluate(&assignment.target, row).await?;
+        if target.is_null() {
+            return Ok(());
+        }
+        let (entity, value) =
+            (target.to_entity()?, execution.evaluate(&assignment.value, row).await?);
+        let table = &*entity.table;
+        let entries = match &assignment.kind {
+            AssignmentKind::Property(name) => {
+                Entries::from([(execution.evaluate(name, row).await?.to_str()?.into(), value)])
+            }
+            _ => execution.load_entries(&value).await?,
+        };
+        let current = execution.load_row(entity).await?;
+        if self.has_detached
+            && table.is_edge()
+            && !self.graph.contains_row(table, &entity.key).await?
+        {
+            return reject_deleted(entity);
+        }
+        let previous = current.values.iter().map(Value::to_stored).collect::<Result<Vec<_>>>()?;
+        let mut values = previous.clone();
+        if matches!(assignment.kind, AssignmentKind::Replace) {
+            values[table.key_column_count..].fill(Stored::Null);
+        }
+        for (name, value) in &entries {
+            if let Some((position, value)) = execution.convert_property(table, name, value)? {
+                if position < table.key_column_count && value != previous[position] {
+                    let message = format!(
+                        "the key column {name:?} of table {:?} cannot change; delete the row and create another",
+                        table.name
+                    );
+                    return Reason::KeyChange.fail(message);
+                }
+                values[position] = value;
+            }
+        }
+        if values != previous {
+            self.graph.upsert_row(table, &values).await?;
+            self.record_row(entity, values, assignment.span)?;
+        }
+        Ok(())
+    }
+
+    async fn delete_targets(
+        &mut self,
+        targets: &'a [Expression],
+        detach: bool,
+        row: &mut Row,
+    ) -> Result<()> {
+        for target in targets {
+            let value = self.get_execution().evaluate(target, row).await?;
+            let elements = match &value {
+                Value::Null => Vec::new(),
+                Value::Path(_) => value.list_children().collect(),
+                single => vec![single],
+            };
+            for element in elements {
+                let entity = element.to_entity().with_span(target.span)?;
+                let detaches = detach && !entity.table.is_edge();
+                let existed = self.graph.delete_row(&entity.table, &entity.key, detaches).await?;
+                if detaches && !existed {
+                    // An earlier `DELETE` of the node has left its edges.
+                    self.graph.detach_node(&entity.table, &entity.key).await?;
+                }
+                self.has_detached |= detaches;
+                self.state.scheduler.spend(if detaches { 256 } else { 16 }).await;
+                self.reservation.grow(WRITE_BYTES + entity.key.len())?;
+                self.changes.insert(entity.get_id(), None);
+            }
+        }
+        Ok(())
+    }
+}
+
+impl<'a> Execution<'a> {
+    /// Starts the reads of a clause for all its rows at once, so that the serial pass finds them
+    /// cached. Errors are left to that pass.
+    async fn prefetch_write(self, write: &'a Write, rows: &'a [Row]) {
+        let prefetch = move |row: &'a Row| async move {
+            let _ = self.prefetch_row(write, row.clone()).await;
+            Ok(None::<()>)
+        };
+        self.map_items(stream_items(rows), prefetch).next().await;
+    }
+
+    async fn prefetch_row(self, write: &'a Write, mut row: Row) -> Result<()> {
+        match write {
+            Write::Create(creation) => {
+                for element in &creation.elements {
+                    let (table, values) = self.build_new_row(element, false, &mut row).await?;
+                    let key = table.encode_key(&values)?;
+                    if !values[..table.key_column_count].contains(&Stored::Null) {
+                        self.transaction.contains(table.get_primary_tree(), &key).await?;
+                    }
+                    row[element.slot] = Entity::new(table, key, None).into_value();
+                }
+            }
+            Write::Merge { search, .. } => {
+                _ = self.build_pipeline(search, stream_items([row]), None).try_next().await?
+            }
+            Write::Set(assignments) => {
+                for assignment in assignments {
+                    self.find_row(self.evaluate(&assignment.target, &mut row).await?.to_entity()?)
+                        .await?;
+                    self.evaluate(&assignment.value, &mut row).await?;
+                }
+            }
+            Write::Delete { targets, detach } => {
+                for target in targets {
+                    let value = self.evaluate(target, &mut row).await?;
+                    self.prefetch_deletion(value.to_entity()?, *detach).await?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn prefetch_deletion(self, entity: &Entity, detach: bool) -> Result<()> {
+        self.transaction.contains(entity.table.get_primary_tree(), &entity.key).await?;
+        let table: &Table = &entity.table;
+        let orders = if detach {
+            self.plan.catalog.schema.list_incident_tables(table.id)
+        } else {
+            Vec::new()
+        };
+        let trees: Vec<_> =
+            orders.iter().map(|(edges, direction)| edges.get_tree(*direction)).collect();
+        self.state.scheduler.spend(16 * trees.len()).await;
+        let probes = trees
+            .into_iter()
+            .map(|tree| self.transaction.scan(tree, KeyRange::with_prefix(&entity.key), 1));
+        zograph_graph::run_concurrently(probes.collect::<Vec<_>>()).await?;
+        Ok(())
+    }
+}

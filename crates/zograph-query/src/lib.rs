@@ -1,0 +1,28 @@
+//! The zograph query language, which follows openCypher's syntax and semantics over typed tables.
+//!
+//! A statement passes through four stages, one module each: `parse` (text to syntax tree), `bind`
+//! (names and types), `plan` (the order and access paths of patterns) and `execute` (streams of
+//! rows over a [`zograph_graph::Graph`]). [`Engine`] drives them and caches the first three.
+
+mod alter;
+mod bind;
+mod catalog;
+mod engine;
+mod error;
+mod execute;
+mod function;
+mod limits;
+mod memory;
+mod parse;
+mod plan;
+mod types;
+mod value;
+
+pub use alter::MAX_INLINE_INDEX_ROWS;
+pub use engine::{Engine, EngineOptions, QueryOutput, Statement};
+pub use function::procedure::{Procedure, ProcedureBody};
+pub use limits::Limits;
+pub use parse::schema::IndexDefinition;
+pub use parse::split_statements;
+pub use types::Kinds;
+pub use value::{Collection, Entity, Entries, Path, Value};

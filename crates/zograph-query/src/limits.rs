@@ -1,0 +1,58 @@
+//! The limits of one query. `docs/query.md` states them.
+
+use std::time::Duration;
+
+pub(crate) const MEBIBYTE: usize = 1 << 20;
+
+/// Bytes of query text.
+pub(crate) const MAX_TEXT_BYTES: usize = MEBIBYTE;
+/// Tokens in a statement. The parser's time is quadratic in this number.
+pub(crate) const MAX_TOKENS: usize = 16_384;
+/// Nesting of brackets in the text, and of lists and maps in a value.
+pub(crate) const MAX_NESTING: usize = 64;
+/// Nesting of pattern comprehensions and pattern predicates, which the parser parses repeatedly.
+pub(crate) const MAX_PATTERN_NESTING: usize = 4;
+/// `UNION` operators in a statement.
+pub(crate) const MAX_UNIONS: usize = 128;
+/// Upper bound of the syntax tree's height, estimated from tokens: the tree is dropped recursively.
+pub(crate) const MAX_SYNTAX_DEPTH: usize = 4_096;
+/// Height of an expression, in which a chain of `AND` or `OR` is one level.
+pub(crate) const MAX_EXPRESSION_DEPTH: usize = 128;
+/// Nodes and relationships in the patterns of one `MATCH`.
+pub(crate) const MAX_PATTERN_ELEMENTS: usize = 128;
+/// Read operators between two writes. Each one polls its input recursively.
+pub(crate) const MAX_PIPELINE_OPERATORS: usize = 400;
+/// Size of one string, list or map, with every occurrence of a shared element counted.
+pub(crate) const MAX_VALUE_BYTES: usize = 64 * MEBIBYTE;
+/// Bytes of a regular expression.
+pub(crate) const MAX_REGEX_BYTES: usize = 4_096;
+/// The length of a regular expression times the length of the text that it is matched against.
+pub(crate) const MAX_REGEX_WORK: usize = 100_000_000;
+
+/// The limits that differ between queries.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// The execution time, including waits for the store.
+    pub timeout: Duration,
+    /// The bytes held by sorts, groups, traversals, large values and pending writes.
+    pub memory_bytes: usize,
+    /// The size of the result rows in memory.
+    pub result_bytes: usize,
+}
+
+impl Limits {
+    /// The limits of a read query.
+    pub const READ: Self = Self {
+        timeout: Duration::from_secs(20),
+        memory_bytes: 256 * MEBIBYTE,
+        result_bytes: 32 * MEBIBYTE,
+    };
+
+    /// The limits of a write query, which runs on the committer and whose result is stored with
+    /// the commit for replays.
+    pub const WRITE: Self = Self {
+        timeout: Duration::from_secs(5),
+        memory_bytes: 128 * MEBIBYTE,
+        result_bytes: MEBIBYTE,
+    };
+}

@@ -1,0 +1,366 @@
+//! Schema statements, in Kuzu's style.
+
+use open_cypher::ast::{ClauseKind, ExprKind, ProjectionItemKind, UnaryOperator};
+use open_cypher::{Span, Token, TokenKind};
+use zograph_graph::{ColumnDefinition, ColumnType, ScalarType, Value as Stored};
+
+use super::{is_word, parse_query};
+use crate::bind::convert_literal;
+use crate::error::{Reason, Result};
+use crate::value::Value;
+
+/// A secondary index.
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct IndexDefinition {
+    /// The indexed table.
+    pub table: String,
+    /// The name, which is derived from the table and the columns if the statement gives none.
+    pub name: String,
+    /// The indexed columns, most significant first.
+    pub columns: Vec<String>,
+    /// The statement has `IF NOT EXISTS`.
+    pub is_conditional: bool,
+}
+
+pub(crate) struct NewTable {
+    pub(crate) name: String,
+    /// The source and target tables of a relationship table.
+    pub(crate) endpoints: Vec<(String, String)>,
+    pub(crate) columns: Vec<ColumnDefinition>,
+    pub(crate) key_columns: Vec<String>,
+}
+
+pub(crate) enum Alteration {
+    AddColumn(ColumnDefinition),
+    DropColumn(String),
+    RenameColumn(String, String),
+    Rename(String),
+    AddEndpoints(String, String),
+}
+
+pub(crate) enum SchemaChange {
+    CreateTable(NewTable),
+    AlterTable(String, Alteration),
+    DropTable(String),
+    CreateIndex(IndexDefinition),
+    DropIndex { name: String, table: Option<String> },
+}
+
+pub(crate) struct SchemaStatement {
+    pub(crate) change: SchemaChange,
+    /// `IF EXISTS` or `IF NOT EXISTS`: the statement does nothing where it would fail for that.
+    pub(crate) is_conditional: bool,
+}
+
+struct Parser<'a> {
+    text: &'a str,
+    tokens: &'a [Token],
+    is_conditional: bool,
+}
+
+/// Returns `None` if `tokens` are not a schema statement.
+pub(super) fn parse_schema_statement(
+    text: &str,
+    tokens: &[Token],
+) -> Result<Option<SchemaStatement>> {
+    let mut parser = Parser { text, tokens, is_conditional: false };
+    let is_path_name = tokens.get(2).is_some_and(|token| token.kind == TokenKind::Equal);
+    let change = if parser.accept("CREATE NODE TABLE") {
+        SchemaChange::CreateTable(parser.parse_table(false)?)
+    } else if parser.accept("CREATE REL TABLE GROUP") || parser.accept("CREATE REL TABLE") {
+        SchemaChange::CreateTable(parser.parse_table(true)?)
+    } else if !is_path_name && parser.accept("CREATE INDEX") {
+        SchemaChange::CreateIndex(parser.parse_index()?)
+    } else if parser.accept("ALTER") {
+        parser.expect("TABLE")?;
+        SchemaChange::AlterTable(parser.parse_name()?, parser.parse_alteration()?)
+    } else if parser.accept("DROP INDEX") {
+        let name = parser.parse_conditional_name("IF EXISTS")?;
+        SchemaChange::DropIndex {
+            name,
+            table: parser.accept("ON").then(|| parser.parse_name()).transpose()?,
+        }
+    } else if parser.accept("DROP") {
+        parser.expect("TABLE")?;
+        SchemaChange::DropTable(parser.parse_conditional_name("IF EXISTS")?)
+    } else {
+        return Ok(None);
+    };
+    if !parser.tokens.is_empty() {
+        return parser.fail("the end of the statement");
+    }
+    Ok(Some(SchemaStatement { change, is_conditional: parser.is_conditional }))
+}
+
+impl Parser<'_> {
+    fn get_span(&self) -> Span {
+        self.tokens.first().map_or(Span::empty(self.text.trim_end().len()), |token| token.span)
+    }
+
+    fn fail<T>(&self, expected: &str) -> Result<T> {
+        Reason::UnexpectedSyntax
+            .fail_at(self.get_span(), format!("syntax error: expected {expected}"))
+    }
+
+    fn starts_with(&self, words: &str) -> bool {
+        words.split(' ').enumerate().all(|(position, word)| {
+            self.tokens.get(position).is_some_and(|token| is_word(self.text, token, word))
+        })
+    }
+
+    /// Consumes the space-separated `words` if they all follow.
+    fn accept(&mut self, words: &str) -> bool {
+        let is_match = self.starts_with(words);
+        if is_match {
+            self.tokens = &self.tokens[words.split(' ').count()..];
+        }
+        is_match
+    }
+
+    fn expect(&mut self, words: &str) -> Result<()> {
+        if self.accept(words) { Ok(()) } else { self.fail(&format!("`{words}`")) }
+    }
+
+    fn parse_name(&mut self) -> Result<String> {
+        let text = self.get_span().text(self.text).unwrap_or_default();
+        let name = match self.tokens.first().map(|token| token.kind) {
+            Some(TokenKind::Identifier | TokenKind::Keyword(_)) => text.to_owned(),
+            // The query parser resolves escapes, so that a name means the same in a query.
+            Some(TokenKind::EscapedIdentifier) => match parse_expression(text)? {
+                ExprKind::Variable(name) => name.kind.text,
+                _ => return self.fail("a name"),
+            },
+            _ => return self.fail("a name"),
+        };
+        self.tokens = &self.tokens[1..];
+        Ok(name)
+    }
+
+    /// Parses a name with `condition` before or after it.
+    fn parse_conditional_name(&mut self, condition: &str) -> Result<String> {
+        self.is_conditional = self.accept(condition);
+        let name = self.parse_name()?;
+        self.is_conditional |= self.accept(condition);
+        Ok(name)
+    }
+
+    /// Parses `(item, item, ...)`.
+    fn parse_list<T>(
+        &mut self,
+        mut parse_item: impl FnMut(&mut Self) -> Result<T>,
+    ) -> Result<Vec<T>> {
+        self.expect("(")?;
+        let mut items = Vec::new();
+        while !self.accept(")") {
+            if !items.is_empty() && !self.accept(",") {
+                return self.fail("`,` or `)`");
+            }
+            items.push(parse_item(self)?);
+        }
+        Ok(items)
+    }
+
+    /// Parses `name TO name`.
+    fn parse_name_pair(&mut self) -> Result<(String, String)> {
+        let source = self.parse_name()?;
+        self.expect("TO")?;
+        Ok((source, self.parse_name()?))
+    }
+
+    fn parse_table(&mut self, is_relationship: bool) -> Result<NewTable> {
+        let name = self.parse_conditional_name("IF NOT EXISTS")?;
+        let mut table =
+            NewTable { name, endpoints: Vec::new(), columns: Vec::new(), key_columns: Vec::new() };
+        let span = self.get_span();
+        self.parse_list(|parser| {
+            if is_relationship && parser.accept("FROM") {
+                table.endpoints.push(parser.parse_name_pair()?);
+            } else if parser.accept("PRIMARY KEY") {
+                table.key_columns.extend(parser.parse_list(Self::parse_name)?);
+            } else if ["ONE_ONE", "ONE_MANY", "MANY_ONE"]
+                .iter()
+                .any(|word| parser.starts_with(word))
+            {
+                return Reason::Unsupported
+                    .fail_at(parser.get_span(), "only the multiplicity MANY_MANY is supported");
+            } else if !parser.accept("MANY_MANY") {
+                let (column, is_key) = parser.parse_column()?;
+                table.key_columns.extend(is_key.then(|| column.name.clone()));
+                table.columns.push(column);
+            }
+            Ok(())
+        })?;
+        if is_relationship && table.endpoints.is_empty() {
+            return Reason::InvalidSchemaChange
+                .fail_at(span, "a relationship table needs FROM a table TO a table");
+        }
+        if !is_relationship && table.key_columns.len() != 1 {
+            let message = "a node table needs a PRIMARY KEY of one column; `_id INT64 PRIMARY KEY` is generated";
+            return Reason::InvalidSchemaChange.fail_at(span, message);
+        }
+        table
+            .columns
+            .iter_mut()
+            .for_each(|column| column.nullable &= !table.key_columns.contains(&column.name));
+        Ok(table)
+    }
+
+    /// Returns the column, and whether it has `PRIMARY KEY`.
+    fn parse_column(&mut self) -> Result<(ColumnDefinition, bool)> {
+        let name = self.parse_name()?;
+        let (mut column, mut is_key) =
+            (ColumnDefinition::new(&name, self.parse_type()?, true), false);
+        loop {
+            if self.accept("PRIMARY KEY") {
+                is_key = true;
+            } else if self.accept("NOT NULL") {
+                column.nullable = false;
+            } else if self.accept("DEFAULT") {
+                column.default = self.parse_constant()?;
+            } else {
+                return Ok((column, is_key));
+            }
+        }
+    }
+
+    fn parse_type(&mut self) -> Result<ColumnType> {
+        let span = self.get_span();
+        let scalar = match self.parse_name()?.to_ascii_uppercase().as_str() {
+            "STRING" | "TEXT" => ScalarType::String,
+            "INT64" | "INT" | "INTEGER" | "BIGINT" => ScalarType::Int64,
+            "DOUBLE" | "FLOAT" | "FLOAT64" => ScalarType::Float64,
+            "BOOLEAN" | "BOOL" => ScalarType::Bool,
+            "BLOB" | "BYTES" => ScalarType::Bytes,
+            "DATE" => ScalarType::Date,
+            "TIMESTAMP" => ScalarType::Timestamp,
+            "SERIAL" => {
+                return Reason::Unsupported.fail_at(
+                    span,
+                    "SERIAL is not supported; a key column `_id INT64` is generated",
+                );
+            }
+            _ => {
+                let message = "the types are STRING, INT64, DOUBLE, BOOLEAN, BLOB, DATE, TIMESTAMP, and lists such as STRING[]";
+                return Reason::Unsupported.fail_at(span, message);
+            }
+        };
+        Ok(if self.accept("[ ]") { ColumnType::List(scalar) } else { ColumnType::Scalar(scalar) })
+    }
+
+    /// Parses a literal, or a list of them. The column's type converts it.
+    fn parse_constant(&mut self) -> Result<Stored> {
+        let closing = self
+            .tokens
+            .iter()
+            .position(|token| token.kind == TokenKind::RightBracket)
+            .filter(|_| self.starts_with("["));
+        let length = closing.unwrap_or(usize::from(self.starts_with("-"))) + 1;
+        let source = self
+            .tokens
+            .get(length - 1)
+            .and_then(|last| self.get_span().cover(last.span).text(self.text));
+        let value =
+            source.and_then(|source| convert_constant(&parse_expression(source).ok()?, false));
+        let Some(value) = value.and_then(|value| value.to_stored().ok()) else {
+            return self.fail("a literal");
+        };
+        self.tokens = &self.tokens[length..];
+        Ok(value)
+    }
+
+    fn parse_alteration(&mut self) -> Result<Alteration> {
+        if self.accept("RENAME TO") {
+            return Ok(Alteration::Rename(self.parse_name()?));
+        }
+        if self.accept("RENAME COLUMN") || self.accept("RENAME") {
+            let (name, new_name) = self.parse_name_pair()?;
+            return Ok(Alteration::RenameColumn(name, new_name));
+        }
+        if self.accept("DROP COLUMN") || self.accept("DROP") {
+            return Ok(Alteration::DropColumn(self.parse_conditional_name("IF EXISTS")?));
+        }
+        if !(self.accept("ADD COLUMN") || self.accept("ADD")) {
+            return self.fail("ADD, DROP or RENAME");
+        }
+        self.is_conditional = self.accept("IF NOT EXISTS");
+        if self.accept("FROM") {
+            let (source, target) = self.parse_name_pair()?;
+            return Ok(Alteration::AddEndpoints(source, target));
+        }
+        let span = self.get_span();
+        match self.parse_column()? {
+            (_, true) => {
+                Reason::InvalidSchemaChange.fail_at(span, "the key of a table cannot change")
+            }
+            (column, false) => Ok(Alteration::AddColumn(column)),
+        }
+    }
+
+    /// Parses `[name] ON Table(a, b)`, or `[name] FOR (n:Table) ON (n.a, n.b)`.
+    fn parse_index(&mut self) -> Result<IndexDefinition> {
+        self.is_conditional = self.accept("IF NOT EXISTS");
+        let has_name = !self.starts_with("ON") && !self.starts_with("FOR");
+        let name = has_name.then(|| self.parse_name()).transpose()?;
+        self.is_conditional |= self.accept("IF NOT EXISTS");
+        let (table, columns);
+        if self.accept("FOR") {
+            let is_relationship = self.accept("( ) - [");
+            if !is_relationship {
+                self.expect("(")?;
+            }
+            let variable = self.parse_name()?;
+            self.expect(":")?;
+            table = self.parse_name()?;
+            if !(is_relationship && self.accept("] -> ( ) ON")) {
+                self.expect(if is_relationship { "] - ( ) ON" } else { ") ON" })?;
+            }
+            columns = self.parse_list(|parser| {
+                if parser.parse_name()? != variable {
+                    return parser.fail(&format!("a property of `{variable}`"));
+                }
+                parser.expect(".")?;
+                parser.parse_name()
+            })?;
+        } else {
+            self.expect("ON")?;
+            self.accept(":");
+            table = self.parse_name()?;
+            columns = self.parse_list(Self::parse_name)?;
+        }
+        let name = name.unwrap_or_else(|| format!("{table}_{}", columns.join("_")));
+        Ok(IndexDefinition { table, name, columns, is_conditional: self.is_conditional })
+    }
+}
+
+fn parse_expression(source: &str) -> Result<ExprKind> {
+    let query = parse_query(&format!("RETURN {source}"), 0)?;
+    if let Some(clause) = query.head.kind.clauses.into_iter().next()
+        && let ClauseKind::Return(clause) = clause.kind
+        && let Some(item) = clause.projection.items.into_iter().next()
+        && let ProjectionItemKind::Expression { expression, .. } = item.kind
+    {
+        return Ok(expression.kind);
+    }
+    Reason::UnexpectedSyntax.fail("expected an expression")
+}
+
+fn convert_constant(expression: &ExprKind, is_negative: bool) -> Option<Value> {
+    match expression {
+        ExprKind::Literal(literal) => convert_literal(&literal.kind, is_negative, literal.span)
+            .ok()
+            .filter(|value| !is_negative || value.to_float().is_ok()),
+        ExprKind::Unary { operator, operand }
+            if operator.kind == UnaryOperator::Minus && !is_negative =>
+        {
+            convert_constant(&operand.kind, true)
+        }
+        ExprKind::List(elements) if !is_negative => Value::create_list(
+            elements
+                .iter()
+                .map(|element| convert_constant(&element.kind, false))
+                .collect::<Option<_>>()?,
+        )
+        .ok(),
+        _ => None,
+    }
+}

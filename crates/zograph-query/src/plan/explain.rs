@@ -1,0 +1,218 @@
+//! The result of `EXPLAIN` and `PROFILE`: one row per operator, in execution order.
+
+use zograph_graph::Direction;
+
+use super::{
+    Expression, Hop, KeyAccess, KeyOrder, Kind, Operation, Operator, Plan, Query, Slot, Step, Write,
+};
+use crate::value::Value;
+
+/// Characters of query text in one `details` value.
+const MAX_QUOTED_CHARACTERS: usize = 200;
+
+struct Explainer<'a> {
+    plan: &'a Plan,
+    text: &'a str,
+    row_counts: Option<&'a [usize]>,
+    rows: Vec<Vec<Value>>,
+}
+
+/// Returns the columns and rows that describe `plan`, with the operators' `row_counts` if it ran.
+pub(crate) fn describe_plan(
+    plan: &Plan,
+    text: &str,
+    row_counts: Option<&[usize]>,
+) -> (Vec<String>, Vec<Vec<Value>>) {
+    let mut explainer = Explainer { plan, text, row_counts, rows: Vec::new() };
+    explainer.add_query(&plan.query, 0);
+    let columns = ["operator", "details"].into_iter().chain(row_counts.map(|_| "rows"));
+    (columns.map(str::to_owned).collect(), explainer.rows)
+}
+
+impl Explainer<'_> {
+    fn add_row(&mut self, name: &str, details: &str, depth: usize, id: Option<usize>) {
+        let mut row = vec![format!("{}{name}", "  ".repeat(depth)).as_str().into(), details.into()];
+        row.extend(self.row_counts.map(|counts| id.map_or(Value::Null, |id| counts[id].into())));
+        self.rows.push(row);
+    }
+
+    fn add_query(&mut self, query: &Query, depth: usize) {
+        for (position, branch) in query.branches.iter().enumerate() {
+            if position > 0 {
+                self.add_row(
+                    "Union",
+                    if query.is_distinct { "distinct" } else { "all" },
+                    depth,
+                    None,
+                );
+            }
+            self.add_operators(&branch.operators, depth);
+        }
+    }
+
+    fn add_operators(&mut self, operators: &[Operator], depth: usize) {
+        for operator in operators {
+            let (name, details) = self.describe_operator(operator);
+            self.add_row(name, &details, depth, Some(operator.id));
+            match &operator.step {
+                Step::Choose(alternatives) => {
+                    for operators in alternatives {
+                        self.add_row("Alternative", "", depth + 1, None);
+                        self.add_operators(operators, depth + 2);
+                    }
+                }
+                Step::Optional(operators) | Step::Write(Write::Merge { search: operators, .. }) => {
+                    self.add_operators(operators, depth + 1);
+                }
+                Step::Filter(expression) | Step::Unwind { list: expression, .. } => {
+                    self.add_subqueries(expression, depth + 1)
+                }
+                Step::Project(assignments) => {
+                    assignments.iter().for_each(|(_, value)| self.add_subqueries(value, depth + 1))
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn add_subqueries(&mut self, expression: &Expression, depth: usize) {
+        if let Kind::Subquery(_, query) = &expression.kind {
+            self.add_row("Subquery", &self.quote_expression(expression), depth, None);
+            self.add_query(query, depth + 1);
+        }
+        expression.operands.iter().for_each(|operand| self.add_subqueries(operand, depth));
+    }
+
+    fn quote_text(&self, span: open_cypher::Span) -> String {
+        let characters =
+            span.text(self.text).unwrap_or_default().chars().take(MAX_QUOTED_CHARACTERS);
+        characters.collect::<String>().split_whitespace().collect::<Vec<_>>().join(" ")
+    }
+
+    fn quote_expression(&self, expression: &Expression) -> String {
+        let quote_operands = |separator| {
+            expression
+                .operands
+                .iter()
+                .map(|operand| self.quote_expression(operand))
+                .collect::<Vec<_>>()
+                .join(separator)
+        };
+        match &expression.kind {
+            Kind::Variable(slot) => self.name_slot(*slot),
+            Kind::Connective { is_conjunction: true } => quote_operands(" AND "),
+            Kind::Connective { is_conjunction: false } => format!("({})", quote_operands(" OR ")),
+            Kind::Strict(Operation::Disjoint) => {
+                format!("distinct relationships {}", quote_operands(", "))
+            }
+            _ => self.quote_text(expression.span),
+        }
+    }
+
+    fn name_slot(&self, slot: Slot) -> String {
+        self.plan.allocator.slots[slot].name.clone().unwrap_or_else(|| format!("#{slot}"))
+    }
+
+    fn describe_accesses(&self, accesses: &[KeyAccess]) -> String {
+        let describe = |access: &KeyAccess| {
+            let table = &self.plan.catalog.tables[access.table];
+            let order = match access.order {
+                KeyOrder::Index(position) => format!(" index {}", table.indexes[position].name),
+                KeyOrder::Table(Direction::Incoming) => " incoming".to_owned(),
+                KeyOrder::Table(Direction::Outgoing) => String::new(),
+            };
+            let conditions = access.equalities.iter().chain(&access.range).map(|(_, condition)| {
+                format!(" [{:?} {}]", condition.operator, self.quote_expression(&condition.value))
+            });
+            format!("{}{order}{}", table.name, conditions.collect::<String>())
+        };
+        accesses.iter().map(describe).collect::<Vec<_>>().join(", ")
+    }
+
+    fn describe_hop(&self, hop: &Hop) -> String {
+        let (origin, target) = (self.name_slot(hop.origin), self.name_slot(hop.target));
+        format!("from {origin} to {target}: {}", self.describe_accesses(&hop.accesses))
+    }
+
+    fn describe_operator(&self, operator: &Operator) -> (&'static str, String) {
+        let name_slots = |slots: &mut dyn Iterator<Item = Slot>| {
+            slots.map(|slot| self.name_slot(slot)).collect::<Vec<_>>().join(", ")
+        };
+        let source = self.quote_text(operator.span);
+        match &operator.step {
+            Step::Scan { slot, accesses, .. } => {
+                let name = match accesses.as_slice() {
+                    all if all.iter().all(|access| {
+                        access.is_lookup(&self.plan.catalog.tables[access.table])
+                    }) =>
+                    {
+                        "KeyLookup"
+                    }
+                    all if all
+                        .iter()
+                        .any(|access| access.equalities.is_empty() && access.range.is_empty()) =>
+                    {
+                        "TableScan"
+                    }
+                    all if all.iter().any(|access| matches!(access.order, KeyOrder::Index(_))) => {
+                        "IndexScan"
+                    }
+                    _ => "KeyRangeScan",
+                };
+                (name, format!("{}: {}", self.name_slot(*slot), self.describe_accesses(accesses)))
+            }
+            Step::Expand(hop) => {
+                (if hop.is_target_bound { "ExpandInto" } else { "Expand" }, self.describe_hop(hop))
+            }
+            Step::Traverse(traversal) => {
+                let name = match traversal.shortest {
+                    Some(_) => "ShortestPath",
+                    None if traversal.visits_nodes_once(self.plan) => "TraverseNodes",
+                    None => "TraversePaths",
+                };
+                (name, self.describe_hop(&traversal.hop))
+            }
+            Step::Endpoints(endpoints) => ("Endpoints", self.name_slot(endpoints.relationship)),
+            Step::Choose(_) => {
+                ("Choose", "the alternative whose first operator returns fewer rows".to_owned())
+            }
+            Step::Optional(_) => ("Optional", String::new()),
+            Step::Filter(predicate) => ("Filter", self.quote_expression(predicate)),
+            Step::Project(assignments) => (
+                "Project",
+                assignments
+                    .iter()
+                    .map(|(_, value)| self.quote_expression(value))
+                    .collect::<Vec<_>>()
+                    .join(", "),
+            ),
+            Step::Unwind { list, .. } => ("Unwind", self.quote_expression(list)),
+            Step::Call { procedure, .. } => ("Call", procedure.name.clone()),
+            Step::Aggregate { aggregates, .. } => (
+                "Aggregate",
+                aggregates
+                    .iter()
+                    .map(|aggregate| self.quote_text(aggregate.span))
+                    .collect::<Vec<_>>()
+                    .join(", "),
+            ),
+            Step::Distinct(slots) => ("Distinct", name_slots(&mut slots.iter().copied())),
+            Step::Sort(_) => ("Sort", source),
+            Step::Slice { skip, limit } => {
+                let parts = [("SKIP", skip), ("LIMIT", limit)].into_iter().filter_map(
+                    |(keyword, position)| {
+                        Some(format!(
+                            "{keyword} {}",
+                            self.quote_expression(&self.plan.row_counts[(*position)?])
+                        ))
+                    },
+                );
+                ("Limit", parts.collect::<Vec<_>>().join(" "))
+            }
+            Step::Write(Write::Create(_)) => ("Create", source),
+            Step::Write(Write::Merge { .. }) => ("Merge", source),
+            Step::Write(Write::Set(_)) => ("Set", source),
+            Step::Write(Write::Delete { .. }) => ("Delete", source),
+        }
+    }
+}

@@ -1,0 +1,170 @@
+//! Expressions with their variables resolved to slots of a row.
+
+use std::sync::Arc;
+
+use open_cypher::Span;
+use open_cypher::ast::{BinaryOperator, QuantifiedPredicateKind, SubqueryExpressionKind};
+
+use super::{Query, Slot};
+use crate::catalog::TableSet;
+use crate::function::{Function, Implementation};
+use crate::types::Type;
+use crate::value::Value;
+
+#[derive(Clone)]
+pub(crate) struct Expression {
+    pub(crate) kind: Kind,
+    pub(crate) operands: Vec<Expression>,
+    pub(crate) value_type: Type,
+    pub(crate) span: Span,
+}
+
+/// What an expression computes. The comments list the operands.
+#[derive(Clone)]
+pub(crate) enum Kind {
+    Literal(Value),
+    /// The position in [`super::Plan::parameters`].
+    Parameter(usize),
+    Variable(Slot),
+    /// Evaluates all operands first.
+    Strict(Operation),
+    /// `AND` (true) or `OR` (false) of any number of operands.
+    Connective {
+        is_conjunction: bool,
+    },
+    Coalesce,
+    /// The value of the slot, and the expression that reads it.
+    Let(Slot),
+    /// The subject if there is one, the `WHEN` values, each branch's result after its values, and
+    /// the `ELSE` result.
+    Case {
+        has_subject: bool,
+        value_counts: Vec<usize>,
+    },
+    /// The list, the predicate and the projection.
+    Comprehension(Slot),
+    /// The list and the predicate.
+    Quantifier(Slot, QuantifiedPredicateKind),
+    /// The list, the initial value and the step.
+    Reduce {
+        accumulator: Slot,
+        element: Slot,
+    },
+    /// The operands are not evaluated: they state what the subquery depends on.
+    Subquery(SubqueryExpressionKind, Arc<Query>),
+}
+
+#[derive(Clone)]
+pub(crate) enum Operation {
+    Property(Arc<str>),
+    /// The list or map, and the index or key.
+    Index,
+    /// The list, the start and the end.
+    Slice,
+    List,
+    Map(Vec<Arc<str>>),
+    /// The subject, then one value per key. `includes_all` is `.*`.
+    MapProjection {
+        keys: Vec<Arc<str>>,
+        includes_all: bool,
+    },
+    Not,
+    Negate,
+    Plus,
+    IsNull {
+        is_negated: bool,
+    },
+    /// A label test.
+    InTables(TableSet),
+    Binary(BinaryOperator),
+    /// `a < b <= c`: one operator between each two operands.
+    Chain(Vec<BinaryOperator>),
+    Call(&'static Function),
+    /// The first node, then each relationship or list of relationships.
+    Path,
+    /// Whether no relationship of the first operand, one or a list, occurs in another operand.
+    Disjoint,
+}
+
+impl Expression {
+    pub(crate) fn new(kind: Kind, operands: Vec<Self>, value_type: Type, span: Span) -> Self {
+        Self { kind, operands, value_type, span }
+    }
+
+    pub(crate) fn from_operation(
+        operation: Operation,
+        operands: Vec<Self>,
+        value_type: Type,
+        span: Span,
+    ) -> Self {
+        Self::new(Kind::Strict(operation), operands, value_type, span)
+    }
+
+    pub(crate) fn from_value(value: Value, span: Span) -> Self {
+        let value_type = Type::from_value(&value);
+        Self::new(Kind::Literal(value), Vec::new(), value_type, span)
+    }
+
+    pub(crate) fn from_slot(slot: Slot, value_type: Type, span: Span) -> Self {
+        Self::new(Kind::Variable(slot), Vec::new(), value_type, span)
+    }
+
+    pub(crate) fn from_label_test(slot: Slot, tables: TableSet, span: Span) -> Self {
+        let operands = vec![Self::from_slot(slot, Type::Any, span)];
+        Self::from_operation(Operation::InTables(tables), operands, Type::Boolean, span)
+    }
+
+    pub(crate) fn get_slot(&self) -> Option<Slot> {
+        if let Kind::Variable(slot) = self.kind { Some(slot) } else { None }
+    }
+
+    /// Returns the parts of `variable.property`.
+    pub(crate) fn get_slot_property(&self) -> Option<(Slot, &str)> {
+        let Kind::Strict(Operation::Property(name)) = &self.kind else { return None };
+        Some((self.operands[0].get_slot()?, name))
+    }
+
+    pub(crate) fn is_call(&self, name: &str) -> bool {
+        matches!(self.kind, Kind::Strict(Operation::Call(function)) if function.name == name)
+    }
+
+    fn contains(&self, is_match: &impl Fn(&Kind) -> bool) -> bool {
+        is_match(&self.kind) || self.operands.iter().any(|operand| operand.contains(is_match))
+    }
+
+    pub(crate) fn reads_slot(&self, is_match: impl Fn(Slot) -> bool) -> bool {
+        self.contains(&|kind| matches!(kind, Kind::Variable(slot) if is_match(*slot)))
+    }
+
+    /// Returns whether the expression reads a property of `slot` whose name `is_match` accepts.
+    pub(crate) fn reads_property(&self, slot: Slot, is_match: &impl Fn(&str) -> bool) -> bool {
+        self.get_slot_property().is_some_and(|(other, name)| other == slot && is_match(name))
+            || self.operands.iter().any(|operand| operand.reads_property(slot, is_match))
+    }
+
+    pub(crate) fn has_subquery(&self) -> bool {
+        self.contains(&|kind| matches!(kind, Kind::Subquery(..)))
+    }
+
+    pub(crate) fn is_random(&self) -> bool {
+        self.contains(&|kind| {
+            matches!(
+                kind,
+                Kind::Strict(Operation::Call(Function {
+                    implementation: Implementation::Random,
+                    ..
+                }))
+            )
+        })
+    }
+
+    /// Appends the operands of nested `AND`s to `conjuncts`.
+    pub(crate) fn split_conjuncts(self, conjuncts: &mut Vec<Self>) {
+        match self.kind {
+            Kind::Connective { is_conjunction: true } => {
+                self.operands.into_iter().for_each(|operand| operand.split_conjuncts(conjuncts));
+            }
+            _ => conjuncts.push(self),
+        }
+    }
+}

@@ -1,0 +1,251 @@
+//! Query plans, and the planner for patterns.
+//!
+//! A plan is a list of operators, each of which turns a stream of rows into another. It depends
+//! only on the query text and the schema, never on statistics of the stored files: compaction
+//! changes those, and the same query on the same version must return rows in the same order.
+
+mod access;
+pub(crate) mod explain;
+mod expression;
+pub(crate) mod order;
+mod pattern;
+mod planner;
+
+use std::sync::Arc;
+
+pub(crate) use access::{KeyAccess, KeyOrder};
+pub(crate) use expression::{Expression, Kind, Operation};
+use open_cypher::Span;
+pub(crate) use pattern::{Link, NodeElement, PathBinding, Pattern, Shortest};
+pub(crate) use planner::plan_pattern;
+use zograph_graph::Direction;
+
+use crate::catalog::{Catalog, TableSet};
+use crate::function::aggregate::AggregateFunction;
+use crate::function::procedure::Procedure;
+
+/// The position of a variable in a row. All rows of a plan have the same length.
+pub(crate) type Slot = usize;
+
+pub(crate) struct SlotUsage {
+    /// The variable's name, for `EXPLAIN`.
+    pub(crate) name: Option<String>,
+    /// The expressions that read the slot. Without any, its row or path is never built.
+    pub(crate) read_count: usize,
+}
+
+/// The slots and operator IDs that a plan has used so far.
+#[derive(Default)]
+pub(crate) struct Allocator {
+    pub(crate) slots: Vec<SlotUsage>,
+    pub(crate) operator_count: usize,
+}
+
+impl Allocator {
+    pub(crate) fn create_slot(&mut self, name: Option<&str>) -> Slot {
+        self.slots.push(SlotUsage { name: name.map(str::to_owned), read_count: 0 });
+        self.slots.len() - 1
+    }
+
+    pub(crate) fn create_operator(&mut self, step: Step, span: Span) -> Operator {
+        self.operator_count += 1;
+        Operator { id: self.operator_count - 1, step, span }
+    }
+}
+
+pub(crate) struct Plan {
+    pub(crate) catalog: Arc<Catalog>,
+    pub(crate) query: Query,
+    pub(crate) allocator: Allocator,
+    /// The names of the parameters, each with its first use.
+    pub(crate) parameters: Vec<(String, Span)>,
+    /// The `SKIP` and `LIMIT` values, which are evaluated once, before any row.
+    pub(crate) row_counts: Vec<Expression>,
+}
+
+impl Plan {
+    pub(crate) fn is_read(&self, slot: Slot) -> bool {
+        self.allocator.slots[slot].read_count > 0
+    }
+}
+
+/// One or more branches joined by `UNION`.
+pub(crate) struct Query {
+    pub(crate) columns: Vec<String>,
+    pub(crate) branches: Vec<Branch>,
+    pub(crate) is_distinct: bool,
+}
+
+pub(crate) struct Branch {
+    pub(crate) operators: Vec<Operator>,
+    /// The slot of each column.
+    pub(crate) outputs: Vec<Slot>,
+}
+
+pub(crate) struct Operator {
+    /// The position of the operator's row counter under `PROFILE`.
+    pub(crate) id: usize,
+    pub(crate) step: Step,
+    pub(crate) span: Span,
+}
+
+pub(crate) enum Step {
+    /// Binds `slot` to each row that one of `accesses` finds.
+    Scan {
+        slot: Slot,
+        accesses: Vec<KeyAccess>,
+        checks_existence: bool,
+    },
+    /// Follows one relationship.
+    Expand(Hop),
+    /// Follows a variable number of relationships.
+    Traverse(Box<Traversal>),
+    /// Binds or checks the nodes at the ends of a bound relationship or list of relationships.
+    Endpoints(Endpoints),
+    /// Runs the alternative whose first operator returns fewer rows.
+    Choose([Vec<Operator>; 2]),
+    /// Passes an input row on unchanged if the operators return nothing for it.
+    Optional(Vec<Operator>),
+    Filter(Expression),
+    Project(Vec<(Slot, Expression)>),
+    Unwind {
+        slot: Slot,
+        list: Expression,
+    },
+    /// `outputs` pairs a column position with a slot.
+    Call {
+        procedure: Arc<Procedure>,
+        arguments: Vec<Expression>,
+        outputs: Vec<(usize, Slot)>,
+    },
+    Aggregate {
+        keys: Vec<Slot>,
+        aggregates: Vec<Aggregate>,
+    },
+    Distinct(Vec<Slot>),
+    /// Each key is a slot and whether it sorts descending.
+    Sort(Vec<(Slot, bool)>),
+    /// Positions in [`Plan::row_counts`].
+    Slice {
+        skip: Option<usize>,
+        limit: Option<usize>,
+    },
+    Write(Write),
+}
+
+pub(crate) struct Hop {
+    pub(crate) origin: Slot,
+    pub(crate) relationship: Slot,
+    pub(crate) target: Slot,
+    pub(crate) is_target_bound: bool,
+    /// Both directions are followed, and a self-loop must match once.
+    pub(crate) is_undirected: bool,
+    /// One per table and direction. Their conditions start after the bound nodes' keys.
+    pub(crate) accesses: Vec<KeyAccess>,
+}
+
+pub(crate) struct Traversal {
+    pub(crate) hop: Hop,
+    pub(crate) min_length: usize,
+    pub(crate) max_length: usize,
+    /// The traversal runs against the order in which the pattern is written.
+    pub(crate) is_reversed: bool,
+    /// Relationships, or lists of them, that the path must not use.
+    pub(crate) excluded: Vec<Slot>,
+    /// Predicates on every relationship and on every node, each with the slot of its variable.
+    pub(crate) relationship_filters: Vec<(Slot, Expression)>,
+    pub(crate) node_filters: Vec<(Slot, Expression)>,
+    pub(crate) shortest: Option<Shortest>,
+    /// The path variable that contains these relationships.
+    pub(crate) path: Option<PathBinding>,
+    /// Predicates that a shortest path must satisfy.
+    pub(crate) path_filters: Vec<Expression>,
+    /// Later operators drop duplicate rows, so one path to each node is enough.
+    pub(crate) ignores_duplicates: bool,
+}
+
+impl Traversal {
+    /// Returns whether an expression reads the relationships.
+    pub(crate) fn needs_relationships(&self, plan: &Plan) -> bool {
+        plan.is_read(self.hop.relationship)
+            || self.path.as_ref().is_some_and(|path| plan.is_read(path.slot))
+    }
+
+    /// Returns whether a breadth-first search of nodes can replace the enumeration of paths.
+    /// Without a direction, it cannot tell whether a cycle returns to the origin.
+    pub(crate) fn visits_nodes_once(&self, plan: &Plan) -> bool {
+        self.ignores_duplicates
+            && !self.needs_relationships(plan)
+            && self.min_length <= usize::from(!self.hop.is_undirected)
+    }
+}
+
+pub(crate) struct Endpoints {
+    pub(crate) relationship: Slot,
+    /// The left and right node, each with whether it is bound.
+    pub(crate) nodes: [(Slot, bool); 2],
+    /// From left to right; `None` is either.
+    pub(crate) direction: Option<Direction>,
+    pub(crate) tables: TableSet,
+    /// The bounds on the length of a list.
+    pub(crate) length: Option<(usize, usize)>,
+}
+
+pub(crate) struct Aggregate {
+    pub(crate) function: AggregateFunction,
+    pub(crate) is_distinct: bool,
+    pub(crate) arguments: Vec<Slot>,
+    pub(crate) output: Slot,
+    pub(crate) span: Span,
+}
+
+/// A clause that writes. All its input rows are read first.
+pub(crate) enum Write {
+    Create(Creation),
+    Merge {
+        search: Vec<Operator>,
+        creation: Creation,
+        on_create: Vec<Assignment>,
+        on_match: Vec<Assignment>,
+    },
+    Set(Vec<Assignment>),
+    Delete {
+        targets: Vec<Expression>,
+        detach: bool,
+    },
+}
+
+#[derive(Default)]
+pub(crate) struct Creation {
+    pub(crate) elements: Vec<NewElement>,
+    pub(crate) paths: Vec<PathBinding>,
+    /// For `MERGE`: source and target slots, which give the variables of its search their values.
+    pub(crate) copies: Vec<(Slot, Slot)>,
+}
+
+pub(crate) struct NewElement {
+    pub(crate) slot: Slot,
+    pub(crate) label: Option<String>,
+    /// The tables with the label; for a relationship, the tables of its endpoints select one.
+    pub(crate) tables: TableSet,
+    /// The source and target of a relationship.
+    pub(crate) endpoints: Option<[Slot; 2]>,
+    pub(crate) properties: Option<Expression>,
+    pub(crate) span: Span,
+}
+
+pub(crate) struct Assignment {
+    pub(crate) target: Expression,
+    pub(crate) kind: AssignmentKind,
+    pub(crate) value: Expression,
+    pub(crate) span: Span,
+}
+
+pub(crate) enum AssignmentKind {
+    /// `n.name = value`, with an expression for the name.
+    Property(Expression),
+    /// `n = map`.
+    Replace,
+    /// `n += map`.
+    Merge,
+}

@@ -1,0 +1,122 @@
+//! Conversions to and from stored values and JSON.
+
+use serde_json::{Map, Value as Json, json};
+use zograph_graph::{ColumnType, ScalarType, Value as Stored};
+
+use super::{Entity, Value};
+use crate::error::{Reason, Result};
+
+impl Value {
+    pub(crate) fn from_stored(stored: Stored) -> Result<Self> {
+        Ok(match stored {
+            Stored::Null => Self::Null,
+            Stored::Bool(flag) => Self::Boolean(flag),
+            Stored::Int(integer) => Self::Integer(integer),
+            Stored::Float(float) => Self::Float(float),
+            Stored::String(text) => Self::String(text.into()),
+            Stored::Bytes(bytes) => Self::Bytes(bytes.into()),
+            Stored::Date(days) => Self::Date(days),
+            Stored::Timestamp(microseconds) => Self::Timestamp(microseconds),
+            Stored::List(elements) => Self::create_list(
+                elements.into_iter().map(Self::from_stored).collect::<Result<_>>()?,
+            )?,
+        })
+    }
+
+    /// Converts a scalar; `None` for null and for collections, nodes and relationships.
+    pub(crate) fn to_stored_scalar(&self) -> Option<Stored> {
+        Some(match self {
+            Self::Boolean(flag) => Stored::Bool(*flag),
+            Self::Integer(integer) => Stored::Int(*integer),
+            Self::Float(float) => Stored::Float(*float),
+            Self::String(text) => Stored::String(String::from(&**text)),
+            Self::Bytes(bytes) => Stored::Bytes(bytes.to_vec()),
+            Self::Date(days) => Stored::Date(*days),
+            Self::Timestamp(microseconds) => Stored::Timestamp(*microseconds),
+            _ => return None,
+        })
+    }
+
+    pub(crate) fn to_stored(&self) -> Result<Stored> {
+        let convert_scalar = |value: &Self| {
+            value.to_stored_scalar().ok_or_else(|| {
+                Reason::InvalidPropertyType.to_error(format!(
+                    "a property is a scalar or a list of non-null scalars; found {}",
+                    value.get_type_name()
+                ))
+            })
+        };
+        match self {
+            Self::Null => Ok(Stored::Null),
+            Self::List(list) => {
+                list.iter().map(convert_scalar).collect::<Result<_>>().map(Stored::List)
+            }
+            scalar => convert_scalar(scalar),
+        }
+    }
+
+    pub(crate) fn get_scalar_type(&self) -> Option<ScalarType> {
+        Some(match self {
+            Self::Boolean(_) => ScalarType::Bool,
+            Self::Integer(_) => ScalarType::Int64,
+            Self::Float(_) => ScalarType::Float64,
+            Self::String(_) => ScalarType::String,
+            Self::Bytes(_) => ScalarType::Bytes,
+            Self::Date(_) => ScalarType::Date,
+            Self::Timestamp(_) => ScalarType::Timestamp,
+            _ => return None,
+        })
+    }
+
+    /// Returns the column type that holds this value unconverted, if exactly one does.
+    pub(crate) fn get_column_type(&self) -> Option<ColumnType> {
+        let Self::List(list) = self else { return self.get_scalar_type().map(ColumnType::Scalar) };
+        let element_type = list.first()?.get_scalar_type()?;
+        let is_uniform = list.iter().all(|element| element.get_scalar_type() == Some(element_type));
+        is_uniform.then_some(ColumnType::List(element_type))
+    }
+
+    pub(crate) fn from_json(json: &Json) -> Result<Self> {
+        match json {
+            Json::Array(elements) => {
+                Self::create_list(elements.iter().map(Self::from_json).collect::<Result<_>>()?)
+            }
+            Json::Object(fields) => {
+                let entries = fields
+                    .iter()
+                    .map(|(key, value)| Ok((key.as_str().into(), Self::from_json(value)?)));
+                Self::create_map(entries.collect::<Result<_>>()?)
+            }
+            Json::String(text) => Ok(text.as_str().into()),
+            scalar => Self::from_stored(Stored::from_json(scalar)?),
+        }
+    }
+
+    /// Returns the JSON form. Scalars are as in `/v1/read`. A node or relationship is an object
+    /// of its columns and `_label`; a path is `{"_nodes": [...], "_relationships": [...]}`.
+    pub fn to_json(&self) -> Json {
+        let convert_all = |values: &[Self]| values.iter().map(Self::to_json).collect::<Json>();
+        match self {
+            Self::Integer(integer) => Json::from(*integer),
+            Self::String(text) => Json::from(&**text),
+            Self::List(list) => convert_all(list),
+            Self::Map(map) => map.iter().map(|(key, value)| (&**key, value.to_json())).collect(),
+            Self::Node(entity) | Self::Relationship(entity) => convert_entity(entity),
+            Self::Path(path) => json!({
+                "_nodes": convert_all(&path.nodes),
+                "_relationships": convert_all(&path.relationships),
+            }),
+            scalar => scalar.to_stored_scalar().map_or(Json::Null, |stored| stored.to_json()),
+        }
+    }
+}
+
+fn convert_entity(entity: &Entity) -> Json {
+    let mut fields = Map::new();
+    fields.insert("_label".to_owned(), entity.get_label().into());
+    let values = entity.row.get().map(|row| row.values.as_slice()).unwrap_or_default();
+    for (column, value) in entity.table.columns.iter().zip(values) {
+        fields.insert(column.name.to_string(), value.to_json());
+    }
+    fields.into()
+}

@@ -1,0 +1,131 @@
+//! Nodes, relationships and paths.
+
+use std::fmt;
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use zograph_graph::{Direction, Row};
+
+use super::{Entries, Value};
+use crate::catalog::{Catalog, Table, get_label};
+use crate::error::Result;
+use crate::memory::{Memory, Reservation};
+
+/// The position of a table in the catalog and a primary key.
+pub(crate) type EntityId = (usize, Bytes);
+
+/// A node or a relationship.
+///
+/// While a query runs, it is a key whose row is fetched when a column outside the key is first
+/// read: `RETURN b.id` after a hop reads no node. In a result it has its row, unless the query
+/// deleted it.
+pub struct Entity {
+    pub(crate) table: Arc<Table>,
+    /// The primary key.
+    pub(crate) key: Bytes,
+    pub(crate) row: OnceLock<Arc<EntityRow>>,
+}
+
+/// The columns of an entity, counted against the memory of the query that read them.
+pub(crate) struct EntityRow {
+    pub(crate) values: Vec<Value>,
+    _reservation: Reservation,
+}
+
+impl EntityRow {
+    pub(crate) fn from_stored(row: Row, memory: &Memory) -> Result<Arc<Self>> {
+        let values = row.into_iter().map(Value::from_stored).collect::<Result<Vec<_>>>()?;
+        let mut reservation = memory.create_reservation();
+        reservation.grow(size_of::<Self>() + memory.track_values(&values)?)?;
+        Ok(Arc::new(Self { values, _reservation: reservation }))
+    }
+
+    fn list_properties<'a>(
+        &'a self,
+        table: &'a Table,
+    ) -> impl Iterator<Item = (&'a str, &'a Value)> {
+        let pair = |position: usize| {
+            Some((table.columns[position].name.as_str(), self.values.get(position)?))
+        };
+        table.list_properties().filter_map(pair).filter(|(_, value)| !value.is_null())
+    }
+
+    pub(crate) fn to_entries(&self, table: &Table) -> Entries {
+        self.list_properties(table).map(|(name, value)| (name.into(), value.clone())).collect()
+    }
+}
+
+impl Entity {
+    pub(crate) fn new(table: &Arc<Table>, key: Bytes, row: Option<Arc<EntityRow>>) -> Arc<Self> {
+        let row = row.map_or_else(OnceLock::new, OnceLock::from);
+        Arc::new(Self { table: Arc::clone(table), key, row })
+    }
+
+    pub(crate) fn into_value(self: Arc<Self>) -> Value {
+        if self.table.is_edge() { Value::Relationship(self) } else { Value::Node(self) }
+    }
+
+    pub(crate) fn get_id(&self) -> EntityId {
+        (self.table.position, self.key.clone())
+    }
+
+    pub(crate) fn is_same(&self, other: &Self) -> bool {
+        self.table.position == other.table.position && self.key == other.key
+    }
+
+    /// Returns the source and the target of a relationship.
+    pub(crate) fn get_endpoints(&self, catalog: &Catalog) -> Result<[Arc<Self>; 2]> {
+        let [source, target, _] = self.table.split_edge_key(Direction::Outgoing, &self.key)?;
+        Ok([(Direction::Outgoing, source), (Direction::Incoming, target)].map(
+            |(direction, key)| {
+                Self::new(
+                    &catalog.tables[self.table.get_origin(direction)],
+                    self.key.slice_ref(key),
+                    None,
+                )
+            },
+        ))
+    }
+
+    /// Returns the label of a node or the type of a relationship.
+    pub fn get_label(&self) -> Option<&str> {
+        get_label(&self.table)
+    }
+
+    /// Returns the value of the column `name`, which may be `from`, `to` or a generated key.
+    pub fn get_column(&self, name: &str) -> Option<&Value> {
+        self.row.get()?.values.get(self.table.find_column(name)?)
+    }
+
+    /// Lists the non-null properties, in column order.
+    pub fn list_properties(&self) -> Vec<(&str, &Value)> {
+        self.row.get().map(|row| row.list_properties(&self.table).collect()).unwrap_or_default()
+    }
+}
+
+impl fmt::Debug for Entity {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}{:?}", self.table.name, self.key)
+    }
+}
+
+/// A path: `relationships[i]` connects `nodes[i]` and `nodes[i + 1]`, in either direction.
+#[derive(Debug)]
+pub struct Path {
+    /// One more [`Value::Node`] than there are relationships.
+    pub nodes: Vec<Value>,
+    /// The [`Value::Relationship`]s.
+    pub relationships: Vec<Value>,
+}
+
+impl Path {
+    /// Returns whether `relationships[index]` points from `nodes[index]` to the next node.
+    pub fn is_forward(&self, index: usize) -> bool {
+        let node = self.nodes.get(index).and_then(Value::as_entity);
+        let edge = self.relationships.get(index).and_then(Value::as_entity);
+        node.zip(edge).is_some_and(|(node, edge)| {
+            edge.table.get_origin(Direction::Outgoing) == node.table.position
+                && edge.key.starts_with(&node.key)
+        })
+    }
+}

@@ -1,0 +1,69 @@
+//! A graph in memory that statements run on one at a time.
+
+use serde_json::{Value as Json, json};
+use zograph_commit::{Error, Result, Snapshot, Transaction};
+use zograph_graph::Graph;
+use zograph_query::{Engine, EngineOptions, Limits, split_statements};
+use zograph_store::{Runtime, Store};
+use zograph_table::TableStore;
+
+pub(crate) struct Session {
+    engine: Engine,
+    snapshot: Snapshot,
+    runtime: Runtime,
+    pub(crate) limits: Limits,
+}
+
+impl Session {
+    /// Runs the statements of `script` on an empty graph.
+    pub(crate) async fn create(script: &str) -> Self {
+        Self::with_options(EngineOptions::default(), script).await
+    }
+
+    pub(crate) async fn with_options(options: EngineOptions, script: &str) -> Self {
+        let runtime = Runtime::system();
+        let snapshot = Snapshot::empty(TableStore::new(Store::in_memory(runtime.clone()), 1 << 20));
+        let mut session =
+            Self { engine: Engine::new(options), snapshot, runtime, limits: Limits::READ };
+        for statement in split_statements(script).0 {
+            session.get_rows(statement).await;
+        }
+        session
+    }
+
+    pub(crate) async fn run_statement(
+        &mut self,
+        text: &str,
+        parameters: Json,
+    ) -> Result<Vec<Vec<Json>>> {
+        let statement = self.engine.prepare(text, &self.runtime).await?;
+        let mut transaction = Transaction::new(self.snapshot.clone());
+        let mut graph = Graph::open(&mut transaction).await?;
+        let seed = self.snapshot.version().wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        let output = self
+            .engine
+            .execute(&statement, parameters.as_object().unwrap(), &mut graph, self.limits, seed)
+            .await?;
+        graph.finish().await?;
+        if statement.is_write() {
+            self.snapshot = transaction.into_test_snapshot();
+        }
+        Ok(output
+            .rows
+            .iter()
+            .map(|row| row.iter().map(|value| value.to_json()).collect())
+            .collect())
+    }
+
+    pub(crate) async fn get_rows(&mut self, text: &str) -> Json {
+        json!(
+            self.run_statement(text, json!({}))
+                .await
+                .unwrap_or_else(|error| panic!("{text}: {error}"))
+        )
+    }
+
+    pub(crate) async fn get_error(&mut self, text: &str) -> Error {
+        self.run_statement(text, json!({})).await.expect_err(&text[..text.floor_char_boundary(200)])
+    }
+}

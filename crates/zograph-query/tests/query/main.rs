@@ -1,0 +1,11 @@
+//! Tests of the query engine on graphs in memory.
+
+#![allow(clippy::unwrap_used)]
+
+mod expressions;
+mod harness;
+mod limits;
+mod plans;
+mod reference;
+mod schema;
+mod writes;

@@ -1,0 +1,97 @@
+//! The work that plans do, measured by the row counts of `PROFILE`.
+
+use serde_json::{Value as Json, json};
+
+use crate::harness::Session;
+
+/// Node 0 is a hub that all 3,000 others call, and each node calls the next two.
+const SCRIPT: &str = "
+    CREATE NODE TABLE Symbol(id INT64 PRIMARY KEY, name STRING); CREATE REL TABLE Calls(FROM Symbol TO Symbol);
+    CREATE INDEX ON Symbol(name);
+    UNWIND range(0, 3000) AS id CREATE (:Symbol {id: id, name: 'f' + id});
+    MATCH (a:Symbol), (b:Symbol) WHERE a.id > 0 AND b.id IN [0, a.id + 1, a.id + 2] CREATE (a)-[:Calls]->(b);";
+
+/// Returns the most rows that an operator returns.
+async fn measure_work(session: &mut Session, text: &str) -> u64 {
+    let profile = session.get_rows(&format!("PROFILE {text}")).await;
+    profile.as_array().unwrap().iter().filter_map(|row| row[2].as_u64()).max().unwrap()
+}
+
+#[tokio::test]
+async fn selective_queries_read_few_rows_beside_a_hub() {
+    let mut session = Session::create(SCRIPT).await;
+    let cases: [(&str, Json, u64); 13] = [
+        (
+            "MATCH (a:Symbol) WHERE a.id IN [7, 5.0, 7, 'x'] RETURN a.name",
+            json!([["f5"], ["f7"]]),
+            2,
+        ),
+        ("MATCH (a:Symbol) WHERE 10 < a.id <= 12 RETURN a.id", json!([[11], [12]]), 2),
+        ("MATCH (a:Symbol {name: 'f42'}) RETURN a.id", json!([[42]]), 1),
+        ("MATCH (a:Symbol) WHERE a.name STARTS WITH 'f300' RETURN a.id", json!([[300], [3000]]), 2),
+        ("MATCH (a:Symbol) RETURN a.id ORDER BY a.id SKIP 1 LIMIT 1", json!([[1]]), 2),
+        (
+            "MATCH (a)-[:Calls]->(:Symbol {id: 0}) WHERE a.id > 2000 RETURN a.id ORDER BY a.id LIMIT 2",
+            json!([[2001], [2002]]),
+            2,
+        ),
+        ("MATCH (:Symbol {id: 0})<-[:Calls]-(a:Symbol {id: 9}) RETURN a.id", json!([[9]]), 1),
+        (
+            "MATCH (:Symbol {id: 0})<-[:Calls]-(a)-[:Calls]->(:Symbol {id: 9}) RETURN a.id",
+            json!([[7], [8]]),
+            16,
+        ),
+        (
+            "MATCH (:Symbol {id: 9})<-[:Calls]-(a)-[:Calls]->(:Symbol {id: 0}) RETURN a.id",
+            json!([[7], [8]]),
+            16,
+        ),
+        ("MATCH (:Symbol {id: 0})<-[:Calls]-(a {name: 'f5'}) RETURN a.id", json!([[5]]), 16),
+        ("MATCH (h:Symbol {id: 0}) RETURN EXISTS { (h)<--() }", json!([[true]]), 1),
+        (
+            "MATCH (:Symbol {id: 1})-[:Calls*..500]->(b) RETURN count(DISTINCT b)",
+            json!([[1001]]),
+            1001,
+        ),
+        (
+            "MATCH p = shortestPath((:Symbol {id: 1})-[:Calls*]->(:Symbol {id: 2001})) RETURN length(p)",
+            json!([[1000]]),
+            1,
+        ),
+    ];
+    for (text, expected, max_row_count) in cases {
+        assert_eq!(session.get_rows(text).await, expected, "{text}");
+        let row_count = measure_work(&mut session, text).await;
+        assert!(row_count <= max_row_count, "{text}: an operator returned {row_count} rows");
+    }
+    assert_eq!(
+        measure_work(&mut session, "MATCH (a:Symbol) WHERE a.name ENDS WITH '7' RETURN a").await,
+        3001
+    );
+}
+
+#[tokio::test]
+async fn predicates_on_paths_apply_during_the_search() {
+    let mut session = Session::create(SCRIPT).await;
+    let ends = "(:Symbol {id: 1})-[:Calls*..6]-(:Symbol {id: 7})";
+    let cases = [
+        (format!("MATCH p = shortestPath({ends}) RETURN [n IN nodes(p) | n.id]"), json!([[[1, 0, 7]]])),
+        (format!("MATCH p = allShortestPaths({ends}) WHERE none(n IN nodes(p) WHERE n.id IN [0, 3]) RETURN [n IN nodes(p) | n.id] AS ids ORDER BY ids"),
+         json!([[[1, 2, 4, 5, 7]], [[1, 2, 4, 6, 7]]])),
+        ("MATCH p = shortestPath((:Symbol {id: 1})-[*..6]->(:Symbol {id: 5})) WHERE length(p) > 3 RETURN length(p)".to_owned(), json!([[4]])),
+    ];
+    for (text, expected) in cases {
+        assert_eq!(session.get_rows(&text).await, expected, "{text}");
+    }
+}
+
+#[tokio::test]
+async fn explain_neither_runs_nor_needs_parameters() {
+    let mut session = Session::create(
+        "CREATE NODE TABLE Symbol(id INT64 PRIMARY KEY); CREATE (:Symbol {id: 1});",
+    )
+    .await;
+    let plan = session.get_rows("EXPLAIN MATCH (a:Symbol {id: $id}) DELETE a").await;
+    assert_eq!(plan, json!([["KeyLookup", "a: Symbol [Equal $id]"], ["Delete", "DELETE a"]]));
+    assert_eq!(session.get_rows("MATCH (a) RETURN a.id").await, json!([[1]]));
+}

@@ -1,0 +1,208 @@
+//! Random graphs and queries, from value ranges so small that most conditions match something.
+
+use rand::RngExt;
+use rand::rngs::StdRng;
+use serde_json::{Value as Json, json};
+
+use super::model::{
+    Arrow, Chain, EdgePattern, Element, Graph, Grouping, Match, NodePattern, Predicate, Query, Term,
+};
+
+const STRINGS: [&str; 5] = ["", "a", "ab", "b", "b\u{1}"];
+
+pub(super) struct Generator {
+    random: StdRng,
+    /// The variables in scope. The first letter gives the type: node, edge or list of edges.
+    variables: Vec<String>,
+    name_count: usize,
+}
+
+impl Generator {
+    pub(super) fn new(random: StdRng) -> Self {
+        Self { random, variables: Vec::new(), name_count: 0 }
+    }
+
+    fn choose<T: Clone>(&mut self, options: &[T]) -> T {
+        options[self.random.random_range(0..options.len())].clone()
+    }
+
+    pub(super) fn generate_graph(&mut self) -> Graph {
+        let mut graph = Graph::default();
+        let create = |label, properties: Json, ends| Element {
+            label,
+            properties: properties.as_object().unwrap().clone(),
+            ends,
+        };
+        for id in -1..self.random.random_range(1..4) {
+            let properties = json!({"id": id, "v": self.choose(&[None, Some(0), Some(1), Some(2)]), "s": self.choose(&[None, Some("a"), Some("ab")])});
+            graph.nodes.push(create("A", properties, [0; 2]));
+        }
+        for id in &STRINGS[self.random.random_range(2..5)..] {
+            graph.nodes.push(create(
+                "B",
+                json!({"id": id, "v": self.choose(&[None, Some(-0.5), Some(1.5), Some(2.5)])}),
+                [0; 2],
+            ));
+        }
+        for key in 0..self.random.random_range(3..11) {
+            let ends = [(); 2].map(|()| self.random.random_range(0..graph.nodes.len()));
+            let properties =
+                json!({"k": key, "w": self.choose(&[None, Some(0), Some(1), Some(1)])});
+            match ends.map(|end| graph.nodes[end].label) {
+                ["A", _] => graph.edges.push(create("R", properties, ends)),
+                ["B", "A"] => graph.edges.push(create("S", properties, ends)),
+                _ => {}
+            }
+        }
+        graph
+    }
+
+    /// Returns one of `reusable` with the first letter `kind`, with `probability`, or a new name.
+    fn choose_variable(&mut self, kind: char, reusable: &[String], probability: f64) -> String {
+        let existing: Vec<_> =
+            reusable.iter().filter(|name| name.starts_with(kind)).cloned().collect();
+        if !existing.is_empty() && self.random.random_bool(probability) {
+            return self.choose(&existing);
+        }
+        self.name_count += 1;
+        self.variables.push(format!("{kind}{}", self.name_count));
+        format!("{kind}{}", self.name_count)
+    }
+
+    fn generate_node(&mut self, reuse_probability: f64) -> NodePattern {
+        let name = self.choose_variable('n', &self.variables.clone(), reuse_probability);
+        NodePattern {
+            name,
+            label: self.choose(&[None, None, None, Some("A"), Some("A"), Some("B")]),
+        }
+    }
+
+    fn generate_edge(&mut self, is_variable: bool, reusable: &mut Vec<String>) -> EdgePattern {
+        let name = self.choose_variable(if is_variable { 'l' } else { 'e' }, reusable, 0.3);
+        reusable.retain(|other| *other != name);
+        let min = self.choose(&[0, 1, 1, 2]);
+        EdgePattern {
+            name,
+            label: self.choose(&[None, None, Some("R"), Some("R"), Some("S")]),
+            arrow: self.choose(&[Arrow::Right, Arrow::Left, Arrow::Either]),
+            length: is_variable.then(|| (min, self.random.random_range(min..4))),
+            weight: self.random.random_bool(0.15).then_some(1),
+        }
+    }
+
+    fn generate_match(&mut self, depth: usize) -> Match {
+        let mut reusable = self.variables.clone();
+        let mut chains = Vec::new();
+        let mut has_list = false;
+        for _ in 0..if self.variables.is_empty() { self.choose(&[1, 1, 2]) } else { 1 } {
+            let (first, mut steps) = (self.generate_node(0.8), Vec::new());
+            for _ in 0..self.choose(&[0, 1, 1, 1, 2]) {
+                let is_variable = self.random.random_bool(if has_list { 0.1 } else { 0.3 });
+                has_list |= is_variable;
+                steps.push((
+                    self.generate_edge(is_variable, &mut reusable),
+                    self.generate_node(0.2),
+                ));
+            }
+            chains.push(Chain { first, steps, shortest: None });
+        }
+        let predicate = self.random.random_bool(0.7).then(|| self.generate_predicate(depth));
+        Match { is_optional: depth == 0 && self.random.random_bool(0.25), chains, predicate }
+    }
+
+    /// The relationships of `shortestPath` stay out of scope, since any shortest path is correct.
+    fn generate_shortest_match(&mut self) -> Match {
+        let (first, last) = (self.generate_node(0.8), self.generate_node(0.5));
+        let edge = self.generate_edge(true, &mut Vec::new());
+        self.variables.pop();
+        let condition = Predicate::Comparison(
+            Term::Size(edge.name.clone()),
+            self.choose(&["<>", ">"]),
+            Term::Constant(json!(1)),
+        );
+        let chain =
+            Chain { first, steps: vec![(edge, last)], shortest: Some(self.random.random()) };
+        Match {
+            is_optional: self.random.random_bool(0.2),
+            chains: vec![chain],
+            predicate: self.random.random_bool(0.3).then_some(condition),
+        }
+    }
+
+    fn generate_term(&mut self) -> Term {
+        let variable = self.choose(&self.variables.clone());
+        match &variable[..1] {
+            "n" => Term::Property(variable, self.choose(&["id", "id", "v", "s"])),
+            "e" => Term::Property(variable, self.choose(&["k", "w"])),
+            _ => Term::Size(variable),
+        }
+    }
+
+    fn generate_constant(&mut self) -> Json {
+        match self.random.random_range(0..12) {
+            0 => Json::Null,
+            1 | 2 => json!(self.choose(&[1.0, 1.5, -0.5])),
+            3..=5 => json!(self.choose(&STRINGS)),
+            _ => json!(self.random.random_range(-1..3)),
+        }
+    }
+
+    fn generate_predicate(&mut self, depth: usize) -> Predicate {
+        match self.random.random_range(0..if depth < 2 { 14 } else { 8 }) {
+            0 => Predicate::Comparison(
+                self.generate_term(),
+                "IN",
+                Term::Constant((0..4).map(|_| self.generate_constant()).collect()),
+            ),
+            1 => Predicate::Comparison(
+                self.generate_term(),
+                "STARTS WITH",
+                Term::Constant(json!(self.choose(&STRINGS))),
+            ),
+            2 => Predicate::IsNull(self.generate_term()),
+            3..=7 => {
+                let other = if self.random.random_bool(0.25) {
+                    self.generate_term()
+                } else {
+                    Term::Constant(self.generate_constant())
+                };
+                let (term, operator) = (
+                    self.generate_term(),
+                    self.choose(&["=", "=", "=", "<>", "<", "<=", ">", ">="]),
+                );
+                if self.random.random_bool(0.8) {
+                    Predicate::Comparison(term, operator, other)
+                } else {
+                    Predicate::Comparison(other, operator, term)
+                }
+            }
+            8 => Predicate::Not(Box::new(self.generate_predicate(depth + 1))),
+            9 => {
+                let variable_count = self.variables.len();
+                let inner = self.generate_match(2);
+                self.variables.truncate(variable_count);
+                Predicate::Exists(Box::new(inner))
+            }
+            choice => Predicate::Connective(
+                choice > 10,
+                Box::new([(); 2].map(|()| self.generate_predicate(depth + 1))),
+            ),
+        }
+    }
+
+    pub(super) fn generate_query(&mut self) -> Query {
+        self.variables.clear();
+        let mut matches = vec![self.generate_match(0)];
+        match self.random.random_range(0..10) {
+            0..=2 => matches.push(self.generate_match(0)),
+            3 | 4 => matches.push(self.generate_shortest_match()),
+            _ => {}
+        }
+        Query {
+            matches,
+            columns: (0..self.random.random_range(1..4)).map(|_| self.generate_term()).collect(),
+            grouping: self.choose(&[Grouping::None, Grouping::Distinct, Grouping::Count]),
+            limit: self.random.random_bool(0.4).then(|| self.random.random_range(1..8)),
+        }
+    }
+}

@@ -1,0 +1,215 @@
+//! Graphs and queries as plain data, and their text.
+
+use std::fmt::{self, Display, Formatter};
+
+use serde_json::{Map, Value as Json};
+
+#[derive(Debug)]
+pub(super) struct Element {
+    pub(super) label: &'static str,
+    pub(super) properties: Map<String, Json>,
+    /// The positions of an edge's source and target.
+    pub(super) ends: [usize; 2],
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Graph {
+    pub(super) nodes: Vec<Element>,
+    pub(super) edges: Vec<Element>,
+}
+
+pub(super) struct NodePattern {
+    pub(super) name: String,
+    pub(super) label: Option<&'static str>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Arrow {
+    Right,
+    Left,
+    Either,
+}
+
+pub(super) struct EdgePattern {
+    pub(super) name: String,
+    pub(super) label: Option<&'static str>,
+    pub(super) arrow: Arrow,
+    pub(super) length: Option<(usize, usize)>,
+    /// The inline condition `{w: weight}`.
+    pub(super) weight: Option<i64>,
+}
+
+pub(super) struct Chain {
+    pub(super) first: NodePattern,
+    pub(super) steps: Vec<(EdgePattern, NodePattern)>,
+    /// `Some(true)` is `allShortestPaths`, and `Some(false)` is `shortestPath`.
+    pub(super) shortest: Option<bool>,
+}
+
+#[derive(Clone)]
+pub(super) enum Term {
+    Constant(Json),
+    Property(String, &'static str),
+    /// The length of a list of relationships.
+    Size(String),
+}
+
+pub(super) enum Predicate {
+    Comparison(Term, &'static str, Term),
+    IsNull(Term),
+    Not(Box<Predicate>),
+    /// `AND` (true) or `OR`.
+    Connective(bool, Box<[Predicate; 2]>),
+    Exists(Box<Match>),
+}
+
+pub(super) struct Match {
+    pub(super) is_optional: bool,
+    pub(super) chains: Vec<Chain>,
+    pub(super) predicate: Option<Predicate>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Grouping {
+    None,
+    Distinct,
+    /// Adds the column `count(*)`.
+    Count,
+}
+
+pub(super) struct Query {
+    pub(super) matches: Vec<Match>,
+    pub(super) columns: Vec<Term>,
+    pub(super) grouping: Grouping,
+    /// With a limit, the rows are ordered by all columns.
+    pub(super) limit: Option<usize>,
+}
+
+fn join_all<T: Display>(items: impl IntoIterator<Item = T>, separator: &str) -> String {
+    items.into_iter().map(|item| item.to_string()).collect::<Vec<_>>().join(separator)
+}
+
+impl Graph {
+    pub(super) fn format_script(&self, has_indexes: bool) -> String {
+        let describe = |element: &Element| {
+            format!(
+                ":{} {{{}}}",
+                element.label,
+                join_all(
+                    element.properties.iter().map(|(name, value)| format!("{name}: {value}")),
+                    ", "
+                )
+            )
+        };
+        let nodes = self
+            .nodes
+            .iter()
+            .enumerate()
+            .map(|(position, node)| format!("(n{position}{})", describe(node)));
+        let edges = self
+            .edges
+            .iter()
+            .map(|edge| format!("(n{})-[{}]->(n{})", edge.ends[0], describe(edge), edge.ends[1]));
+        let indexes = "CREATE INDEX ON A(v); CREATE INDEX ON A(s, v); CREATE INDEX ON B(v); CREATE INDEX ON S(w);";
+        format!(
+            "CREATE NODE TABLE A(id INT64 PRIMARY KEY, v INT64, s STRING);
+             CREATE NODE TABLE B(id STRING PRIMARY KEY, v DOUBLE);
+             CREATE REL TABLE R(FROM A TO A, FROM A TO B, k INT64 PRIMARY KEY, w INT64);
+             CREATE REL TABLE S(FROM B TO A, k INT64 PRIMARY KEY, w INT64);
+             {} CREATE {};",
+            if has_indexes { indexes } else { "" },
+            join_all(nodes.chain(edges), ", ")
+        )
+    }
+}
+
+fn format_label(label: Option<&str>) -> String {
+    label.map(|label| format!(":{label}")).unwrap_or_default()
+}
+
+impl Display for Chain {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        let format_node =
+            |node: &NodePattern| format!("({}{})", node.name, format_label(node.label));
+        let mut text = format_node(&self.first);
+        for (edge, node) in &self.steps {
+            let length = edge.length.map(|(min, max)| format!("*{min}..{max}")).unwrap_or_default();
+            let weight = edge.weight.map(|weight| format!(" {{w: {weight}}}")).unwrap_or_default();
+            let left = if edge.arrow == Arrow::Left { "<-" } else { "-" };
+            let right = if edge.arrow == Arrow::Right { "->" } else { "-" };
+            text += &format!(
+                "{left}[{}{}{length}{weight}]{right}{}",
+                edge.name,
+                format_label(edge.label),
+                format_node(node)
+            );
+        }
+        match self.shortest {
+            Some(true) => write!(formatter, "allShortestPaths({text})"),
+            Some(false) => write!(formatter, "shortestPath({text})"),
+            None => formatter.write_str(&text),
+        }
+    }
+}
+
+impl Display for Term {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Constant(value) => write!(formatter, "{value}"),
+            Self::Property(variable, name) => write!(formatter, "{variable}.{name}"),
+            Self::Size(variable) => write!(formatter, "size({variable})"),
+        }
+    }
+}
+
+impl Display for Predicate {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Comparison(left, operator, right) => {
+                write!(formatter, "{left} {operator} {right}")
+            }
+            Self::IsNull(term) => write!(formatter, "{term} IS NULL"),
+            Self::Not(inner) => write!(formatter, "(NOT {inner})"),
+            Self::Connective(is_conjunction, operands) => {
+                write!(
+                    formatter,
+                    "({})",
+                    join_all(operands.iter(), if *is_conjunction { " AND " } else { " OR " })
+                )
+            }
+            Self::Exists(inner) => write!(formatter, "EXISTS {{ {inner} }}"),
+        }
+    }
+}
+
+impl Display for Match {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        write!(
+            formatter,
+            "{}MATCH {}",
+            if self.is_optional { "OPTIONAL " } else { "" },
+            join_all(&self.chains, ", ")
+        )?;
+        self.predicate.iter().try_for_each(|predicate| write!(formatter, " WHERE {predicate}"))
+    }
+}
+
+impl Display for Query {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        let columns = self
+            .columns
+            .iter()
+            .enumerate()
+            .map(|(position, term)| format!("{term} AS c{position}"));
+        let distinct = if self.grouping == Grouping::Distinct { "DISTINCT " } else { "" };
+        let count = if self.grouping == Grouping::Count { ", count(*)" } else { "" };
+        write!(
+            formatter,
+            "{} RETURN {distinct}{}{count}",
+            join_all(&self.matches, " "),
+            join_all(columns, ", ")
+        )?;
+        let order = join_all((0..self.columns.len()).map(|position| format!("c{position}")), ", ");
+        self.limit.iter().try_for_each(|limit| write!(formatter, " ORDER BY {order} LIMIT {limit}"))
+    }
+}

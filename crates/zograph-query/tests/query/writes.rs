@@ -1,0 +1,125 @@
+//! `CREATE`, `MERGE`, `SET`, `REMOVE` and `DELETE` on typed tables.
+
+use serde_json::json;
+use zograph_commit::ErrorCode;
+
+use crate::harness::Session;
+
+const SCRIPT: &str = "
+    CREATE NODE TABLE File(path STRING PRIMARY KEY, size INT64 NOT NULL, score DOUBLE, day DATE, language STRING DEFAULT 'py');
+    CREATE REL TABLE Imports(FROM File TO File, line INT64);
+    CREATE INDEX ON File(size);
+    CREATE (:File {path: 'a', size: 1})-[:Imports {line: 3}]->(:File {path: 'b', size: 2});";
+
+#[tokio::test]
+async fn later_clauses_and_the_result_see_earlier_writes() {
+    let mut session = Session::create(SCRIPT).await;
+    let text = "MATCH (a:File {path: 'a'}), (same:File {size: 1}) UNWIND range(1, 3) AS step SET a.size = same.size * 2
+                WITH DISTINCT a MATCH (found:File {size: 8}) SET found += {score: 1, day: '2024-01-02'} REMOVE a.language RETURN [a]";
+    let expected = json!({"_label": "File", "path": "a", "size": 8, "score": 1.0, "day": "2024-01-02", "language": null});
+    assert_eq!(session.get_rows(text).await, json!([[[expected]]]));
+    assert_eq!(session.get_rows("MATCH (f:File {size: 1}) RETURN f").await, json!([]));
+}
+
+#[tokio::test]
+async fn a_write_does_not_feed_the_match_before_it_and_ignores_a_later_limit() {
+    let mut session = Session::create(SCRIPT).await;
+    assert_eq!(
+        session
+            .get_rows(
+                "MATCH (f:File) CREATE (g:File {path: f.path + 'x', size: 0}) RETURN g LIMIT 0"
+            )
+            .await,
+        json!([])
+    );
+    assert_eq!(
+        session.get_rows("MATCH (f:File) RETURN f.path").await,
+        json!([["a"], ["ax"], ["b"], ["bx"]])
+    );
+}
+
+#[tokio::test]
+async fn merge_sees_its_own_rows_and_fills_required_columns_on_create() {
+    let mut session = Session::create(SCRIPT).await;
+    let text = "UNWIND ['a', 'c', 'c'] AS path MERGE (f:File {path: path}) ON CREATE SET f.size = 10 ON MATCH SET f.size = f.size + 1
+                WITH f MATCH (b:File {path: 'b'}) MERGE p = (f)-[i:Imports]-(b) RETURN f.size, f.language, i.line, length(p)";
+    assert_eq!(
+        session.get_rows(text).await,
+        json!([[2, "py", 3, 1], [11, "py", null, 1], [11, "py", null, 1]])
+    );
+    assert_eq!(
+        session.get_rows("MATCH ()-[i:Imports]->() RETURN i.from, i.to").await,
+        json!([["a", "b"], ["c", "b"]])
+    );
+}
+
+#[tokio::test]
+async fn refused_writes_name_their_cause_and_change_nothing() {
+    let mut session = Session::create(SCRIPT).await;
+    let dump = "MATCH (f) OPTIONAL MATCH (f)-[i]->() RETURN f, i";
+    let before = session.get_rows(dump).await;
+    let cases = [
+        (
+            "CREATE (:File {path: 'z', size: 1}), (:File {path: 'a', size: 1})",
+            ErrorCode::Conflict,
+            "already exists",
+        ),
+        ("MATCH (a)-->(b) CREATE (a)-[:Imports]->(b)", ErrorCode::Conflict, "already exists"),
+        ("MATCH (f:File {path: 'b'}) DELETE f", ErrorCode::ConstraintViolation, "has edges"),
+        ("CREATE (:File {path: 'z'})", ErrorCode::InvalidRequest, "\"size\""),
+        ("CREATE (:File {size: 1})", ErrorCode::InvalidRequest, "\"path\""),
+        ("MATCH (f:File) REMOVE f.size", ErrorCode::InvalidRequest, "not nullable"),
+        ("MATCH (f:File) SET f = {score: 1}", ErrorCode::InvalidRequest, "not nullable"),
+        ("MATCH (f:File) SET f.size = 'large'", ErrorCode::InvalidRequest, "int64"),
+        ("MATCH (f:File) SET f.day = '2024-02-30'", ErrorCode::InvalidRequest, "YYYY-MM-DD"),
+        ("MATCH (f:File) SET f.path = 'z'", ErrorCode::InvalidRequest, "cannot change"),
+        ("MATCH (f:File) SET f += {owner: 'x'}", ErrorCode::InvalidRequest, "no column \"owner\""),
+        ("MATCH (f:File) SET f:Other", ErrorCode::InvalidRequest, "one label"),
+        ("CREATE ()", ErrorCode::InvalidRequest, "needs a label"),
+        (
+            "MATCH (a)-[i]->() DETACH DELETE a SET i.line = 1",
+            ErrorCode::InvalidRequest,
+            "has deleted",
+        ),
+        (
+            "MATCH (a)-->(b) DETACH DELETE a CREATE (b)-[:Imports]->(a)",
+            ErrorCode::InvalidRequest,
+            "has deleted",
+        ),
+        ("MATCH (a)-->() DETACH DELETE a RETURN a.size", ErrorCode::InvalidRequest, "has deleted"),
+    ];
+    for (text, code, cause) in cases {
+        let error = session.get_error(text).await;
+        assert!(error.code == code && error.message.contains(cause), "{text}: {error:?}");
+    }
+    assert_eq!(session.get_rows(dump).await, before);
+}
+
+#[tokio::test]
+async fn deletion_removes_edges_in_both_directions_and_index_entries() {
+    for text in [
+        "MATCH (a)-[i]->() DELETE a, i",
+        "MATCH (a {size: 1}) DETACH DELETE a",
+        "MATCH (a {size: 1}) DELETE a DETACH DELETE a",
+    ] {
+        let mut session = Session::create(SCRIPT).await;
+        session.get_rows(text).await;
+        let counts = "RETURN COUNT { (:File) }, COUNT { (:File {size: 1}) }, COUNT { ()-->() }, COUNT { (:File {path: 'b'})<--() }";
+        assert_eq!(session.get_rows(counts).await, json!([[1, 0, 0, 0]]), "{text}");
+    }
+}
+
+#[tokio::test]
+async fn generated_keys_allow_equal_nodes_and_parallel_edges() {
+    let script = "CREATE NODE TABLE Note(_id INT64 PRIMARY KEY, text STRING); CREATE REL TABLE Cites(FROM Note TO Note, _id INT64 PRIMARY KEY);";
+    let mut session = Session::create(script).await;
+    for _ in 0..2 {
+        session
+            .get_rows(
+                "CREATE (a:Note {text: 'x'})-[:Cites]->(b:Note {text: 'x'}), (a)-[:Cites]->(b)",
+            )
+            .await;
+    }
+    let text = "MATCH (a)-[c:Cites]->() RETURN count(DISTINCT a), count(DISTINCT c), collect(DISTINCT properties(a))";
+    assert_eq!(session.get_rows(text).await, json!([[2, 4, [{"text": "x"}]]]));
+}

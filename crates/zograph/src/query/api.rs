@@ -1,0 +1,68 @@
+//! The request and the response of a query.
+
+use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value as Json};
+use smart_default::SmartDefault;
+use utoipa::ToSchema;
+
+use crate::get_main_branch;
+
+/// One statement. A read runs on one snapshot; a write is one serializable commit.
+#[derive(Clone, Debug, SmartDefault, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct QueryRequest {
+    /// The branch; `main` by default.
+    #[serde(default = "get_main_branch")]
+    #[default(get_main_branch())]
+    pub branch: String,
+    /// The text of the statement.
+    pub query: String,
+    /// The values of `$name` in the text.
+    #[serde(default)]
+    #[schema(value_type = Object)]
+    pub parameters: Map<String, Json>,
+    /// Reads only: the version to read instead of the latest.
+    pub version: Option<u64>,
+    /// Reads only: the tag of the version to read.
+    pub tag: Option<String>,
+    /// Refuses a statement that writes.
+    #[serde(default)]
+    pub read_only: bool,
+    /// Makes a write take effect at most once. Generated if absent; ignored by a read.
+    pub write_id: Option<String>,
+    /// Shown in the log; ignored by a read.
+    pub message: Option<String>,
+    /// Writes only: refuses the write unless the branch is at this version.
+    pub expected_version: Option<u64>,
+}
+
+impl QueryRequest {
+    /// Creates a request for the latest version of `main`.
+    pub fn new(query: impl Into<String>) -> Self {
+        Self { query: query.into(), ..Self::default() }
+    }
+
+    /// Sets the parameter `$name`.
+    #[must_use]
+    pub fn with_parameter(mut self, name: &str, value: impl Into<Json>) -> Self {
+        self.parameters.insert(name.to_owned(), value.into());
+        self
+    }
+}
+
+/// The result of a statement.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct QueryResponse {
+    /// The version that was read, or that the write created.
+    pub version: u64,
+    /// The column names.
+    pub columns: Vec<String>,
+    /// One array per row, with one value per column.
+    pub rows: Vec<Vec<Json>>,
+    /// Writes only: the given or generated write ID.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub write_id: Option<String>,
+    /// Writes only: whether an earlier request with this write ID had committed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub replayed: Option<bool>,
+}

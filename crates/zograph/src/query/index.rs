@@ -1,0 +1,313 @@
+//! Online construction of a secondary index on a large table.
+//!
+//! A job writes the entries of one snapshot as a sorted run while commits continue. It then
+//! catches up: each further run holds the entry changes between two snapshots. One commit adds the
+//! index with its runs and applies the last few changes, so no version has a partial index, and a
+//! crash leaves only files for the collector.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::TryFutureExt;
+use serde::{Deserialize, Serialize};
+use zograph_commit::{Error, ErrorCode, Job, JobRequest, JobStart, Result, Snapshot, Transaction};
+use zograph_graph::{
+    Direction, Graph, IndexSchema, Schema, TableSchema, check_expected_version, run_concurrently,
+};
+use zograph_query::{IndexDefinition, QueryOutput};
+use zograph_table::{Entry, KeyRange, Layer, Run, ScanOptions, Scanner, TombstonePolicy};
+
+use super::QueryPayload;
+use crate::payload::PayloadKind;
+use crate::write::WriteOptions;
+use crate::{Database, WriteResponse};
+
+/// How long a request waits for the job before it answers `write_in_progress`.
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(15);
+/// The entries that are sorted in memory for one run.
+const SORT_BUFFER_BYTES: usize = 64 << 20;
+const PAGE_ROWS: usize = 1_024;
+/// The changed rows that the publishing commit may handle; the committer waits for them.
+const MAX_FINAL_CHANGE_COUNT: usize = 5_000;
+const MAX_CATCH_UP_ROUNDS: usize = 32;
+const MERGE_PARALLELISM: usize = 4;
+
+/// An index key, and whether the entry is added or removed.
+type EntryChange = (Bytes, bool);
+
+/// An index that is exact at one version.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct BuiltIndex {
+    definition: IndexDefinition,
+    expected_version: Option<u64>,
+    /// The table as the job saw it, with the new index last.
+    table: TableSchema,
+    /// The version at which the entries are exact; `None` before the first run.
+    version: Option<u64>,
+    /// The entries, newest run first.
+    entry_runs: Vec<Run>,
+    /// The table's rows at `version`, from which the entries of changed rows are recomputed.
+    row_runs: Vec<Run>,
+}
+
+fn describe_conflict(definition: &IndexDefinition, cause: &str) -> Error {
+    let IndexDefinition { name, table, .. } = definition;
+    Error::new(
+        ErrorCode::Conflict,
+        format!(
+            "index {name:?} was not created: table {table:?} {cause}; send the statement again"
+        ),
+    )
+}
+
+impl BuiltIndex {
+    fn get_index(&self) -> Result<&IndexSchema> {
+        Ok(&self.table.indexes[self.table.get_index_position(&self.definition.name)?])
+    }
+
+    /// Starts a scan of the rows that `snapshot` has changed since the entries were exact.
+    fn scan_changes(&self, snapshot: &Snapshot, schema: &Schema) -> Result<Scanner> {
+        let tree = self.table.get_primary_tree();
+        let describe_column = |table: &TableSchema, id| {
+            table.find_column_by_id(id).map(|position| {
+                (table.columns[position].column_type, table.columns[position].default.clone())
+            })
+        };
+        let current = schema.find_table(&self.table.name).filter(|table| table.id == self.table.id);
+        let columns = &self.get_index()?.columns;
+        let has_same_columns = current.is_some_and(|table| {
+            columns.iter().all(|&id| describe_column(table, id) == describe_column(&self.table, id))
+        });
+        if !has_same_columns
+            || self.version.is_some_and(|version| snapshot.get_purged_version(tree) > version)
+        {
+            return Err(describe_conflict(
+                &self.definition,
+                "was replaced or altered during the build",
+            ));
+        }
+        let options = ScanOptions {
+            include_tombstones: self.version.is_some(),
+            changed_after: self.version,
+            bypass_cache: self.version.is_none(),
+            limit_hint: None,
+        };
+        Ok(snapshot.scan(tree, KeyRange::all(), options))
+    }
+
+    /// Appends the entry changes that the changed `rows` cause.
+    async fn list_entry_changes(
+        &self,
+        snapshot: &Snapshot,
+        rows: &[Entry],
+        changes: &mut Vec<EntryChange>,
+    ) -> Result<()> {
+        let layers: Vec<_> = self.row_runs.iter().cloned().map(Layer::Run).collect();
+        let reads = (0..rows.len()).map(|position| {
+            snapshot.tables().get(&layers, &rows[position].key, u64::MAX).err_into()
+        });
+        let index = self.get_index()?;
+        for (row, previous) in rows.iter().zip(run_concurrently(reads).await?) {
+            let encode_entry = |value: Option<&Bytes>| match value {
+                Some(value) => self.table.encode_index_key(
+                    index,
+                    &self.table.decode_row(Direction::Outgoing, &row.key, value)?,
+                    &row.key,
+                ),
+                None => Ok(None),
+            };
+            let (old_entry, new_entry) = (
+                encode_entry(previous.and_then(|cell| cell.value).as_ref())?,
+                encode_entry(row.value.as_ref())?,
+            );
+            if old_entry != new_entry {
+                changes.extend(
+                    old_entry
+                        .map(|key| (key, false))
+                        .into_iter()
+                        .chain(new_entry.map(|key| (key, true))),
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes the entries exact at `snapshot`.
+    async fn catch_up(&mut self, job: &Job, snapshot: &Snapshot) -> Result<()> {
+        let mut scanner = self.scan_changes(snapshot, &*Schema::read_snapshot(snapshot).await?)?;
+        let (mut runs, mut changes, mut byte_count, mut row_count) = (Vec::new(), Vec::new(), 0, 0);
+        loop {
+            let (rows, first_new) = (scanner.next_page(PAGE_ROWS).await?, changes.len());
+            self.list_entry_changes(snapshot, &rows, &mut changes).await?;
+            byte_count += changes[first_new..].iter().map(|(key, _)| key.len() + 96).sum::<usize>();
+            row_count += rows.len();
+            job.set_progress(
+                if self.version.is_none() { "scanning" } else { "catching up" },
+                row_count as u64,
+                None,
+            );
+            if rows.is_empty() || byte_count > SORT_BUFFER_BYTES {
+                runs.extend(write_run(job, std::mem::take(&mut changes)).await?);
+                byte_count = 0;
+            }
+            if rows.is_empty() {
+                break;
+            }
+            tokio::task::yield_now().await;
+        }
+        if runs.len() > 1 {
+            job.set_progress("merging", 0, None);
+            let merging = snapshot.tables().merge_runs(
+                job.namer(),
+                &runs,
+                KeyRange::all(),
+                TombstonePolicy::Keep,
+                MERGE_PARALLELISM,
+            );
+            runs = merging.await?.into_iter().collect();
+        }
+        self.entry_runs.splice(0..0, runs);
+        let tree = self.table.get_primary_tree();
+        let mut trees: BTreeMap<_, _> =
+            snapshot.flush_to_runs(job.namer(), |other| other == tree).await?;
+        (self.version, self.row_runs) =
+            (Some(snapshot.version()), trees.remove(&tree).unwrap_or_default());
+        Ok(())
+    }
+
+    /// Adds the index in the committer's transaction.
+    pub(super) async fn publish(&self, graph: &mut Graph<'_>) -> Result<QueryOutput> {
+        check_expected_version(self.expected_version, graph.transaction())?;
+        let IndexDefinition { table, name, columns, .. } = &self.definition;
+        if self.definition.is_present(graph.schema())? {
+            return Ok(self.definition.create_output(false));
+        }
+        graph.transaction().watch_tree(self.table.get_primary_tree());
+        let snapshot = graph.transaction().snapshot().clone();
+        let rows = self
+            .scan_changes(&snapshot, graph.schema())?
+            .next_page(MAX_FINAL_CHANGE_COUNT + 1)
+            .await?;
+        if rows.len() > MAX_FINAL_CHANGE_COUNT {
+            let error =
+                describe_conflict(&self.definition, "changes faster than the build catches up");
+            return Err(error.with_details(serde_json::json!({ "is_behind": true })));
+        }
+        let index = graph.add_index(table, name, columns)?;
+        if index.columns != self.get_index()?.columns {
+            return Err(describe_conflict(
+                &self.definition,
+                "had a column renamed during the build",
+            ));
+        }
+        let mut changes = Vec::new();
+        self.list_entry_changes(&snapshot, &rows, &mut changes).await?;
+        let transaction = graph.transaction_mut();
+        transaction.replace_tree(index.tree, self.entry_runs.clone());
+        for (key, is_added) in changes {
+            if is_added {
+                transaction.put(index.tree, key, Bytes::new())
+            } else {
+                transaction.delete(index.tree, key)
+            }
+        }
+        graph.mark_index_ready(table, name)?;
+        Ok(self.definition.create_output(true))
+    }
+}
+
+/// Sorts `changes`, whose keys are distinct because each ends with a primary key, into a run.
+async fn write_run(job: &Job, mut changes: Vec<EntryChange>) -> Result<Option<Run>> {
+    let tables = job.base().tables();
+    let mut writer = tables.create_writer(job.namer());
+    let encoding = tables.store().runtime().run_blocking(move || {
+        changes.sort_unstable();
+        changes
+            .iter()
+            .try_for_each(|(key, is_added)| writer.push(key, is_added.then_some(&[][..]), 0))
+            .map(|()| writer)
+    });
+    Ok(encoding.await?.finish().await?)
+}
+
+impl Database {
+    /// Builds and publishes an index. The job outlives the request, and a resend joins it.
+    pub(super) async fn build_index(
+        &self,
+        definition: IndexDefinition,
+        expected_version: Option<u64>,
+        options: WriteOptions,
+        statement_payload: Bytes,
+    ) -> Result<(WriteResponse, Bytes)> {
+        let request = JobRequest { write_id: options.write_id.clone(), ..JobRequest::new("index") };
+        let job = match self.get_branch(&options.branch)?.open_job(request).await? {
+            JobStart::Opened(job) => job,
+            JobStart::AlreadyCommitted { .. } => {
+                return self.submit_write(options, statement_payload).await;
+            }
+        };
+        let (database, job_id) = (self.clone(), job.format_id());
+        let (sender, receiver) = tokio::sync::oneshot::channel();
+        let build = async move {
+            let outcome = tokio::select! {
+                biased;
+                outcome = database.run_index_job(&job, definition, expected_version, options) => outcome,
+                // The job also ends when it publishes, so only the write ID tells which happened.
+                error = job.wait_for_abort() => Err(Error::new(ErrorCode::OutcomeUnknown, error.message)),
+            };
+            if let Err(error) = &outcome {
+                // If this fails too, the job ends by missing its heartbeats.
+                let _ = job.fail(error.clone()).await;
+            }
+            let _ = sender.send(outcome);
+        };
+        self.store().runtime().spawn(build).detach();
+        match tokio::time::timeout(RESPONSE_TIMEOUT, receiver).await {
+            Ok(Ok(outcome)) => outcome,
+            _ => {
+                let message = format!(
+                    "job {job_id} is building the index; resend with the same write ID for the result"
+                );
+                Err(Error::new(ErrorCode::WriteInProgress, message)
+                    .with_details(serde_json::json!({ "job_id": job_id })))
+            }
+        }
+    }
+
+    async fn run_index_job(
+        &self,
+        job: &Job,
+        definition: IndexDefinition,
+        expected_version: Option<u64>,
+        options: WriteOptions,
+    ) -> Result<(WriteResponse, Bytes)> {
+        let mut transaction = Transaction::read_only(job.base().clone());
+        let mut graph = Graph::open(&mut transaction).await?;
+        graph.add_index(&definition.table, &definition.name, &definition.columns)?;
+        let table = TableSchema::clone(graph.schema().get_table(&definition.table)?);
+        let mut index = BuiltIndex {
+            definition,
+            expected_version,
+            table,
+            version: None,
+            entry_runs: Vec::new(),
+            row_runs: Vec::new(),
+        };
+        let mut snapshot = job.base().clone();
+        let options = WriteOptions { job: Some(job.id()), ..options };
+        for _ in 0..MAX_CATCH_UP_ROUNDS {
+            index.catch_up(job, &snapshot).await?;
+            let payload =
+                PayloadKind::Query.encode_payload(&QueryPayload::Index(Box::new(index.clone())));
+            match self.submit_write(options.clone(), payload).await {
+                Err(error)
+                    if error.get_details()["is_behind"] == true
+                        || error.code == ErrorCode::Throttled => {}
+                outcome => return outcome,
+            }
+            snapshot = job.branch().get_exact_snapshot(None).await?;
+        }
+        Err(describe_conflict(&index.definition, "changes faster than the build catches up"))
+    }
+}

@@ -1,0 +1,19 @@
+//! Queries through the commit path.
+
+mod code_graph;
+mod indexes;
+mod transactions;
+
+use serde_json::{Value as Json, json};
+use zograph::Database;
+use zograph::query::QueryRequest;
+
+async fn get_rows(database: &Database, text: &str) -> Json {
+    json!(
+        database
+            .query(QueryRequest::new(text))
+            .await
+            .unwrap_or_else(|error| panic!("{text}: {error}"))
+            .rows
+    )
+}

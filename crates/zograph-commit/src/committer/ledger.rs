@@ -45,6 +45,7 @@ pub(super) struct Ledger {
     decisions: VecDeque<HashMap<AttemptId, Reply>>,
     generation: u64,
     generation_bytes: usize,
+    max_generation_bytes: usize,
     is_closed: bool,
     /// Checkpoints have fallen behind, so the log must not grow.
     pub(super) is_backlogged: bool,
@@ -62,6 +63,7 @@ impl Ledger {
             decisions: VecDeque::from([HashMap::new()]),
             generation: 0,
             generation_bytes: 0,
+            max_generation_bytes: max_pending_count.saturating_mul(GENERATION_BYTES_PER_SLOT),
             is_closed: false,
             is_backlogged: false,
             last_request: Instant::now(),
@@ -174,8 +176,7 @@ impl Ledger {
     }
 
     fn remember(&mut self, id: AttemptId, reply: Reply) {
-        if self.generation_bytes >= self.max_pending_count.saturating_mul(GENERATION_BYTES_PER_SLOT)
-        {
+        if self.generation_bytes >= self.max_generation_bytes {
             self.generation += 1;
             self.generation_bytes = 0;
             let mut replies = match self.decisions.len() {

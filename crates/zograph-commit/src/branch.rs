@@ -225,15 +225,20 @@ impl Branch {
         for _ in 0..MAX_READ_RETRIES {
             match read().await {
                 Err(error) if error.code == ErrorCode::Damaged => {
-                    self.count(Counter::MissingFileRetries);
-                    self.0.context.history.remove_branch(self.name().owner());
-                    // If this fails too, the next read reports it.
-                    let _ = Box::pin(self.synchronize()).await;
-                    self.0.view.apply_deferred_edits().await;
+                    Box::pin(self.refresh_snapshots()).await;
                 }
                 result => return result,
             }
         }
         read().await
+    }
+
+    /// Makes later snapshots refer to the latest files of their versions.
+    pub(crate) async fn refresh_snapshots(&self) {
+        self.count(Counter::MissingFileRetries);
+        self.0.context.history.remove_branch(self.name().owner());
+        // If this fails too, the next read reports it.
+        let _ = self.synchronize().await;
+        self.0.view.apply_deferred_edits().await;
     }
 }

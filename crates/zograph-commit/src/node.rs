@@ -230,6 +230,16 @@ impl Node {
         peer::handle_request(&request, find_branch).await
     }
 
+    /// Does for every recently used branch what [`Branch::read`] does before it runs its reader
+    /// again. It is for a read of several branches that has met a missing file.
+    pub async fn refresh_snapshots(&self) {
+        let is_recent =
+            |entry: &&(Branch, Instant)| entry.1.elapsed() < crate::branch::REQUEST_TIMEOUT;
+        let recent: Vec<_> =
+            self.branches.lock().by_name.values().filter(is_recent).cloned().collect();
+        join_all(recent.iter().map(|(branch, _)| branch.refresh_snapshots())).await;
+    }
+
     /// Finishes the accepted requests and gives up every committer role, so that other processes
     /// need not wait for a timeout. Later writes only succeed through another committer.
     pub async fn shut_down(&self) {

@@ -105,7 +105,9 @@ impl Database {
             && let Some(Revision { branch, version }) = next.take()
         {
             let handle = self.get_branch(&branch)?;
-            for entry in handle.read_log(Some(version + 1), limit - commits.len()).await? {
+            for entry in
+                handle.read_log(Some(version.saturating_add(1)), limit - commits.len()).await?
+            {
                 let commit = describe_commit(&branch, entry)?;
                 next = commit.get_parent(request.ancestors);
                 let is_creation = commit.kind == CommitKind::CreateBranch;

@@ -215,7 +215,7 @@ async fn describe_table(
         columns: definition.columns,
         indexes,
         version,
-        fragment_count: primary_runs.iter().map(|run| run.fragment_count() as u64).sum(),
+        fragment_count: primary_runs.iter().map(|run| run.fragment_count()).sum(),
         stored_bytes: runs.map(|run| run.stored_bytes()).sum(),
     })
 }

@@ -183,14 +183,6 @@ async fn get_row_history(
     Json(request): Json<RowHistoryRequest>,
 ) -> JsonResult<RowHistoryResponse> {
     let database = caller.authorize_branch(Right::Read, &request.branch)?;
-    let mut response = database.get_row_history(request).await?;
-    // The history continues into the branch's ancestors, which the caller may have no right to read.
-    let is_hidden = |entry: &zograph::branches::RowHistoryEntry| {
-        !caller.has_right(Right::Read, &entry.commit.branch)
-    };
-    if let Some(position) = response.changes.iter().position(is_hidden) {
-        response.changes.truncate(position);
-        (response.is_truncated, response.next_cursor) = (true, None);
-    }
-    Ok(Json(response))
+    let is_readable = |branch: &str| caller.has_right(Right::Read, branch);
+    Ok(Json(database.get_restricted_row_history(request, is_readable).await?))
 }

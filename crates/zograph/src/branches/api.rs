@@ -437,7 +437,7 @@ pub struct RowHistoryRequest {
 pub struct RowHistoryResponse {
     /// Newest first.
     pub changes: Vec<RowHistoryEntry>,
-    /// Whether the history ends because older versions have expired.
+    /// Whether the history ends because older versions have expired or may not be read.
     pub is_truncated: bool,
     /// Continues the history; null on the last page.
     pub next_cursor: Option<String>,

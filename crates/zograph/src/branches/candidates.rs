@@ -17,6 +17,9 @@ use crate::Database;
 /// The longest chain of origins that is followed. Past it, states are compared by their layers.
 const MAX_ORIGIN_DEPTH: usize = 64;
 
+/// A page ends early at this size of rows, because its reader fetches all of them at once.
+const MAX_PAGE_BYTES: usize = 8 << 20;
+
 impl State {
     /// Identifies a range of versions within which row versions tell what changed.
     fn get_segment(&self) -> (&str, u64) {
@@ -219,7 +222,8 @@ impl KeyScanner {
         }
         let (mut keys, mut last_key, mut examined_count) = (Vec::new(), None, 0);
         let mut values = Vec::with_capacity(self.sources.len());
-        while examined_count < limit {
+        let mut byte_count = 0;
+        while examined_count < limit && byte_count < MAX_PAGE_BYTES {
             for source in &mut self.sources {
                 source.fill_head().await?;
             }
@@ -230,6 +234,7 @@ impl KeyScanner {
                 values
                     .extend(source.head.take_if(|entry| entry.key == key).map(|entry| entry.value));
             }
+            byte_count += values.iter().flatten().map(Bytes::len).sum::<usize>();
             let is_equal = values.len() == self.sources.len()
                 && values.iter().all(|value| *value == values[0]);
             if !(self.skips_equal_entries && is_equal) {

@@ -10,12 +10,11 @@ use zograph_graph::{Direction, Row, Schema, TableId, TableSchema, run_concurrent
 
 use super::{
     DiffRequest, DiffResponse, PAGE_KEY_COUNT, RowChange, SchemaChange, TableChangeCounts,
-    candidates::ChangePath, state::State,
+    candidates::KeyScanner, state::State,
 };
 use crate::{
     Database, MAIN_BRANCH,
     cursor::{decode_cursor, encode_cursor},
-    history::Revision,
     limits::{DEFAULT_ROW_PAGE_LENGTH, MAX_RESPONSE_BYTES, resolve_page_length},
     read::estimate_row_bytes,
 };
@@ -173,7 +172,7 @@ impl DiffReader<'_> {
         &mut self,
         pairs: &[TablePair<'_>],
         start: Option<&DiffPosition>,
-        scan_keys: impl Fn(TableId, Option<&[u8]>) -> super::candidates::KeyScanner,
+        scan_keys: impl Fn(TableId, Option<&[u8]>) -> KeyScanner,
     ) -> Result<Option<DiffPosition>> {
         for pair in
             pairs.iter().skip_while(|pair| start.is_some_and(|start| start.table != pair.table.id))
@@ -247,18 +246,27 @@ impl Database {
     /// Returns a page of the differences between two states. Its cost depends on the changes
     /// between them, not on the size of their tables.
     pub async fn get_diff(&self, request: DiffRequest) -> Result<DiffResponse> {
+        self.retry_after_missing_file(|| self.read_diff_page(&request)).await
+    }
+
+    async fn read_diff_page(&self, request: &DiffRequest) -> Result<DiffResponse> {
         let limit = resolve_page_length(request.limit, DEFAULT_ROW_PAGE_LENGTH)?;
         let budget = &mut PageBudget::new(if request.summary { usize::MAX } else { limit });
         let scope = DiffRequest { limit: None, cursor: None, ..request.clone() };
-        let cursor =
-            decode_cursor::<([Revision; 2], DiffPosition)>(&scope, request.cursor.as_deref())?;
-        let (old, new) = match &cursor {
-            Some(([old, new], _)) => {
-                futures::try_join!(self.open_revision(old), self.open_revision(new))?
+        // Anyone can compute a cursor, so it selects only versions, never branches.
+        let cursor = decode_cursor::<([u64; 2], DiffPosition)>(&scope, request.cursor.as_deref())?;
+        let (old, new) =
+            self.open_diff_states(request, cursor.as_ref().map(|cursor| cursor.0)).await?;
+        let versions = [old.revision.version, new.revision.version];
+        let old = match request.has_old_state() && !request.merge_base {
+            true => old,
+            false => {
+                let ancestries = futures::try_join!(old.read_ancestry(), new.read_ancestry())?;
+                let bases = self.find_merge_bases(&ancestries.0.intersect(&ancestries.1)).await?;
+                bases.into_iter().next().unwrap_or(old)
             }
-            None => self.open_diff_states(&request).await?,
         };
-        let path: ChangePath = self.find_change_path(&old, &new).await?;
+        let path = self.find_change_path(&old, &new).await?;
         let states = [&old, &new];
         let mut pairs = TablePair::list(states);
         if let Some(name) = &request.table {
@@ -278,7 +286,6 @@ impl Database {
         let position = reader
             .read_tables(&pairs, start, |table, after| path.scan_candidates(table, after))
             .await?;
-        let revisions = states.map(|state| &state.revision);
         Ok(DiffResponse {
             from_branch: old.revision.branch.clone(),
             from_version: old.revision.version,
@@ -291,28 +298,30 @@ impl Database {
             },
             tables: reader.counts,
             changes,
-            next_cursor: position.map(|position| encode_cursor(&scope, &(revisions, position))),
+            next_cursor: position.map(|position| encode_cursor(&scope, &(versions, position))),
         })
     }
 
-    async fn open_diff_states(&self, request: &DiffRequest) -> Result<(State, State)> {
+    async fn open_diff_states(
+        &self,
+        request: &DiffRequest,
+        versions: Option<[u64; 2]>,
+    ) -> Result<(State, State)> {
         let [old_branch, new_branch] = request.get_branches();
         if !request.has_old_state() && new_branch == MAIN_BRANCH {
             let message = "a diff of `main` needs `from_branch`, `from_version` or `from_tag`";
             return Err(Error::new(ErrorCode::InvalidRequest, message));
         }
-        let open = |branch, version, tag| async move {
-            self.open_state(branch, self.resolve_version(branch, version, tag).await?).await
+        let open = |side: usize, branch, version, tag| async move {
+            let version = match versions {
+                Some(versions) => Some(versions[side]),
+                None => self.resolve_version(branch, version, tag).await?,
+            };
+            self.open_state(branch, version).await
         };
-        let (old, new) = futures::try_join!(
-            open(old_branch, request.from_version, request.from_tag.as_deref()),
-            open(new_branch, request.to_version, request.to_tag.as_deref())
-        )?;
-        if request.has_old_state() && !request.merge_base {
-            return Ok((old, new));
-        }
-        let ancestries = futures::try_join!(old.read_ancestry(), new.read_ancestry())?;
-        let bases = self.find_merge_bases(&ancestries.0.intersect(&ancestries.1)).await?;
-        Ok((bases.into_iter().next().unwrap_or(old), new))
+        futures::try_join!(
+            open(0, old_branch, request.from_version, request.from_tag.as_deref()),
+            open(1, new_branch, request.to_version, request.to_tag.as_deref())
+        )
     }
 }

@@ -40,6 +40,10 @@ struct FeedPosition {
 impl Database {
     /// Returns the next page of a branch's changes, and waits up to `wait_s` if there is none.
     pub async fn get_changes(&self, request: ChangesRequest) -> Result<ChangesResponse> {
+        self.retry_after_missing_file(|| self.read_feed_page(&request)).await
+    }
+
+    async fn read_feed_page(&self, request: &ChangesRequest) -> Result<ChangesResponse> {
         let limit = resolve_page_length(request.limit, DEFAULT_ROW_PAGE_LENGTH)?;
         let budget = &mut PageBudget::new(limit);
         let deadline = Instant::now() + Duration::from_secs(request.wait_s.min(MAX_WAIT_S));

@@ -23,12 +23,33 @@ type HistoryPosition = (TableId, Bytes, Revision);
 impl Database {
     /// Returns a page of the commits that changed one row, newest first.
     pub async fn get_row_history(&self, request: RowHistoryRequest) -> Result<RowHistoryResponse> {
+        self.get_restricted_row_history(request, |_| true).await
+    }
+
+    /// Like [`Self::get_row_history`], but the history is truncated at the first ancestor branch
+    /// for which `is_readable` is false, even one that a cursor names.
+    pub async fn get_restricted_row_history(
+        &self,
+        request: RowHistoryRequest,
+        is_readable: impl Fn(&str) -> bool,
+    ) -> Result<RowHistoryResponse> {
+        self.retry_after_missing_file(|| self.read_history_page(&request, &is_readable)).await
+    }
+
+    async fn read_history_page(
+        &self,
+        request: &RowHistoryRequest,
+        is_readable: impl Fn(&str) -> bool,
+    ) -> Result<RowHistoryResponse> {
+        let mut response =
+            RowHistoryResponse { changes: Vec::new(), is_truncated: true, next_cursor: None };
         let mut budget =
             PageBudget::new(resolve_page_length(request.limit, DEFAULT_LIST_PAGE_LENGTH)?);
         let scope =
             ("row history", &request.branch, &request.table, request.key.to_json().to_string());
         let (table, key, mut state) =
             match decode_cursor::<HistoryPosition>(&scope, request.cursor.as_deref())? {
+                Some((_, _, revision)) if !is_readable(&revision.branch) => return Ok(response),
                 Some((table, key, revision)) => (table, key, self.open_revision(&revision).await?),
                 None => {
                     let state = self.open_state(&request.branch, request.version).await?;
@@ -36,22 +57,22 @@ impl Database {
                     (table.id, table.convert_key(request.key.clone())?, state)
                 }
             };
-        let mut response =
-            RowHistoryResponse { changes: Vec::new(), is_truncated: false, next_cursor: None };
-        while !budget.is_exhausted() {
+        while is_readable(&state.revision.branch) {
+            if budget.is_exhausted() {
+                let next_cursor = Some(encode_cursor(&scope, &(table, key, state.revision)));
+                return Ok(RowHistoryResponse { is_truncated: false, next_cursor, ..response });
+            }
             match self.read_last_change(&state, table, &key, &mut budget).await {
                 Ok(Some((change, parent))) => {
                     response.changes.extend(change);
                     state = parent;
                 }
-                Ok(None) => return Ok(response),
-                Err(error) if error.code == ErrorCode::VersionExpired => {
-                    return Ok(RowHistoryResponse { is_truncated: true, ..response });
-                }
+                Ok(None) => return Ok(RowHistoryResponse { is_truncated: false, ..response }),
+                Err(error) if error.code == ErrorCode::VersionExpired => break,
                 Err(error) => return Err(error),
             }
         }
-        response.next_cursor = Some(encode_cursor(&scope, &(table, key, state.revision)));
+
         Ok(response)
     }
 

@@ -231,3 +231,20 @@ async fn long_poll_returns_at_the_next_commit() {
     assert_eq!(page.unwrap().changes[0].version, version);
     assert!(start.elapsed().as_secs() < 25);
 }
+
+#[tokio::test(start_paused = true)]
+async fn row_history_cursor_does_not_open_an_unreadable_ancestor() {
+    let harness = Harness::create(8).await;
+    harness.commit("main", json!([upsert_file("a", 1)])).await;
+    harness.commit("main", json!([upsert_file("a", 2)])).await;
+    harness.fork("b", "main").await;
+    let mut request = json!({"branch": "b", "table": "File", "key": {"path": "a"}, "limit": 1});
+    let page = harness.database.get_row_history(parse(request.clone())).await.unwrap();
+    request["cursor"] = page.next_cursor.unwrap().into();
+    let restricted =
+        harness.database.get_restricted_row_history(parse(request), |branch| branch == "b");
+    assert_eq!(
+        to_json(restricted.await.unwrap()),
+        json!({"changes": [], "is_truncated": true, "next_cursor": null})
+    );
+}

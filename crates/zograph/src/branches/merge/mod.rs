@@ -153,8 +153,12 @@ impl Merge {
                 self.database.release_unused_pin(&pin, &result).await;
             }
             attempt_count += 1;
-            if !result.as_ref().is_err_and(is_stale_plan) || attempt_count == MAX_ATTEMPT_COUNT {
-                break result;
+            match &result {
+                Err(error) if is_stale_plan(error) && attempt_count < MAX_ATTEMPT_COUNT => {}
+                Err(error) if error.code == ErrorCode::Damaged && attempt_count == 1 => {
+                    self.database.node().refresh_snapshots().await;
+                }
+                _ => break result,
             }
         };
         let result = result.map(|(write, MergeOutcome { tables, resolved_count })| MergeResponse {

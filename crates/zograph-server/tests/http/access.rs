@@ -48,7 +48,7 @@ fn build_minimal_value(document: &Value, schema: &Value) -> Value {
     if let Some(reference) = schema["$ref"].as_str() {
         return build_minimal_value(document, document.pointer(&reference[1..]).unwrap());
     }
-    match schema["type"].as_str() {
+    match schema["type"].as_str().or(schema["type"][0].as_str()) {
         Some("object") => {
             let names =
                 schema["required"].as_array().into_iter().flatten().filter_map(Value::as_str);

@@ -9,6 +9,7 @@ use tokio_util::sync::CancellationToken;
 use super::client::{Client, Decision};
 use super::history::{Effect, Operation};
 use super::recorder::{Request, Route};
+use crate::api::LogEntry;
 use crate::http::encode_query_value;
 
 /// Longer than any run, so that a pinned version must stay readable to the end.
@@ -141,6 +142,7 @@ impl Client {
     async fn write_branch(&mut self, branch: &str, effect: Effect) -> Option<bool> {
         let write_id = self.generate_write_id();
         let operation = Operation::Write { write_id: write_id.clone(), effect: effect.clone() };
+        let is_deletion = effect == Effect::Delete;
         let request = match effect {
             Effect::Commit(body) => Request::post(branch, operation, "/v1/commit", body),
             Effect::Merge { source } => {
@@ -163,6 +165,12 @@ impl Client {
         };
         match self.decide_write(&request).await {
             Decision::Undecided => None,
+            Decision::Committed(version) if is_deletion => {
+                // No log shows a deletion. Its version must still lie between those of two logs.
+                let mut logs = self.recorder.logs.lock();
+                logs.entry(branch.to_owned()).or_default().push(LogEntry { version, write_id });
+                Some(true)
+            }
             decision => Some(matches!(decision, Decision::Committed(_))),
         }
     }
@@ -171,8 +179,8 @@ impl Client {
     async fn fork_and_merge(&mut self) -> Option<()> {
         let branch = format!("{}{}", self.recorder.write_id_prefix, self.name);
         if self.is_fork_live {
-            self.is_fork_live = !self.write_branch(&branch, Effect::Delete).await?;
             self.recorder.record_log(&branch).await.ok()?;
+            self.is_fork_live = !self.write_branch(&branch, Effect::Delete).await?;
             self.read_random(&branch, None, false).await;
             return Some(());
         }

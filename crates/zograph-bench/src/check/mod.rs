@@ -263,8 +263,10 @@ impl HistoryChecker {
             stream::iter(requests).map(read_until_final).buffer_unordered(16).collect().await;
         report.violations.extend(failures.into_iter().flatten());
 
-        for branch in branches {
-            recorder.record_log(&branch).await?;
+        recorder.record_log("main").await?;
+        for branch in branches.iter().filter(|branch| *branch != "main") {
+            // A deleted fork has no log. If a live fork has none, its writes are reported as lost.
+            let _ = recorder.record_log(branch).await;
         }
         let history = History {
             write_id_prefix: recorder.write_id_prefix.clone(),

@@ -90,7 +90,7 @@ impl Recorder {
     }
 
     /// Records the log of `branch`. A log ends at the branch's creation, so it must also be
-    /// recorded between a deletion and the next creation.
+    /// recorded before each deletion.
     pub(super) async fn record_log(&self, branch: &str) -> Result<()> {
         let entries = self.api.read_log(branch).await?;
         let mut logs = self.logs.lock();

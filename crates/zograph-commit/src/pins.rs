@@ -145,6 +145,19 @@ impl Branch {
         retention: Option<Duration>,
         holder: PinHolder,
     ) -> Result<(Pin, Snapshot)> {
+        self.create_pin_during(id, version, retention, holder, std::future::ready).await
+    }
+
+    /// Like [`create_pin`](Self::create_pin), but runs `work` on the snapshot while the pin is
+    /// being committed, and returns its output.
+    pub async fn create_pin_during<F: Future>(
+        &self,
+        id: &str,
+        version: Option<u64>,
+        retention: Option<Duration>,
+        holder: PinHolder,
+        work: impl Fn(Snapshot) -> F,
+    ) -> Result<(Pin, F::Output)> {
         check_length("the pin's ID", id.len(), MAX_PIN_ID_BYTES)?;
         let mut previous_position = None;
         loop {
@@ -161,12 +174,14 @@ impl Branch {
                 expires_at_ms,
                 holder: holder.clone(),
             };
-            match self.submit(Request::Pin(PinOperation::Create(pin.clone()))).await {
+            let creation = self.submit(Request::Pin(PinOperation::Create(pin.clone())));
+            let (result, output) = futures::join!(creation, work(snapshot));
+            match result {
                 // The bounds passed the position, but a later one may still have the version.
                 Err(error)
                     if error.code == ErrorCode::VersionExpired
                         && previous_position.replace(pin.position) != Some(pin.position) => {}
-                result => return result.map(|_| (pin, snapshot)),
+                result => return result.map(|_| (pin, output)),
             }
         }
     }

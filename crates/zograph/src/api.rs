@@ -47,7 +47,7 @@ pub struct WriteResponse {
     pub replayed: bool,
 }
 
-/// Reads of one snapshot: the latest, `version` or `tag`.
+/// Reads of one snapshot: the latest, `version`, `tag` or `time`.
 #[derive(Clone, Debug, SmartDefault, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct ReadRequest {
@@ -59,6 +59,8 @@ pub struct ReadRequest {
     pub version: Option<u64>,
     /// The tag of the version to read.
     pub tag: Option<String>,
+    /// Reads the last version committed by this time, in RFC 3339.
+    pub time: Option<String>,
     /// The reads, which run concurrently.
     pub requests: Vec<ReadOperation>,
 }

@@ -142,6 +142,12 @@ impl Database {
         let branch = self.get_branch(&request.branch)?;
         let tag = request.tag.as_deref();
         let mut version = self.resolve_version(&request.branch, request.version, tag).await?;
+        if version.is_some() && request.time.is_some() {
+            return Err(Error::new(
+                ErrorCode::InvalidRequest,
+                "give only one of `version`, `tag` and `time`",
+            ));
+        }
         let mut positions = Vec::with_capacity(operation_count);
         for operation in &request.requests {
             let position = operation.decode_position(&request.branch)?;
@@ -155,6 +161,10 @@ impl Database {
                 }
             }
             positions.push(position);
+        }
+        // A cursor has the version that `time` selected for its first page.
+        if let (None, Some(time)) = (version, &request.time) {
+            version = Some(Box::pin(self.resolve_time(&request.branch, time)).await?);
         }
         let (request, positions) = (&request, &positions);
         let read_snapshot = |snapshot: Snapshot| async move {

@@ -39,6 +39,12 @@ fn is_inconclusive(code: ErrorCode) -> bool {
 }
 
 impl Branch {
+    /// Takes the committer role if it is vacant, and creates the head if there is none, so that a
+    /// write that is still being prepared need not wait for that.
+    pub async fn claim_role(&self) -> Result<()> {
+        self.find_committer_head(true).await.map(drop)
+    }
+
     /// Returns the outcome of `request`, a definite refusal, or `OutcomeUnknown`.
     pub(crate) async fn submit(&self, request: Request) -> Result<Receipt> {
         let request = Arc::new(request);

@@ -27,20 +27,21 @@ pub(super) struct Adoption {
 }
 
 impl Adoption {
-    /// Lists the runs of `state`, an exact snapshot, with or without its ancestry.
+    /// Lists the runs of `snapshot`, an exact snapshot of `branch`, with or without its ancestry.
     pub(super) async fn prepare(
-        state: &State,
+        branch: &str,
+        snapshot: Snapshot,
         namer: &FileNamer,
         has_ancestry: bool,
-    ) -> Result<Self> {
+    ) -> Result<(Self, State)> {
         let is_adopted = |tree| tree != DIVERGENCE_TREE && (has_ancestry || tree != LINEAGE_TREE);
-        Ok(Self {
-            revision: state.revision.clone(),
-            trees: state.snapshot.flush_to_runs(namer, is_adopted).await?,
-            tables: state.schema.list_tables().iter().map(|table| table.id).collect(),
-            file_sequence: namer.sequence,
-            position: None,
-        })
+        let (trees, state) = futures::try_join!(
+            snapshot.flush_to_runs(namer, is_adopted),
+            State::from_snapshot(branch, snapshot.clone())
+        )?;
+        let tables = state.schema.list_tables().iter().map(|table| table.id).collect();
+        let (revision, file_sequence) = (state.revision.clone(), namer.sequence);
+        Ok((Self { revision, trees, tables, file_sequence, position: None }, state))
     }
 
     /// Forgets that the tables which `schema` lacks come from this state.
@@ -73,33 +74,35 @@ impl Adoption {
 
 /// A pin that one attempt of a write holds on its source.
 pub(super) struct SourcePin {
+    source: String,
     pin: Pin,
-    /// The exact snapshot whose files the pin protects.
-    pub(super) state: State,
 }
 
 impl Database {
-    /// Pins `version` of `source`, or the latest, for the write `holder`.
-    pub(super) async fn pin_source(
+    /// Pins `version` of `source`, or the latest, for the write `holder`. Meanwhile runs `work` on
+    /// the exact snapshot whose files the pin protects.
+    pub(super) async fn pin_source<F: Future>(
         &self,
         source: &str,
         version: Option<u64>,
         holder: &WriteOptions,
-    ) -> Result<SourcePin> {
+        work: impl Fn(Snapshot) -> F,
+    ) -> Result<(SourcePin, F::Output)> {
         let id = format!("branch/{}", self.generate_write_id());
         let holder = PinHolder::Branch {
             name: holder.branch.clone(),
             write_id: holder.get_write_id().to_owned(),
         };
-        let pinned = self.get_branch(source)?.create_pin(&id, version, None, holder).await;
-        let (pin, snapshot) = pinned.map_err(|mut error| {
+        let pinned =
+            self.get_branch(source)?.create_pin_during(&id, version, None, holder, work).await;
+        let (pin, output) = pinned.map_err(|mut error| {
             // Whatever became of the pin, the write itself was not sent.
             if !is_refusal(&error) {
                 error.code = ErrorCode::Unavailable;
             }
             error
         })?;
-        Ok(SourcePin { pin, state: State::from_snapshot(source, snapshot).await? })
+        Ok((SourcePin { source: source.to_owned(), pin }, output))
     }
 
     /// Releases the pin of an attempt whose `outcome` shows that it made no commit.
@@ -109,7 +112,7 @@ impl Database {
         outcome: &Result<(crate::WriteResponse, T)>,
     ) {
         let is_unused = outcome.as_ref().map_or_else(is_refusal, |(response, _)| response.replayed);
-        if is_unused && let Ok(branch) = self.get_branch(&pin.state.revision.branch) {
+        if is_unused && let Ok(branch) = self.get_branch(&pin.source) {
             // After a failure the collector releases the pin.
             _ = branch.release_pin(&pin.pin).await;
         }

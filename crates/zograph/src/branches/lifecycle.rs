@@ -2,16 +2,17 @@
 
 use std::collections::BTreeSet;
 
+use futures::FutureExt;
 use serde::{Deserialize, Serialize};
-use zograph_commit::{Error, ErrorCode, Result, Transaction};
+use zograph_commit::{Error, ErrorCode, Result, Snapshot, Transaction};
 use zograph_graph::{Schema, check_expected_version};
+use zograph_table::FileNamer;
 
 use super::{
     BranchInfo, CreateBranchRequest, DeleteBranchRequest, ListBranchesRequest,
     ListBranchesResponse, Payload, RestoreRequest,
     adoption::Adoption,
     lineage::{AncestorUpdate, Lineage},
-    state::State,
 };
 use crate::{
     CommitKind, Database, MAIN_BRANCH, WriteResponse,
@@ -32,6 +33,16 @@ pub(super) struct Fork {
     adoption: Adoption,
     foreign_commit_count: u64,
     source: AncestorUpdate,
+}
+
+impl Fork {
+    /// `snapshot` is an exact snapshot of the branch `source`.
+    async fn prepare(source: &str, snapshot: Snapshot, namer: &FileNamer) -> Result<Self> {
+        let (adoption, state) = Adoption::prepare(source, snapshot, namer, true).await?;
+        let (incarnation, ancestor) = state.lineage.to_ancestor(&state.revision);
+        let source = AncestorUpdate { incarnation, expected: None, ancestor };
+        Ok(Self { adoption, foreign_commit_count: state.lineage.foreign_commit_count, source })
+    }
 }
 
 pub(super) fn create_branch(
@@ -77,9 +88,8 @@ pub(super) async fn restore_version(
     let (mut lineage, old_schema) =
         futures::try_join!(Lineage::read(transaction), Schema::read(transaction))?;
     // Leaving an unchanged tree alone keeps the guards and the jobs that depend on it valid.
-    let is_unchanged = |snapshot: &zograph_commit::Snapshot, tree| {
-        snapshot.get_tree_version(tree) <= source.version
-    };
+    let is_unchanged =
+        |snapshot: &Snapshot, tree| snapshot.get_tree_version(tree) <= source.version;
     lineage.origin = Some(adoption.install(transaction, is_unchanged)?);
     lineage.write(transaction);
     let schema = Schema::read(transaction).await?;
@@ -120,27 +130,31 @@ impl Database {
             ..self.prepare_write(&branch, write_id, message, &identity)
         };
         options.validate()?;
-        let handle = self.get_branch(&branch)?;
+        let (handle, source) = (&self.get_branch(&branch)?, &source);
+        let namer = handle.create_namer().shared();
+        let prepare_fork = |snapshot| {
+            let namer = namer.clone();
+            async move {
+                let flush = async { Fork::prepare(source, snapshot, &namer.await?).await };
+                // The write takes the role itself if this fails.
+                futures::join!(flush, handle.claim_role()).0
+            }
+        };
         let pin_source = async {
             let version =
-                self.resolve_version(&source, source_version, source_tag.as_deref()).await?;
-            self.pin_source(&source, version, &options).await
+                self.resolve_version(source, source_version, source_tag.as_deref()).await?;
+            self.pin_source(source, version, &options, prepare_fork).await
         };
-        let (pin, namer) = match futures::try_join!(pin_source, handle.create_namer()) {
+        let (pin, fork) = match futures::join!(pin_source, namer.clone()).0 {
             Ok(prepared) => prepared,
             Err(error) => return Ok(self.replay_or_refuse(&options, error).await?.0),
         };
-        let create = async {
-            let State { revision, lineage, .. } = &pin.state;
-            let (incarnation, ancestor) = lineage.to_ancestor(revision);
-            let fork = Fork {
-                adoption: Adoption::prepare(&pin.state, &namer, true).await?,
-                foreign_commit_count: lineage.foreign_commit_count,
-                source: AncestorUpdate { incarnation, expected: None, ancestor },
-            };
-            self.submit_payload(&options, &Payload::Create { branch, fork: Some(fork) }).await
+        let outcome = match fork {
+            Ok(fork) => {
+                self.submit_payload(&options, &Payload::Create { branch, fork: Some(fork) }).await
+            }
+            Err(error) => Err(error),
         };
-        let outcome = create.await;
         self.release_unused_pin(&pin, &outcome).await;
         Ok(outcome?.0)
     }
@@ -225,13 +239,14 @@ impl Database {
             branch.get_exact_snapshot(Some(version))
         )?;
         let position = snapshot.position();
+        let prepare = |snapshot| Adoption::prepare(&options.branch, snapshot, &namer, false);
         // Only a tag or a pin retains this version, and it could be released before the commit.
         if position < latest.control().bounds.min_position {
-            let pin = self.pin_source(&options.branch, Some(version), options).await?;
-            return Adoption::prepare(&pin.state, &namer, false).await;
+            let (_, prepared) =
+                self.pin_source(&options.branch, Some(version), options, prepare).await?;
+            return Ok(prepared?.0);
         }
-        let state = State::from_snapshot(&options.branch, snapshot).await?;
-        let mut adoption = Adoption::prepare(&state, &namer, false).await?;
+        let (mut adoption, _) = prepare(snapshot).await?;
         adoption.position = Some(position);
         Ok(adoption)
     }

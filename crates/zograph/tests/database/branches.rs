@@ -181,6 +181,8 @@ async fn tags_name_versions() {
     assert_eq!(read().await.unwrap()["version"], 3);
     database.restore_version(parse(json!({"tag": "v1"}))).await.unwrap();
     assert_eq!(harness.get_file("main", "a").await["size"], 1);
+    let at_time = harness.read(json!({"time": "9000-01-01T00:00:00Z", "requests": []}));
+    assert_eq!(at_time.await.unwrap()["version"], 5);
     database.delete_tag(parse(json!({"tag": "v1"}))).await.unwrap();
     assert_error(read().await, NotFound, "\"v1\"");
 }

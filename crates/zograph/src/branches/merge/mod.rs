@@ -13,6 +13,7 @@ mod schema;
 
 use std::{
     collections::BTreeSet,
+    future::ready,
     sync::{Arc, OnceLock},
 };
 
@@ -227,12 +228,16 @@ impl Merge {
         let pin_source = async {
             let Revision { branch, version } = &plan.source;
             match !self.is_dry_run && (is_adopting || !plan.ancestor_updates.is_empty()) {
-                true => database.pin_source(branch, Some(*version), &self.options).await.map(Some),
+                true => database
+                    .pin_source(branch, Some(*version), &self.options, ready)
+                    .await
+                    .map(Some),
                 false => Ok(None),
             }
         };
         let (pin, tables) = futures::join!(pin_source, collect_changes(&side));
-        self.pin = pin?;
+        let (pin, pinned_snapshot) = pin?.unzip();
+        self.pin = pin;
         match tables? {
             Some(tables) => plan.tables = tables,
             None => {
@@ -247,9 +252,10 @@ impl Merge {
                 }
             }
         }
-        if let Some(pin) = self.pin.as_ref().filter(|_| is_adopting) {
+        if let Some(snapshot) = pinned_snapshot.filter(|_| is_adopting) {
             let namer = database.get_branch(&self.options.branch)?.create_namer().await?;
-            let mut adoption = Adoption::prepare(&pin.state, &namer, false).await?;
+            let (mut adoption, _) =
+                Adoption::prepare(&plan.source.branch, snapshot, &namer, false).await?;
             adoption.retain_tables(&plan.schema);
             plan.adoption = Some(adoption);
         }

@@ -10,6 +10,7 @@ mod commands;
 mod local_clusters;
 mod logs;
 mod manual;
+mod mcp;
 mod queries;
 mod restarts;
 mod support;

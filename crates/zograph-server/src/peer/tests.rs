@@ -172,16 +172,17 @@ async fn tls_session_works_but_cannot_be_relayed_into_another() {
     );
 
     let (listener, relay_address) = bind_listener().await;
-    let relay = async {
+    let peer_address = peer.address.clone();
+    let relay = tokio::spawn(async move {
         let socket = listener.accept().await.unwrap().0;
         let mut client = identity.accept_connection(socket).await.unwrap().0;
-        let socket = TcpStream::connect(&peer.address).await.unwrap();
+        let socket = TcpStream::connect(peer_address).await.unwrap();
         let mut server = crate::tls::connect_to_peer(socket).await.unwrap().0;
         let _ = tokio::io::copy_bidirectional(&mut client, &mut server).await;
-    };
-    let relay_address = format!("https://{relay_address}");
-    let (result, ()) = tokio::join!(transport.call(&relay_address, "a".into()), relay);
+    });
+    let result = transport.call(&format!("https://{relay_address}"), "a".into()).await;
     assert_eq!(result, Err(TransportError::Refused));
+    relay.await.unwrap();
 }
 
 proptest! {

@@ -1,0 +1,101 @@
+//! `zograph mcp`, through the official client.
+
+use rmcp::model::CallToolRequestParams;
+use rmcp::service::RunningService;
+use rmcp::transport::TokioChildProcess;
+use rmcp::{RoleClient, ServiceExt};
+use serde_json::{Value, json};
+use zograph_cli::cluster::Cluster;
+
+use crate::support::{
+    build_counter_table, build_increment, create_command, run_command, start_cluster,
+};
+
+type Session = RunningService<RoleClient, ()>;
+
+/// Creates the counter on `main`, and connects with a token of `grants`.
+async fn start_session(cluster: &Cluster, grants: Value, arguments: &[&str]) -> Session {
+    let table = build_counter_table().to_string();
+    run_command(cluster.create_command().arg("commit"), &table).await.into_text();
+    let request = json!({"name": "agent", "grants": grants});
+    let token: Value =
+        cluster.create_client().unwrap().post_json("/v1/tokens", &request).await.unwrap();
+    let mut command = create_command(&["mcp", "--server", &cluster.get_url()]);
+    command.args(arguments).env("ZOGRAPH_TOKEN", token["secret"].as_str().unwrap());
+    ().serve(TokioChildProcess::new(command).unwrap()).await.unwrap()
+}
+
+/// Returns the tool's output, or its error's code.
+async fn call_tool(
+    session: &Session,
+    name: &'static str,
+    arguments: Value,
+) -> Result<Value, Value> {
+    let request =
+        CallToolRequestParams::new(name).with_arguments(serde_json::from_value(arguments).unwrap());
+    let result = session.call_tool(request).await.unwrap();
+    let output: Value = serde_json::from_str(&result.content[0].as_text().unwrap().text).unwrap();
+    if result.is_error == Some(true) { Err(output["error"]["code"].clone()) } else { Ok(output) }
+}
+
+#[tokio::test]
+async fn agent_works_on_its_own_branches_and_cannot_change_main() {
+    let cluster = start_cluster(1).await;
+    let session =
+        start_session(&cluster, json!({"read": ["main"], "write": ["agent/*"]}), &[]).await;
+    let call = async |name, arguments| call_tool(&session, name, arguments).await;
+    assert_eq!(call("schema", json!({})).await.unwrap()["tables"][0]["name"], "Counter");
+    for branch in ["agent/a", "agent/b"] {
+        call("create_branch", json!({"branch": branch})).await.unwrap();
+    }
+    call("commit", json!({"branch": "agent/a", "mutations": build_increment()})).await.unwrap();
+    let update = "MATCH (c:Counter) SET c.value = c.value + 10";
+    call("write_query", json!({"branch": "agent/a", "query": update})).await.unwrap();
+    let diff = call("diff", json!({"branch": "agent/a"})).await.unwrap();
+    assert_eq!(diff["changes"][0]["after"]["value"], 11);
+    call("merge", json!({"branch": "agent/b", "source": "agent/a"})).await.unwrap();
+    call("delete_branch", json!({"branch": "agent/a"})).await.unwrap();
+    let branches = call("list_branches", json!({})).await.unwrap();
+    assert_eq!(branches["branches"].as_array().unwrap().len(), 2);
+    assert_eq!(
+        call("log", json!({"branch": "agent/b"})).await.unwrap()["commits"][0]["author"],
+        "agent"
+    );
+
+    for (name, arguments) in [
+        ("commit", json!({"mutations": build_increment()})),
+        ("write_query", json!({"query": update})),
+        ("merge", json!({"source": "agent/b"})),
+        ("create_branch", json!({"branch": "other"})),
+    ] {
+        assert_eq!(call(name, arguments).await.unwrap_err(), "forbidden", "{name}");
+    }
+    for (branch, expected) in [("agent/b", 11), ("main", 0)] {
+        let query = json!({"branch": branch, "query": "MATCH (c:Counter) RETURN c.value"});
+        assert_eq!(call("query", query).await.unwrap()["rows"], json!([[expected]]));
+    }
+    let tools = session.list_all_tools().await.unwrap();
+    assert_eq!(tools.len(), 10);
+    for tool in tools {
+        let schema = tool.schema_as_json_value();
+        assert!(
+            schema["type"] == "object" && !schema.to_string().contains("#/components"),
+            "{schema}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn read_only_server_cannot_write_and_bounds_its_output() {
+    let cluster = start_cluster(1).await;
+    let arguments = ["--read-only", "--max-output-bytes", "2000"];
+    let session = start_session(&cluster, json!({"write": ["*"]}), &arguments).await;
+    assert!(session.call_tool(CallToolRequestParams::new("commit")).await.is_err());
+    let update = json!({"query": "MATCH (c:Counter) SET c.value = 1", "read_only": false});
+    assert_eq!(call_tool(&session, "query", update).await.unwrap_err(), "invalid_request");
+
+    let query = json!({"query": "UNWIND range(1, 5000) AS n RETURN n"});
+    let output = call_tool(&session, "query", query).await.unwrap();
+    assert!(output.to_string().len() <= 2000 && output["truncated"].is_string(), "{output}");
+    assert_eq!((&output["version"], &output["rows"][0]), (&json!(2), &json!([1])));
+}

@@ -11,6 +11,7 @@ use serde_json::Value as Json;
 use zograph::query::{QueryRequest, QueryResponse, is_write_statement, split_statements};
 use zograph::{ErrorCode, Runtime};
 
+use super::maintenance::jobs::{print_progress, require_success, wait_for_job};
 use super::{BranchArgument, Client, Output, Result, Subcommand, WriteArguments};
 use crate::output::{escape_controls, format_table};
 
@@ -126,21 +127,17 @@ async fn run_statement(
     output.print_value(&response, format_response)
 }
 
-/// Sends a write, and resends it for as long as one job builds its index.
+/// Sends a write. If a job builds its index, waits for the job and then fetches the result.
 async fn send_write_query(request: &QueryRequest, client: &Client) -> Result<QueryResponse> {
-    let mut first_job_id = None;
-    loop {
-        match client.send_write(Method::POST, "/v1/query", request).await {
-            Err(error) if error.code == ErrorCode::WriteInProgress => {
-                let job_id = error.get_details()["job_id"].clone();
-                if job_id.is_null() || *first_job_id.get_or_insert_with(|| job_id.clone()) != job_id
-                {
-                    return Err(error.into());
-                }
-            }
-            response => return Ok(response?),
-        }
-    }
+    let send_request = || client.send_write(Method::POST, "/v1/query", request);
+    let error = match send_request().await {
+        Err(error) if error.code == ErrorCode::WriteInProgress => error,
+        response => return Ok(response?),
+    };
+    let details = error.get_details();
+    let job_id = details["job_id"].as_str().ok_or(error)?;
+    require_success(wait_for_job(client, job_id, print_progress()).await?)?;
+    Ok(send_request().await?)
 }
 
 fn format_response(response: &QueryResponse) -> String {

@@ -31,6 +31,9 @@ struct Variable {
 /// Sorted by name, which is the column order of `RETURN *`.
 type Variables = BTreeMap<String, Variable>;
 
+/// The name and slot of each result column.
+type Columns = Vec<(String, Slot)>;
+
 /// What names mean at one point of a query.
 #[derive(Clone, Default)]
 struct Scope {
@@ -177,12 +180,11 @@ impl Binder<'_> {
         Ok(Query { columns, branches, is_distinct })
     }
 
-    /// Returns the operators, and the name and slot of each result column.
     fn bind_clauses(
         &mut self,
         clauses: &[ast::Clause],
         is_subquery: bool,
-    ) -> Result<(Vec<Operator>, Vec<(String, Slot)>)> {
+    ) -> Result<(Vec<Operator>, Columns)> {
         let (mut operators, mut outputs) = (Vec::new(), Vec::new());
         let outer_depth = self.pipeline_depth;
         for (position, clause) in clauses.iter().enumerate() {

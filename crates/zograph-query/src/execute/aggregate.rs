@@ -1,10 +1,11 @@
 //! Grouping and duplicate removal. Groups are returned in the order of their first rows.
-
-use std::collections::HashSet;
+//!
+//! The tables are `IndexMap`s also because those store hashes: growing one, which cannot yield,
+//! hashes no key again.
 
 use async_fn_stream::try_fn_stream;
 use futures::{StreamExt, TryStreamExt};
-use indexmap::IndexMap;
+use indexmap::{IndexMap, IndexSet};
 use smallvec::SmallVec;
 
 use super::{Execution, Row, Rows};
@@ -31,7 +32,7 @@ impl<'a> Execution<'a> {
     /// Adds `key` to `seen`, and returns whether it is new.
     pub(super) fn insert_key(
         self,
-        seen: &mut HashSet<GroupKey>,
+        seen: &mut IndexSet<GroupKey>,
         key: GroupKey,
         reservation: &mut Reservation,
     ) -> Result<bool> {
@@ -42,7 +43,7 @@ impl<'a> Execution<'a> {
     }
 
     pub(super) fn remove_duplicates(self, input: Rows<'a>, slots: &'a [Slot]) -> Rows<'a> {
-        let (mut seen, mut reservation) = (HashSet::new(), self.state.memory.create_reservation());
+        let (mut seen, mut reservation) = (IndexSet::new(), self.state.memory.create_reservation());
         let filter = move |row: Row| {
             let is_new = self.insert_key(&mut seen, copy_slots(&row, slots), &mut reservation);
             std::future::ready(is_new.map(|is_new| is_new.then_some(row)))
@@ -71,7 +72,7 @@ impl<'a> Execution<'a> {
                 groups.insert(GroupKey(Vec::new()), create_group());
             }
             // Per aggregate, the pairs of a group position and a value.
-            let mut seen: Vec<_> = aggregates.iter().map(|_| HashSet::new()).collect();
+            let mut seen: Vec<_> = aggregates.iter().map(|_| IndexSet::new()).collect();
             while let Some(row) = input.try_next().await? {
                 let mut position = 0;
                 if !keys.is_empty() {

@@ -1,10 +1,9 @@
 //! Evaluation of expressions. It is asynchronous because a property or a subquery can need a read,
 //! and because a comprehension can run long enough to have to yield.
 
-use std::collections::HashSet;
-
 use futures::future::BoxFuture;
 use futures::{FutureExt, TryStreamExt};
+use indexmap::IndexSet;
 use open_cypher::ast::{QuantifiedPredicateKind, SubqueryExpressionKind};
 use smallvec::SmallVec;
 
@@ -270,7 +269,7 @@ impl<'a> Execution<'a> {
     ) -> Result<Value> {
         let execution =
             self.with_demand(if kind == SubqueryExpressionKind::Exists { 1 } else { usize::MAX });
-        let (mut seen, mut count, mut results) = (HashSet::new(), 0, ListBuilder::new(self));
+        let (mut seen, mut count, mut results) = (IndexSet::new(), 0, ListBuilder::new(self));
         for branch in &query.branches {
             let mut rows =
                 execution.build_pipeline(&branch.operators, stream_items([row.clone()]), Some(row));

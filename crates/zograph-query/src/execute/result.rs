@@ -1,9 +1,9 @@
 //! The rows of a result, in which every node and relationship has its current columns.
 
-use std::collections::HashSet;
 use std::sync::Arc;
 
 use futures::TryStreamExt;
+use indexmap::IndexSet;
 
 use super::aggregate::copy_slots;
 use super::{Execution, Rows};
@@ -18,7 +18,7 @@ const FIELD_BYTES: usize = 64;
 pub(super) struct ResultBuilder {
     pub(super) rows: Vec<Vec<Value>>,
     /// Present for `UNION`.
-    seen: Option<HashSet<GroupKey>>,
+    seen: Option<IndexSet<GroupKey>>,
     byte_count: usize,
     limit_bytes: usize,
     reservation: Reservation,
@@ -36,7 +36,7 @@ fn list_entities(value: &Value, entities: &mut Vec<Arc<Entity>>) {
 
 impl ResultBuilder {
     pub(super) fn new(is_distinct: bool, limit_bytes: usize, memory: &Memory) -> Self {
-        let seen = is_distinct.then(HashSet::new);
+        let seen = is_distinct.then(IndexSet::new);
         Self {
             rows: Vec::new(),
             seen,

@@ -1,11 +1,11 @@
 //! Variable-length paths, breadth first: shorter paths come first, and the reads of one level are
 //! concurrent.
 
-use std::collections::HashSet;
 use std::sync::Arc;
 
 use async_fn_stream::try_fn_stream;
 use futures::{StreamExt, TryStreamExt};
+use indexmap::IndexSet;
 
 use super::expand::{Edge, EdgeSelection};
 use super::operation::list_relationships;
@@ -143,9 +143,9 @@ impl<'a> Execution<'a> {
             let needs_relationships = traversal.needs_relationships(self.plan);
             let excluded =
                 traversal.excluded.iter().flat_map(|&slot| list_relationships(&row[slot]));
-            let excluded: HashSet<_> =
+            let excluded: IndexSet<_> =
                 excluded.filter_map(|value| Some(value.as_entity()?.get_id())).collect();
-            let mut visited = HashSet::new();
+            let mut visited = IndexSet::new();
             if traversal.min_length == 0 {
                 visited.insert(origin.get_id());
                 if is_target(&origin) {

@@ -27,7 +27,7 @@ fn define_procedure(
     name: &str,
     parameters: &[&str],
     columns: &[&str],
-    body: fn(&Schema, &[Json]) -> Result<Vec<Vec<Json>>>,
+    body: impl Fn(&Schema, &[Json]) -> Result<Vec<Vec<Json>>> + Send + Sync + 'static,
 ) -> Arc<Procedure> {
     Arc::new(Procedure {
         name: name.to_owned(),

@@ -125,6 +125,10 @@ fn parse_query(text: &str, start: usize) -> Result<RegularQuery> {
                 let message = format!("{word} is not supported");
                 return Reason::Unsupported.fail_at(diagnostic.primary_span, message);
             }
+            if diagnostic.message.starts_with("unexpected token `label predicate`") {
+                let message = "syntax error: unexpected label; after a WHERE inside a node, labels are not supported, so move that WHERE behind the pattern";
+                return Reason::UnexpectedSyntax.fail_at(diagnostic.primary_span, message);
+            }
             return Err(convert_diagnostic(diagnostic));
         }
     };

@@ -184,6 +184,11 @@ impl<'a> Conditions<'a> {
 }
 
 impl KeyAccess {
+    pub(super) fn reads_slot(&self, slot: Slot) -> bool {
+        let mut conditions = self.equalities.iter().chain(&self.range);
+        conditions.any(|(_, condition)| condition.value.reads_slot(|other| other == slot))
+    }
+
     pub(crate) fn has_list(&self) -> bool {
         self.equalities.iter().any(|(_, condition)| condition.operator == BinaryOperator::In)
     }

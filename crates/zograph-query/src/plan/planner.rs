@@ -290,6 +290,7 @@ impl Planner<'_> {
             Some(Operator { step: Step::Scan { slot, checks_existence, .. }, .. }),
         ) = (&step, operators.last_mut())
             && hop.origin == *slot
+            && !hop.accesses.iter().any(|access| access.reads_slot(hop.origin))
         {
             *checks_existence = self.has_dangling_edges;
         }

@@ -1,6 +1,6 @@
 //! Tests of the query engine on graphs in memory.
 
-#![allow(clippy::unwrap_used)]
+#![allow(clippy::expect_used, clippy::unwrap_used)]
 
 mod expressions;
 mod harness;

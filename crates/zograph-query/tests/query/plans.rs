@@ -86,6 +86,18 @@ async fn predicates_on_paths_apply_during_the_search() {
 }
 
 #[tokio::test]
+async fn a_missing_start_node_matches_nothing_even_if_a_hop_reads_its_columns() {
+    let script = "CREATE NODE TABLE Symbol(id INT64 PRIMARY KEY, next INT64); CREATE REL TABLE Calls(FROM Symbol TO Symbol, line INT64 PRIMARY KEY);";
+    let mut session = Session::create(script).await;
+    assert_eq!(
+        session
+            .get_rows("MATCH (a:Symbol {id: 1})-[c:Calls]->(a) WHERE c.line = a.next RETURN c")
+            .await,
+        json!([])
+    );
+}
+
+#[tokio::test]
 async fn explain_neither_runs_nor_needs_parameters() {
     let mut session = Session::create(
         "CREATE NODE TABLE Symbol(id INT64 PRIMARY KEY); CREATE (:Symbol {id: 1});",

@@ -108,12 +108,12 @@ fn format_job_path(job_id: &str) -> Result<String, Error> {
     parse_job_branch(job_id).map(|_| format!("/v1/jobs/{job_id}"))
 }
 
-fn require_success(job: JobInfo) -> Result<JobInfo, Error> {
+pub(crate) fn require_success(job: JobInfo) -> Result<JobInfo, Error> {
     job.error.clone().map_or(Ok(job), |error| Err(error.into()))
 }
 
 /// Returns a reporter that prints each new progress on a terminal.
-fn print_progress() -> impl FnMut(&JobProgress) {
+pub(crate) fn print_progress() -> impl FnMut(&JobProgress) {
     let mut last_text = String::new();
     move |progress| {
         let text = escape_controls(&format_progress(progress));

@@ -1,6 +1,6 @@
 //! `zograph compact`, `gc`, `verify`, `retention`, `version-at`, `pin` and `job`.
 
-mod jobs;
+pub(super) mod jobs;
 mod pins;
 
 use std::num::NonZero;

@@ -1,0 +1,161 @@
+"""Times point, 1-hop and 2-hop queries on zograph over HTTP and on embedded Kuzu, alternately.
+
+Both get the same graph and the same keys, and every pair of answers is compared. zograph is warm
+and reads a stated version. Needs `pip install kuzu` and a release build.
+"""
+
+import argparse
+import importlib
+import json
+import random
+import re
+import socket
+import statistics
+import subprocess
+import tempfile
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+Rows = list[list[Any]]
+RunQuery = Callable[[str, str], Rows]
+
+SCHEMA = [
+    "CREATE NODE TABLE Symbol(id STRING PRIMARY KEY, line INT64)",
+    "CREATE REL TABLE Calls(FROM Symbol TO Symbol)",
+]
+QUERIES = {
+    "point": "MATCH (a:Symbol {id: $id}) RETURN a.line",
+    "1-hop": "MATCH (a:Symbol {id: $id})-[:Calls]->(b) RETURN b.id",
+    "2-hop": "MATCH (a:Symbol {id: $id})-[:Calls]->()-[:Calls]->(c) RETURN DISTINCT c.id",
+}
+
+
+class Connection:
+    """A minimal HTTP/1.1 client: `http.client` alone takes longer than a point query."""
+
+    def __init__(self, port: int, version: int) -> None:
+        self.version = version
+        self.socket = socket.create_connection(("127.0.0.1", port))
+        self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        self.reader = self.socket.makefile("rb")
+
+    def run_query(self, text: str, key: str) -> Rows:
+        request = {"query": text, "parameters": {"id": key}, "version": self.version}
+        body = json.dumps(request).encode()
+        head = b"POST /v1/query HTTP/1.1\r\nhost: 127.0.0.1\r\ncontent-type: application/json\r\n"
+        self.socket.sendall(b"%bcontent-length: %d\r\n\r\n%b" % (head, len(body), body))
+        length = 0
+        while (line := self.reader.readline()).strip():
+            if line.startswith(b"content-length:"):
+                length = int(line[15:])
+        response = json.loads(self.reader.read(length))
+        if "error" in response:
+            raise RuntimeError(response["error"])
+        rows: Rows = response["rows"]
+        return rows
+
+
+def write_graph(directory: Path, node_count: int, generator: random.Random) -> list[str]:
+    """Writes 8 distinct edges per node on average, with Zipf targets, and returns the keys."""
+    keys = [
+        f"scip-python python library{number // 5000} `source.unit{number // 50}`"
+        f"/RequestHandler{number // 10}#process_item_{number}()."
+        for number in range(node_count)
+    ]
+    with (directory / "Symbol.csv").open("w") as output:
+        output.write("id,line\n")
+        output.writelines(f"{key},{number}\n" for number, key in enumerate(keys))
+    pairs: set[tuple[int, int]] = set()
+    while len(pairs) < 8 * node_count:
+        source, target = generator.randrange(node_count), int(node_count ** generator.random()) - 1
+        # Kuzu lets a 2-hop pattern use a self-loop twice, which the language forbids.
+        if source != target:
+            pairs.add((source, target))
+    with (directory / "Calls.csv").open("w") as output:
+        output.write("from,to\n")
+        output.writelines(f"{keys[source]},{keys[target]}\n" for source, target in pairs)
+    return keys
+
+
+def load_kuzu(directory: Path, thread_count: int) -> RunQuery:
+    kuzu = importlib.import_module("kuzu")
+    connection = kuzu.Connection(kuzu.Database(directory / "kuzu", max_num_threads=thread_count))
+    for statement in SCHEMA:
+        connection.execute(statement)
+    for table in ("Symbol", "Calls"):
+        connection.execute(f"COPY {table} FROM '{directory / table}.csv' (header=true)")
+    return lambda text, key: connection.execute(text, {"id": key}).get_all()
+
+
+def load_zograph(executable: str, directory: Path) -> int:
+    """Returns the version of the load."""
+    options = ["--store", str(directory / "zograph"), "--json"]
+    subprocess.check_output([executable, "query", ";".join(SCHEMA), *options])
+    inputs = [f"{table}={directory / table}.csv" for table in ("Symbol", "Calls")]
+    return int(
+        json.loads(subprocess.check_output([executable, "load", *inputs, *options]))["version"]
+    )
+
+
+def measure_queries(run_query: RunQuery, text: str, keys: list[str]) -> tuple[float, list[Rows]]:
+    """Returns the median time in milliseconds, and the sorted answers, after one warming pass."""
+    for key in keys:
+        run_query(text, key)
+    times_ms, answers = [], []
+    for key in keys:
+        start_time = time.perf_counter()
+        rows = run_query(text, key)
+        times_ms.append(1000 * (time.perf_counter() - start_time))
+        answers.append(sorted(rows))
+    return statistics.median(times_ms), answers
+
+
+def compare_systems(systems: list[RunQuery], keys: list[str], generator: random.Random) -> None:
+    for name, text in QUERIES.items():
+        for _ in range(3):
+            sample = generator.sample(keys, 300)
+            (zograph_ms, actual), (kuzu_ms, expected) = (
+                measure_queries(system, text, sample) for system in systems
+            )
+            if actual != expected:
+                raise SystemExit(f"{name}: the answers differ")
+            ratio = zograph_ms / kuzu_ms
+            print(f"{name}: zograph {zograph_ms:.3f} ms, Kuzu {kuzu_ms:.3f} ms, ratio {ratio:.2f}")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--executable", default="target/release/zograph")
+    parser.add_argument("--nodes", type=int, default=1_000_000)
+    parser.add_argument("--threads", type=int, default=16, help="the threads of each system")
+    arguments = parser.parse_args()
+    generator = random.Random()
+    with tempfile.TemporaryDirectory() as name:
+        directory = Path(name)
+        keys = write_graph(directory, arguments.nodes, generator)
+        run_kuzu_query = load_kuzu(directory, arguments.threads)
+        version = load_zograph(arguments.executable, directory)
+        command = [arguments.executable, "serve", "--store", str(directory / "zograph")]
+        command += [
+            "--listen",
+            "127.0.0.1:0",
+            "--threads",
+            str(arguments.threads),
+            "--exit-on-stdin-close",
+        ]
+        with subprocess.Popen(
+            command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
+        ) as server:
+            address = re.search(
+                r"127\.0\.0\.1:(\d+)", server.stdout.readline() if server.stdout else ""
+            )
+            if address is None:
+                raise SystemExit("the server did not start")
+            connection = Connection(int(address[1]), version)
+            compare_systems([connection.run_query, run_kuzu_query], keys, generator)
+
+
+if __name__ == "__main__":
+    main()

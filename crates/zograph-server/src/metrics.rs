@@ -133,8 +133,8 @@ struct Distributions {
 
 impl Collector for Distributions {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
-        let bounds =
-            BATCH_SIZE_BOUNDS.map(|bound| if bound == u64::MAX { f64::MAX } else { bound as f64 });
+        let bounds = BATCH_SIZE_BOUNDS
+            .map(|bound| if bound == u64::MAX { f64::INFINITY } else { bound as f64 });
         let buckets: Vec<_> = bounds.into_iter().zip(self.node.batch_size_counts).collect();
         let commit_count = self.node.get_count(zograph_commit::Counter::Commits) as f64;
         let swap_count = self.node.batch_size_counts.iter().sum();

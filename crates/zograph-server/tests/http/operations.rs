@@ -25,6 +25,7 @@ async fn metrics_count_requests_under_fixed_labels() {
     ] {
         assert!(metrics.lines().any(|actual| actual == line), "{line} is not in:\n{metrics}");
     }
+    assert!(metrics.contains(r#"zograph_batch_size_bucket{le="+Inf"}"#), "{metrics}");
 }
 
 fn collect_references<'a>(value: &'a Value, references: &mut Vec<&'a str>) {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use zograph_store::deserialize_counter;
 use zograph_table::TreeId;
 
 use super::{CheckpointRef, Edit, Record};
@@ -11,10 +12,13 @@ use super::{CheckpointRef, Edit, Record};
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogState {
     /// The number of records in the log. Refusals, pins and maintenance take a position too.
+    #[serde(deserialize_with = "deserialize_counter")]
     pub position: u64,
     /// The number of commits in the log.
+    #[serde(deserialize_with = "deserialize_counter")]
     pub version: u64,
     /// The time of the last commit, on the store's clock. It never decreases.
+    #[serde(deserialize_with = "deserialize_counter")]
     pub time_ms: u64,
     /// Shared, because few records change it.
     pub control: Arc<Control>,

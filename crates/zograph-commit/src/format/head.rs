@@ -5,7 +5,7 @@ use std::fmt;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use zograph_store::{ETag, StoreError, decode_object};
+use zograph_store::{ETag, StoreError, decode_object, deserialize_counter};
 use zograph_table::TreeId;
 
 use super::{
@@ -68,6 +68,7 @@ pub(crate) enum ShortReply {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Head {
     /// The number of swaps applied to this head.
+    #[serde(deserialize_with = "deserialize_counter")]
     pub sequence: u64,
     pub epoch: Epoch,
     pub role: Role,
@@ -77,6 +78,7 @@ pub struct Head {
     /// The published intents since the checkpoint.
     pub intents: IntentIndex,
     /// No intent of `epoch` with a lower number holds an unpublished record.
+    #[serde(deserialize_with = "deserialize_counter")]
     pub next_intent_number: u64,
     /// The swap sequence, the attempt's tag and the reply, oldest first.
     replies: VecDeque<(u64, u64, ShortReply)>,

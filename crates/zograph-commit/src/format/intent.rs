@@ -4,7 +4,7 @@ use std::io::Read;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use zograph_store::StoreError;
+use zograph_store::{StoreError, deserialize_counter};
 
 use super::{Epoch, Record, decode_row, encode_row};
 
@@ -26,6 +26,7 @@ pub struct Batch {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct EncodedBatch {
     pub previous_position: u64,
+    #[serde(deserialize_with = "deserialize_counter")]
     pub last_position: u64,
     pub body: Bytes,
 }

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use zograph_store::StoreError;
+use zograph_store::{StoreError, deserialize_counter};
 use zograph_table::{Run, RunId, TreeId};
 
 use super::{Bounds, CheckpointRef, JobId, JobProgress, OpenJob, OrderedRun};
@@ -29,6 +29,7 @@ pub struct CommitInfo {
     pub request_nonce: u64,
     pub author: Option<String>,
     pub message: Option<String>,
+    #[serde(deserialize_with = "deserialize_counter")]
     pub time_ms: u64,
     pub details: Bytes,
     pub result: Bytes,

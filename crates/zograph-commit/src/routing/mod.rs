@@ -29,6 +29,9 @@ const MAX_BACKOFF: Duration = Duration::from_millis(500);
 /// A head this recent is used to claim a vacant role without reading it again.
 const VACANCY_MAX_AGE: Duration = Duration::from_millis(100);
 
+/// A request that finds the role vacant this often checks that the branch can be loaded.
+const SUSPICIOUS_VACANCY_COUNT: u32 = 3;
+
 /// Over this window, processes that wait for a busy branch spread their claims.
 const HANDOVER_WINDOW: Duration = Duration::from_millis(300);
 
@@ -73,10 +76,11 @@ impl Branch {
         may_have_effect: &mut bool,
         last_error: &mut Option<Error>,
     ) -> Result<Receipt> {
-        let mut failure_count = 0;
+        let (mut failure_count, mut vacancy_count) = (0, 0);
         loop {
             let is_repeated = *may_have_effect;
-            let outcome = match self.find_committer_head(request.creates_head()).await {
+            let head = self.find_committer_head(request.creates_head(), &mut vacancy_count).await;
+            let outcome = match head {
                 Ok(stored) => {
                     let attempt = Attempt {
                         id: AttemptId::generate(self.runtime()),
@@ -109,12 +113,25 @@ impl Branch {
 
     /// Returns a head that names a committer, possibly a stale one, after claiming the role if it
     /// is vacant.
-    async fn find_committer_head(&self, creates_head: bool) -> Result<Arc<StoredHead>> {
+    async fn find_committer_head(
+        &self,
+        creates_head: bool,
+        vacancy_count: &mut u32,
+    ) -> Result<Arc<StoredHead>> {
         let mut latest = self.0.heads.get_latest();
         loop {
             match latest {
                 Some(stored) if matches!(stored.head.role, Role::Held { .. }) => return Ok(stored),
-                known => latest = Box::pin(self.fill_vacancy(known, creates_head)).await?,
+                known => {
+                    // A committer that cannot load the branch may give the role up before this
+                    // request reaches it. Claiming it again would loop without finding the cause.
+                    if *vacancy_count >= SUSPICIOUS_VACANCY_COUNT {
+                        sleep(BASE_BACKOFF).await;
+                        Box::pin(self.read_state()).await?;
+                    }
+                    *vacancy_count += 1;
+                    latest = Box::pin(self.fill_vacancy(known, creates_head)).await?;
+                }
             }
         }
     }

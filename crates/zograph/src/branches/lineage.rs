@@ -86,7 +86,7 @@ pub(super) struct Incarnation {
 impl Incarnation {
     /// Counts this incarnation's commits up to `version`.
     fn count_commits(&self, version: u64) -> u64 {
-        (version + 1).saturating_sub(self.created_version)
+        version.saturating_add(1).saturating_sub(self.created_version)
     }
 
     fn encode_key(&self) -> Bytes {
@@ -136,8 +136,9 @@ impl AncestorUpdate {
     /// Applies the update without checking `expected`.
     pub(super) fn write(&self, transaction: &mut Transaction, lineage: &mut Lineage) {
         let count_commits = |ancestor: Ancestor| self.incarnation.count_commits(ancestor.version);
-        lineage.foreign_commit_count +=
-            count_commits(self.ancestor) - self.expected.map_or(0, count_commits);
+        let added_count =
+            count_commits(self.ancestor).saturating_sub(self.expected.map_or(0, count_commits));
+        lineage.foreign_commit_count = lineage.foreign_commit_count.saturating_add(added_count);
         transaction.put(LINEAGE_TREE, self.incarnation.encode_key(), encode_row(&self.ancestor));
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use zograph_commit::{ErrorCode, Result, Snapshot};
+use zograph_commit::{Error, ErrorCode, Result, Snapshot};
 use zograph_graph::{Direction, Schema, TableId, TableSchema};
 
 use super::lineage::{Ancestry, Lineage};
@@ -85,6 +85,11 @@ impl Database {
             })?;
             if is_only_base {
                 return Ok(vec![base]);
+            }
+            // A base covers itself, so it is found again only if its lineage is malformed.
+            if bases.iter().any(|earlier: &State| earlier.revision == revision) {
+                let message = format!("the stored lineage of {revision} is inconsistent");
+                return Err(Error::new(ErrorCode::Damaged, message));
             }
             covered.extend(&base.read_ancestry().await?);
             bases.push(base);

@@ -279,7 +279,8 @@ impl MergePlan {
                 let (kept, job_row) = (kept_rows.next().flatten(), job_rows.next());
                 let (value, is_changed) =
                     plan.merge_change(key, change, kept.as_deref(), &mut conflicts)?;
-                conflicts.resolved_count -= change.resolved_count;
+                conflicts.resolved_count =
+                    conflicts.resolved_count.saturating_sub(change.resolved_count);
                 let mut indexed = kept.filter(|_| !plan.is_rewrite);
                 if let Some(job_row) = job_row {
                     // Both the job and a concurrent commit may have left index entries.

@@ -6,13 +6,14 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep_until};
 
 use super::Committer;
 use super::evaluation::{Evaluation, Work};
 use crate::branch::REQUEST_TIMEOUT;
 use crate::format::{Edit, Record, StoredHead};
-use crate::request::{AttemptId, Reply};
-use crate::state::Layout;
+use crate::request::{AttemptId, Reply, Request};
+use crate::state::{Layout, ReadSet};
 use crate::{Counter, Error, ErrorCode, Snapshot};
 
 /// The most inputs that are sequenced before their records are handed to the publisher.
@@ -26,7 +27,13 @@ const MAX_INLINE_ROWS: usize = 256;
 
 /// After this many invalid evaluations, the other requests wait for the next one.
 const MAX_OPTIMISTIC_ROUNDS: u32 = 3;
-const EXCLUSIVE_TIMEOUT: Duration = Duration::from_secs(2);
+const EXCLUSIVE_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// An exclusive evaluation is followed by this many times its duration without another, so they
+/// take at most a tenth of the branch's time. A request that keeps missing its turn is refused.
+const EXCLUSIVE_PAUSE_FACTOR: u32 = 9;
+const MAX_ROUNDS: u32 = 8;
+const MAX_ROUND_DELAY: Duration = Duration::from_secs(1);
 
 #[expect(clippy::large_enum_variant, reason = "nearly every input is the large variant")]
 pub(super) enum Input {
@@ -48,6 +55,9 @@ struct Sequencer {
     groups: mpsc::UnboundedSender<Group>,
     /// The records not yet handed to the publisher, and the speculative state.
     group: Group,
+    next_exclusive_at: Instant,
+    /// Freed by another task, because this one is the serial part of every commit.
+    finished: Vec<(Arc<Request>, ReadSet)>,
 }
 
 pub(super) async fn run(
@@ -71,7 +81,13 @@ pub(super) async fn run(
     committer.speculative.send_replace(Some(snapshot.clone()));
     committer.wake_maintenance();
     let group = Group { records: Vec::new(), replies: Vec::new(), byte_count: 0, snapshot };
-    let mut sequencer = Sequencer { committer, groups, group };
+    let mut sequencer = Sequencer {
+        committer,
+        groups,
+        group,
+        next_exclusive_at: Instant::now(),
+        finished: Vec::new(),
+    };
     let mut buffer = Vec::new();
     while inputs.recv_many(&mut buffer, MAX_GROUP_SIZE).await > 0 {
         for input in buffer.drain(..) {
@@ -93,12 +109,12 @@ impl Sequencer {
         if !has_timed_out && !evaluation.reads.is_valid(&evaluation.base, &self.group.snapshot) {
             self.committer.branch.count(Counter::Reevaluations);
             work.round += 1;
-            match Box::pin(self.evaluate_again(work, &evaluation)).await {
+            match Box::pin(self.evaluate_again(work, evaluation)).await {
                 Some(current) => (work, evaluation) = current,
                 None => return,
             }
         }
-        let Evaluation { mut outcome, mut record, .. } = evaluation;
+        let Evaluation { mut outcome, mut record, reads, .. } = evaluation;
         match &mut outcome {
             Ok(receipt) if record.commit.is_some() => {
                 receipt.version = self.group.snapshot.version() + 1
@@ -112,6 +128,7 @@ impl Sequencer {
         let reply = Reply::Decided(outcome);
         record.reply = work.is_submitted.then(|| (work.id, reply.clone()));
         self.group.replies.push((work.id, reply));
+        self.finished.push((work.request, reads));
         self.append(record);
     }
 
@@ -119,14 +136,27 @@ impl Sequencer {
     async fn evaluate_again(
         &mut self,
         work: Work,
-        previous: &Evaluation,
+        previous: Evaluation,
     ) -> Option<(Work, Evaluation)> {
         let snapshot = self.group.snapshot.clone();
-        if work.round >= MAX_OPTIMISTIC_ROUNDS {
+        let start = Instant::now();
+        if work.round >= MAX_OPTIMISTIC_ROUNDS && start >= self.next_exclusive_at {
             self.committer.branch.count(Counter::ExclusiveEvaluations);
             self.flush_group();
             let evaluation = self.committer.evaluate(&work, snapshot, EXCLUSIVE_TIMEOUT).await;
+            self.next_exclusive_at = Instant::now() + start.elapsed() * EXCLUSIVE_PAUSE_FACTOR;
             return Some((work, evaluation));
+        }
+        if work.round >= MAX_ROUNDS {
+            let message =
+                "other commits keep changing what this write reads; send it again, or read less";
+            let outcome = Err(Error::new(ErrorCode::Throttled, message));
+            return Some((work, Evaluation { outcome, record: Record::default(), ..previous }));
+        }
+        if work.round >= MAX_OPTIMISTIC_ROUNDS {
+            let pause = sleep_until(self.next_exclusive_at.min(start + MAX_ROUND_DELAY));
+            self.committer.park_evaluation(work, Box::pin(pause.map(|()| previous)));
+            return None;
         }
         let mut evaluation = self.committer.evaluate(&work, snapshot, REQUEST_TIMEOUT);
         let is_cheap = previous.reads.row_count <= MAX_INLINE_ROWS && work.request.is_small();
@@ -157,6 +187,10 @@ impl Sequencer {
         let snapshot = self.group.snapshot.clone();
         self.committer.speculative.send_replace(Some(snapshot.clone()));
         let next = Group { records: Vec::new(), replies: Vec::new(), byte_count: 0, snapshot };
+        let finished = std::mem::take(&mut self.finished);
+        if finished.len() > MAX_GROUP_SIZE / 8 {
+            self.committer.branch.runtime().spawn(async move { drop(finished) }).detach();
+        }
         let _ = self.groups.send(std::mem::replace(&mut self.group, next));
     }
 }

@@ -39,7 +39,7 @@ pub(crate) struct Layout {
 }
 
 impl Tree {
-    pub(crate) fn list_memtables(&self) -> impl Iterator<Item = &Arc<Memtable>> {
+    pub(crate) fn list_memtables(&self) -> impl Iterator<Item = &Arc<Memtable>> + Clone {
         self.layers.iter().filter_map(|layer| match layer {
             Layer::Memory(memtable) => Some(memtable),
             Layer::Run(_) => None,

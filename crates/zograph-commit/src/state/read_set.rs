@@ -71,6 +71,13 @@ impl ReadSet {
                 tree.list_memtables().take_while(|memtable| memtable.get_last_version() > stamp);
             tree.run_version <= stamp
                 && match dependency {
+                    // Endpoint checks are most reads, and most trees see no deletion.
+                    Dependency::Key { existed: Some(true), .. }
+                        if (changed_memtables.clone())
+                            .all(|memtable| memtable.get_last_deletion_version() <= stamp) =>
+                    {
+                        true
+                    }
                     Dependency::Key { key, existed } => changed_memtables
                         .find_map(|memtable| memtable.get(&self.keys[key.clone()], u64::MAX))
                         .is_none_or(|cell| {

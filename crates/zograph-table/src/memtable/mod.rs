@@ -1,6 +1,7 @@
 //! The multi-version, in-memory layer of a tree. See `journal/memtable.md`.
 
 mod hash_index;
+mod sort;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -13,6 +14,7 @@ use bytes::Bytes;
 use parking_lot::{Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 use self::hash_index::{HashIndex, Slot};
+use self::sort::sort_by_key_bytes;
 use crate::{Cell, Entry, KeyRange};
 
 const NO_RECORD: u32 = u32::MAX;
@@ -53,6 +55,7 @@ pub struct Memtable {
     /// Also serializes inserts.
     key_count: Mutex<usize>,
     byte_count: AtomicU64,
+    last_deletion_version: AtomicU64,
     sorted_index: RwLock<SortedIndex>,
 }
 
@@ -69,6 +72,9 @@ impl Memtable {
         debug_assert!(version >= self.get_last_version(), "version {version} is out of order");
         let position = self.record_count.load(Relaxed);
         let byte_count = RECORD_OVERHEAD_BYTES + key.len() + value.as_ref().map_or(0, Bytes::len);
+        if value.is_none() {
+            self.last_deletion_version.store(version, Relaxed);
+        }
         self.latest_records.reserve(*key_count + 1);
         let slot = self.probe(&key);
         let mut record = Record {
@@ -121,6 +127,11 @@ impl Memtable {
     pub fn get_last_version(&self) -> u64 {
         let last_position = self.record_count.load(Acquire).checked_sub(1);
         last_position.map_or(0, |position| self.get_record(position).entry.version)
+    }
+
+    /// The version of the last tombstone, or 0 if there was none. Exact for the writer only.
+    pub fn get_last_deletion_version(&self) -> u64 {
+        self.last_deletion_version.load(Relaxed)
     }
 
     /// The greatest version of an insert that is at most `max_version`.
@@ -218,7 +229,7 @@ impl Memtable {
             .filter(|(record, _)| is_selected(record))
             .map(|(record, position)| (&record.entry.key[..], position))
             .collect();
-        records.sort_unstable_by_key(|&(key, _)| key);
+        sort_by_key_bytes(&mut records);
         records
     }
 

@@ -14,7 +14,9 @@ import zograph
 from zograph import Column, mutations
 
 REPOSITORY = Path(__file__).resolve().parents[3]
-EXECUTABLE = Path(os.environ.get("ZOGRAPH_EXECUTABLE", REPOSITORY / "target/debug/zograph"))
+EXECUTABLE = Path(
+    os.environ.get("ZOGRAPH_EXECUTABLE", REPOSITORY / "target/debug/zograph")
+).resolve()
 
 
 class Cluster:

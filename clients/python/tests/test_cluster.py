@@ -138,8 +138,9 @@ def test_every_type_survives_a_commit_arrow_and_a_load(client):
 
     client.commit([mutations.upsert_row("A", {"id": 1, "float64": math.nan})])
     assert client.get_row("A", {"id": 1})["float64"] == "NaN"
-    with pytest.raises(ValueError, match="no time zone"):
-        client.commit([mutations.upsert_row("A", {"timestamp": datetime.datetime.min})])  # noqa: DTZ901
+    naive_time = values["timestamp"].replace(tzinfo=None)
+    with pytest.raises(zograph.InvalidRequestError, match="offset"):
+        client.commit([mutations.upsert_row("A", {"id": 1, "timestamp": naive_time})])
 
 
 def test_load_of_several_inputs_is_one_commit(client, tmp_path):

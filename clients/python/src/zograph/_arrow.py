@@ -91,7 +91,13 @@ def convert_to_pandas(table: pa.Table) -> "pd.DataFrame":
 
     # NumPy has no null integer, and a float64 cannot hold every int64.
     nullable_types = {pa.int64(): pd.Int64Dtype(), pa.bool_(): pd.BooleanDtype()}
-    frame: pd.DataFrame = table.to_pandas(types_mapper=nullable_types.get)
+
+    def select_type(arrow_type: pa.DataType) -> Any:
+        # As NumPy arrays, lists of timestamps would lose their time zone.
+        is_list = pa.types.is_list(arrow_type)
+        return pd.ArrowDtype(arrow_type) if is_list else nullable_types.get(arrow_type)
+
+    frame: pd.DataFrame = table.to_pandas(types_mapper=select_type)
     return frame
 
 

@@ -1,21 +1,22 @@
 """The JSON form of Python values."""
 
-import base64
 import datetime
 import json
 import math
-from collections.abc import Mapping
+import re
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any
+
+import msgspec
 
 NON_FINITE_FLOATS = {"NaN": math.nan, "Infinity": math.inf, "-Infinity": -math.inf}
 
+# A MessagePack float whose exponent bits are all set. Other bytes can match too, which is harmless.
+_NON_FINITE_PATTERN = re.compile(rb"\xcb[\x7f\xff][\xf0-\xff]")
+
 
 def _convert_value(value: Any) -> Any:
-    """Converts a value that the `json` module does not support."""
-    if isinstance(value, bytes | bytearray | memoryview):
-        return base64.b64encode(value).decode()
-    if isinstance(value, datetime.datetime) and value.utcoffset() is None:
-        raise ValueError(f"the datetime {value} has no time zone; set its tzinfo")
+    """Converts a value that msgspec does not support, such as those of NumPy and pandas."""
     if isinstance(value, datetime.date):
         return value.isoformat()
     if isinstance(value, Mapping):
@@ -26,6 +27,18 @@ def _convert_value(value: Any) -> Any:
     raise TypeError(f"a value of type {type(value).__name__} matches no column type")
 
 
+_JSON_ENCODER = msgspec.json.Encoder(enc_hook=_convert_value)
+_MESSAGE_PACK_ENCODER = msgspec.msgpack.Encoder(enc_hook=_convert_value)
+
+
+def _may_have_non_finite(value: Any) -> bool:
+    """Encoding in C and searching the bytes is much faster than visiting each value in Python."""
+    try:
+        return _NON_FINITE_PATTERN.search(_MESSAGE_PACK_ENCODER.encode(value)) is not None
+    except OverflowError:
+        return True
+
+
 def _replace_non_finite(value: Any) -> Any:
     if isinstance(value, float):
         return value if math.isfinite(value) else json.dumps(value)
@@ -33,20 +46,20 @@ def _replace_non_finite(value: Any) -> Any:
         return {key: _replace_non_finite(item) for key, item in value.items()}
     if isinstance(value, list | tuple):
         return [_replace_non_finite(item) for item in value]
-    if value is None or isinstance(value, str | int):
-        return value
-    return _replace_non_finite(_convert_value(value))
+    return value
 
 
-# msgspec encodes faster, but it turns NaN into null without an error.
-_ENCODER = json.JSONEncoder(
-    ensure_ascii=False, allow_nan=False, separators=(",", ":"), default=_convert_value
-)
+def _encode_exactly(value: Any, encode: Callable[[Any], bytes]) -> bytes:
+    """msgspec writes a non-finite float as null, and the server expects a string."""
+    encoded = encode(value)
+    if b"null" in encoded and _may_have_non_finite(value):
+        return encode(_replace_non_finite(msgspec.to_builtins(value, enc_hook=_convert_value)))
+    return encoded
 
 
 def encode_json(value: Any) -> bytes:
-    """Encodes `value`, with non-finite floats as the strings that the server reads."""
-    try:
-        return _ENCODER.encode(value).encode()
-    except ValueError:
-        return _ENCODER.encode(_replace_non_finite(value)).encode()
+    return _encode_exactly(value, _JSON_ENCODER.encode)
+
+
+def encode_json_lines(values: Sequence[Any]) -> bytes:
+    return _encode_exactly(values, _JSON_ENCODER.encode_lines)

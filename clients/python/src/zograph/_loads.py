@@ -1,6 +1,7 @@
 """Bulk loads: the inputs are uploaded in parts, and a server's job commits them."""
 
 import contextlib
+import itertools
 import os
 import tempfile
 from collections.abc import Iterable, Mapping
@@ -11,7 +12,7 @@ import msgspec
 
 from . import errors
 from ._jobs import JobOperations, check_job
-from ._json import encode_json
+from ._json import encode_json_lines
 from ._session import Attempts, Request, build_request, generate_write_id
 from .models import LoadResult
 from .mutations import Record
@@ -20,6 +21,7 @@ from .options import FileOptions, LoadOptions, WriteOptions
 # The server's limit. A retry under the same write ID must cut its inputs at the same offsets.
 _PART_BYTES = 4 << 20
 _UPLOAD_CONCURRENCY = 8
+_ROW_BATCH_LENGTH = 256
 
 
 class ArrowStream(Protocol):
@@ -50,10 +52,10 @@ def _open_source(source: Source, stack: contextlib.ExitStack) -> tuple[IO[bytes]
         _arrow.write_parquet(source, file)
         options = {"format": "parquet"}
     else:
-        for row in source:
-            if not isinstance(row, Mapping):
-                raise TypeError(f"a row must be a mapping, not {type(row).__name__}")
-            file.write(encode_json(row) + b"\n")
+        # A generator may yield one dictionary again and again, so each row is copied.
+        rows = ({**row} for row in cast(Iterable[Record], source))
+        while batch := list(itertools.islice(rows, _ROW_BATCH_LENGTH)):
+            file.write(encode_json_lines(batch))
         options = {"format": "jsonl"}
     file.seek(0)
     return file, type(source).__name__, options

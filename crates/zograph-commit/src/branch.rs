@@ -82,7 +82,9 @@ impl Branch {
     /// Commits `write`, or returns the receipt of the commit that already has its write ID.
     pub async fn write(&self, write: Write) -> Result<Receipt> {
         write.validate()?;
-        self.submit(Request::Write { write, nonce: self.runtime().generate_u64() }).await
+        // A job that sends its write again is the same request, and its commit is no replay.
+        let nonce = write.job.map_or_else(|| self.runtime().generate_u64(), |job| job.0 as u64);
+        self.submit(Request::Write { write, nonce }).await
     }
 
     /// Returns the version committed under `write_id`, or makes sure that there will never be one.

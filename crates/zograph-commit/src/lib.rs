@@ -27,6 +27,7 @@ pub mod format;
 mod jobs;
 mod name;
 mod node;
+mod observable;
 mod peer;
 mod pins;
 mod reader;

@@ -139,6 +139,12 @@ impl Request {
         self.get_write().is_none_or(|write| write.job.is_some())
     }
 
+    /// Whether the request is sent again after throttling, because it is one of the many steps of a
+    /// collection, a compaction or a fork, and a refusal would fail them all.
+    pub(crate) fn waits_for_queue(&self) -> bool {
+        matches!(self, Self::Pin(_) | Self::Maintenance(_) | Self::Job(JobOperation::Close { .. }))
+    }
+
     /// Whether the request creates a head for a branch name that has none.
     pub(crate) fn creates_head(&self) -> bool {
         match self {

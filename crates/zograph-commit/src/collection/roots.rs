@@ -188,9 +188,11 @@ impl Roots {
     fn create_tail(&self, max_position: u64, max_version: u64) -> RetainedRange {
         let added_runs = self.snapshot.layout.added_runs.iter();
         let added_runs = added_runs.filter(|added| added.0 <= max_position);
+        let checkpoint_position = self.snapshot.control().get_checkpoint_position();
         RetainedRange {
             base: self.snapshot.control().checkpoint,
-            intents: self.stored.head.intents.clone(),
+            // The head also lists some intents from before the checkpoint, which no reader needs.
+            intents: self.stored.head.intents.select(checkpoint_position, u64::MAX),
             last_position: self.snapshot.position(),
             added_runs: added_runs.map(|(_, run)| run.clone()).collect(),
             has_predecessor: false,

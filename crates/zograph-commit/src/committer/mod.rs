@@ -32,6 +32,7 @@ use tokio::time::Instant;
 pub(crate) use operations::{MaintenanceOperation, RewriteWriter};
 
 use crate::format::{EncodedBatch, Epoch, StoredHead};
+use crate::observable::Observable;
 use crate::request::{Attempt, AttemptId, Reply, Request};
 use crate::{Branch, Counter, Error, ErrorCode, PublishOptions, Receipt, Result, Snapshot};
 use evaluation::{Work, WorkQueue};
@@ -61,7 +62,7 @@ pub(crate) struct Committer {
     unmerged_run_count: AtomicUsize,
     publisher_wakeup: Notify,
     maintenance_wakeup: Notify,
-    has_ended: watch::Sender<bool>,
+    has_ended: Observable<bool>,
 }
 
 impl Committer {
@@ -80,7 +81,7 @@ impl Committer {
             unmerged_run_count: AtomicUsize::new(0),
             publisher_wakeup: Notify::new(),
             maintenance_wakeup: Notify::new(),
-            has_ended: watch::Sender::new(false),
+            has_ended: Observable::new(false),
             branch: branch.clone(),
         });
         branch.0.role.install(committer.clone());
@@ -132,7 +133,7 @@ impl Committer {
     }
 
     pub(crate) async fn wait_for_end(&self) {
-        let _ = self.has_ended.subscribe().wait_for(|has_ended| *has_ended).await;
+        drop(self.has_ended.wait_for(|has_ended| *has_ended).await);
     }
 
     /// Returns the published outcome of `attempt`.

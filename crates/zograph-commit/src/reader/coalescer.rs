@@ -4,11 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep_until};
 use zograph_store::Runtime;
 
-use crate::{Error, ErrorCode, Result};
+use crate::Result;
+use crate::observable::Observable;
 
 /// Bounds the requests that pile up while the store does not answer.
 const MAX_CONCURRENT_REFRESHES: usize = 16;
@@ -24,7 +25,7 @@ struct Shared {
     schedule: Mutex<Schedule>,
     permits: Semaphore,
     /// The number and result of the latest-started refresh that has finished.
-    finished: watch::Sender<(u64, Result<()>)>,
+    finished: Observable<(u64, Result<()>)>,
 }
 
 /// Refreshes overlap, and a later one serves every earlier caller, so a slow one is hedged free.
@@ -35,7 +36,7 @@ impl Default for Coalescer {
         Self(Arc::new(Shared {
             schedule: Mutex::default(),
             permits: Semaphore::new(MAX_CONCURRENT_REFRESHES),
-            finished: watch::Sender::new((0, Ok(()))),
+            finished: Observable::new((0, Ok(()))),
         }))
     }
 }
@@ -60,9 +61,7 @@ impl Coalescer {
         if let Some(start) = start {
             runtime.spawn(run_refresh(self.0.clone(), number, start, create_refresh())).detach();
         }
-        let mut finished = self.0.finished.subscribe();
-        let finished = finished.wait_for(|(finished_number, _)| *finished_number >= number).await;
-        finished.map_err(|error| Error::new(ErrorCode::Unavailable, error.to_string()))?.1.clone()
+        self.0.finished.wait_for(|(finished_number, _)| *finished_number >= number).await.1.clone()
     }
 }
 

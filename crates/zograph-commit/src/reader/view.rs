@@ -3,11 +3,11 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use tokio::sync::watch;
 use tokio::time::timeout;
 
 use crate::branch::REQUEST_TIMEOUT;
 use crate::format::{Epoch, StoredHead};
+use crate::observable::Observable;
 use crate::state::Layout;
 use crate::{Branch, Counter, Error, ErrorCode, Result, Snapshot};
 
@@ -46,7 +46,7 @@ struct Current {
 
 #[derive(Default)]
 pub(crate) struct View {
-    current: watch::Sender<Current>,
+    current: Observable<Current>,
     update_lock: tokio::sync::Mutex<()>,
     byte_count: AtomicU64,
 }
@@ -112,10 +112,12 @@ impl View {
     /// Stops referring to files that checkpoints and rewrites have replaced.
     pub(crate) async fn apply_deferred_edits(&self) {
         let _guard = self.update_lock.lock().await;
-        self.current.send_modify(|current| {
+        self.current.send_if_modified(|current| {
             if let Some(published) = &mut current.published {
                 Layout::apply_deferred_edits(&mut published.snapshot.layout);
             }
+            // The position is unchanged, so no waiter can proceed.
+            false
         });
     }
 
@@ -158,8 +160,7 @@ impl Branch {
                 current.find_at_least(position).is_some()
                     || !matches!(current.appender, Appender::Committer(_))
             };
-            if let Ok(current) = view.current.subscribe().wait_for(is_settled).await
-                && let Some(published) = current.find_at_least(position)
+            if let Some(published) = view.current.wait_for(is_settled).await.find_at_least(position)
             {
                 return Ok(published.clone());
             }

@@ -104,6 +104,9 @@ impl Branch {
                 Err(error) if is_repeated && is_inconclusive(error.code) => {
                     *last_error = Some(error)
                 }
+                Err(error) if error.code == ErrorCode::Throttled && request.waits_for_queue() => {
+                    *last_error = Some(error)
+                }
                 outcome => return outcome,
             }
             sleep(compute_backoff(self.runtime(), failure_count, BASE_BACKOFF, MAX_BACKOFF)).await;

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::watch;
 use tokio::time::timeout;
 
 use crate::Branch;
 use crate::committer::Committer;
 use crate::format::Epoch;
+use crate::observable::Observable;
 
 /// After this time a process exits without releasing its role, and another takes it over.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -22,7 +22,7 @@ enum LocalRole {
 }
 
 #[derive(Default)]
-pub(crate) struct RoleSlot(watch::Sender<LocalRole>);
+pub(crate) struct RoleSlot(Observable<LocalRole>);
 
 impl LocalRole {
     fn get_committer(&self) -> Option<Arc<Committer>> {
@@ -43,7 +43,7 @@ impl RoleSlot {
     pub(crate) async fn find_committer(&self, epoch: Epoch) -> Option<Arc<Committer>> {
         let is_settled =
             |role: &LocalRole| !matches!(role, LocalRole::Acquiring(own) if *own == epoch);
-        let committer = self.0.subscribe().wait_for(is_settled).await.ok()?.get_committer();
+        let committer = self.0.wait_for(is_settled).await.get_committer();
         committer.filter(|committer| committer.get_epoch() == epoch)
     }
 
@@ -63,7 +63,7 @@ impl RoleSlot {
     }
 
     pub(super) async fn wait_for_acquisition(&self) {
-        let _ = self.0.subscribe().wait_for(|role| !matches!(role, LocalRole::Acquiring(_))).await;
+        drop(self.0.wait_for(|role| !matches!(role, LocalRole::Acquiring(_))).await);
     }
 
     pub(crate) fn install(&self, committer: Arc<Committer>) {

@@ -7,13 +7,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use zograph_store::Task;
 
 use super::outbox::Outbox;
 use crate::Branch;
 use crate::format::Head;
+use crate::observable::Observable;
 use crate::peer::PeerRequest;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -34,8 +34,8 @@ struct Shared {
     outbox: Outbox,
     /// A call was refused, so a takeover need not wait for a stall.
     has_exited: AtomicBool,
-    is_unreachable: watch::Sender<bool>,
-    has_epoch_ended: watch::Sender<bool>,
+    is_unreachable: Observable<bool>,
+    has_epoch_ended: Observable<bool>,
 }
 
 /// The watcher of one epoch. It stops when the last request drops it.
@@ -51,8 +51,8 @@ impl Watcher {
             head: head.clone(),
             outbox: Outbox::default(),
             has_exited: AtomicBool::new(false),
-            is_unreachable: watch::Sender::new(false),
-            has_epoch_ended: watch::Sender::new(false),
+            is_unreachable: Observable::new(false),
+            has_epoch_ended: Observable::new(false),
         });
         Self { _task: branch.runtime().spawn(shared.clone().run()), shared }
     }
@@ -66,11 +66,11 @@ impl Watcher {
     }
 
     pub(super) async fn wait_until_unreachable(&self) {
-        let _ = self.shared.is_unreachable.subscribe().wait_for(|is_set| *is_set).await;
+        drop(self.shared.is_unreachable.wait_for(|is_set| *is_set).await);
     }
 
     pub(super) async fn wait_for_epoch_end(&self) {
-        let _ = self.shared.has_epoch_ended.subscribe().wait_for(|is_set| *is_set).await;
+        drop(self.shared.has_epoch_ended.wait_for(|is_set| *is_set).await);
     }
 }
 

@@ -17,14 +17,15 @@ const PREFIXES: [&str; 6] = ["m", "m/", "m/a", "m/a/", "m/b", "m/missing/"];
 
 /// MinIO closes the connection after a rejected put without announcing it, so the next request on
 /// that connection can fail unread. Had the first copy been applied, the resend would be rejected
-/// and the caller's assertion would fail.
+/// and the caller's assertion would fail. The other backends get a `max_send_count` of 1.
 async fn swap_with_resend(
     store: &Store,
+    max_send_count: usize,
     key: &str,
     bytes: Bytes,
     etag: Option<&ETag>,
 ) -> SwapOutcome {
-    for _ in 0..8 {
+    for _ in 0..max_send_count {
         match store.swap(key, bytes.clone(), etag).await {
             SwapOutcome::Unknown => {}
             outcome => return outcome,
@@ -33,7 +34,7 @@ async fn swap_with_resend(
     SwapOutcome::Unknown
 }
 
-async fn check_random_operations(store: &Store) {
+async fn check_random_operations(store: &Store, max_send_count: usize) {
     let random = Runtime::seeded(1);
     let choose_index = |count: usize| random.generate_u64() as usize % count;
     let mut model: BTreeMap<&str, Bytes> = BTreeMap::new();
@@ -43,7 +44,8 @@ async fn check_random_operations(store: &Store) {
         match choose_index(5) {
             0 => {
                 // Not `put_immutable`, whose hedge could land after the next step.
-                if store.put_once(key, bytes.clone()).await.is_err() {
+                if let Err(error) = store.put_once(key, bytes.clone()).await {
+                    assert!(max_send_count > 1, "step {step}: {error}");
                     store.put_once(key, bytes.clone()).await.unwrap();
                 }
                 model.insert(key, bytes);
@@ -55,13 +57,15 @@ async fn check_random_operations(store: &Store) {
             2 => {
                 let current = store.get(key).await.ok().map(|object| object.etag);
                 let SwapOutcome::Applied(etag) =
-                    swap_with_resend(store, key, bytes.clone(), current.as_ref()).await
+                    swap_with_resend(store, max_send_count, key, bytes.clone(), current.as_ref())
+                        .await
                 else {
                     panic!("step {step}: the swap of {key} was not applied");
                 };
                 assert_eq!(store.get(key).await.unwrap().etag, etag);
                 let stale_outcome =
-                    swap_with_resend(store, key, "stale".into(), current.as_ref()).await;
+                    swap_with_resend(store, max_send_count, key, "stale".into(), current.as_ref())
+                        .await;
                 assert_eq!(stale_outcome, SwapOutcome::Rejected);
                 model.insert(key, bytes);
             }
@@ -105,11 +109,17 @@ async fn check_several_pages(store: &Store) {
     assert_eq!(store.list("pages/").await.unwrap(), []);
 }
 
-async fn check_racing_swaps(store: &Store) {
+async fn check_racing_swaps(store: &Store, max_send_count: usize) {
     let mut expected: Option<ETag> = None;
     for round in 0..10 {
         let swaps = (0..8).map(|writer| {
-            swap_with_resend(store, "race", format!("{round} {writer}").into(), expected.as_ref())
+            swap_with_resend(
+                store,
+                max_send_count,
+                "race",
+                format!("{round} {writer}").into(),
+                expected.as_ref(),
+            )
         });
         let mut outcomes = join_all(swaps).await;
         outcomes.retain(|outcome| *outcome != SwapOutcome::Rejected);
@@ -127,11 +137,11 @@ async fn check_invalid_keys(store: &Store) {
     assert!(matches!(store.list("../").await, Err(StoreError::Configuration { .. })));
 }
 
-async fn check_contract(store: Store) {
-    check_random_operations(&store).await;
+async fn check_contract(store: Store, max_send_count: usize) {
+    check_random_operations(&store, max_send_count).await;
     check_ranges(&store).await;
     check_several_pages(&store).await;
-    check_racing_swaps(&store).await;
+    check_racing_swaps(&store, max_send_count).await;
     check_invalid_keys(&store).await;
     // Every store under test runs on this machine's clock.
     let before_ms = store.runtime().read_wall_clock_ms();
@@ -141,13 +151,14 @@ async fn check_contract(store: Store) {
 
 #[tokio::test]
 async fn memory_backend_meets_the_contract() {
-    check_contract(Store::in_memory(Runtime::system())).await;
+    check_contract(Store::in_memory(Runtime::system()), 1).await;
 }
 
 #[tokio::test]
 async fn directory_backend_meets_the_contract() {
     let directory = tempfile::tempdir().unwrap();
-    check_contract(crate::directory::open_store(&directory.path().join("new/store")).await).await;
+    check_contract(crate::directory::open_store(&directory.path().join("new/store")).await, 1)
+        .await;
 }
 
 /// Runs when `ZOGRAPH_TEST_S3_ENDPOINT` names a server with the bucket `zograph`, as in `.ci/run`.
@@ -162,7 +173,7 @@ async fn s3_backend_meets_the_contract_on_an_external_server() {
         Store::open_backend(Arc::new(backend), Runtime::system()).await
     };
     let url = format!("s3://zograph/contract-{:x}", Runtime::system().generate_u64());
-    check_contract(open_store(&url).await.unwrap()).await;
+    check_contract(open_store(&url).await.unwrap(), 8).await;
     let expected = StoreError::configuration("the bucket missing does not exist");
     assert_eq!(open_store("s3://missing").await.err(), Some(expected));
 }

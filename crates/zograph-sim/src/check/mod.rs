@@ -1,0 +1,65 @@
+//! Checks a history against the logs of its branches and a model of the graph.
+//!
+//! The log supplies only the order of the commits. Their effects come from the clients' own
+//! payloads, replayed on the model.
+
+mod model;
+mod promises;
+mod storage;
+mod timeline;
+
+use std::collections::BTreeMap;
+
+use zograph::ErrorCode;
+use zograph_commit::LogEntry;
+
+pub use storage::{check_collection, check_storage};
+
+use crate::environment::Server;
+use crate::workload::{BRANCHES, Session};
+
+/// Reads the logs and up to `sample_count` versions per branch through a new process, and then
+/// checks the whole history. The faults must have ended, and every call too.
+pub async fn check_session(session: &Session, sample_count: u64) {
+    let simulator = &session.cluster.simulator;
+    let server = session.cluster.start_batch_process();
+    let mut logs = BTreeMap::new();
+    for branch in BRANCHES {
+        match read_log(&server, branch).await {
+            Ok(log) => logs.insert(branch, log),
+            Err(error) => {
+                return simulator
+                    .report_violation(format!("cannot read the log of {branch}: {error}"));
+            }
+        };
+        let last = session.cluster.store.get_version(branch);
+        let first = if branch == BRANCHES[0] { 2 } else { 1 };
+        let versions = (first..=last).rev().step_by((last / sample_count + 1) as usize);
+        let pins = session.list_pins().into_iter().filter(|pin| pin.0 == branch);
+        for version in versions.chain(pins.map(|pin| pin.1)) {
+            let outcome = session.read(&server, branch, Some(version), None).await;
+            if outcome.is_none_or(|outcome| {
+                outcome.is_err_and(|error| error.code == ErrorCode::Unavailable)
+            }) {
+                simulator.report_violation(format!("cannot read {branch} at version {version}"));
+            }
+        }
+    }
+    let calls = session.list_calls();
+    match timeline::replay_logs(&calls, &logs) {
+        Ok(timelines) => promises::check_calls(session, &calls, &timelines),
+        Err(message) => simulator.report_violation(message),
+    }
+}
+
+/// Returns the whole log of a branch name, oldest first.
+async fn read_log(server: &Server, branch: &'static str) -> Result<Vec<LogEntry>, String> {
+    let read = server.call(|database| async move {
+        database.node().get_branch(branch)?.read_log(None, usize::MAX >> 1).await
+    });
+    match read.await.map_err(|error| error.to_string())? {
+        Ok(entries) => Ok(entries.into_iter().rev().collect()),
+        Err(error) if error.code == ErrorCode::NotFound => Ok(Vec::new()),
+        Err(error) => Err(error.message),
+    }
+}

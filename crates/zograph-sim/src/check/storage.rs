@@ -1,0 +1,65 @@
+//! Checks the stored objects after a run.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tokio::time::sleep;
+use zograph::maintenance::{CollectRequest, VerifyRequest};
+use zograph::{Database, ErrorCode, Result};
+
+use crate::workload::Session;
+
+/// Longer than a collector waits for an abandoned fork, even if a clock was a day ahead.
+const EXPIRY_DELAY: Duration = Duration::from_secs(50 * 3600);
+
+/// Requires that the product's own verification finds every retained object intact.
+pub async fn check_storage(session: &Session) {
+    let request = VerifyRequest { all_branches: true, ..VerifyRequest::default() };
+    let server = session.cluster.start_batch_process();
+    match server.call(|database| async move { database.verify(request).await }).await {
+        Ok(Ok(report)) if report.problems.is_empty() => {}
+        outcome => {
+            session.cluster.simulator.report_violation(format!("verification gives {outcome:?}"))
+        }
+    }
+}
+
+/// Waits out the retention, and requires that one collection leaves exactly the reachable objects,
+/// apart from those that it has written itself.
+pub async fn check_collection(session: &Session) {
+    let (cluster, simulator) = (&session.cluster, &session.cluster.simulator);
+    sleep(EXPIRY_DELAY).await;
+    let old_keys = cluster.store.list_keys();
+    let reachable_keys =
+        match cluster.start_batch_process().call(collect_and_list_reachable_keys).await {
+            Ok(Ok(keys)) => keys,
+            outcome => {
+                return simulator
+                    .report_violation(format!("the last collection gives {outcome:?}"));
+            }
+        };
+    let keys = cluster.store.list_keys();
+    let (missing, leaked) = (&reachable_keys - &keys, &(&old_keys & &keys) - &reachable_keys);
+    if !missing.is_empty() || !leaked.is_empty() {
+        simulator.report_violation(format!(
+            "after a collection, {missing:?} are missing and {leaked:?} are unreachable"
+        ));
+    }
+}
+
+async fn collect_and_list_reachable_keys(database: Database) -> Result<BTreeSet<String>> {
+    let request = CollectRequest { all_branches: true, ..CollectRequest::default() };
+    let job = loop {
+        match database.start_collection(request.clone()).await {
+            // The committer's own merges can fill a tiny queue.
+            Err(error) if error.code == ErrorCode::Throttled => sleep(Duration::from_secs(1)).await,
+            result => break result?,
+        }
+    };
+    job.run_to_end().await?;
+    let mut keys = BTreeSet::new();
+    for name in database.node().list_branch_names(None, usize::MAX).await? {
+        keys.extend(database.node().get_branch(name.as_str())?.list_reachable_keys().await?);
+    }
+    Ok(keys)
+}

@@ -1,0 +1,142 @@
+//! Derives the settings of a run from its seed.
+//!
+//! Each run enables a random subset of the faults and actions, because some bugs need one of them
+//! to be absent. Small limits make checkpoints, merges, throttling and eviction common.
+
+use std::time::Duration;
+
+use zograph_commit::NodeOptions;
+use zograph_emulator::Profile;
+use zograph_table::TableOptions;
+
+use crate::environment::{ClusterOptions, NetworkFaults, Random, StoreFault};
+use crate::faults::{Episode, FaultOptions};
+use crate::workload::{Action, WorkloadOptions};
+
+/// The number of actions that the clients of one run share.
+const ACTION_COUNT: usize = 160;
+
+pub(crate) struct Configuration {
+    pub(crate) cluster: ClusterOptions,
+    pub(crate) workload: WorkloadOptions,
+    pub(crate) faults: FaultOptions,
+    pub(crate) client_count: usize,
+    pub(crate) actions_per_client: usize,
+    /// Clients stop, and faults heal, after at most this time.
+    pub(crate) duration: Duration,
+}
+
+impl Configuration {
+    pub(crate) fn generate(random: &Random) -> Self {
+        let client_count = random.choose_item(&[1, 2, 4, 8, 16]);
+        let workload = generate_workload_options(random);
+        let action_count = if workload.filler_count > 0 { ACTION_COUNT / 2 } else { ACTION_COUNT };
+        Self {
+            cluster: generate_cluster_options(random, workload.filler_count > 0),
+            workload,
+            faults: generate_fault_options(random),
+            client_count,
+            actions_per_client: action_count / client_count,
+            duration: random.sample_duration(5000..=90_000),
+        }
+    }
+}
+
+fn generate_cluster_options(random: &Random, has_large_table: bool) -> ClusterOptions {
+    use Profile::{OneWritePerSecond, S3, S3Express};
+    let server_count = random.choose_item(&[1, 2, 3, 3, 5]);
+    let small_tables = TableOptions {
+        block_rows: 4,
+        filter_rows: 8,
+        fragment_rows: 24,
+        whole_read_bytes: random.choose_item(&[0, 1 << 17]),
+        ..TableOptions::default()
+    };
+    let has_small_tables = !has_large_table && random.sample_bool(0.3);
+    let profile = random.choose_item(&[
+        S3,
+        S3,
+        S3,
+        S3,
+        S3Express,
+        S3Express,
+        OneWritePerSecond,
+        Profile::None,
+    ]);
+    // At one swap per second, a tiny queue could not serve all clients within the recovery timeout.
+    let queue_lengths: &[usize] =
+        if profile == OneWritePerSecond { &[8, 1000] } else { &[1, 3, 8, 1000, 1000] };
+    ClusterOptions {
+        server_count,
+        store_only_count: random.choose_item(&[0, 0, 0, 1, server_count]),
+        profile,
+        skips_clock_sample: random.sample_bool(0.3),
+        node: NodeOptions {
+            cache_bytes: if has_large_table {
+                1 << 22
+            } else {
+                random.choose_item(&[1 << 14, 1 << 20])
+            },
+            checkpoint_intent_count: random.choose_item(&[4, 12, 40, 128]),
+            max_pending_requests: random.choose_item(queue_lengths),
+            ..NodeOptions::default()
+        },
+        table: if has_small_tables { small_tables } else { TableOptions::default() },
+    }
+}
+
+/// Keeps each item's weight with probability 0.6, and sets it to 0 otherwise.
+fn choose_subset<T: Copy>(random: &Random, items: &[(T, u32)]) -> Vec<(T, u32)> {
+    items
+        .iter()
+        .map(|&(item, weight)| (item, weight * u32::from(random.sample_bool(0.6))))
+        .collect()
+}
+
+fn generate_workload_options(random: &Random) -> WorkloadOptions {
+    use Action::*;
+    let mut actions = vec![(Commit, 60)];
+    actions.extend(choose_subset(
+        random,
+        &[(ReadLatest, 15), (ReadVersion, 15), (Load, 4), (Compact, 2)],
+    ));
+    let retention_s = random.choose_item(&[None, None, None, Some(0), Some(0), Some(5)]);
+    if retention_s.is_some() {
+        actions.extend([(Collect, 4), (Pin, random.choose_item(&[0, 3]))]);
+    }
+    let has_forks = random.sample_bool(0.5);
+    if has_forks {
+        actions.push((Fork, 8));
+        actions.extend(choose_subset(random, &[(Delete, 4), (Restore, 3), (Merge, 10)]));
+    }
+    WorkloadOptions {
+        actions,
+        key_count: random.choose_item(&[2, 6, 20]),
+        // Above 1,000 changed rows a merge adopts files, and above 5,000 it is a job.
+        filler_count: match random.sample_index(100) {
+            0..=2 if has_forks => 1100,
+            3 if has_forks => 5100,
+            _ => 0,
+        },
+        retention_s,
+        merges_into_main: random.sample_bool(0.5),
+        max_think_time_ms: random.choose_item(&[10, 300, 8000]),
+        fault_probability: random.choose_item(&[0.0, 0.03, 0.2]),
+    }
+}
+
+fn generate_fault_options(random: &Random) -> FaultOptions {
+    let sample_probability = || random.choose_item(&[0.0, 0.0, 0.02, 0.2]);
+    FaultOptions {
+        episodes: choose_subset(random, &Episode::ALL.map(|episode| (episode, 1))),
+        max_episode_interval_ms: random.choose_item(&[1000, 4000, 15_000]),
+        store_faults: choose_subset(random, &StoreFault::TRANSIENT.map(|fault| (fault, 1))),
+        store_fault_probability: random.choose_item(&[0.0, 0.01, 0.05, 0.25]),
+        network: NetworkFaults {
+            loss: sample_probability(),
+            duplication: sample_probability(),
+            delay: sample_probability(),
+        },
+        stall_probability: random.choose_item(&[0.0, 0.0, 0.002, 0.02]),
+    }
+}

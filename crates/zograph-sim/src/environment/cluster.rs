@@ -1,0 +1,165 @@
+//! Servers that run the real database on the simulated store and network.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+use zograph::{Database, PayloadEvaluator};
+use zograph_commit::format::Role;
+use zograph_commit::{Counter, Node, NodeOptions, Transport};
+use zograph_emulator::Profile;
+use zograph_table::{TableOptions, TableStore};
+
+use super::network::Endpoint;
+use super::{Network, ProcessId, SimulatedStore, Simulator};
+
+/// The settings of all servers.
+#[derive(Clone, Default)]
+pub struct ClusterOptions {
+    pub server_count: usize,
+    /// The last this many servers have no peer connections.
+    pub store_only_count: usize,
+    pub profile: Profile,
+    /// A process then uses its wall clock until something reads the store's clock. `Store::open`
+    /// never leaves it so, but safety must not depend on that.
+    pub skips_clock_sample: bool,
+    /// The address and the transport are set per server.
+    pub node: NodeOptions,
+    pub table: TableOptions,
+}
+
+/// One process with its database handle.
+#[derive(Clone)]
+pub struct Server {
+    pub process: ProcessId,
+    database: Database,
+    simulator: Simulator,
+}
+
+/// A store, a network and a fixed number of restartable servers.
+pub struct Cluster {
+    pub simulator: Simulator,
+    pub store: Arc<SimulatedStore>,
+    pub network: Arc<Network>,
+    pub options: ClusterOptions,
+    servers: Mutex<Vec<Server>>,
+    /// Every process that was ever started.
+    all_servers: Mutex<Vec<Server>>,
+}
+
+impl Server {
+    /// Runs `operation` in this process. The receiver fails if the process crashes first.
+    pub fn call<T, F>(&self, operation: impl FnOnce(Database) -> F) -> oneshot::Receiver<T>
+    where
+        T: Send + 'static,
+        F: Future<Output = T> + Send + 'static,
+    {
+        self.simulator.spawn(self.process, operation(self.database.clone()))
+    }
+}
+
+impl Cluster {
+    /// Starts the servers on an empty store.
+    pub fn start(simulator: Simulator, options: ClusterOptions) -> Arc<Self> {
+        let cluster = Self {
+            store: SimulatedStore::new(simulator.clone(), options.profile),
+            network: Network::new(simulator.clone()),
+            simulator,
+            options,
+            servers: Mutex::default(),
+            all_servers: Mutex::default(),
+        };
+        let servers = (0..cluster.count_servers()).map(|index| cluster.start_process(Some(index)));
+        *cluster.servers.lock() = servers.collect();
+        Arc::new(cluster)
+    }
+
+    /// Returns the number of servers.
+    pub fn count_servers(&self) -> usize {
+        self.options.server_count
+    }
+
+    /// Returns the largest error that a wall clock may have. Without a sample of the store's clock,
+    /// the error delays the abort of a dead job by as much.
+    pub fn get_max_clock_error(&self) -> Duration {
+        Duration::from_secs(if self.options.skips_clock_sample { 30 } else { 86_400 })
+    }
+
+    /// Returns the latest process of server `index`, which may have crashed.
+    pub fn get_server(&self, index: usize) -> Server {
+        self.servers.lock()[index].clone()
+    }
+
+    /// Returns a random server, which has crashed only if all have.
+    pub fn choose_server(&self) -> Server {
+        let mut servers = self.servers.lock().clone();
+        servers.retain(|server| !self.simulator.has_crashed(server.process));
+        if servers.is_empty() {
+            self.get_server(0)
+        } else {
+            self.simulator.random().choose_item(&servers)
+        }
+    }
+
+    /// Returns the index of the server whose address is in the head of `branch`.
+    pub fn find_committer(&self, branch: &str) -> Option<usize> {
+        self.store.inspect_head(branch, |head| match &head.role {
+            Role::Held { address, .. } => address.as_ref()?.parse().ok(),
+            Role::Vacant { .. } => None,
+        })?
+    }
+
+    /// Replaces server `index` by a new process with the same address and empty caches.
+    pub fn restart_server(&self, index: usize) {
+        self.simulator.crash_process(self.get_server(index).process);
+        self.servers.lock()[index] = self.start_process(Some(index));
+    }
+
+    /// Starts a process that has only store access.
+    pub fn start_batch_process(&self) -> Server {
+        self.start_process(None)
+    }
+
+    /// Returns the sum of `counter` over all processes, including crashed ones.
+    pub fn sum_counter(&self, counter: Counter) -> u64 {
+        let servers = self.all_servers.lock();
+        servers
+            .iter()
+            .map(|server| server.database.node().get_statistics().get_count(counter))
+            .sum()
+    }
+
+    fn start_process(&self, index: Option<usize>) -> Server {
+        let ClusterOptions { server_count, store_only_count, node, table, .. } =
+            self.options.clone();
+        let (process, runtime) = self.simulator.create_process();
+        tracing::info!(?process, ?index, "start");
+        let store = self.store.connect(process, runtime, !self.options.skips_clock_sample);
+        let index = index.filter(|index| index + store_only_count < server_count);
+        let create_transport = |index| {
+            Arc::new(Endpoint { network: self.network.clone(), index }) as Arc<dyn Transport>
+        };
+        let options = NodeOptions {
+            address: index.map(|index| index.to_string()),
+            transport: index.map(create_transport),
+            ..node
+        };
+        let tables = TableStore::with_options(store, options.cache_bytes, table);
+        let node = Node::with_tables(tables, Arc::new(PayloadEvaluator), options);
+        if let Some(index) = index {
+            self.network.add_listener(index, process, node.clone());
+        }
+        let database = Database::from_node(node);
+        let server = Server { process, database, simulator: self.simulator.clone() };
+        self.all_servers.lock().push(server.clone());
+        server
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        self.network.remove_listeners();
+        self.store.clear_interceptor();
+    }
+}

@@ -1,0 +1,180 @@
+//! One randomized run, and many of them in parallel.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+use zograph_commit::Counter;
+
+use crate::check::{check_collection, check_session, check_storage};
+use crate::configuration::Configuration;
+use crate::environment::{Cluster, ProcessId, Report, Simulator, simulate};
+use crate::faults::FaultInjector;
+use crate::workload::{BRANCHES, Change, Request, Session, Step, run_client};
+
+/// After healing, every server commits within this time. A request that a fault swallowed before
+/// then may take its whole timeout of 10 s.
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// After healing, every client ends within this time, which allows for delays in the proxy.
+const CALL_TIMEOUT: Duration = Duration::from_secs(600);
+
+/// After the last call, all background work ends within this time.
+const QUIESCENCE_TIMEOUT: Duration = Duration::from_secs(120);
+const QUIET_PERIOD: Duration = Duration::from_secs(12);
+
+/// The versions per branch that are read back at the end.
+const SAMPLED_VERSION_COUNT: u64 = 12;
+
+/// The combined reports of many runs.
+#[derive(Debug, Default)]
+pub struct Summary {
+    /// The violations of each failed seed.
+    pub failures: BTreeMap<u64, Vec<String>>,
+    pub event_counts: BTreeMap<String, u64>,
+}
+
+/// Runs the simulation that `seed` determines.
+pub fn run_seed(seed: u64) -> Report {
+    simulate(seed, run_scenario)
+}
+
+/// Runs `seeds` on `thread_count` threads, and passes each report to `observer`.
+pub fn run_seeds(
+    seeds: Range<u64>,
+    thread_count: usize,
+    observer: impl Fn(u64, &Report) + Sync,
+) -> Summary {
+    let (seeds, summary) = (Mutex::new(seeds), Mutex::new(Summary::default()));
+    let take_seed = || seeds.lock().next();
+    let run_worker = || {
+        while let Some(seed) = take_seed() {
+            let report = run_seed(seed);
+            observer(seed, &report);
+            let mut summary = summary.lock();
+            for (name, count) in report.event_counts {
+                *summary.event_counts.entry(name).or_default() += count;
+            }
+            if !report.violations.is_empty() {
+                summary.failures.insert(seed, report.violations);
+            }
+        }
+    };
+    std::thread::scope(|scope| (0..thread_count).for_each(|_| drop(scope.spawn(run_worker))));
+    summary.into_inner()
+}
+
+async fn run_scenario(simulator: Simulator) {
+    let configuration = Configuration::generate(simulator.random());
+    let Configuration { cluster, workload, faults, client_count, actions_per_client, duration } =
+        configuration;
+    tracing::info!(profile = ?cluster.profile, ?workload, ?faults, "configuration");
+    let cluster = Cluster::start(simulator.clone(), cluster);
+    let injector = FaultInjector::start(cluster.clone(), faults);
+    let session = Session::start(cluster.clone(), workload).await;
+
+    injector.start_episodes();
+    let end = Instant::now() + duration;
+    let start_client = |_| {
+        simulator
+            .spawn(ProcessId::ENVIRONMENT, run_client(session.clone(), actions_per_client, end))
+    };
+    let mut clients = futures::future::join_all((0..client_count).map(start_client));
+    let have_clients_ended = timeout_at(end, &mut clients).await.is_ok();
+    injector.heal().await;
+
+    require_progress(&session).await;
+    if !have_clients_ended {
+        if timeout(CALL_TIMEOUT, clients).await.is_err() {
+            let calls = session.list_calls();
+            let last = calls.iter().rfind(|call| call.outcome.is_none());
+            return simulator
+                .report_violation(format!("a call or a job never ends, possibly {last:?}"));
+        }
+    }
+    cluster.store.release_requests();
+    require_quiescence(&cluster).await;
+    // A takeover may still publish the intents of a crashed committer, so each branch gets one.
+    for branch in
+        BRANCHES.into_iter().filter(|branch| cluster.store.inspect_head(branch, |_| ()).is_some())
+    {
+        session.get_status(&cluster.choose_server(), branch, "last", false).await;
+    }
+    require_job_resolution(&session).await;
+    check_storage(&session).await;
+    if session.options.retention_s.is_some() {
+        check_collection(&session).await;
+    }
+    check_session(&session, SAMPLED_VERSION_COUNT).await;
+    for &counter in Counter::ALL {
+        simulator
+            .count_events(format!("counter/{}", counter.get_name()), cluster.sum_counter(counter));
+    }
+}
+
+async fn require_progress(session: &Arc<Session>) {
+    let simulator = &session.cluster.simulator;
+    let deadline = Instant::now() + RECOVERY_TIMEOUT;
+    let commit_through_server = |index| async move {
+        let server = session.cluster.get_server(index);
+        let write_id = format!("progress-{index}");
+        let change = Change::Commit {
+            guard: None,
+            steps: vec![Step::IncrementBalance { id: 1, amount: 1 }],
+        };
+        while !matches!(
+            session.write(&server, BRANCHES[0], &write_id, &change, None).await,
+            Some(Ok(_))
+        ) && Instant::now() <= deadline
+        {
+            sleep(Duration::from_millis(200)).await;
+        }
+        if Instant::now() > deadline {
+            simulator.report_violation(format!(
+                "server {index} did not commit within {RECOVERY_TIMEOUT:?} after healing"
+            ));
+        }
+    };
+    futures::future::join_all((0..session.cluster.count_servers()).map(commit_through_server))
+        .await;
+}
+
+/// A job whose process is gone must not keep its write ID undecided.
+async fn require_job_resolution(session: &Session) {
+    if session.cluster.options.skips_clock_sample {
+        sleep(session.cluster.get_max_clock_error() * 2).await;
+    }
+    for call in session.list_calls().into_iter().filter(|call| call.outcome.is_none()) {
+        if let Request::Write { write_id, change: Change::Load { .. } | Change::Merge { .. } } =
+            &call.request
+        {
+            let outcome = session
+                .get_status(&session.cluster.choose_server(), call.branch, write_id, false)
+                .await;
+            if !matches!(outcome, Some(Ok(_))) {
+                session
+                    .cluster
+                    .simulator
+                    .report_violation(format!("the status of {call:?} is {outcome:?}"));
+            }
+        }
+    }
+}
+
+/// An idle database must cost no requests.
+async fn require_quiescence(cluster: &Cluster) {
+    let deadline = Instant::now() + QUIESCENCE_TIMEOUT;
+    while Instant::now() < deadline {
+        let request_count = cluster.store.get_request_count();
+        sleep(QUIET_PERIOD).await;
+        if cluster.store.get_request_count() == request_count {
+            return;
+        }
+    }
+    cluster.simulator.report_violation(format!(
+        "the servers still send requests after {QUIESCENCE_TIMEOUT:?} without a call"
+    ));
+}

@@ -1,0 +1,52 @@
+//! What a client sent and received.
+
+use zograph::{Result, WriteStatus};
+
+use super::{Change, Rows};
+
+/// One call of the API.
+#[derive(Clone, Debug)]
+pub enum Request {
+    /// Its message is the index of the call, so that the log tells which call committed.
+    Write {
+        write_id: String,
+        change: Change,
+    },
+    Status {
+        write_id: String,
+    },
+    Read {
+        version: Option<u64>,
+    },
+    Pin {
+        version: u64,
+        retention_s: u64,
+    },
+}
+
+/// The answer to a [`Request`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Response {
+    Written { version: u64, replayed: bool },
+    Status(WriteStatus),
+    Rows { version: u64, rows: Rows },
+    Pinned,
+}
+
+/// The start or the end of a call.
+#[derive(Clone, Copy, Debug)]
+pub struct Moment {
+    pub time_ms: u64,
+    /// The version in the branch's head, as the store had it.
+    pub version: u64,
+}
+
+/// One entry of the history.
+#[derive(Clone, Debug)]
+pub struct Call {
+    pub branch: &'static str,
+    pub request: Request,
+    pub start: Moment,
+    /// `None` if the call was cancelled or its server crashed.
+    pub outcome: Option<(Moment, Result<Response>)>,
+}

@@ -1,0 +1,11 @@
+//! Randomized runs, scripted faults and model checks. All times are virtual.
+
+#![allow(clippy::unwrap_used, reason = "helpers of tests may panic too")]
+
+mod commits;
+mod maintenance;
+mod model_check;
+mod recovery;
+mod scenario;
+mod seeds;
+mod timeouts;

@@ -1,0 +1,173 @@
+//! A committer fails, and the next writer takes over.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+use zograph::{MAIN_BRANCH, WriteStatus};
+use zograph_commit::Counter;
+use zograph_sim::environment::{ClusterOptions, Partition, StoreFault, StoreOperation};
+use zograph_sim::workload::{Response, Session};
+
+use crate::scenario::*;
+
+const MAX_DELAY: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Copy, Debug)]
+enum Failure {
+    Crash,
+    Pause,
+    StoreCutoff,
+    /// From the store and from every peer.
+    Isolation,
+}
+
+const FAILURES: [Failure; 4] =
+    [Failure::Crash, Failure::Pause, Failure::StoreCutoff, Failure::Isolation];
+
+fn fail_committer(session: &Session, committer: usize, failure: Failure) {
+    let cluster = &session.cluster;
+    let process = cluster.get_server(committer).process;
+    match failure {
+        Failure::Crash => cluster.simulator.crash_process(process),
+        Failure::Pause => cluster.simulator.set_paused(process, true),
+        Failure::StoreCutoff | Failure::Isolation => {
+            cluster.store.set_interceptor(move |request| {
+                (request.process == process).then_some(StoreFault::Drop)
+            });
+        }
+    }
+    for other in (0..cluster.count_servers()).filter(|_| matches!(failure, Failure::Isolation)) {
+        cluster.network.set_partition(other, committer, Some(Partition::Silent));
+        cluster.network.set_partition(committer, other, Some(Partition::Silent));
+    }
+}
+
+/// Offers a load through every other server, and fails the committer after one second.
+async fn check_takeover(
+    session: Arc<Session>,
+    failure: Failure,
+    interval: Duration,
+    write_count: u32,
+) {
+    let committer = find_committer(&session).await;
+    let servers =
+        Vec::from_iter((0..session.cluster.count_servers()).filter(|&index| index != committer));
+    let failed_swap_count = session.cluster.sum_counter(Counter::FailedSwaps);
+    let (samples, ()) =
+        futures::join!(offer_load(&session, &servers, interval, write_count), async {
+            sleep(Duration::from_secs(1)).await;
+            fail_committer(&session, committer, failure);
+        });
+    let max_latency = get_max_latency(&samples);
+    let failed_swap_count = session.cluster.sum_counter(Counter::FailedSwaps) - failed_swap_count;
+    println!(
+        "{failure:?}: the slowest write took {max_latency:?}; {failed_swap_count} swaps failed"
+    );
+    assert!(max_latency <= MAX_DELAY && failed_swap_count <= 20);
+    assert_eq!(session.cluster.sum_counter(Counter::Takeovers), 1);
+}
+
+#[test]
+fn four_hundred_servers_with_stale_heads_recover_within_seconds() {
+    for failure in FAILURES {
+        run_scenario(1, create_options(400), move |session| {
+            check_takeover(session, failure, Duration::from_millis(2), 1000)
+        });
+    }
+}
+
+#[test]
+fn servers_without_peer_connections_recover_within_seconds() {
+    run_scenario(
+        4,
+        ClusterOptions { store_only_count: 9, ..create_options(10) },
+        |session| async move {
+            // Only server 0 has an address, so the head names it if it claims the vacant role.
+            sleep(Duration::from_secs(10)).await;
+            commit_increment(&session, &session.cluster.get_server(0), "claim")
+                .await
+                .unwrap()
+                .unwrap();
+            check_takeover(session, Failure::Crash, Duration::from_millis(20), 150).await;
+        },
+    );
+}
+
+#[test]
+fn a_single_write_recovers_a_branch_without_other_traffic() {
+    for failure in FAILURES {
+        run_scenario(8, create_options(2), move |session| {
+            check_takeover(session, failure, Duration::from_millis(1500), 2)
+        });
+    }
+}
+
+/// Crashes the committer when it sends the swap for one durable intent. Returns the survivor.
+async fn crash_before_swap(session: &Session) -> usize {
+    let committer = find_committer(session).await;
+    let (server, simulator) =
+        (session.cluster.get_server(committer), session.cluster.simulator.clone());
+    sleep(Duration::from_secs(1)).await;
+    let (process, mut has_put_intent) = (server.process, false);
+    session.cluster.store.set_interceptor(move |request| {
+        has_put_intent |= request.operation == StoreOperation::Put;
+        (request.process == process && request.operation == StoreOperation::Swap && has_put_intent)
+            .then(|| {
+                simulator.crash_process(process);
+                StoreFault::Drop
+            })
+    });
+    assert_eq!(commit_increment(session, &server, "interrupted").await, None);
+    (committer + 1) % 2
+}
+
+async fn check_interrupted_write(session: &Session, survivor: usize, expected: WriteStatus) {
+    let (server, start) = (session.cluster.get_server(survivor), Instant::now());
+    let status = session.get_status(&server, MAIN_BRANCH, "interrupted", false).await;
+    assert_eq!(status, Some(Ok(Response::Status(expected))));
+    assert!(start.elapsed() <= MAX_DELAY);
+}
+
+#[test]
+fn a_takeover_finishes_a_recent_intent() {
+    run_scenario(4, create_options(2), |session| async move {
+        let survivor = crash_before_swap(&session).await;
+        check_interrupted_write(&session, survivor, WriteStatus::Committed { version: 4 }).await;
+        assert!(session.cluster.sum_counter(Counter::IntentsFinished) > 0);
+    });
+}
+
+#[test]
+fn a_takeover_undoes_an_intent_past_its_deadline() {
+    run_scenario(4, create_options(2), |session| async move {
+        let survivor = crash_before_swap(&session).await;
+        sleep(Duration::from_secs(30)).await;
+        check_interrupted_write(&session, survivor, WriteStatus::NotCommitted).await;
+        assert!(session.cluster.sum_counter(Counter::IntentsUndone) > 0);
+    });
+}
+
+#[test]
+fn an_intent_that_vanishes_during_recovery_is_no_error() {
+    run_scenario(4, create_options(2), |session| async move {
+        let survivor = crash_before_swap(&session).await;
+        let server = session.cluster.get_server(survivor);
+        let next_number = session
+            .cluster
+            .store
+            .inspect_head(MAIN_BRANCH, |head| (head.epoch, head.next_intent_number));
+        let (epoch, next_number) = next_number.unwrap();
+        let name = zograph_commit::BranchName::new(MAIN_BRANCH).unwrap();
+        let keys = Vec::from_iter(
+            (next_number..next_number + 10).map(|number| name.format_intent_key(epoch, number)),
+        );
+        assert!(keys.iter().any(|key| session.cluster.store.list_keys().contains(key)));
+        server
+            .call(|database| async move { database.store().delete(keys).await })
+            .await
+            .unwrap()
+            .unwrap();
+        check_interrupted_write(&session, survivor, WriteStatus::NotCommitted).await;
+    });
+}

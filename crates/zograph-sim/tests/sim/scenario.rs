@@ -1,0 +1,111 @@
+//! The frame of a scripted scenario.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+use zograph::{ErrorCode, MAIN_BRANCH, Result};
+use zograph_sim::check::check_session;
+use zograph_sim::environment::{Cluster, ClusterOptions, ProcessId, Server, simulate};
+use zograph_sim::workload::{Change, Response, Session, Step, WorkloadOptions};
+
+/// Runs `scenario` with seeds 0 to `seed_count`, and checks each history against every promise.
+pub(crate) fn run_scenario<F>(
+    seed_count: u64,
+    options: ClusterOptions,
+    scenario: impl Fn(Arc<Session>) -> F + Clone + Send + 'static,
+) where
+    F: Future<Output = ()> + Send,
+{
+    run_workload_scenario(seed_count, options, WorkloadOptions::default(), scenario);
+}
+
+pub(crate) fn run_workload_scenario<F>(
+    seed_count: u64,
+    options: ClusterOptions,
+    workload: WorkloadOptions,
+    scenario: impl Fn(Arc<Session>) -> F + Clone + Send + 'static,
+) where
+    F: Future<Output = ()> + Send,
+{
+    for seed in 0..seed_count {
+        let (options, workload, scenario) = (options.clone(), workload.clone(), scenario.clone());
+        let report = simulate(seed, |simulator| async move {
+            let session = Session::start(Cluster::start(simulator, options), workload).await;
+            scenario(session.clone()).await;
+            session.cluster.store.clear_interceptor();
+            session.cluster.store.release_requests();
+            sleep(Duration::from_secs(30)).await;
+            check_session(&session, 8).await;
+        });
+        assert_eq!(report.violations, [""; 0], "seed {seed}");
+    }
+}
+
+pub(crate) fn create_options(server_count: usize) -> ClusterOptions {
+    ClusterOptions { server_count, ..ClusterOptions::default() }
+}
+
+pub(crate) fn create_commit(steps: impl IntoIterator<Item = Step>) -> Change {
+    Change::Commit { guard: None, steps: steps.into_iter().collect() }
+}
+
+/// Increments one account, so that a repeated commit is visible.
+pub(crate) async fn commit_increment(
+    session: &Session,
+    server: &Server,
+    write_id: &str,
+) -> Option<Result<Response>> {
+    let change = create_commit([Step::IncrementBalance { id: 1, amount: 1 }]);
+    session.write(server, MAIN_BRANCH, write_id, &change, None).await
+}
+
+pub(crate) fn get_error_code(outcome: Option<Result<Response>>) -> Option<ErrorCode> {
+    outcome?.err().map(|error| error.code)
+}
+
+/// Returns the committer of `main`, after a commit that makes sure there is one.
+pub(crate) async fn find_committer(session: &Session) -> usize {
+    let write_id = session.generate_number().to_string();
+    commit_increment(session, &session.cluster.choose_server(), &write_id).await.unwrap().unwrap();
+    session.cluster.find_committer(MAIN_BRANCH).unwrap()
+}
+
+/// The result of one write of [`offer_load`].
+pub(crate) struct Sample {
+    pub(crate) latency: Duration,
+    pub(crate) error_code: Option<ErrorCode>,
+}
+
+/// Sends one write to each of `servers` in turn, `interval` apart, without waiting for responses.
+pub(crate) async fn offer_load(
+    session: &Arc<Session>,
+    servers: &[usize],
+    interval: Duration,
+    write_count: u32,
+) -> Vec<Sample> {
+    let start = Instant::now();
+    let writes = (0..write_count).zip(servers.iter().cycle()).map(|(index, &server)| {
+        let (simulator, session) = (&session.cluster.simulator, session.clone());
+        simulator.spawn(ProcessId::ENVIRONMENT, async move {
+            let send_time = start + interval * index;
+            sleep_until(send_time).await;
+            let (server, write_id) =
+                (session.cluster.get_server(server), session.generate_number().to_string());
+            let write = commit_increment(&session, &server, &write_id);
+            let outcome = timeout(Duration::from_secs(30), write).await.unwrap().unwrap();
+            Sample {
+                latency: send_time.elapsed(),
+                error_code: outcome.err().map(|error| error.code),
+            }
+        })
+    });
+    join_all(writes).await.into_iter().map(|sample| sample.unwrap()).collect()
+}
+
+/// Requires that every write committed, and returns the highest latency.
+pub(crate) fn get_max_latency(samples: &[Sample]) -> Duration {
+    assert_eq!(samples.iter().find_map(|sample| sample.error_code), None);
+    samples.iter().map(|sample| sample.latency).max().unwrap()
+}

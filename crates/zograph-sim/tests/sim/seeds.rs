@@ -1,0 +1,57 @@
+//! The randomized simulation on a fixed range of seeds.
+
+use std::collections::BTreeMap;
+
+use zograph_commit::Counter;
+use zograph_sim::{run_seed, run_seeds};
+
+const SEED_COUNT: u64 = 200;
+
+#[test]
+fn every_promise_holds_and_every_rare_path_runs() {
+    let summary = run_seeds(0..SEED_COUNT, 2, |_, _| {});
+    assert_eq!(summary.failures, BTreeMap::new(), "run `zograph-sim --seed SEED --log debug`");
+    // These two occur in about one run of 500, so a scripted scenario covers each.
+    let scripted = [Counter::ExclusiveEvaluations, Counter::MissingFileRetries];
+    let counters = Counter::ALL.iter().filter(|counter| !scripted.contains(counter));
+    let counters = counters.map(|counter| format!("counter/{}", counter.get_name()));
+    let outcomes = [
+        "commit/Replayed",
+        "commit/Conflict",
+        "commit/ConstraintViolation",
+        "commit/Throttled",
+        "commit/OutcomeUnknown",
+        "commit/WriteIdFenced",
+        "commit/WriteIdReused",
+        "commit/NoResponse",
+        "status/Ok",
+        "status/NotCommitted",
+        "read/Ok",
+        "fork/Ok",
+        "fork/Replayed",
+        "delete/Ok",
+        "restore/Ok",
+        "merge/Ok",
+        "merge/Conflict",
+        "load/Ok",
+        "load/Replayed",
+        "pin/Ok",
+        "read/VersionExpired",
+    ];
+    let events = counters.chain(outcomes.map(|outcome| format!("call/{outcome}")));
+    let events = events.chain(["job/Compact/Ok", "job/Collect/deleted_files"].map(String::from));
+    let missing: Vec<_> =
+        events.filter(|event| !summary.event_counts.contains_key(event)).collect();
+    assert_eq!(missing, [""; 0]);
+}
+
+#[test]
+fn a_seed_reproduces_its_run_on_another_thread() {
+    let run_reports = || Vec::from_iter((0..40).map(run_seed));
+    let other_thread = std::thread::spawn(run_reports);
+    let reports = run_reports();
+    for (seed, other) in other_thread.join().unwrap().into_iter().enumerate() {
+        assert_eq!(reports[seed], other, "seed {seed}");
+    }
+    assert!(reports.windows(2).all(|pair| pair[0].schedule_hash != pair[1].schedule_hash));
+}

@@ -45,7 +45,7 @@ impl Branch {
     /// Takes the committer role if it is vacant, and creates the head if there is none, so that a
     /// write that is still being prepared need not wait for that.
     pub async fn claim_role(&self) -> Result<()> {
-        self.find_committer_head(true).await.map(drop)
+        self.find_committer_head(true, &mut 0).await.map(drop)
     }
 
     /// Returns the outcome of `request`, a definite refusal, or `OutcomeUnknown`.

@@ -72,3 +72,6 @@ serde buffers a mutation until it has seen its `op`, at 32 bytes or more for a v
 disconnected also released its reservation while its body was still being parsed. Now a body above 128 KiB has its
 values counted first: more than 2,000,000 are refused unparsed, the rest are charged at 32 bytes each, and the parsing
 thread owns the reservation.
+
+The same three bodies are then refused in 0.07 s each, at a peak of 63 MB (development build). The worst body found
+under the limit, 2 million values nested 100 deep, peaks at 314 MB and uses a client's whole share.

@@ -148,11 +148,7 @@ impl Input {
         let mut text = TextReader::open(bytes.stream, &target)?;
         let is_json = match target.options.format {
             Some(format) => format == Format::Jsonl,
-            None => match text.peek_line()?.trim_ascii_start().first() {
-                Some(first_byte) => matches!(first_byte, b'{' | b'['),
-                // An empty file is valid JSON Lines, but more often the output of a failed command.
-                None => self.name.contains(".jsonl"),
-            },
+            None => matches!(text.peek_line()?.trim_ascii_start().first(), Some(b'{' | b'[')),
         };
         let chunks: Box<dyn ChunkReader> = match is_json {
             true => Box::new(JsonLinesReader::new(text, target)),

@@ -56,7 +56,7 @@ pub struct ReadOptions {
     pub delimiter: Option<char>,
     /// CSV: there is no header, and the fields are the table's columns, key columns first.
     pub no_header: bool,
-    /// CSV: unquoted text that means null, besides the empty field.
+    /// CSV: unquoted text that means null, besides the empty field. If empty, `""` is null too.
     pub null_value: Option<String>,
     /// CSV: removes the spaces around fields, outside their quotes.
     pub trim: bool,

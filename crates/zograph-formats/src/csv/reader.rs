@@ -48,7 +48,10 @@ impl CsvReader {
             let locator = layout.target.locator.clone();
             let find_line_end = |bytes: &[u8]| Some(memchr::memchr(terminator, bytes)? + 1);
             let line = text.read_chunk(0, find_line_end)?;
-            let line = line.ok_or_else(|| locator.reject_input("the file has no header line"))?;
+            // An empty file is valid JSON Lines, but more often the output of a failed command.
+            let reason = "the file has no header line and no rows; if it is meant as an empty JSON \
+                          Lines file, pass --format jsonl";
+            let line = line.ok_or_else(|| locator.reject_input(reason))?;
             let result = layout.read_header(line.get_text(&locator)?, delimiter.is_some());
             result.map_err(|error| locator.locate_error(line.first_line_number, error))?;
         }
@@ -169,7 +172,8 @@ impl Layout {
         let is_empty_value = (is_string || is_bytes)
             && (field.is_quoted || (!column.nullable && position >= table.key_column_count));
         let is_null = (text.is_empty() && !is_empty_value)
-            || (!field.is_quoted && options.null_value.as_deref() == Some(text));
+            || ((!field.is_quoted || text.is_empty())
+                && options.null_value.as_deref() == Some(text));
         match value {
             _ if is_null => *value = table.convert_value(position, Value::Null)?,
             // Reuses the allocation of the previous row.

@@ -7,9 +7,12 @@
 use std::borrow::Cow;
 
 use memchr::{memchr, memchr_iter, memchr2, memrchr};
-use zograph_commit::Result;
+use zograph_commit::{Error, ErrorCode, Result};
 
 use crate::location::invalid_request;
+
+/// The most fields in a record: the most columns of a spreadsheet.
+const MAX_FIELD_COUNT: usize = 16_384;
 
 /// The ASCII bytes that structure one file.
 #[derive(Clone, Copy)]
@@ -85,6 +88,10 @@ impl<'a> Tokenizer<'a> {
             return Ok(None);
         }
         loop {
+            if fields.len() == MAX_FIELD_COUNT {
+                let message = format!("the record exceeds the limit of {MAX_FIELD_COUNT} fields");
+                return Err(Error::new(ErrorCode::LimitExceeded, message));
+            }
             self.skip_bytes(|dialect, byte| dialect.is_padding(byte));
             fields.push(match bytes.get(self.offset) {
                 Some(b'"') => self.read_quoted_field()?,

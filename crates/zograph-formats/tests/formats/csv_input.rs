@@ -31,6 +31,7 @@ fn saved_forms_give_the_same_rows() {
         (plain.replace(',', " , ").into(), json!({"trim": true})),
         (plain.replace('\n', ",,\n").into(), json!({})),
         (plain.replace("b,,", "b,NA,NA").into(), json!({"null_value": "NA"})),
+        (plain.replace("b,,", "b,\"\",\"\"").into(), json!({"null_value": ""})),
         (format!("\u{feff}{plain}").into(), json!({})),
         (format!("sep=,\n{plain}").into(), json!({})),
         (format!("\n\n{plain}\n,,\n").into(), json!({})),
@@ -83,6 +84,12 @@ fn an_unterminated_record_is_refused_without_reading_the_rest() {
     let endless = std::io::Read::chain(&b"path\na\n\""[..], std::io::repeat(b'x'));
     let input = Input::new("input", Source::Reader(Box::new(endless)));
     assert_refused(read_rows(&define_table(&[("path", "string")]), input), &["line 3", "limit"]);
+}
+
+#[test]
+fn a_record_with_too_many_fields_is_refused() {
+    let text = format!("path\na{}\n", ",".repeat(20_000));
+    assert_refused(read_files(text, json!({})), &["line 2", "limit of 16384 fields"]);
 }
 
 #[test]

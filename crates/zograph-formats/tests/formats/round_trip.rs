@@ -51,8 +51,7 @@ fn write_file(
     options: WriteOptions,
     rows: &[Row],
 ) -> (tempfile::NamedTempFile, u64) {
-    let suffix = format!(".{}", options.format.get_extension());
-    let file = tempfile::NamedTempFile::with_suffix(suffix).unwrap();
+    let file = tempfile::NamedTempFile::new().unwrap();
     let mut writer = create_table_writer(table.clone(), options, file.reopen().unwrap()).unwrap();
     writer.write_rows(rows).unwrap();
     let formula_count = writer.get_formula_count();
@@ -75,6 +74,7 @@ proptest! {
         let (file, _) = write_file(&table, WriteOptions { format, escape_formulas }, &rows);
         let mut input = Input::from_path(file.path());
         input.options.escape_formulas = escape_formulas;
+        input.options.format = Some(format).filter(|_| rows.is_empty());
         prop_assert_eq!(read_rows(&table, input).unwrap(), rows);
     }
 }

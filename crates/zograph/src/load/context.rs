@@ -15,6 +15,10 @@ use zograph_table::FileNamer;
 use super::sort::{BLOCK_BYTES, Record, RecordBuffer, Segment, SpillFile, SpillSpace};
 use super::{LoadProgress, LoadResources};
 
+/// A sort buffer grows up to this many records, and then takes its full size at once.
+const GROWING_RECORD_COUNT: usize = 1_024;
+/// The memory per row of a fragment that is being built and uploaded, with room for its growth.
+const RANGE_BYTES_PER_ROW: usize = 192;
 /// An origin holds the index of an input above this many bits of record number.
 const RECORD_NUMBER_BITS: u32 = 40;
 
@@ -39,6 +43,8 @@ pub(super) struct LoadContext {
     pub(super) chunk_bytes: usize,
     /// The most segments that one merge reads.
     pub(super) max_merge_width: usize,
+    /// The most rows of one key range, whose fragment is built in memory.
+    pub(super) max_range_row_count: u64,
     /// Bounds the key ranges in progress. There are more than threads, as some wait for the store.
     pub(super) range_permits: Semaphore,
     thread_permits: Arc<Semaphore>,
@@ -64,6 +70,7 @@ impl LoadContext {
             // A thread holds a chunk and one sort buffer per direction, and a reader holds another.
             chunk_bytes: (memory_bytes / thread_count / 6).clamp(1 << 10, 16 << 20),
             max_merge_width: (memory_bytes / 2 / range_count / BLOCK_BYTES).clamp(4, 1_024),
+            max_range_row_count: (memory_bytes / range_count / RANGE_BYTES_PER_ROW) as u64,
             range_permits: Semaphore::new(range_count),
             thread_permits: Arc::new(Semaphore::new(thread_count)),
             spill_space: SpillSpace::new(temporary_directory.clone(), memory_bytes / 16),
@@ -160,6 +167,9 @@ impl Sorter {
     }
 
     pub(super) fn push(&mut self, record: Record<'_>) -> Result<()> {
+        if self.buffer.len() == GROWING_RECORD_COUNT {
+            self.buffer.reserve(self.output.buffer_bytes);
+        }
         self.buffer.push(record);
         if self.buffer.get_byte_count() >= self.output.buffer_bytes { self.flush() } else { Ok(()) }
     }

@@ -11,10 +11,8 @@ use super::context::{LoadContext, SegmentSet, describe_spill_failure};
 use super::sort::{Merger, Record, RecordBuffer, Segment, SegmentWriter, split_segments};
 use super::view::TreeView;
 
-/// A range ends a fragment, so it should not be small. Its fragment is built in memory, so it
-/// should not be large.
+/// A range ends a fragment, so it should not be small.
 const MIN_RANGE_ROW_COUNT: u64 = 64 << 10;
-const MAX_RANGE_ROW_COUNT: u64 = 512 << 10;
 const BATCH_BYTES: usize = 1 << 20;
 /// A batch that is looked up costs at least one round trip to the store.
 const LOOKUP_BATCH_BYTES: usize = 4 << 20;
@@ -55,8 +53,8 @@ pub(super) async fn write_run<W: RangeWorker>(
     }
     let segments: Arc<[_]> = limit_segment_count(context, segments.take_segments()).await?.into();
     let range_row_count = record_count / context.resources.thread_count as u64;
-    let range_count =
-        record_count.div_ceil(range_row_count.clamp(MIN_RANGE_ROW_COUNT, MAX_RANGE_ROW_COUNT));
+    let range_count = record_count
+        .div_ceil(range_row_count.min(context.max_range_row_count).max(MIN_RANGE_ROW_COUNT));
     let existing = existing.filter(|view| !view.is_empty());
     let tasks = split_segments(&segments, range_count as usize).into_iter().map(|range| {
         let task = write_range(

@@ -8,7 +8,7 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use serde::de::{DeserializeOwned, IntoDeserializer};
 use zograph::load::{
     DuplicatePolicy, Format, Input, LoadContent, LoadMode, LoadOptions, LoadRequest, LoadResources,
-    ReadOptions, ScipOptions, Source,
+    ReadOptions, ScipOptions, Source, WriteOptions,
 };
 use zograph::{Error, ErrorCode};
 
@@ -167,12 +167,11 @@ fn parse_inputs(arguments: &[String], options: &ReadOptions) -> Result<Vec<(Stri
     let mut inputs = Vec::new();
     for argument in arguments {
         if Path::new(argument).is_dir() {
-            let (files, escape_formulas) = list_exported_files(Path::new(argument))?;
+            let (files, WriteOptions { format, escape_formulas }) =
+                list_exported_files(Path::new(argument))?;
+            let options = ReadOptions { format: Some(format), escape_formulas, ..options.clone() };
             for (table, path) in files {
-                inputs.push((
-                    table,
-                    create_input(&path, ReadOptions { escape_formulas, ..options.clone() })?,
-                ));
+                inputs.push((table, create_input(&path, options.clone())?));
             }
         } else {
             let describe =

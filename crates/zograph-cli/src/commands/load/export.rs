@@ -59,6 +59,7 @@ pub(in crate::commands) struct ExportArguments {
 struct Manifest {
     branch: String,
     version: u64,
+    format: Format,
     escape_formulas: bool,
     files: Vec<ExportedFile>,
 }
@@ -74,8 +75,10 @@ fn reject_request(message: String) -> anyhow::Error {
     Error::new(ErrorCode::InvalidRequest, message).into()
 }
 
-/// Returns the tables and files of an export, and whether its formulas are escaped.
-pub(super) fn list_exported_files(directory: &Path) -> Result<(Vec<(String, PathBuf)>, bool)> {
+/// Returns the tables and files of an export, and the options that it was written with.
+pub(super) fn list_exported_files(
+    directory: &Path,
+) -> Result<(Vec<(String, PathBuf)>, WriteOptions)> {
     let path = directory.join(MANIFEST_NAME);
     let manifest = fs::read(&path).and_then(|text| Ok(serde_json::from_slice::<Manifest>(&text)?));
     let manifest = manifest.map_err(|error| {
@@ -91,7 +94,7 @@ pub(super) fn list_exported_files(directory: &Path) -> Result<(Vec<(String, Path
         }
         files.push((table, directory.join(file)));
     }
-    Ok((files, manifest.escape_formulas))
+    Ok((files, WriteOptions { format: manifest.format, escape_formulas: manifest.escape_formulas }))
 }
 
 /// Returns the definitions of all tables, nodes first, and the version that has them.
@@ -181,7 +184,7 @@ pub(super) async fn run_export(
         .map(|definition| Mutation::CreateTable(definition.into()))
         .collect();
     create_file(SCHEMA_NAME)?.write_all(&serde_json::to_vec_pretty(&mutations)?)?;
-    let manifest = Manifest { branch, version, escape_formulas, files };
+    let manifest = Manifest { branch, version, format, escape_formulas, files };
     create_file(MANIFEST_NAME)?.write_all(&serde_json::to_vec_pretty(&manifest)?)?;
     output.print_value(&manifest, |manifest| {
         let rows = manifest

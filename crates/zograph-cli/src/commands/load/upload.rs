@@ -145,7 +145,8 @@ async fn run_job(
             }
             Ok(LoadReply::Started { job_id }) => job_id,
             Err(error) if error.code == ErrorCode::WriteInProgress => continue,
-            Err(error) if job_count > 0 && error.code == ErrorCode::Unavailable => {
+            // An attempt whose reply was lost may have started a job.
+            Err(error) if matches!(error.code, ErrorCode::Unavailable | ErrorCode::Throttled) => {
                 return Err(describe_unknown_outcome(request, &error));
             }
             Err(error) => return Err(error),

@@ -1,5 +1,10 @@
 //! Records in one contiguous allocation, and their in-memory sort.
 
+use std::ops::Range;
+
+/// Groups up to this length fit the L2 cache, and are read into it before they are sorted.
+const PREFETCH_LENGTH: usize = 2_048;
+const MIN_PREFETCH_LENGTH: usize = 64;
 /// Slices up to this length are sorted by comparing keys.
 const COMPARISON_SORT_LENGTH: usize = 12;
 /// Key bytes in a sort word. The eighth byte holds the remaining key length.
@@ -32,6 +37,11 @@ pub(crate) struct RecordBuffer {
 }
 
 impl RecordBuffer {
+    /// Allocates room for `byte_count` bytes of keys and values, so that growth copies nothing.
+    pub(crate) fn reserve(&mut self, byte_count: usize) {
+        self.bytes.reserve(byte_count);
+    }
+
     /// Appends a copy of `record`. The row size limit keeps its lengths within 32 bits.
     pub(crate) fn push(&mut self, record: Record<'_>) {
         self.slots.push(Slot {
@@ -85,49 +95,79 @@ impl RecordBuffer {
         (0..self.len()).map(|index| self.get(index))
     }
 
-    /// Returns the records ordered by key, then by origin.
+    /// Passes the records to `visit`, ordered by key, then by origin.
     ///
     /// Keys of a code graph share most of their bytes, which a comparison sort would read about 16
     /// times each. This most-significant-word radix sort skips the prefix common to a group, sorts
-    /// the group by the next word as integers, and repeats inside each run of equal words.
-    pub(crate) fn iter_sorted(&self) -> impl Iterator<Item = Record<'_>> {
+    /// the group by the next word as integers, and repeats inside each run of equal words. It goes
+    /// depth first, so a record is visited while it is still in the cache.
+    pub(crate) fn visit_sorted<E>(
+        &self,
+        mut visit: impl FnMut(Record<'_>) -> Result<(), E>,
+    ) -> Result<(), E> {
         let mut order: Vec<(u64, usize)> = (0..self.len()).map(|index| (0, index)).collect();
+        // Each group has a range of `order`, and the length of a prefix that its keys share.
         let mut pending_groups = vec![(0..order.len(), 0)];
+        let mut prefetched_count = 0;
         while let Some((range, depth)) = pending_groups.pop() {
-            let mut group_start = range.start;
-            let group = &mut order[range];
-            if group.len() <= COMPARISON_SORT_LENGTH {
-                self.sort_by_comparison(group, depth);
-                continue;
+            if range.end > prefetched_count && range.len() <= PREFETCH_LENGTH {
+                let end = order.len().min(range.end.max(range.start + MIN_PREFETCH_LENGTH));
+                self.prefetch_records(&order[range.start.max(prefetched_count)..end]);
+                prefetched_count = end;
             }
-            let depth = depth + self.measure_group_prefix(group, depth);
-            for (word, index) in group.iter_mut() {
-                *word = read_sort_word(self.get_key_suffix(*index, depth));
-            }
-            group.sort_unstable_by_key(|&(word, _)| word);
-            for tied in group.chunk_by_mut(|left, right| left.0 == right.0) {
-                let range = group_start..group_start + tied.len();
-                group_start = range.end;
-                let has_more_bytes = (tied[0].0 & 0xff) as usize > WORD_KEY_BYTES;
-                if tied.len() > 1 && has_more_bytes {
-                    pending_groups.push((range, depth + WORD_KEY_BYTES));
-                } else {
-                    tied.sort_unstable_by_key(|&(_, index)| self.slots[index].origin);
-                }
+            let group = &mut order[range.clone()];
+            let is_small = group.len() <= COMPARISON_SORT_LENGTH;
+            if is_small || !self.split_group(group, range.end, depth, &mut pending_groups) {
+                group.sort_unstable_by_key(|&(_, index)| {
+                    (self.get_key_suffix(index, depth), self.slots[index].origin)
+                });
+                group.iter().try_for_each(|&(_, index)| visit(self.get(index)))?;
             }
         }
-        order.into_iter().map(|(_, index)| self.get(index))
+        Ok(())
+    }
+
+    /// Sorts `group`, which ends at index `end`, by its first differing word, and pushes its
+    /// subgroups, the smallest keys last. Returns false if all keys are equal.
+    fn split_group(
+        &self,
+        group: &mut [(u64, usize)],
+        mut end: usize,
+        depth: usize,
+        pending_groups: &mut Vec<(Range<usize>, usize)>,
+    ) -> bool {
+        let depth = depth + self.measure_group_prefix(group, depth);
+        for (word, index) in group.iter_mut() {
+            *word = read_sort_word(self.get_key_suffix(*index, depth));
+        }
+        group.sort_unstable_by_key(|&(word, _)| word);
+        if group[0].0 == group[group.len() - 1].0 {
+            return false;
+        }
+        for tied in group.chunk_by(|left, right| left.0 == right.0).rev() {
+            let word_length = WORD_KEY_BYTES.min((tied[0].0 & 0xff) as usize);
+            pending_groups.push((end - tied.len()..end, depth + word_length));
+            end -= tied.len();
+        }
+        true
+    }
+
+    /// Reads one byte of the first cache lines of each record. These loads are independent, so
+    /// their cache misses overlap; the sort's own loads would each wait for memory in turn.
+    fn prefetch_records(&self, group: &[(u64, usize)]) {
+        let mut checksum = 0;
+        for &(_, index) in group {
+            let offset = self.slots[index].offset;
+            for distance in [0, 64, 128, 192] {
+                checksum ^= self.bytes.get(offset + distance).copied().unwrap_or(0);
+            }
+        }
+        std::hint::black_box(checksum);
     }
 
     fn get_key_suffix(&self, index: usize, depth: usize) -> &[u8] {
         let slot = &self.slots[index];
         &self.bytes[slot.offset + depth..slot.offset + slot.key_length as usize]
-    }
-
-    fn sort_by_comparison(&self, group: &mut [(u64, usize)], depth: usize) {
-        group.sort_unstable_by_key(|&(_, index)| {
-            (self.get_key_suffix(index, depth), self.slots[index].origin)
-        });
     }
 
     /// Returns the number of bytes after `depth` that all keys of `group` share.

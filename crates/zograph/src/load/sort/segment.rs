@@ -74,7 +74,7 @@ impl Segment {
     /// Sorts `buffer` and writes it as one segment.
     pub(crate) fn from_buffer(buffer: &RecordBuffer, file: &Arc<SpillFile>) -> io::Result<Self> {
         let mut writer = SegmentWriter::new(file.clone());
-        buffer.iter_sorted().try_for_each(|record| writer.push(record))?;
+        buffer.visit_sorted(|record| writer.push(record))?;
         writer.finish()
     }
 

@@ -1,0 +1,104 @@
+//! `zograph load` and `zograph export`, with a store and through servers.
+
+use std::fs;
+use std::path::Path;
+
+use serde_json::json;
+use zograph_cli::cluster::Signal;
+use zograph_emulator::ProxyFaults;
+
+use crate::support::{Outcome, create_command, run_command, start_cluster};
+
+const NODES: &str = "name,tags,time\n=a,\"[\"\"x\"\"]\",2024-01-31T10:00:00.000001Z\nb,,\n";
+
+/// Runs `arguments`, separated by spaces, in `directory` against `target`.
+async fn run_in(directory: &Path, target: [&str; 2], arguments: &str, input: &str) -> Outcome {
+    let arguments: Vec<_> = arguments.split(' ').chain(target).collect();
+    run_command(create_command(&arguments).current_dir(directory), input).await
+}
+
+fn format_tables() -> String {
+    let columns = json!([
+        {"name": "name", "type": "string"},
+        {"name": "tags", "type": "list<string>", "nullable": true},
+        {"name": "time", "type": "timestamp", "nullable": true},
+    ]);
+    let tables = json!([
+        {"op": "create_table", "table": "../Node", "kind": "node", "primary_key": "name", "columns": columns},
+        {"op": "create_table", "table": "Edge", "kind": "edge", "from": "../Node", "to": "../Node"},
+        {"op": "create_table", "table": "Empty", "kind": "edge", "from": "../Node", "to": "../Node"},
+    ]);
+    tables.to_string()
+}
+
+#[tokio::test]
+async fn an_export_in_any_format_loads_into_an_empty_database() {
+    let directory = tempfile::tempdir().unwrap();
+    let run = async |store: &str, arguments: &str, input: &str| {
+        run_in(directory.path(), ["--store", store], arguments, input).await
+    };
+    fs::write(directory.path().join("nodes.csv"), NODES).unwrap();
+    run("source", "commit", &format_tables()).await.into_text();
+    run("source", "load Edge=- ../Node=nodes.csv", "from,to\n=a,b\n").await.into_text();
+
+    for (name, options) in [("a", "parquet"), ("b", "jsonl"), ("c", "csv --escape-formulas")] {
+        let store = format!("store-{name}");
+        run("source", &format!("export {name} --format {options}"), "").await.into_text();
+        run(&store, &format!("commit {name}/schema.json"), "").await.into_text();
+        run(&store, &format!("load {name}"), "").await.into_text();
+        assert_eq!(
+            run(&store, "export --table ../Node --format csv -", "").await.into_text(),
+            NODES
+        );
+        assert_eq!(
+            run(&store, "export --table Edge --format csv -", "").await.into_text(),
+            "from,to\n=a,b\n"
+        );
+    }
+    run("source", "export a", "").await.assert_failure(2, "is not empty");
+    run("source", "load .", "").await.assert_failure(2, "not a complete export");
+    run("source", "load Edge=missing.csv", "").await.assert_failure(2, "missing.csv");
+}
+
+#[tokio::test]
+async fn a_refused_load_exits_although_another_pipe_stays_open() {
+    let directory = tempfile::tempdir().unwrap();
+    let target = ["--store", "store"];
+    run_in(directory.path(), target, "commit", &format_tables()).await.into_text();
+    assert!(
+        std::process::Command::new("mkfifo")
+            .arg(directory.path().join("pipe"))
+            .status()
+            .unwrap()
+            .success()
+    );
+    let outcome = run_in(directory.path(), target, "load Edge=- Edge=pipe", "from,to\na\n").await;
+    outcome.assert_failure(2, "stdin, line 2");
+}
+
+#[tokio::test]
+async fn a_load_through_servers_survives_lost_replies_and_a_stopped_server() {
+    let mut cluster = start_cluster(3).await;
+    let (directory, url) = (tempfile::tempdir().unwrap(), cluster.get_url());
+    let run = async |arguments: &str, input: &str| {
+        run_in(directory.path(), ["--server", &url], arguments, input).await
+    };
+    run("commit", &format_tables()).await.into_text();
+    let names: String = (0..25_000).map(|index| format!("{index:0400},,\n")).collect();
+    let nodes = format!("name,tags,time\n{names}");
+    cluster
+        .get_proxy()
+        .set_faults(ProxyFaults { seed: 1, drop_reply: 0.2, ..Default::default() })
+        .unwrap();
+    cluster.stop_server(0, Signal::KILL).await.unwrap();
+
+    let first = run("load --json --write-id w ../Node=-", &nodes).await.into_json();
+    let second = run("load --json --write-id w ../Node=-", &nodes).await.into_json();
+
+    assert_eq!((&first["version"], &first["tables"][0]["row_count"]), (&json!(3), &json!(25_000)));
+    assert_eq!((&second["version"], &second["replayed"]), (&json!(3), &json!(true)));
+    assert!(run("export --table ../Node --format csv -", "").await.into_text() == nodes);
+    cluster.get_proxy().set_faults(ProxyFaults::default()).unwrap();
+    run("load --write-id w ../Node=-", NODES).await.assert_failure(2, "\"w\"");
+    run("load Edge=-", "from,to\nx,x\n").await.assert_failure(3, "stdin, line 2");
+}

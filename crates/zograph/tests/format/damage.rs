@@ -1,0 +1,154 @@
+//! Fuzzing of stored objects and rows.
+
+use std::sync::{Arc, LazyLock};
+
+use bytes::Bytes;
+use serde_json::json;
+use xxhash_rust::xxh3::xxh3_128;
+use zograph::{Database, NodeOptions, PayloadEvaluator};
+use zograph_commit::format::{Intent, is_system_tree};
+use zograph_commit::{CATALOG_TREE, Evaluator, Result, Transaction, Write};
+use zograph_store::{decode_object, encode_object};
+use zograph_table::{KeyRange, ScanOptions};
+
+use crate::calls::{Call, RecordedCall};
+use crate::fixtures::{create_store, matches_response};
+use crate::fuzzer::{Fuzzer, run_cases, run_paused};
+use crate::workload::{Objects, build_database, list_writes, open_database};
+
+/// The objects of an intact database, and its answers.
+pub(crate) fn get_corpus() -> &'static (Objects, Vec<RecordedCall>) {
+    static CORPUS: LazyLock<(Objects, Vec<RecordedCall>)> =
+        LazyLock::new(|| run_paused(build_database()));
+    &CORPUS
+}
+
+/// Sends the recorded calls and new writes. Returns whether any call failed.
+async fn send_calls(database: &Database, calls: &[RecordedCall], checks_answers: bool) -> bool {
+    let mut has_error = false;
+    for RecordedCall { call, response } in calls {
+        match call.send(database).await {
+            Ok(actual) => assert!(
+                !checks_answers || matches_response(&actual, response),
+                "{call:?}\n{actual}\n{response}"
+            ),
+            Err(_) => has_error = true,
+        }
+    }
+    // Many of these are refused, but only after they have decoded rows, schemas and lineages.
+    for mut write in list_writes() {
+        write.request["write_id"] = json!(database.generate_write_id());
+        write.send(database).await.ok();
+    }
+    for (method, request) in [
+        ("verify", json!({"all_branches": true})),
+        ("compact_tables", json!({"parallelism": 1})),
+        ("collect_garbage", json!({"all_branches": true})),
+    ] {
+        Call::new(method, request).send(database).await.ok();
+    }
+    has_error
+}
+
+/// Replaces one object whose key satisfies `is_candidate` by the result of `damage`.
+fn fuzz_objects(
+    case_count: u64,
+    is_candidate: impl Fn(&str) -> bool,
+    checks_answers: bool,
+    damage: impl Fn(&Fuzzer, &[u8]) -> Bytes,
+) {
+    let (objects, calls) = get_corpus();
+    let keys: Vec<&String> = objects.keys().filter(|key| is_candidate(key)).collect();
+    run_cases(case_count, async |fuzzer| {
+        let (key, mut objects) = (*fuzzer.choose(&keys), objects.clone());
+        objects.insert(key.clone(), damage(&fuzzer, &objects[key]));
+        let store = create_store(&objects).await;
+        let database = open_database(&store, Arc::new(PayloadEvaluator), NodeOptions::default());
+        send_calls(&database, calls, checks_answers).await
+    });
+}
+
+#[test]
+fn a_damaged_object_gives_an_error_or_the_right_answer() {
+    fuzz_objects(100, |_| true, true, |fuzzer, object| fuzzer.mutate(object).into());
+}
+
+#[test]
+fn a_malformed_head_causes_no_panic() {
+    fuzz_objects(100, |key| key.starts_with("heads/"), false, Fuzzer::mutate_envelope);
+}
+
+#[test]
+fn a_malformed_checkpoint_or_intent_causes_no_panic() {
+    let is_candidate = |key: &str| key.ends_with(".checkpoint") || key.starts_with("intents/");
+    fuzz_objects(100, is_candidate, false, Fuzzer::mutate_envelope);
+}
+
+#[test]
+fn a_malformed_record_causes_no_panic() {
+    let damage_batch = |fuzzer: &Fuzzer, object: &[u8]| {
+        let mut intent: Intent = decode_object("intent", object).unwrap();
+        if let Some(batch) = intent.batches.last_mut() {
+            let records = fuzzer.mutate(&zstd::decode_all(&batch.body[..]).unwrap());
+            batch.body = zstd::bulk::compress(&records, 1).unwrap().into();
+        }
+        encode_object(&intent)
+    };
+    fuzz_objects(100, |key| key.starts_with("intents/"), false, damage_batch);
+}
+
+/// Evaluates an empty payload by rewriting one row, of any tree, with a damaged key or value.
+struct DamagingEvaluator(Fuzzer);
+
+#[async_trait::async_trait]
+impl Evaluator for DamagingEvaluator {
+    async fn evaluate(&self, payload: &Bytes, transaction: &mut Transaction) -> Result<Bytes> {
+        if !payload.is_empty() {
+            return PayloadEvaluator.evaluate(payload, transaction).await;
+        }
+        let Self(fuzzer) = self;
+        let mut trees = transaction.snapshot().list_trees();
+        trees.retain(|&tree| !is_system_tree(tree));
+        let tree = *fuzzer.choose(&[CATALOG_TREE, *fuzzer.choose(&trees), *fuzzer.choose(&trees)]);
+        let mut scanner =
+            transaction.snapshot().scan(tree, KeyRange::all(), ScanOptions::default());
+        let entries = scanner.next_page(if tree == CATALOG_TREE { 1 } else { 100 }).await?;
+        if !entries.is_empty() {
+            let entry = fuzzer.choose(&entries).clone();
+            let (mut key, mut value) = (entry.key, entry.value.unwrap_or_default());
+            if key == "schema" {
+                let schema = fuzzer.mutate(&value[16..]);
+                value = [&xxh3_128(&schema).to_le_bytes(), &schema[..]].concat().into();
+            } else {
+                let field = if fuzzer.draw_below(3) == 0 { &mut key } else { &mut value };
+                *field = fuzzer.mutate(field).into();
+            }
+            transaction.put(tree, key, value);
+        }
+        Ok(Bytes::new())
+    }
+}
+
+#[test]
+fn a_malformed_row_or_schema_causes_no_panic() {
+    let (objects, calls) = get_corpus();
+    let mut calls = calls.clone();
+    calls.retain(|it| {
+        matches!(&*it.call.method, "get_diff" | "get_changes" | "get_row_history" | "query")
+    });
+    let latest_calls = [
+        Call::new("list_tables", json!({})),
+        Call::new("read", json!({"requests": [{"op": "scan", "table": "File"}]})),
+        Call::new("read", json!({"requests": [{"op": "scan", "table": "Values"}]})),
+        Call::new("read", json!({"requests": [{"op": "edges", "table": "Values", "to": "a.py"}]})),
+    ];
+    calls.extend(latest_calls.map(|call| RecordedCall { call, response: json!({}) }));
+    run_cases(200, async |fuzzer| {
+        let store = create_store(objects).await;
+        let database =
+            open_database(&store, Arc::new(DamagingEvaluator(fuzzer)), NodeOptions::default());
+        let write = Write { write_id: "damage".into(), ..Write::default() };
+        database.node().get_branch("main").unwrap().write(write).await.ok();
+        send_calls(&database, &calls, false).await
+    });
+}

@@ -1,0 +1,13 @@
+//! The stored format: fixtures of earlier releases, and fuzzing of every decoder.
+//!
+//! This is a binary of its own because it replaces the allocator and the panic hook.
+
+#![allow(clippy::unwrap_used)]
+
+mod calls;
+mod damage;
+mod fixtures;
+mod fragments;
+mod fuzzer;
+mod messages;
+mod workload;

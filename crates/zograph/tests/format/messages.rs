@@ -1,0 +1,185 @@
+//! Fuzzing of peer messages, payloads and cursors.
+
+use std::sync::{Arc, OnceLock};
+
+use async_trait::async_trait;
+use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use serde_json::json;
+use zograph::branches::DiffRequest;
+use zograph::{Database, NodeOptions, PayloadEvaluator, Runtime, Store};
+use zograph_commit::format::encode_row;
+use zograph_commit::{Evaluator, Result, Snapshot, Transaction, Transport, TransportError};
+
+use crate::calls::Call;
+use crate::damage::get_corpus;
+use crate::fixtures::create_store;
+use crate::fuzzer::{Fuzzer, run_cases, run_paused};
+use crate::workload::{list_writes, open_database};
+
+/// Delivers messages between two databases, and damages some requests and responses.
+struct DamagingTransport {
+    peers: Mutex<Vec<Database>>,
+    fuzzer: Fuzzer,
+    recomputes_checksums: bool,
+    has_damaged: OnceLock<()>,
+}
+
+impl DamagingTransport {
+    fn damage_message(&self, message: Bytes) -> Bytes {
+        if self.fuzzer.draw_below(8) != 0 {
+            return message;
+        }
+        self.has_damaged.get_or_init(|| ());
+        if self.recomputes_checksums {
+            self.fuzzer.mutate_envelope(&message)
+        } else {
+            self.fuzzer.mutate(&message).into()
+        }
+    }
+}
+
+#[async_trait]
+impl Transport for DamagingTransport {
+    async fn call(&self, address: &str, request: Bytes) -> Result<Bytes, TransportError> {
+        let peer =
+            address.parse().ok().and_then(|index: usize| self.peers.lock().get(index).cloned());
+        let (peer, request) = (peer.ok_or(TransportError::Refused)?, self.damage_message(request));
+        let runtime = peer.store().runtime().clone();
+        // A server never cancels a peer's request.
+        let (sender, receiver) = tokio::sync::oneshot::channel();
+        runtime
+            .spawn(async move { sender.send(peer.node().handle_peer_request(request).await) })
+            .detach();
+        Ok(self.damage_message(receiver.await.map_err(|_| TransportError::Failed)?))
+    }
+}
+
+fn fuzz_peer_messages(case_count: u64, recomputes_checksums: bool) {
+    let (_, calls) = get_corpus();
+    run_cases(case_count, async |fuzzer| {
+        let store = Store::in_memory(Runtime::seeded(1));
+        let (peers, has_damaged) = Default::default();
+        let transport =
+            Arc::new(DamagingTransport { peers, fuzzer, recomputes_checksums, has_damaged });
+        let peers = ["0", "1"].map(|address| {
+            let (address, transport) = (Some(address.into()), Some(transport.clone() as _));
+            let options = NodeOptions { address, transport, ..NodeOptions::default() };
+            open_database(&store, Arc::new(PayloadEvaluator), options)
+        });
+        transport.peers.lock().extend(peers.clone());
+        peers[0].create_main().await.unwrap();
+        for write in list_writes() {
+            let result = write.send(transport.fuzzer.choose(&peers)).await;
+            assert!(recomputes_checksums || result.is_ok(), "{write:?}: {result:?}");
+        }
+        for recorded in calls.iter().filter(|recorded| recorded.call.method == "read") {
+            let result = recorded.call.send(&peers[1]).await;
+            assert!(
+                recomputes_checksums || result.as_ref() == Ok(&recorded.response),
+                "{result:?}"
+            );
+        }
+        transport.peers.lock().clear();
+        transport.has_damaged.get().is_some()
+    });
+}
+
+#[test]
+fn a_damaged_peer_message_changes_no_answer() {
+    fuzz_peer_messages(30, false);
+}
+
+#[test]
+fn a_malformed_peer_message_causes_no_panic() {
+    fuzz_peer_messages(100, true);
+}
+
+/// Evaluates mutations of each payload on its snapshot, and then the payload itself.
+struct FuzzingEvaluator {
+    fuzzer: Fuzzer,
+    has_error: OnceLock<()>,
+}
+
+#[async_trait]
+impl Evaluator for FuzzingEvaluator {
+    async fn evaluate(&self, payload: &Bytes, transaction: &mut Transaction) -> Result<Bytes> {
+        for _ in 0..20 {
+            let mut scratch = Transaction::new(Snapshot::clone(transaction.snapshot()));
+            let mutated = self.fuzzer.mutate(payload).into();
+            if PayloadEvaluator.evaluate(&mutated, &mut scratch).await.is_err() {
+                self.has_error.get_or_init(|| ());
+            }
+        }
+        PayloadEvaluator.evaluate(payload, transaction).await
+    }
+}
+
+#[test]
+fn a_malformed_payload_causes_no_panic() {
+    run_cases(30, async |fuzzer| {
+        let store = Store::in_memory(Runtime::seeded(1));
+        let evaluator = Arc::new(FuzzingEvaluator { fuzzer, has_error: OnceLock::new() });
+        let database = open_database(&store, evaluator.clone(), NodeOptions::default());
+        database.create_main().await.unwrap();
+        for write in list_writes() {
+            write.send(&database).await.unwrap();
+        }
+        evaluator.has_error.get().is_some()
+    });
+}
+
+/// Returns paged calls, the JSON pointer of the object with the cursor, and the checksummed scope.
+fn list_paged_calls() -> Vec<(Call, &'static str, Bytes)> {
+    let diff = json!({"from_version": 2, "limit": 1});
+    let diff_scope = DiffRequest { from_version: Some(2), ..DiffRequest::default() };
+    let history = json!({"table": "File", "key": {"path": "a.py"}, "limit": 1});
+    let history_scope = ("row history", "main", "File", r#"{"path":"a.py"}"#);
+    let scan = json!({"requests": [{"op": "scan", "table": "File", "limit": 1}]});
+    vec![
+        (Call::new("read", scan), "/requests/0", encode_row(&("main", "File", false, false))),
+        (Call::new("get_diff", diff), "", encode_row(&diff_scope)),
+        (Call::new("get_row_history", history), "", encode_row(&history_scope)),
+        (Call::new("get_log", json!({"limit": 1})), "", encode_row(&("log", "main", false))),
+        (Call::new("get_changes", json!({"limit": 1})), "", encode_row(&("changes", "main"))),
+        (Call::new("list_branches", json!({"limit": 1})), "", encode_row("branches")),
+    ]
+}
+
+/// The checksum has no secret, so any client can compute a cursor for any position.
+fn encode_cursor(scope: &[u8], position: &[u8]) -> String {
+    let hash = blake3::hash(&[scope, &encode_row(position)].concat());
+    BASE64_URL_SAFE_NO_PAD.encode([position, &hash.as_bytes()[..8]].concat())
+}
+
+#[test]
+fn a_damaged_cursor_is_refused_and_a_malformed_one_causes_no_panic() {
+    let (objects, _) = get_corpus();
+    let open = async || Database::new(create_store(objects).await, NodeOptions::default());
+    let mut cases = Vec::new();
+    for (call, pointer, scope) in list_paged_calls() {
+        let response = run_paused(async { call.send(&open().await).await.unwrap() });
+        let page = response.pointer(&pointer.replace("requests", "results")).unwrap();
+        let text = page["next_cursor"].as_str().unwrap();
+        let cursor = BASE64_URL_SAFE_NO_PAD.decode(text).unwrap();
+        assert_eq!(encode_cursor(&scope, &cursor[..cursor.len() - 8]), text, "{call:?}");
+        cases.push((call, pointer, scope, cursor));
+    }
+    run_cases(100, async |fuzzer| {
+        let (database, mut has_error) = (open().await, false);
+        for (call, pointer, scope, cursor) in &cases {
+            let send_cursor = async |text: String| {
+                let mut call = call.clone();
+                call.request.pointer_mut(pointer).unwrap()["cursor"] = text.into();
+                call.send(&database).await
+            };
+            let damaged = fuzzer.mutate(cursor);
+            let result = send_cursor(BASE64_URL_SAFE_NO_PAD.encode(&damaged)).await;
+            assert_eq!(result.is_ok(), damaged == *cursor, "{call:?}");
+            let position = fuzzer.mutate(&cursor[..cursor.len() - 8]);
+            has_error |= send_cursor(encode_cursor(scope, &position)).await.is_err();
+        }
+        has_error
+    });
+}

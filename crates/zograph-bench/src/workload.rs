@@ -26,6 +26,9 @@ pub(crate) enum WriteKind {
     /// A bulk load of new symbols with their calls.
     #[value(skip)]
     Load { row_count: u32 },
+    /// Updates up to 500 rows all over each table, so that a compaction has to rewrite all tables.
+    #[value(skip)]
+    Scatter,
     /// 1,000 rows that are written on a fork and merged.
     #[value(skip)]
     Merge,
@@ -67,6 +70,7 @@ impl Write {
             WriteKind::Churn => "churn",
             WriteKind::Fragment => "fragment",
             WriteKind::Merge => "merge",
+            WriteKind::Scatter => "scatter",
             WriteKind::Load { row_count } => return format!("{:016x}-{row_count}", self.seed),
         };
         format!("{:016x}-{kind}", self.seed)
@@ -81,6 +85,7 @@ impl Write {
             "churn" => WriteKind::Churn,
             "fragment" => WriteKind::Fragment,
             "merge" => WriteKind::Merge,
+            "scatter" => WriteKind::Scatter,
             row_count => WriteKind::Load { row_count: row_count.parse().ok()? },
         };
         Some(Self { kind, seed: u64::from_str_radix(seed, 16).ok()? })
@@ -195,6 +200,18 @@ impl Workload {
             WriteKind::Load { row_count } => {
                 let tables = (self.symbol, self.calls);
                 self.push_new_nodes(&mut changes, tables, row_count / 5, 4, random);
+            }
+            WriteKind::Scatter => {
+                for table in dataset.list_tables() {
+                    let first_rank = u64::from(random.random::<u32>());
+                    for offset in 0..dataset.count_groups(table).min(500) {
+                        let group = dataset.permute_rank(table, first_rank + u64::from(offset));
+                        let members = dataset.generate_rows(group, 1, random).into_iter();
+                        changes.extend(
+                            members.map(|member| Change::Upsert(group, Member { value, ..member })),
+                        );
+                    }
+                }
             }
             WriteKind::Merge => {
                 self.push_new_nodes(&mut changes, (self.note, self.note_about), 500, 1, random);

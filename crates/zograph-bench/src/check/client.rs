@@ -8,7 +8,6 @@ use hyper::Method;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use serde_json::{Value, json};
-use tokio::task::JoinSet;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -63,14 +62,14 @@ impl Client {
     /// background; otherwise all clients would soon wait for one paused server, and a takeover
     /// would meet no load.
     pub(super) async fn run_plain_operations(mut self, stop: CancellationToken) {
-        let mut operations = JoinSet::new();
+        let mut slow_operations = Vec::new();
         for ordinal in (0..).take_while(|_| !stop.is_cancelled()) {
             let mut client = Self::new(
                 self.recorder.clone(),
                 format!("{}.{ordinal}", self.name),
                 self.random.random(),
             );
-            operations.spawn(async move {
+            let mut operation = tokio::spawn(async move {
                 match client.random.random_range(0..20) {
                     0..9 => client.commit_random().await,
                     9..12 => client.read_then_commit().await,
@@ -80,10 +79,12 @@ impl Client {
                     _ => client.read_log_page().await,
                 }
             });
-            let _ = tokio::time::timeout(FOREGROUND_TIMEOUT, operations.join_next()).await;
+            if tokio::time::timeout(FOREGROUND_TIMEOUT, &mut operation).await.is_err() {
+                slow_operations.push(operation);
+            }
             self.sleep_up_to(20).await;
         }
-        operations.join_all().await;
+        futures::future::join_all(slow_operations).await;
     }
 
     pub(super) async fn sleep_up_to(&mut self, limit_ms: u64) {

@@ -57,7 +57,7 @@ pub(crate) struct CheckOptions {
     #[arg(long, default_value = "60", value_parser = parse_seconds)]
     duration: Duration,
     /// Clients that send commits, reads and status calls.
-    #[arg(long = "clients", default_value_t = 24)]
+    #[arg(long = "clients", default_value_t = 48)]
     client_count: usize,
     /// Features to leave out; comma-separated.
     #[arg(long, value_enum, value_delimiter = ',')]
@@ -142,9 +142,24 @@ pub(crate) async fn run_check(options: CheckOptions) -> Result<Report> {
         cluster.restart_all_servers().await?;
     }
     checker.finish(&injector.records.into_inner(), &mut report).await?;
+    if features.contains(&Feature::Maintenance) {
+        verify_store(&cluster, &mut report).await;
+    }
     report.add("seed", seed);
     report.add_cluster(&cluster);
     Ok(report)
+}
+
+/// Runs the product's own verification, which also reads files that no client has read.
+async fn verify_store(cluster: &Arc<Cluster>, report: &mut Report) {
+    let api = Api::new(cluster.clone(), false);
+    match api.run_job("/v1/verify", &json!({"all_branches": true})).await {
+        Ok(job) if job["result"]["problems"] == json!([]) => {
+            report.add("verified_fragments", job["result"]["fragment_count"].clone());
+        }
+        Ok(job) => report.violations.push(format!("damaged store: {job}")),
+        Err(error) => report.violations.push(format!("damaged store: {error:#}")),
+    }
 }
 
 /// Records a history on tables of its own, so other clients may use `main` at the same time.

@@ -53,15 +53,16 @@ impl ObjectStore {
     }
 
     /// Returns the S3 environment variables of a client. Credentials come from this process's
-    /// environment only for a store that the user named.
+    /// environment only for a store that the user named. The defaults are MinIO's; the emulator
+    /// accepts any.
     pub(crate) fn list_variables(&self) -> Result<Vec<(&'static str, String)>> {
         let mut variables = vec![
             ("AWS_ENDPOINT_URL", self.get_endpoint()?.to_owned()),
             ("AWS_ALLOW_HTTP", "true".to_owned()),
         ];
         for (name, default) in [
-            ("AWS_ACCESS_KEY_ID", "emulator"),
-            ("AWS_SECRET_ACCESS_KEY", "emulator"),
+            ("AWS_ACCESS_KEY_ID", "minioadmin"),
+            ("AWS_SECRET_ACCESS_KEY", "minioadmin"),
             ("AWS_REGION", "us-east-1"),
         ] {
             let inherited = std::env::var(name).ok().filter(|_| self.process.is_none());

@@ -34,9 +34,6 @@ pub(crate) struct ImportOptions {
     /// needs no disk space (files take 170 bytes per row), but the generator competes for cores.
     #[arg(long)]
     pipes: bool,
-    /// Loads of new rows before the compaction, so that it has more than the import to merge.
-    #[arg(long = "loads", default_value_t = 1)]
-    load_count: usize,
     #[command(flatten)]
     session: SessionOptions,
 }
@@ -86,15 +83,17 @@ pub(crate) async fn run_import(options: ImportOptions) -> Result<Report> {
                 statistics.stored_bytes as f64 / row_count as f64,
             );
         }
-        for _ in 0..options.load_count {
-            session.run_load(session.generate_write(WriteKind::Load { row_count: 10_000 })).await?;
-        }
+        session.run_load(session.generate_write(WriteKind::Scatter)).await?;
         let (meter, start) = (Meter::start(session.cluster()).await, Instant::now());
         let job = session.api.run_job("/v1/compact", &json!({})).await?;
-        report.add_number("compaction_s", start.elapsed().as_secs_f64());
+        let duration_s = start.elapsed().as_secs_f64();
+        report.add_number("compaction_s", duration_s);
         report.add("compaction_result", job["result"].clone());
-        meter.finish(session.cluster(), "row", row_count as usize, report).await;
-        report.add_headlines(&["compaction_s"]);
+        // The job counts an edge once per direction.
+        let entry_count = job["result"]["input_row_count"].as_u64().unwrap_or_default();
+        report.add_number("compaction_entries_per_s", entry_count as f64 / duration_s);
+        meter.finish(session.cluster(), "entry", entry_count as usize, report).await;
+        report.add_headlines(&["compaction_s", "compaction_entries_per_s"]);
         Ok(())
     })
     .await

@@ -100,6 +100,7 @@ pub(crate) async fn run_day(options: DayOptions) -> Result<Report> {
     );
     let session = Session::start(&options.session, &[], options.rate + options.read_rate).await?;
     let cluster = session.cluster();
+    session.run_load(session.generate_write(WriteKind::Scatter)).await?;
     eprintln!("creating {} branches", options.branch_count);
     create_written_forks(&session, options.branch_count).await?;
     let checker = HistoryChecker::start(cluster, session.generate_seed()).await?;

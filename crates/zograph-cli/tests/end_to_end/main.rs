@@ -7,6 +7,7 @@
 
 mod branches;
 mod commands;
+mod history;
 mod loads;
 mod local_clusters;
 mod logs;

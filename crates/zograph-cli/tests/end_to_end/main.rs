@@ -11,6 +11,7 @@ mod history;
 mod loads;
 mod local_clusters;
 mod logs;
+mod maintenance;
 mod manual;
 mod mcp;
 mod queries;

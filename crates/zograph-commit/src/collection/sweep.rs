@@ -93,9 +93,10 @@ impl Collector {
     /// The bounds and the roots come from one head. The committer refuses new references below the
     /// bounds, so what that head does not reach stays unreachable, however long this takes.
     pub(super) async fn sweep_branch(&self, branch: &Branch) -> Result<()> {
+        // First, so that the sweep also finds the duplicate intents of these requests.
+        self.delete_segments(branch).await?;
         let roots = self.read_roots(branch).await?;
         let marks = Marks::collect(&roots).await?;
-        self.delete_segments(&roots).await?;
         futures::try_join!(
             self.sweep_files(&roots, &marks),
             self.sweep_intents(&roots, &marks),
@@ -104,10 +105,11 @@ impl Collector {
         Ok(())
     }
 
-    async fn delete_segments(&self, roots: &Roots) -> Result<()> {
+    async fn delete_segments(&self, branch: &Branch) -> Result<()> {
         if self.options.dry_run {
             return Ok(());
         }
+        let roots = Roots::read(branch).await?;
         let pinned_positions = roots.list_pinned_positions();
         let retained = select_segments_after(roots.bounds.min_version, roots.bounds.min_position);
         let expired = KeyRange { end: Some(retained.start), ..KeyRange::all() };
@@ -117,10 +119,10 @@ impl Collector {
                 keys.push(Segment::encode_key(end.version, end.position));
             }
             if keys.len() == MAX_SEGMENTS_PER_REQUEST {
-                roots.branch.delete_segments(std::mem::take(&mut keys)).await?;
+                branch.delete_segments(std::mem::take(&mut keys)).await?;
             }
         }
-        if keys.is_empty() { Ok(()) } else { roots.branch.delete_segments(keys).await }
+        if keys.is_empty() { Ok(()) } else { branch.delete_segments(keys).await }
     }
 
     async fn sweep_files(&self, roots: &Roots, marks: &Marks) -> Result<()> {

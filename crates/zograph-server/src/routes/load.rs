@@ -4,13 +4,12 @@ use std::sync::{Arc, LazyLock};
 
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
-use serde::Serialize;
 use tokio::sync::Semaphore;
-use utoipa::ToSchema;
 use zograph::load::{
     LoadResources, LoadResponse, UploadId, UploadedLoadRequest, UploadedLoadStart, UploadedPart,
     UploadedParts,
 };
+use zograph::maintenance::JobAccepted;
 use zograph_commit::ErrorCode;
 
 use super::{ApiError, Caller, Json, JsonResult, OpenApiRouter, Query, Right, routes};
@@ -28,13 +27,6 @@ pub(super) fn build_router() -> OpenApiRouter {
     OpenApiRouter::new()
         .routes(routes!(upload_part, list_uploaded_parts, delete_uploaded_parts))
         .routes(routes!(start_load))
-}
-
-/// A load that runs in the background.
-#[derive(Serialize, ToSchema)]
-struct StartedLoad {
-    /// Any server reports the job at `/v1/jobs/{job_id}`.
-    job_id: String,
 }
 
 /// Store one part of a file, of at most 4 MiB, for a later load.
@@ -78,7 +70,7 @@ async fn delete_uploaded_parts(
 ///
 /// If the job fails because its server stopped, send the same request to any server.
 #[utoipa::path(post, path = "/v1/loads", request_body = UploadedLoadRequest,
-    responses((status = 202, description = "The load runs as a job", body = StartedLoad),
+    responses((status = 202, description = "The load runs as a job", body = JobAccepted),
         (status = 200, description = "The load had committed before", body = LoadResponse)))]
 async fn start_load(
     caller: Caller,
@@ -112,5 +104,5 @@ async fn start_load(
         drop(permit);
     };
     database.store().runtime().spawn(run_load).detach();
-    Ok((StatusCode::ACCEPTED, Json(StartedLoad { job_id })).into_response())
+    Ok((StatusCode::ACCEPTED, Json(JobAccepted { job_id })).into_response())
 }

@@ -7,6 +7,7 @@ mod commits;
 mod delayed_store;
 mod harness;
 mod load;
+mod maintenance;
 mod merges;
 mod queries;
 mod schema_merges;

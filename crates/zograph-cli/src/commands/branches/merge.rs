@@ -11,9 +11,8 @@ use zograph::branches::{
 use zograph::{Error, ErrorCode, WriteStatus};
 
 use super::{BranchArgument, Client, Output, Result, Subcommand, WriteArguments};
+use crate::commands::maintenance::{require_success, wait_for_job};
 use crate::output::{escape_controls, format_table, print_line};
-
-const JOB_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Subcommand)]
 pub(in crate::commands) enum Command {
@@ -141,7 +140,8 @@ async fn send_merge(client: &Client, path: &str, request: Json) -> Result<MergeR
     match (error.code, error.get_details()["job_id"].as_str()) {
         (ErrorCode::WriteInProgress, Some(job_id)) => {
             // The result of a dry run is the whole response. A commit's receipt comes from a replay.
-            if let Ok(response) = from_value(wait_for_job(client, job_id).await?) {
+            let job = require_success(wait_for_job(client, job_id, |_| {}).await?)?;
+            if let Ok(response) = from_value(job.result.unwrap_or_default()) {
                 return Ok(response);
             }
         }
@@ -167,23 +167,6 @@ async fn send_merge(client: &Client, path: &str, request: Json) -> Result<MergeR
             }
         }
         _ => result,
-    }
-}
-
-/// Returns the result of a job, or the error that ended it.
-async fn wait_for_job(client: &Client, job_id: &str) -> Result<Json, Error> {
-    loop {
-        let mut job: Json = client.get_json(&format!("/v1/jobs/{job_id}"), &()).await?;
-        match job["state"].as_str() {
-            Some("running") => tokio::time::sleep(JOB_POLL_INTERVAL).await,
-            Some("succeeded") => return Ok(job["result"].take()),
-            _ => {
-                let mut error = job["error"].take();
-                let code = from_value(error["code"].take()).unwrap_or(ErrorCode::OutcomeUnknown);
-                let message = error["message"].as_str().unwrap_or("the job failed");
-                return Err(Error::new(code, message).with_details(error["details"].take()));
-            }
-        }
     }
 }
 

@@ -3,26 +3,23 @@
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::Read;
-use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Deserialize;
-use tokio::time::sleep;
 use zograph::load::{
     Input, LoadContent, LoadOptions, LoadProgress, LoadRequest, LoadResponse, PART_BYTES, PartId,
     Source, UploadId, UploadedInput, UploadedLoadRequest, UploadedPart, UploadedParts,
 };
+use zograph::maintenance::JobProgress;
 use zograph::{Error, ErrorCode};
-use zograph_commit::JobProgress;
-use zograph_server::ErrorResponse;
 use zograph_store::Runtime;
 
 use crate::client::{Client, append_query};
+use crate::commands::maintenance::wait_for_job;
 
 const UPLOAD_CONCURRENCY: usize = 8;
-const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// How often the load is started again after its server has stopped.
 const MAX_JOB_COUNT: usize = 5;
 
@@ -31,14 +28,6 @@ const MAX_JOB_COUNT: usize = 5;
 enum LoadReply {
     Committed(LoadResponse),
     Started { job_id: String },
-}
-
-/// The fields of a job's status that a load needs.
-#[derive(Deserialize)]
-struct JobReply {
-    state: String,
-    progress: Option<JobProgress>,
-    error: Option<serde_json::Value>,
 }
 
 pub(super) async fn load_through_server(
@@ -152,7 +141,7 @@ async fn run_job(
             Err(error) => return Err(error),
         };
         job_count += 1;
-        let failure = wait_for_job(client, &job_id, progress).await;
+        let failure = follow_job(client, &job_id, progress).await;
         match failure.map_err(|error| describe_unknown_outcome(request, &error))? {
             Some(error) if error.code != ErrorCode::Unavailable || job_count >= MAX_JOB_COUNT => {
                 return Err(error);
@@ -170,29 +159,14 @@ fn describe_unknown_outcome(request: &UploadedLoadRequest, cause: &Error) -> Err
 }
 
 /// Returns the job's error, if it failed.
-async fn wait_for_job(
+async fn follow_job(
     client: &Client,
     job_id: &str,
     progress: &LoadProgress,
 ) -> Result<Option<Error>, Error> {
-    loop {
-        let job: JobReply = client.get_json(&format!("/v1/jobs/{job_id}"), &()).await?;
-        match job.state.as_str() {
-            "running" => {}
-            "succeeded" => return Ok(None),
-            _ => {
-                let error = serde_json::from_value::<ErrorResponse>(
-                    serde_json::json!({"error": job.error}),
-                );
-                let unexplained =
-                    || Error::new(ErrorCode::Unavailable, format!("job {job_id} failed"));
-                return Ok(Some(error.map_or_else(|_| unexplained(), Error::from)));
-            }
-        }
-        if let Some(JobProgress { phase, completed, total }) = job.progress {
-            progress.start_phase(&phase, total);
-            progress.add_completed(completed);
-        }
-        sleep(POLL_INTERVAL).await;
-    }
+    let report_progress = |job: &JobProgress| {
+        progress.start_phase(&job.phase, job.total);
+        progress.add_completed(job.completed);
+    };
+    Ok(wait_for_job(client, job_id, report_progress).await?.error.map(Error::from))
 }

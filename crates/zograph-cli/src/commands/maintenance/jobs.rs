@@ -108,6 +108,7 @@ fn format_job_path(job_id: &str) -> Result<String, Error> {
     parse_job_branch(job_id).map(|_| format!("/v1/jobs/{job_id}"))
 }
 
+/// Returns the error of a job that has failed.
 pub(crate) fn require_success(job: JobInfo) -> Result<JobInfo, Error> {
     job.error.clone().map_or(Ok(job), |error| Err(error.into()))
 }

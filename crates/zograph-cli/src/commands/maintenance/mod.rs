@@ -14,6 +14,7 @@ use zograph::maintenance::{
 use zograph::{Error, ErrorCode};
 
 use self::jobs::WaitArgument;
+pub(super) use self::jobs::{require_success, wait_for_job};
 use super::{BranchArgument, Client, Output, Result, Subcommand};
 use crate::output::escape_controls;
 

@@ -1,0 +1,285 @@
+//! Processes on one store, each with a connection that a test can stop at any request.
+
+use std::collections::BTreeSet;
+use std::ops::{Deref, Range};
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use serde_json::{Value as Json, json};
+use tokio::sync::watch;
+use tokio::time::sleep;
+use zograph::maintenance::{CollectResponse, CompactResponse, VerifyResponse};
+use zograph::{Database, ErrorCode, NodeOptions, Result, Runtime, Store};
+use zograph_commit::Branch;
+use zograph_store::{
+    Backend, ETag, Host, ListPage, MemoryBackend, Object, SeededHost, StoreError, SwapOutcome,
+};
+
+use crate::harness::{Harness, assert_error, parse};
+
+pub(super) const DAY: Duration = Duration::from_secs(24 * 3600);
+/// Longer than the default retention.
+pub(super) const EIGHT_DAYS: Duration = Duration::from_secs(8 * 24 * 3600);
+
+const LATENCY: Duration = Duration::from_millis(20);
+
+/// One process's host and its connection to the store.
+struct Connection {
+    host: Arc<SeededHost>,
+    objects: Arc<MemoryBackend>,
+    clock_offset: Duration,
+    /// The requests that may still be sent. At 0, requests wait.
+    request_budget: watch::Sender<u64>,
+    /// Reads of keys that contain this text fail.
+    failing_key_part: Mutex<Option<String>>,
+}
+
+pub(super) struct Cluster {
+    host: Arc<SeededHost>,
+    pub(super) objects: Arc<MemoryBackend>,
+}
+
+#[derive(Clone)]
+pub(super) struct Process {
+    harness: Harness,
+    connection: Arc<Connection>,
+}
+
+impl Host for Connection {
+    fn spawn(&self, task: BoxFuture<'static, ()>) {
+        self.host.spawn(task);
+    }
+
+    fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>) {
+        self.host.spawn_blocking(work);
+    }
+
+    fn read_wall_clock_ms(&self) -> u64 {
+        self.host.read_wall_clock_ms() + self.clock_offset.as_millis() as u64
+    }
+
+    fn generate_u64(&self) -> u64 {
+        self.host.generate_u64()
+    }
+}
+
+impl Connection {
+    async fn admit_request(&self) {
+        sleep(LATENCY).await;
+        self.request_budget.subscribe().wait_for(|budget| *budget > 0).await.unwrap();
+        self.request_budget.send_modify(|budget| *budget -= 1);
+    }
+
+    async fn admit_read(&self, key: &str) -> Result<(), StoreError> {
+        self.admit_request().await;
+        match self.failing_key_part.lock().as_ref().is_some_and(|part| key.contains(part)) {
+            true => Err(StoreError::unavailable(format!("injected failure of {key}"))),
+            false => Ok(()),
+        }
+    }
+}
+
+#[async_trait]
+impl Backend for Connection {
+    async fn get(&self, key: &str) -> Result<Object, StoreError> {
+        self.admit_read(key).await?;
+        self.objects.get(key).await
+    }
+
+    async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Bytes, StoreError> {
+        self.admit_read(key).await?;
+        self.objects.get_range(key, range).await
+    }
+
+    async fn put(&self, key: &str, bytes: Bytes) -> Result<(), StoreError> {
+        self.admit_request().await;
+        self.objects.put(key, bytes).await
+    }
+
+    async fn put_if(&self, key: &str, bytes: Bytes, expected: Option<&ETag>) -> SwapOutcome {
+        self.admit_request().await;
+        self.objects.put_if(key, bytes, expected).await
+    }
+
+    async fn list_page(
+        &self,
+        prefix: &str,
+        start_after: Option<&str>,
+        limit: usize,
+    ) -> Result<ListPage, StoreError> {
+        self.admit_read(prefix).await?;
+        self.objects.list_page(prefix, start_after, limit).await
+    }
+
+    async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
+        self.admit_request().await;
+        self.objects.delete(keys).await
+    }
+
+    fn benefits_from_hedging(&self) -> bool {
+        false
+    }
+}
+
+impl Cluster {
+    /// Creates the tables of [`Harness`], and returns a process too.
+    pub(super) async fn create(seed: u64) -> (Self, Process) {
+        let host = Arc::new(SeededHost::new(seed));
+        let clock = host.clone();
+        // As on S3, modification times are whole seconds.
+        let objects =
+            Arc::new(MemoryBackend::new(move || clock.read_wall_clock_ms() / 1000 * 1000));
+        let cluster = Self { host, objects };
+        let (store, connection) = cluster.connect(Duration::ZERO);
+        (cluster, Process { harness: Harness::create_in(store).await, connection })
+    }
+
+    fn connect(&self, clock_offset: Duration) -> (Store, Arc<Connection>) {
+        let connection = Arc::new(Connection {
+            host: self.host.clone(),
+            objects: self.objects.clone(),
+            clock_offset,
+            request_budget: watch::Sender::new(u64::MAX),
+            failing_key_part: Mutex::default(),
+        });
+        (Store::new(connection.clone(), Runtime::new(connection.clone())), connection)
+    }
+
+    /// Starts a process with empty caches.
+    pub(super) fn start_process(&self) -> Process {
+        self.start_process_with_clock_offset(Duration::ZERO)
+    }
+
+    pub(super) fn start_process_with_clock_offset(&self, clock_offset: Duration) -> Process {
+        let (store, connection) = self.connect(clock_offset);
+        Process {
+            harness: Harness { database: Database::new(store, NodeOptions::default()) },
+            connection,
+        }
+    }
+
+    pub(super) fn draw_below(&self, bound: u64) -> u64 {
+        self.host.generate_u64() % bound
+    }
+
+    pub(super) fn list_keys(&self, part: &str) -> BTreeSet<String> {
+        self.objects.copy_objects().into_keys().filter(|key| key.contains(part)).collect()
+    }
+
+    /// Lets every committer become idle, and then moves all clocks forward at once.
+    pub(super) async fn advance_time(&self, duration: Duration) {
+        sleep(Duration::from_secs(45)).await;
+        tokio::time::advance(duration).await;
+    }
+
+    pub(super) async fn assert_undamaged(&self) {
+        assert_eq!(self.start_process().verify_all().await.problems, [""; 0]);
+    }
+
+    pub(super) async fn assert_expired(&self, branch: &str, version: u64) {
+        let request = json!({"branch": branch, "version": version, "requests": []});
+        assert_error(
+            self.start_process().read(request).await,
+            ErrorCode::VersionExpired,
+            "expired",
+        );
+    }
+
+    pub(super) async fn assert_stored_equals_reachable(&self) {
+        sleep(Duration::from_secs(10)).await;
+        let (process, mut reachable) = (self.start_process(), BTreeSet::new());
+        for name in process.database.node().list_branch_names(None, usize::MAX).await.unwrap() {
+            reachable
+                .extend(process.get_branch(name.as_str()).list_reachable_keys().await.unwrap());
+        }
+        let stored = self.list_keys("");
+        assert_eq!(&stored - &reachable, BTreeSet::new(), "objects are left over");
+        assert_eq!(&reachable - &stored, BTreeSet::new(), "objects are missing");
+        self.assert_undamaged().await;
+    }
+}
+
+impl Deref for Process {
+    type Target = Harness;
+
+    fn deref(&self) -> &Harness {
+        &self.harness
+    }
+}
+
+impl Process {
+    /// Runs `work` until the process has sent `request_count` more requests, and then stops its
+    /// connection. Returns false if `work` has ended before.
+    pub(super) async fn pause_during(&self, request_count: u64, work: impl Future) -> bool {
+        let budget = &self.connection.request_budget;
+        budget.send_replace(request_count);
+        let mut receiver = budget.subscribe();
+        tokio::select! {
+            biased;
+            _ = receiver.wait_for(|budget| *budget == 0) => true,
+            _ = work => {
+                self.resume();
+                false
+            }
+        }
+    }
+
+    pub(super) fn pause(&self) {
+        self.connection.request_budget.send_replace(0);
+    }
+
+    pub(super) fn resume(&self) {
+        self.connection.request_budget.send_replace(u64::MAX);
+    }
+
+    pub(super) fn fail_reads(&self, key_part: Option<&str>) {
+        *self.connection.failing_key_part.lock() = key_part.map(str::to_owned);
+    }
+
+    pub(super) fn get_branch(&self, name: &str) -> Branch {
+        self.database.node().get_branch(name).unwrap()
+    }
+
+    /// Commits `mutations` and writes them to a fragment.
+    pub(super) async fn commit_fragment(&self, branch: &str, mutations: Json) -> u64 {
+        let version = self.commit(branch, mutations).await;
+        self.get_branch(branch).checkpoint().await.unwrap();
+        version
+    }
+
+    pub(super) async fn compact(&self, request: Json) -> CompactResponse {
+        self.database.compact_tables(parse(request)).await.unwrap()
+    }
+
+    pub(super) async fn try_collect_all(&self) -> Result<CollectResponse> {
+        self.database.collect_garbage(parse(json!({"all_branches": true}))).await
+    }
+
+    pub(super) async fn collect_all(&self) -> CollectResponse {
+        self.try_collect_all().await.unwrap()
+    }
+
+    pub(super) async fn verify_all(&self) -> VerifyResponse {
+        self.database.verify(parse(json!({"all_branches": true}))).await.unwrap()
+    }
+
+    pub(super) async fn set_retention(&self, branch: &str, retention_s: u64) {
+        let request = parse(json!({"branch": branch, "retention_s": retention_s}));
+        self.database.set_retention(request).await.unwrap();
+    }
+
+    pub(super) async fn count_fragments(&self, branch: &str) -> u64 {
+        let tables = self.database.list_tables(parse(json!({"branch": branch}))).await.unwrap();
+        tables.tables.iter().find(|table| table.name == "File").unwrap().fragment_count
+    }
+
+    /// Counts the pins of every kind.
+    pub(super) async fn count_pins(&self, branch: &str) -> usize {
+        let (_, snapshot) = self.get_branch(branch).read_state().await.unwrap();
+        snapshot.list_pins("", None, 1000).await.unwrap().len()
+    }
+}

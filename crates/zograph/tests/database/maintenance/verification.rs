@@ -1,0 +1,90 @@
+//! Verification finds and names damage.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use serde_json::json;
+use zograph::{NodeOptions, Result};
+use zograph_commit::{Evaluator, Node, Transaction, Write};
+use zograph_graph::{Direction, Schema};
+use zograph_store::Backend;
+use zograph_table::KeyRange;
+
+use super::fixture::{Cluster, Process};
+use crate::harness::*;
+
+/// Breaks the graph as a faulty release would, with valid checksums.
+struct BreakingEvaluator;
+
+#[async_trait]
+impl Evaluator for BreakingEvaluator {
+    async fn evaluate(&self, payload: &Bytes, transaction: &mut Transaction) -> Result<Bytes> {
+        let schema = Schema::read(transaction).await?;
+        let (files, imports) = (schema.get_table("File")?, schema.get_table("Imports")?);
+        let (tree, index) = match &payload[..] {
+            b"from" => (files.get_primary_tree(), 0),
+            b"to" => (files.get_primary_tree(), 1),
+            b"outgoing" => (imports.get_tree(Direction::Outgoing), 0),
+            b"incoming" => (imports.get_tree(Direction::Incoming), 0),
+            _ => (imports.indexes[0].tree, 0),
+        };
+        let (key, _) = transaction.scan(tree, KeyRange::all(), 2).await?.swap_remove(index);
+        transaction.delete(tree, key);
+        Ok(Bytes::new())
+    }
+}
+
+async fn create_graph() -> (Cluster, Process) {
+    let (cluster, writer) = Cluster::create(1).await;
+    writer.commit_fragment("main", json!([upsert_file("a", 1), upsert_file("b", 2)])).await;
+    writer.create_index("main", "Imports", "size").await.unwrap();
+    let edge = upsert("Imports", json!({"from": "a", "to": "b", "size": 1}));
+    writer.commit_fragment("main", json!([edge])).await;
+    (cluster, writer)
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_damaged_or_missing_object_is_named() {
+    let (cluster, writer) = create_graph().await;
+    writer.fork("fork", "main").await;
+    writer.compact(json!({})).await;
+    cluster.assert_stored_equals_reachable().await;
+    let response = writer.verify_all().await;
+    assert_eq!((response.branch_count, response.commit_count, response.row_count), (2, 6, 6));
+    for (key, object) in cluster.objects.copy_objects() {
+        let mut bytes = object.bytes.to_vec();
+        bytes[object.bytes.len() / 2] ^= 1;
+        cluster.objects.put(&key, bytes.into()).await.unwrap();
+        let mut findings = vec![cluster.start_process().verify_all().await.problems];
+        // Nothing but a listing refers to the head of a branch.
+        if !key.starts_with("heads/") {
+            cluster.objects.delete(std::slice::from_ref(&key)).await.unwrap();
+            findings.push(cluster.start_process().verify_all().await.problems);
+        }
+        for problems in findings {
+            assert!(problems.iter().any(|problem| problem.contains(&key)), "{key}: {problems:?}");
+        }
+        cluster.objects.put(&key, object.bytes).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn broken_directions_endpoints_and_indexes_are_named() {
+    for (payload, expected) in [
+        ("from", "has no `from` node"),
+        ("to", "has no `to` node"),
+        ("outgoing", "the incoming direction of table \"Imports\" has 1 entries"),
+        ("incoming", "is missing from, or differs in, the incoming direction"),
+        ("index", "is missing from, or differs in, index \"size\""),
+    ] {
+        let (cluster, writer) = create_graph().await;
+        writer.database.close().await;
+        let store = writer.database.store().clone();
+        let node = Node::new(store, Arc::new(BreakingEvaluator), NodeOptions::default());
+        let write = Write { write_id: "w".to_owned(), payload: payload.into(), ..Write::default() };
+        node.get_branch("main").unwrap().write(write).await.unwrap();
+        let problems = cluster.start_process().verify_all().await.problems;
+        assert!(problems.len() == 1 && problems[0].contains(expected), "{payload}: {problems:?}");
+    }
+}

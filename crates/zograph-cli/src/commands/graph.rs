@@ -61,6 +61,9 @@ pub(super) enum Command {
         /// Read the version with this tag
         #[arg(long, conflicts_with = "version")]
         tag: Option<String>,
+        /// Read the version that was the latest at this time, such as 2027-01-07T09:30:00Z
+        #[arg(long, conflicts_with_all = ["version", "tag"])]
+        time: Option<String>,
     },
     /// List a branch's commits, newest first
     Log {
@@ -105,12 +108,13 @@ pub(super) async fn run_command(command: Command, client: &Client, output: Outpu
                 WriteStatus::NotCommitted => "not committed".to_owned(),
             })
         }
-        Command::Read { file, branch, version, tag } => {
+        Command::Read { file, branch, version, tag, time } => {
             let mut request =
                 read_request(&file, |requests| ReadRequest { requests, ..Default::default() })?;
             request.branch = choose_branch(request.branch, branch)?;
             request.version = version.or(request.version);
             request.tag = tag.or(request.tag);
+            request.time = time.or(request.time);
             let response: ReadResponse = client.post_json("/v1/read", &request).await?;
             output.print_value(&response, |response| {
                 response.results.iter().map(format_rows).collect::<Vec<_>>().join("\n\n")

@@ -4,10 +4,10 @@ use std::io::{self, Write};
 use std::sync::Arc;
 
 use serde::Serialize;
-use zograph_commit::{Error, ErrorCode, Result};
+use zograph_commit::{Branch, Error, ErrorCode, Result, Snapshot};
 use zograph_formats::{TableWriter, WriteOptions, create_table_writer};
 use zograph_graph::{Direction, Row, Schema, TableSchema};
-use zograph_table::{Entry, KeyRange, ScanOptions, Scanner};
+use zograph_table::{Entry, KeyRange, ScanOptions, Scanner, TreeId};
 
 use crate::Database;
 
@@ -103,6 +103,49 @@ async fn read_page(scanner: &mut Scanner) -> Result<Vec<Entry>> {
     Ok(page)
 }
 
+/// A scan of one version that continues in newer files if the collector deletes the ones it reads.
+struct TableScan {
+    branch: Branch,
+    version: u64,
+    tree: TreeId,
+    remaining: KeyRange,
+    scanner: Option<Scanner>,
+}
+
+impl TableScan {
+    async fn read_next_page(&mut self) -> Result<Vec<Entry>> {
+        let result = match &mut self.scanner {
+            Some(scanner) => Some(read_page(scanner).await),
+            None => None,
+        };
+        let page = match result {
+            Some(Err(Error { code: ErrorCode::Damaged, .. })) | None => self.open_scanner().await?,
+            Some(result) => result?,
+        };
+        if let Some(last) = page.last() {
+            self.remaining = KeyRange::all().after(&last.key);
+        }
+        Ok(page)
+    }
+
+    /// Returns the first page of the new scanner.
+    async fn open_scanner(&mut self) -> Result<Vec<Entry>> {
+        let (tree, remaining) = (self.tree, &self.remaining);
+        let open = |snapshot: Snapshot| async move {
+            let options = ScanOptions {
+                bypass_cache: true,
+                limit_hint: Some(usize::MAX),
+                ..ScanOptions::default()
+            };
+            let mut scanner = snapshot.scan(tree, remaining.clone(), options);
+            Ok((read_page(&mut scanner).await?, scanner))
+        };
+        let (page, scanner) = self.branch.read(Some(self.version), open).await?;
+        self.scanner = Some(scanner);
+        Ok(page)
+    }
+}
+
 impl Database {
     /// Writes a table to `output`, in primary key order and in bounded memory.
     pub async fn export_table(
@@ -110,22 +153,20 @@ impl Database {
         request: ExportRequest,
         output: impl Write + Send + 'static,
     ) -> Result<ExportSummary> {
-        let snapshot =
-            self.get_branch(&request.branch)?.get_snapshot(Some(request.version)).await?;
-        let table = Schema::read_snapshot(&snapshot).await?.get_table(&request.table)?.clone();
-        let options = ScanOptions {
-            bypass_cache: true,
-            limit_hint: Some(usize::MAX),
-            ..ScanOptions::default()
-        };
-        let mut scanner = snapshot.scan(table.get_primary_tree(), KeyRange::all(), options);
+        let (branch, version) = (self.get_branch(&request.branch)?, request.version);
+        let read_schema = |snapshot| async move { Schema::read_snapshot(&snapshot).await };
+        let schema = branch.read(Some(version), read_schema).await?;
+        let table = schema.get_table(&request.table)?.clone();
+        let tree = table.get_primary_tree();
+        let mut scan =
+            TableScan { branch, version, tree, remaining: KeyRange::all(), scanner: None };
         let mut exporter = TableExporter::create(table, request.options, output)?;
         let runtime = self.store().runtime();
-        let mut page = read_page(&mut scanner).await?;
+        let mut page = scan.read_next_page().await?;
         while !page.is_empty() {
             let write_page =
                 runtime.run_blocking(move || exporter.write_entries(&page).map(|()| exporter));
-            (exporter, page) = futures::try_join!(write_page, read_page(&mut scanner))?;
+            (exporter, page) = futures::try_join!(write_page, scan.read_next_page())?;
         }
         runtime.run_blocking(move || exporter.finish()).await
     }

@@ -92,6 +92,35 @@ async fn load_paused_across_compactions_and_collections_commits_whole_or_is_refu
     assert!(outcome_counts.iter().all(|count| *count > 0), "{outcome_counts:?}");
 }
 
+/// A restore has no job, so only the bounds keep it from publishing collected files.
+#[tokio::test(start_paused = true)]
+async fn restore_paused_at_any_request_is_whole_or_refused() {
+    let mut outcome_counts = [0; 2];
+    for request_count in 1.. {
+        let (cluster, writer) = Cluster::create(request_count).await;
+        writer.set_retention("main", 0).await;
+        writer.commit_fragment("main", upsert_files("f", 20, 1)).await;
+        let version = writer.commit("main", upsert_files("g", 20, 1)).await;
+        writer.commit("main", upsert_files("f", 20, 2)).await;
+        cluster.advance_time(Duration::ZERO).await;
+        let restorer = cluster.start_process();
+        let mut restore =
+            Box::pin(restorer.database.restore_version(parse(json!({"version": version}))));
+        if !restorer.pause_during(request_count, &mut restore).await {
+            break;
+        }
+        writer.compact(json!({})).await;
+        writer.collect_all().await;
+        restorer.resume();
+        let is_restored = restore.await.is_ok();
+        cluster.assert_undamaged().await;
+        let size = &cluster.start_process().get_file("main", "f000000").await["size"];
+        assert_eq!(size, if is_restored { 1 } else { 2 }, "{request_count}");
+        outcome_counts[usize::from(is_restored)] += 1;
+    }
+    assert!(outcome_counts.iter().all(|count| *count > 0), "{outcome_counts:?}");
+}
+
 /// Covers the intents, the checkpoint and the background merge of a stalled committer.
 #[tokio::test(start_paused = true)]
 async fn committer_paused_at_any_request_publishes_no_collected_object() {

@@ -5,6 +5,7 @@ use std::time::Duration;
 use serde_json::json;
 use tokio::time::sleep;
 use zograph::ErrorCode;
+use zograph::load::{ExportRequest, Format, WriteOptions};
 
 use super::fixture::{Cluster, DAY, EIGHT_DAYS};
 use crate::harness::*;
@@ -130,9 +131,42 @@ async fn time_resolves_to_the_last_version_committed_by_then() {
     let resolve = async |time: &str| writer.database.resolve_time("main", time).await;
     for commit in writer.database.get_log(Default::default()).await.unwrap().commits {
         assert_eq!(resolve(&commit.time).await.unwrap(), commit.version);
+        let response = writer.read(json!({"time": commit.time, "requests": []})).await.unwrap();
+        assert_eq!(response["version"], commit.version);
         let before = commit.time.parse::<jiff::Timestamp>().unwrap() - Duration::from_millis(1);
         assert_eq!(resolve(&before.to_string()).await.unwrap_or(0), commit.version - 1);
     }
     assert_error(resolve("1960-01-01T00:00:00Z").await, ErrorCode::NotFound, "no version");
     assert_error(resolve("yesterday").await, ErrorCode::InvalidRequest, "`time`");
+}
+
+#[tokio::test(start_paused = true)]
+async fn export_paused_at_any_request_continues_in_the_compacted_files() {
+    for request_count in 1.. {
+        let (cluster, writer) = Cluster::create(1).await;
+        writer.set_retention("main", 0).await;
+        // Long keys that do not compress, so that the scan needs several requests and pages.
+        let draw_path =
+            || (0..40).map(|_| format!("{:x}", cluster.draw_below(u64::MAX))).collect::<String>();
+        let mut version = 0;
+        for _ in 0..2 {
+            let rows = (0..9000).map(|_| upsert_file(&draw_path(), 1)).collect();
+            version = writer.commit_fragment("main", rows).await;
+        }
+        let request = ExportRequest {
+            branch: "main".to_owned(),
+            version,
+            table: "File".to_owned(),
+            options: WriteOptions { format: Format::Csv, escape_formulas: false },
+        };
+        let exporter = cluster.start_process();
+        let mut export = Box::pin(exporter.database.export_table(request, std::io::sink()));
+        if !exporter.pause_during(request_count, &mut export).await {
+            break;
+        }
+        writer.compact(json!({})).await;
+        assert!(writer.collect_all().await.deleted_file_count > 0);
+        exporter.resume();
+        assert_eq!(export.await.unwrap().row_count, 18_000, "{request_count}");
+    }
 }

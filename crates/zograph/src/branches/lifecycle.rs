@@ -135,9 +135,10 @@ impl Database {
         let prepare_fork = |snapshot| {
             let namer = namer.clone();
             async move {
-                let flush = async { Fork::prepare(source, snapshot, &namer.await?).await };
-                // The write takes the role itself if this fails.
-                futures::join!(flush, handle.claim_role()).0
+                // The head comes first: the collector finds a file through its owner's head.
+                let namer = namer.await?;
+                handle.claim_role().await?;
+                Fork::prepare(source, snapshot, &namer).await
             }
         };
         let pin_source = async {

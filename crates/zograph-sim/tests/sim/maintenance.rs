@@ -4,10 +4,13 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 use zograph::branches::OnConflict;
+use zograph::load::LoadMode;
 use zograph::maintenance::{CollectRequest, CompactRequest};
 use zograph::{Database, ErrorCode, MAIN_BRANCH, Result};
 use zograph_commit::Counter;
-use zograph_sim::environment::{Server, StoreFault, StoreOperation};
+use zograph_sim::environment::{
+    ProcessId, Server, Simulator, StoreFault, StoreOperation, StoreRequest,
+};
 use zograph_sim::workload::{BRANCHES, Change, Response, Session, Step, WorkloadOptions};
 
 use crate::scenario::*;
@@ -25,25 +28,51 @@ async fn replace_files(session: &Session, server: &Server) {
         .unwrap();
     let work = server.call(|database| async move {
         compact_main(database.clone()).await?;
-        database.collect_garbage(CollectRequest::default()).await
+        database
+            .collect_garbage(CollectRequest { all_branches: true, ..CollectRequest::default() })
+            .await
     });
     work.await.unwrap().unwrap();
 }
 
-/// Crashes `server` when it sends its write number `write_index` to the store.
-fn crash_at_write(session: &Session, server: &Server, mut write_index: u32) {
-    let (simulator, process) = (session.cluster.simulator.clone(), server.process);
+/// Calls `action` once, when `server` sends the request number `index` that `filter` accepts.
+fn act_at_request(
+    session: &Session,
+    server: &Server,
+    filter: fn(&StoreRequest<'_>) -> bool,
+    index: usize,
+    action: fn(&Simulator, ProcessId),
+) {
+    let (simulator, process, mut request_count) =
+        (session.cluster.simulator.clone(), server.process, 0);
     session.cluster.store.set_interceptor(move |request| {
-        if request.process == process
-            && matches!(request.operation, StoreOperation::Put | StoreOperation::Swap)
-        {
-            if write_index == 0 {
-                simulator.crash_process(process);
+        if request.process == process && filter(request) {
+            if request_count == index {
+                action(&simulator, process);
             }
-            write_index = write_index.saturating_sub(1);
+            request_count += 1;
         }
         None
     });
+}
+
+fn is_write(request: &StoreRequest<'_>) -> bool {
+    matches!(request.operation, StoreOperation::Put | StoreOperation::Swap)
+}
+
+fn pause_process(simulator: &Simulator, process: ProcessId) {
+    simulator.set_paused(process, true);
+}
+
+/// Waits until the jobs of the paused `server` have timed out, replaces the files, and resumes it.
+async fn collect_and_resume(session: &Session, server: &Server) {
+    sleep(Duration::from_secs(15)).await;
+    replace_files(session, &session.cluster.get_server(0)).await;
+    session.cluster.simulator.set_paused(server.process, false);
+}
+
+fn create_expiring_workload() -> WorkloadOptions {
+    WorkloadOptions { retention_s: Some(0), ..WorkloadOptions::default() }
 }
 
 #[test]
@@ -54,7 +83,7 @@ fn a_compactor_that_crashes_at_any_step_blocks_no_write() {
             // The compactor becomes the committer, and the server's view stays as it is.
             sleep(Duration::from_secs(20)).await;
             let compactor = session.cluster.start_batch_process();
-            crash_at_write(&session, &compactor, write_index);
+            act_at_request(&session, &compactor, is_write, write_index, Simulator::crash_process);
             if let Ok(outcome) = compactor.call(compact_main).await {
                 assert!(write_index > 10);
                 return outcome.unwrap();
@@ -108,28 +137,46 @@ fn a_failed_merge_blocks_no_write() {
 
 #[test]
 fn a_reader_that_is_paused_across_a_collection_resolves_its_version_again() {
-    let workload = WorkloadOptions { retention_s: Some(0), ..WorkloadOptions::default() };
-    run_workload_scenario(4, create_options(1), workload, |session| async move {
-        let (server, reader) =
-            (session.cluster.get_server(0), session.cluster.start_batch_process());
-        replace_files(&session, &server).await;
-        let (simulator, process, mut has_paused) =
-            (session.cluster.simulator.clone(), reader.process, false);
-        session.cluster.store.set_interceptor(move |request| {
-            if request.process == process
-                && request.key.starts_with("data/")
-                && !std::mem::replace(&mut has_paused, true)
-            {
-                simulator.set_paused(process, true);
-            }
-            None
-        });
-        let (outcome, ()) = futures::join!(session.read(&reader, MAIN_BRANCH, None, None), async {
-            sleep(Duration::from_secs(1)).await;
-            replace_files(&session, &server).await;
-            session.cluster.simulator.set_paused(process, false);
-        });
+    run_workload_scenario(4, create_options(1), create_expiring_workload(), |session| async move {
+        let reader = session.cluster.start_batch_process();
+        replace_files(&session, &session.cluster.get_server(0)).await;
+        act_at_request(
+            &session,
+            &reader,
+            |request| request.key.starts_with("data/"),
+            0,
+            pause_process,
+        );
+        let read = session.read(&reader, MAIN_BRANCH, None, None);
+        let (outcome, ()) = futures::join!(read, collect_and_resume(&session, &reader));
         assert!(matches!(outcome, Some(Ok(Response::Rows { .. }))), "{outcome:?}");
         assert!(session.cluster.sum_counter(Counter::MissingFileRetries) > 0);
     });
+}
+
+#[test]
+fn a_writer_that_is_paused_across_a_collection_commits_whole_or_is_refused() {
+    let [main, fork, _] = BRANCHES;
+    let writes = [
+        (main, Change::Load { mode: LoadMode::Upsert, ids: [5, 6], link: (5, 6), label: 1 }),
+        (main, Change::Restore { version: 4 }),
+        (fork, Change::Fork { source: main, version: 4 }),
+    ];
+    for (write, write_index) in
+        writes.iter().flat_map(|write| (0..12).map(move |index| (write, index)))
+    {
+        let write = write.clone();
+        run_workload_scenario(1, create_options(1), create_expiring_workload(), move |session| {
+            let (branch, change) = write.clone();
+            async move {
+                let server = session.cluster.get_server(0);
+                replace_files(&session, &server).await;
+                commit_increment(&session, &server, "unflushed").await.unwrap().unwrap();
+                let writer = session.cluster.start_batch_process();
+                act_at_request(&session, &writer, is_write, write_index, pause_process);
+                let write = session.write(&writer, branch, "paused", &change, None);
+                assert!(futures::join!(write, collect_and_resume(&session, &writer)).0.is_some());
+            }
+        });
+    }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use zograph::{ErrorCode, MAIN_BRANCH, Result};
-use zograph_sim::check::check_session;
+use zograph_sim::check::{check_session, check_storage};
 use zograph_sim::environment::{Cluster, ClusterOptions, ProcessId, Server, simulate};
 use zograph_sim::workload::{Change, Response, Session, Step, WorkloadOptions};
 
@@ -37,6 +37,7 @@ pub(crate) fn run_workload_scenario<F>(
             session.cluster.store.clear_interceptor();
             session.cluster.store.release_requests();
             sleep(Duration::from_secs(30)).await;
+            check_storage(&session).await;
             check_session(&session, 8).await;
         });
         assert_eq!(report.violations, [""; 0], "seed {seed}");

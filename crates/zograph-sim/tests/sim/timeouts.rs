@@ -6,7 +6,7 @@ use std::time::Duration;
 use tokio::time::sleep;
 use zograph::{ErrorCode, MAIN_BRANCH, WriteStatus};
 use zograph_commit::Counter;
-use zograph_sim::environment::{ClusterOptions, StoreFault, StoreOperation};
+use zograph_sim::environment::{ClusterOptions, NetworkFaults, StoreFault, StoreOperation};
 use zograph_sim::workload::{Response, Session, Step};
 
 use crate::scenario::*;
@@ -131,5 +131,33 @@ fn every_write_is_answered_in_time_by_a_slow_or_dead_store() {
                 );
             },
         );
+    }
+}
+
+#[test]
+fn a_late_copy_of_a_refused_write_never_commits() {
+    // With the longer delay, the copies reach a later epoch of the same process.
+    for delay in [Duration::ZERO, Duration::from_secs(5)] {
+        run_scenario(2, create_options(2), move |session| async move {
+            let committer = find_committer(&session).await;
+            session
+                .cluster
+                .network
+                .set_faults(NetworkFaults { duplication: 1.0, ..NetworkFaults::default() });
+            let sender = session.cluster.get_server(1 - committer);
+            let change = create_commit([Step::SetLabel { id: 2, label: 1 }]);
+            for index in 0..30 {
+                let outcome = session
+                    .write(&sender, MAIN_BRANCH, &format!("refused-{index}"), &change, None)
+                    .await;
+                assert_eq!(get_error_code(outcome), Some(ErrorCode::Conflict));
+            }
+            sleep(delay).await;
+            let insert = create_commit([Step::InsertAccount { id: 2, label: 0 }]);
+            let server = session.cluster.get_server(committer);
+            session.write(&server, MAIN_BRANCH, "insert", &insert, None).await.unwrap().unwrap();
+            // Keeps the epoch open until every copy has arrived.
+            offer_load(&session, &[committer], Duration::from_secs(1), 30).await;
+        });
     }
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
+use zograph::ErrorCode;
 use zograph_commit::Counter;
 
 use crate::check::{check_collection, check_session, check_storage};
@@ -151,9 +152,16 @@ async fn require_job_resolution(session: &Session) {
         if let Request::Write { write_id, change: Change::Load { .. } | Change::Merge { .. } } =
             &call.request
         {
-            let outcome = session
-                .get_status(&session.cluster.choose_server(), call.branch, write_id, false)
-                .await;
+            let server = session.cluster.choose_server();
+            let outcome = loop {
+                match session.get_status(&server, call.branch, write_id, false).await {
+                    // The committer's own merges can fill a tiny queue.
+                    Some(Err(error)) if error.code == ErrorCode::Throttled => {
+                        sleep(Duration::from_secs(1)).await
+                    }
+                    outcome => break outcome,
+                }
+            };
             if !matches!(outcome, Some(Ok(_))) {
                 session
                     .cluster

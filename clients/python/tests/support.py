@@ -1,6 +1,7 @@
 """Clusters, a scripted server, and a blocking view of the asyncio client."""
 
 import asyncio
+import contextlib
 import http.server
 import inspect
 import json
@@ -36,6 +37,17 @@ class Cluster:
     def __exit__(self, *exception):
         self._process.terminate()
         self._process.communicate()
+
+
+@contextlib.contextmanager
+def run_server(*arguments):
+    """Runs `zograph serve` on the working directory's store, and yields its URL."""
+    command = [EXECUTABLE, "serve", "--listen", "127.0.0.1:0", *arguments]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as server:
+        try:
+            yield server.stdout.readline().split()[-1]
+        finally:
+            server.terminate()
 
 
 def create_tables(client):

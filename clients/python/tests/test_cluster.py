@@ -5,6 +5,8 @@ import io
 import math
 import os
 import signal
+import ssl
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -14,8 +16,9 @@ import pyarrow as pa
 import pytest
 import urllib3
 
+import scip_index
 import zograph
-from support import Cluster, create_tables, upsert_file
+from support import Cluster, create_tables, run_server, upsert_file
 from zograph import Column, mutations
 
 INCREMENT = mutations.update_row("File", {"path": "a"}, increment={"size": 1})
@@ -258,14 +261,45 @@ def test_the_client_names_every_path_of_the_api(cluster):
     assert [path for path in paths if f'"{path}' not in source] == []
 
 
-def test_tokens(cluster, create_client):
-    client = create_client(cluster.server_urls[0])
-    secret = client.create_token("agent", read=["main"], write="agent/*")
-    [token] = client.list_tokens()
-    assert (token.name, token.grants.write) == ("agent", ["agent/*"])
-    client.revoke_token("agent")
-    assert secret and client.list_tokens() == []
-    assert "zograph_" in client.get_metrics() and client.get_release()
+def test_tokens_over_tls(create_client, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    command = "openssl req -x509 -newkey rsa:2048 -nodes -keyout key.pem -out certificate.pem"
+    command += " -subj /CN=test -addext subjectAltName=IP:127.0.0.1"
+    subprocess.run(command.split(), check=True, capture_output=True)
+    with run_server() as url:
+        admin_token = create_client(url).create_token("admin", admin="*")
+    options = {"tls_context": ssl.create_default_context(cafile="certificate.pem")}
+    tls_arguments = ["--tls-certificate", "certificate.pem", "--tls-key", "key.pem"]
+    with run_server("--require-tokens", *tls_arguments) as url:
+        with pytest.raises(zograph.UnavailableError, match="CERTIFICATE_VERIFY_FAILED"):
+            create_client(url, token=admin_token, retry_timeout_s=0).commit([])
+        with pytest.raises(zograph.UnauthenticatedError):
+            create_client(url, **options).commit([])
+        admin = create_client(url, token=admin_token, **options)
+        agent_token = admin.create_token("agent", read=["main"], write="agent/*")
+        assert admin.list_tokens()[1].grants.write == ["agent/*"]
+        agent = create_client(url, token=agent_token, **options)
+        agent.create_branch("agent/a")
+        assert next(agent.iterate_log(branch="agent/a")).author == "agent"
+        with pytest.raises(zograph.ForbiddenError):
+            agent.commit([])
+        admin.revoke_token("agent")
+        assert [token.name for token in admin.list_tokens()] == ["admin"]
+        assert "zograph_" in admin.get_metrics() and admin.get_release()
+
+
+def test_import_of_a_code_index(client, tmp_path):
+    scip_index.write_indexes(tmp_path)
+    client.load_scip(tmp_path / "django-5.2.scip", repository="django", table_prefix="Code")
+    assert client.get_row("CodeFile", {"path": "django/django/utils/html.py"}) is not None
+
+
+def test_with_branch_leaves_the_original_client_unchanged(cluster):
+    with zograph.Client(cluster.proxy_url) as client:
+        client.create_branch("other")
+        client.with_branch("other").commit([upsert_file("a", 1)])
+        assert get_size(client, "a", branch="other") == 1
+        assert client.get_row("File", {"path": "a"}) is None
 
 
 def test_both_clients_have_the_same_methods():

@@ -14,7 +14,7 @@ from pathlib import Path
 import pytest
 
 import scip_index
-from support import EXECUTABLE, REPOSITORY
+from support import EXECUTABLE, REPOSITORY, run_server
 
 INDEX_DIRECTORY = os.environ.get("ZOGRAPH_TUTORIAL_INDEXES")
 
@@ -23,13 +23,6 @@ def split_words(output):
     # How many commits share an intent or a fragment depends on timing.
     output = re.sub(r"\d+ (intents|fragments)", r"N \1", output)
     return (output if INDEX_DIRECTORY else re.sub(r"\b\d+\b", "N", output)).split()
-
-
-def start_server(stack):
-    command = [EXECUTABLE, "serve", "--listen", "127.0.0.1:0"]
-    server = stack.enter_context(subprocess.Popen(command, stdout=subprocess.PIPE, text=True))
-    stack.callback(server.terminate)
-    return server.stdout.readline().split()[-1]
 
 
 @pytest.mark.parametrize("name", ["tutorial.md", "python.md"])
@@ -47,7 +40,7 @@ def test_examples_give_what_the_manual_shows(name, tmp_path, monkeypatch):
         for language, block in blocks:
             if language == "python":
                 if not namespace:
-                    monkeypatch.setenv("ZOGRAPH_SERVER", start_server(stack))
+                    monkeypatch.setenv("ZOGRAPH_SERVER", stack.enter_context(run_server()))
                 exec(block, namespace)
                 continue
             for example in re.split(r"^\$ ", block, flags=re.MULTILINE)[1:]:

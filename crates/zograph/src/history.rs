@@ -5,6 +5,7 @@ use zograph_commit::{
     Error, ErrorCode, LogEntry, Result, Transaction,
     format::{decode_row, encode_row},
 };
+use zograph_store::deserialize_counter;
 
 use crate::{
     CommitInfo, CommitKind, Database, LogRequest, LogResponse,
@@ -16,6 +17,7 @@ use crate::{
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Revision {
     pub(crate) branch: String,
+    #[serde(deserialize_with = "deserialize_counter")]
     pub(crate) version: u64,
 }
 

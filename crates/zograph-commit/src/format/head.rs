@@ -102,7 +102,11 @@ impl fmt::Display for Epoch {
 impl StoredHead {
     /// Decodes the object at `key`.
     pub fn decode(key: &str, bytes: Bytes, etag: ETag) -> Result<Self, StoreError> {
-        Ok(Self { head: decode_object(key, &bytes)?, etag, bytes })
+        let head: Head = decode_object(key, &bytes)?;
+        if !head.is_consistent() {
+            return Err(StoreError::damaged(key, "its positions contradict each other"));
+        }
+        Ok(Self { head, etag, bytes })
     }
 }
 
@@ -123,6 +127,23 @@ impl Default for Head {
 }
 
 impl Head {
+    /// Readers and committers rely on these relations to make progress.
+    fn is_consistent(&self) -> bool {
+        let LogState { position, version, ref control, .. } = self.state;
+        let last_position = (self.intents.list_references()).try_fold(
+            self.intents.get_previous_position(),
+            |previous_position, intent| {
+                (previous_position < intent.last_position).then_some(intent.last_position)
+            },
+        );
+        let checkpoint_version = control.checkpoint.map_or(0, |checkpoint| checkpoint.version);
+        last_position == Some(position)
+            && self.epoch.sequence <= self.sequence
+            && (checkpoint_version..=position).contains(&version)
+            && (control.get_checkpoint_position()..=position).contains(&control.sealed_position)
+            && control.requested_position.max(control.revision) <= position
+    }
+
     /// Whether the committer of `epoch` still holds the role.
     pub(crate) fn is_held_by(&self, epoch: Epoch) -> bool {
         self.epoch == epoch && matches!(self.role, Role::Held { .. })

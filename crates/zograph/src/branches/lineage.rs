@@ -10,6 +10,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zograph_commit::{Result, Snapshot, Transaction, format::encode_row};
 use zograph_graph::TableId;
+use zograph_store::deserialize_counter;
 use zograph_table::{KeyRange, ScanOptions, TreeId};
 
 use super::decode_stored;
@@ -34,6 +35,7 @@ pub(super) struct Lineage {
     /// The version that created this incarnation.
     pub(super) created_version: u64,
     /// The number of ancestor commits in other incarnations.
+    #[serde(deserialize_with = "deserialize_counter")]
     pub(super) foreign_commit_count: u64,
     /// `None` for a `main` that was never restored.
     pub(super) origin: Option<Origin>,
@@ -46,6 +48,7 @@ pub(super) struct Lineage {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Origin {
     pub(super) revision: Revision,
+    #[serde(deserialize_with = "deserialize_counter")]
     pub(super) adopted_version: u64,
     pub(super) tables: Vec<TableId>,
 }
@@ -86,7 +89,7 @@ pub(super) struct Incarnation {
 impl Incarnation {
     /// Counts this incarnation's commits up to `version`.
     fn count_commits(&self, version: u64) -> u64 {
-        version.saturating_add(1).saturating_sub(self.created_version)
+        (version + 1).saturating_sub(self.created_version)
     }
 
     fn encode_key(&self) -> Bytes {
@@ -104,8 +107,10 @@ impl Incarnation {
 /// One version of an incarnation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct Ancestor {
+    #[serde(deserialize_with = "deserialize_counter")]
     pub(super) version: u64,
     /// The number of that version's ancestors, itself included.
+    #[serde(deserialize_with = "deserialize_counter")]
     pub(super) commit_count: u64,
 }
 
@@ -138,7 +143,7 @@ impl AncestorUpdate {
         let count_commits = |ancestor: Ancestor| self.incarnation.count_commits(ancestor.version);
         let added_count =
             count_commits(self.ancestor).saturating_sub(self.expected.map_or(0, count_commits));
-        lineage.foreign_commit_count = lineage.foreign_commit_count.saturating_add(added_count);
+        lineage.foreign_commit_count += added_count;
         transaction.put(LINEAGE_TREE, self.incarnation.encode_key(), encode_row(&self.ancestor));
     }
 }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde_json::json;
 use xxhash_rust::xxh3::xxh3_128;
 use zograph::{Database, NodeOptions, PayloadEvaluator};
-use zograph_commit::format::{Intent, is_system_tree};
+use zograph_commit::format::{Head, Intent, is_system_tree};
 use zograph_commit::{CATALOG_TREE, Evaluator, Result, Transaction, Write};
 use zograph_store::{decode_object, encode_object};
 use zograph_table::{KeyRange, ScanOptions};
@@ -76,6 +76,19 @@ fn a_damaged_object_gives_an_error_or_the_right_answer() {
 #[test]
 fn a_malformed_head_causes_no_panic() {
     fuzz_objects(100, |key| key.starts_with("heads/"), false, Fuzzer::mutate_envelope);
+}
+
+#[test]
+fn a_head_behind_its_own_checkpoint_is_reported_as_damaged() {
+    let mut objects = get_corpus().0.clone();
+    let mut head: Head = decode_object("head", &objects["heads/deleted"]).unwrap();
+    head.state.position = 1;
+    objects.insert("heads/deleted".into(), encode_object(&head));
+    let error = run_paused(async {
+        let database = Database::new(create_store(&objects).await, NodeOptions::default());
+        Call::new("create_branch", json!({"branch": "deleted"})).send(&database).await.unwrap_err()
+    });
+    assert!(error.message.contains("heads/deleted is damaged"), "{error}");
 }
 
 #[test]

@@ -101,7 +101,7 @@ fn start_watchdog() -> Sender<u64> {
                 Err(RecvTimeoutError::Disconnected) => return,
                 Err(RecvTimeoutError::Timeout) => {
                     // `eprintln` would be captured, and lost at the exit.
-                    writeln!(std::io::stderr(), "{test_name}: seed {seed} does not end").unwrap();
+                    writeln!(std::io::stderr(), "{test_name}: seed {seed} does not end").ok();
                     std::process::exit(1);
                 }
             }

@@ -12,7 +12,7 @@ use super::literal::convert_literal;
 use super::{Binder, Variable, check_type, reject_unsupported};
 use crate::error::{Reason, Result};
 use crate::limits::MAX_EXPRESSION_DEPTH;
-use crate::plan::{Expression, Kind, Operation, Slot};
+use crate::plan::{Expression, Kind, Operation};
 use crate::types::{Kinds, Type};
 use crate::value::Value;
 
@@ -139,12 +139,7 @@ impl Binder<'_> {
             ExprKind::Function(call) => self.bind_function_call(call, span),
             ExprKind::Case(case) => self.bind_case(case, span),
             ExprKind::ListComprehension(comprehension) => self.bind_comprehension(comprehension, span),
-            ExprKind::QuantifiedPredicate(quantified) => {
-                let list = self.bind_typed(&quantified.list, Kinds::LIST)?;
-                let locals = [(&quantified.variable, list.value_type.get_element_type())];
-                let ([slot], predicate) = self.bind_with_locals(locals, |binder| binder.bind_predicate(&quantified.predicate))?;
-                Ok(Expression::new(Kind::Quantifier(slot, quantified.kind.kind), vec![list, predicate], Type::Boolean, span))
-            }
+            ExprKind::QuantifiedPredicate(quantified) => self.bind_quantifier(quantified, span),
             ExprKind::Reduce(reduce) => self.bind_reduce(reduce, span),
             ExprKind::PatternComprehension(comprehension) => self.bind_pattern_comprehension(comprehension, span),
             ExprKind::Subquery(subquery) => self.bind_subquery(subquery, span),
@@ -364,66 +359,6 @@ impl Binder<'_> {
         let value_counts =
             case.alternatives.iter().map(|alternative| alternative.when.len()).collect();
         Ok(Expression::new(Kind::Case { has_subject, value_counts }, operands, value_type, span))
-    }
-
-    /// Calls `bind` with variables that exist only within it, and with aggregates forbidden.
-    fn bind_with_locals<T, const N: usize>(
-        &mut self,
-        locals: [(&ast::Name, Type); N],
-        bind: impl FnOnce(&mut Self) -> Result<T>,
-    ) -> Result<([Slot; N], T)> {
-        let (variables, aggregation) = (self.scope.variables.clone(), self.aggregation.take());
-        let slots =
-            locals.map(|(name, value_type)| self.declare_variable(&name.kind.text, value_type));
-        let bound = bind(self)?;
-        (self.scope.variables, self.aggregation) = (variables, aggregation);
-        Ok((slots, bound))
-    }
-
-    fn bind_comprehension(
-        &mut self,
-        comprehension: &ast::ListComprehension,
-        span: Span,
-    ) -> Result<Expression> {
-        let list = self.bind_typed(&comprehension.list, Kinds::LIST)?;
-        let locals = [(&comprehension.variable, list.value_type.get_element_type())];
-        let ([slot], [predicate, projection]) = self.bind_with_locals(locals, |binder| {
-            let predicate = match &comprehension.predicate {
-                Some(predicate) => binder.bind_predicate(predicate)?,
-                None => Expression::from_value(Value::Boolean(true), span),
-            };
-            Ok([
-                predicate,
-                match &comprehension.projection {
-                    Some(projection) => binder.bind_expression(projection)?,
-                    None => binder.bind_variable(&comprehension.variable)?,
-                },
-            ])
-        })?;
-        let value_type = projection.value_type.clone().into_list();
-        Ok(Expression::new(
-            Kind::Comprehension(slot),
-            vec![list, predicate, projection],
-            value_type,
-            span,
-        ))
-    }
-
-    fn bind_reduce(&mut self, reduce: &ast::ReduceExpression, span: Span) -> Result<Expression> {
-        let initial = self.bind_expression(&reduce.initial)?;
-        let list = self.bind_typed(&reduce.list, Kinds::LIST)?;
-        let locals = [
-            (&reduce.accumulator, Type::Any),
-            (&reduce.variable, list.value_type.get_element_type()),
-        ];
-        let ([accumulator, element], step) =
-            self.bind_with_locals(locals, |binder| binder.bind_expression(&reduce.expression))?;
-        Ok(Expression::new(
-            Kind::Reduce { accumulator, element },
-            vec![list, initial, step],
-            Type::Any,
-            span,
-        ))
     }
 }
 

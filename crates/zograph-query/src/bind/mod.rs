@@ -3,6 +3,7 @@
 mod calls;
 mod expression;
 mod literal;
+mod loops;
 mod pattern;
 mod projection;
 mod write;

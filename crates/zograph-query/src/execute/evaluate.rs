@@ -9,6 +9,7 @@ use smallvec::SmallVec;
 
 use super::{Execution, Row, stream_items};
 use crate::error::{Result, WithSpan};
+use crate::memory::{Memory, Reservation};
 use crate::plan::{Expression, Kind, Operation, Query, Slot};
 use crate::value::{GroupKey, Value, check_value_size, test_equality};
 
@@ -170,11 +171,9 @@ impl<'a> Execution<'a> {
         operands: &'a [Expression],
         row: &mut Row,
     ) -> Result<Value> {
-        let list = self.evaluate(&operands[0], row).await?;
-        if list.is_null() {
-            return Ok(list);
-        }
-        self.prefetch_elements(&list, slot, &operands[1..]).await;
+        let Some(list) = self.evaluate_source(slot, operands, row).await? else {
+            return Ok(Value::Null);
+        };
         let mut results = ListBuilder::new(self);
         for element in list.to_slice()? {
             self.state.scheduler.spend(1).await;
@@ -186,25 +185,30 @@ impl<'a> Execution<'a> {
         Value::create_list(results.values)
     }
 
-    /// Loads the rows of the nodes in `list` concurrently, if the loop over it reads a column
-    /// outside their key. A failed read fails again, with a position, in the loop.
-    async fn prefetch_elements(self, list: &Value, slot: Slot, body: &'a [Expression]) {
-        let elements = list.to_slice().unwrap_or_default();
-        let Some(first) =
-            elements.first().and_then(Value::as_entity).filter(|_| elements.len() > 1)
-        else {
-            return;
-        };
-        let is_stored = |name: &str| {
-            first
-                .table
-                .find_column(name)
-                .is_some_and(|position| position >= first.table.key_column_count)
-        };
-        if body.iter().any(|expression| expression.reads_property(slot, &is_stored)) {
-            let entities: Vec<_> = elements.iter().filter_map(Value::as_entity).cloned().collect();
-            self.prefetch_rows(entities).await;
+    /// Returns the list of a loop, unless it is null. If the loop reads a column outside the key
+    /// of its nodes, their rows are loaded concurrently first.
+    async fn evaluate_source(
+        self,
+        slot: Slot,
+        operands: &'a [Expression],
+        row: &mut Row,
+    ) -> Result<Option<Value>> {
+        let list = self.evaluate(&operands[0], row).await?;
+        if let Value::List(elements) = &list
+            && let [Value::Node(first) | Value::Relationship(first), _, ..] = elements.as_slice()
+        {
+            let is_stored = |name: &str| {
+                first
+                    .table
+                    .find_column(name)
+                    .is_some_and(|position| position >= first.table.key_column_count)
+            };
+            if operands[1..].iter().any(|body| body.reads_property(slot, &is_stored)) {
+                self.prefetch_rows(elements.iter().filter_map(Value::as_entity).cloned().collect())
+                    .await;
+            }
         }
+        Ok((!list.is_null()).then_some(list))
     }
 
     async fn evaluate_quantifier(
@@ -215,11 +219,9 @@ impl<'a> Execution<'a> {
         row: &mut Row,
     ) -> Result<Value> {
         use QuantifiedPredicateKind as Quantifier;
-        let list = self.evaluate(&operands[0], row).await?;
-        if list.is_null() {
-            return Ok(list);
-        }
-        self.prefetch_elements(&list, slot, &operands[1..]).await;
+        let Some(list) = self.evaluate_source(slot, operands, row).await? else {
+            return Ok(Value::Null);
+        };
         let (mut true_count, mut has_null) = (0, false);
         for element in list.to_slice()? {
             self.state.scheduler.spend(1).await;
@@ -247,11 +249,9 @@ impl<'a> Execution<'a> {
         operands: &'a [Expression],
         row: &mut Row,
     ) -> Result<Value> {
-        let list = self.evaluate(&operands[0], row).await?;
-        if list.is_null() {
-            return Ok(list);
-        }
-        self.prefetch_elements(&list, slot, &operands[2..]).await;
+        let Some(list) = self.evaluate_source(slot, operands, row).await? else {
+            return Ok(Value::Null);
+        };
         row[accumulator] = self.evaluate(&operands[1], row).await?;
         for element in list.to_slice()? {
             self.state.scheduler.spend(1).await;
@@ -300,8 +300,8 @@ impl<'a> Execution<'a> {
 struct ListBuilder<'a> {
     values: Vec<Value>,
     size: usize,
-    memory: &'a crate::memory::Memory,
-    reservation: crate::memory::Reservation,
+    memory: &'a Memory,
+    reservation: Reservation,
 }
 
 impl<'a> ListBuilder<'a> {

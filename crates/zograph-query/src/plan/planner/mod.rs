@@ -1,0 +1,260 @@
+//! Orders the elements of a pattern: always the step with the fewest estimated rows next.
+
+mod steps;
+
+use open_cypher::Span;
+use zograph_graph::Direction;
+
+use super::access::{Conditions, cost};
+use super::{
+    Allocator, Expression, KeyAccess, KeyOrder, Kind, Link, Operator, Pattern, Slot, Step,
+};
+use crate::catalog::Catalog;
+use crate::types::Type;
+
+/// Plans `pattern`. `has_dangling_edges` says that earlier writes of the query may have left some.
+pub(crate) fn plan_pattern(
+    pattern: &Pattern,
+    catalog: &Catalog,
+    allocator: &mut Allocator,
+    has_dangling_edges: bool,
+) -> Vec<Operator> {
+    let nodes = pattern.nodes.iter().filter(|node| !node.is_bound).map(|node| node.slot);
+    let links = pattern.links.iter().filter(|link| !link.is_bound).map(|link| link.slot);
+    let planner = Planner {
+        pattern,
+        catalog,
+        unbound: nodes.chain(links).chain(pattern.paths.iter().map(|path| path.slot)).collect(),
+        planned_links: Vec::new(),
+        predicates: pattern.predicates.iter().cloned().map(Some).collect(),
+        has_choice: false,
+        has_dangling_edges,
+    };
+    planner.plan_remainder(allocator, Vec::new())
+}
+
+#[derive(Clone)]
+struct Planner<'a> {
+    pattern: &'a Pattern,
+    catalog: &'a Catalog,
+    unbound: Vec<Slot>,
+    planned_links: Vec<usize>,
+    /// `None` once an operator enforces the predicate.
+    predicates: Vec<Option<Expression>>,
+    /// Each choice doubles the plan, so a pattern gets one.
+    has_choice: bool,
+    has_dangling_edges: bool,
+}
+
+enum Action {
+    /// Binds the slot of a node or link from tables.
+    Scan(Slot, Span, Vec<KeyAccess>),
+    /// Follows the link at a position from one of its ends.
+    Follow(usize, usize),
+    /// Finds the ends of the bound link at a position.
+    Resolve(usize),
+}
+
+struct Candidate {
+    cost: u32,
+    /// The position of the node at which the action starts.
+    anchor: usize,
+    action: Action,
+}
+
+impl Planner<'_> {
+    fn is_bound(&self, slot: Slot) -> bool {
+        !self.unbound.contains(&slot)
+    }
+
+    fn is_known(&self, expression: &Expression) -> bool {
+        !expression.reads_slot(|slot| !self.is_bound(slot)) && !expression.is_random()
+    }
+
+    fn get_end_slots(&self, link: &Link) -> [Slot; 2] {
+        link.ends.map(|end| self.pattern.nodes[end].slot)
+    }
+
+    fn plan_remainder(
+        mut self,
+        allocator: &mut Allocator,
+        mut operators: Vec<Operator>,
+    ) -> Vec<Operator> {
+        loop {
+            self.add_filters(allocator, &mut operators, false);
+            let mut candidates = self.list_candidates();
+            candidates.sort_by_key(|candidate| candidate.cost);
+            let mut candidates = candidates.into_iter();
+            let Some(best) = candidates.next() else { break };
+            let Some(rival) = candidates.find(|rival| self.is_rival(&best, rival)) else {
+                self.apply_action(best.action, allocator, &mut operators);
+                continue;
+            };
+            let span = self.pattern.nodes[best.anchor].span;
+            let alternatives = [best, rival].map(|candidate| {
+                let mut planner = Self { has_choice: true, ..self.clone() };
+                let mut operators = Vec::new();
+                planner.apply_action(candidate.action, allocator, &mut operators);
+                planner.plan_remainder(allocator, operators)
+            });
+            operators.push(allocator.create_operator(Step::Choose(alternatives), span));
+            return operators;
+        }
+        self.add_filters(allocator, &mut operators, true);
+        operators
+    }
+
+    /// Returns whether only the data can tell which of two candidates is cheaper.
+    fn is_rival(&self, best: &Candidate, rival: &Candidate) -> bool {
+        let is_measurable = |candidate: &Candidate| match candidate.action {
+            Action::Follow(link, _) => self.pattern.links[link].length.is_none(),
+            _ => candidate.cost < cost::FILTERED_SCAN || best.cost >= cost::FILTERED_SCAN,
+        };
+        // Edges are sorted by the key of their far end, so they serve a range of it as well.
+        let is_redundant = match (&best.action, &rival.action) {
+            (Action::Follow(link, side), Action::Scan(_, _, accesses)) => {
+                self.pattern.links[*link].ends[1 - side] == rival.anchor
+                    && accesses.iter().all(|access| matches!(access.order, KeyOrder::Table(_)))
+            }
+            _ => false,
+        };
+        !self.has_choice
+            && !is_redundant
+            && best.cost >= cost::OUTGOING_EDGES
+            && best.cost != cost::EDGE_SCAN
+            && rival.cost < cost::EDGE_SCAN
+            && best.anchor != rival.anchor
+            && is_measurable(best)
+            && is_measurable(rival)
+            && self.pattern.is_connected(best.anchor, rival.anchor)
+    }
+
+    /// Adds the paths and predicates whose variables are bound. `rand()` waits for the last step.
+    fn add_filters(
+        &mut self,
+        allocator: &mut Allocator,
+        operators: &mut Vec<Operator>,
+        is_last: bool,
+    ) {
+        for path in &self.pattern.paths {
+            let is_complete = path.elements.iter().all(|&slot| self.is_bound(slot))
+                && self.list_open_links().all(|(_, link)| !path.elements.contains(&link.slot));
+            if is_complete && !self.is_bound(path.slot) {
+                self.unbound.retain(|&slot| slot != path.slot);
+                let step = Step::Project(vec![(path.slot, path.to_expression())]);
+                operators.push(allocator.create_operator(step, path.span));
+            }
+        }
+        let mut ready =
+            self.take_predicates(|planner, predicate| is_last || planner.is_known(predicate));
+        ready.sort_by_key(Expression::has_subquery);
+        let filter = match ready.len() {
+            0 => return,
+            1 => ready.remove(0),
+            _ => {
+                let span = ready[0].span;
+                Expression::new(
+                    Kind::Connective { is_conjunction: true },
+                    ready,
+                    Type::Boolean,
+                    span,
+                )
+            }
+        };
+        add_filter(filter, allocator, operators);
+    }
+
+    fn take_predicates(
+        &mut self,
+        is_taken: impl Fn(&Self, &Expression) -> bool,
+    ) -> Vec<Expression> {
+        let count = self.predicates.len();
+        let take = |position: usize| {
+            let is_taken = self.predicates[position]
+                .as_ref()
+                .is_some_and(|predicate| is_taken(self, predicate));
+            self.predicates[position].take_if(|_| is_taken)
+        };
+        (0..count).filter_map(take).collect()
+    }
+
+    fn list_open_links(&self) -> impl Iterator<Item = (usize, &Link)> {
+        self.pattern
+            .links
+            .iter()
+            .enumerate()
+            .filter(|(position, _)| !self.planned_links.contains(position))
+    }
+
+    fn list_candidates(&self) -> Vec<Candidate> {
+        let conditions = Conditions::new(&self.predicates, |value| self.is_known(value));
+        let create_scan = |slot: Slot, span: Span, tables: &[usize], anchor: usize| {
+            let (costs, accesses): (Vec<_>, _) = tables
+                .iter()
+                .map(|&table| conditions.choose_access(&self.catalog.tables[table], slot))
+                .unzip();
+            let mut cost = costs.into_iter().max().unwrap_or(0);
+            if self
+                .predicates
+                .iter()
+                .flatten()
+                .any(|predicate| predicate.reads_slot(|other| other == slot))
+            {
+                cost = cost.min(cost::FILTERED_SCAN);
+            }
+            Candidate { cost, anchor, action: Action::Scan(slot, span, accesses) }
+        };
+        let mut candidates = Vec::new();
+        for (position, link) in self.list_open_links() {
+            let is_end_bound = self.get_end_slots(link).map(|slot| self.is_bound(slot));
+            let is_closing = is_end_bound == [true; 2];
+            // An empty list of relationships has no ends, so one end must come from elsewhere.
+            let needs_end = link.length.is_some_and(|(min_length, _)| min_length == 0);
+            if self.is_bound(link.slot) {
+                if !needs_end || is_end_bound.contains(&true) {
+                    let action = Action::Resolve(position);
+                    candidates.push(Candidate {
+                        cost: cost::BOUND_RELATIONSHIP,
+                        anchor: link.ends[0],
+                        action,
+                    });
+                }
+                continue;
+            }
+            if link.length.is_none() && is_end_bound == [false; 2] {
+                candidates.push(create_scan(link.slot, link.span, &link.tables, link.ends[0]));
+            }
+            for side in (0..2).filter(|&side| is_end_bound[side]) {
+                let is_outgoing = link
+                    .direction
+                    .is_some_and(|direction| (direction == Direction::Outgoing) == (side == 0));
+                let edge_cost =
+                    if is_outgoing { cost::OUTGOING_EDGES } else { cost::INCOMING_EDGES };
+                let cost = match link.length {
+                    None if is_closing => cost::BOTH_ENDS_BOUND,
+                    None => edge_cost,
+                    Some(_) if link.shortest.is_some() && !is_closing => {
+                        cost::SHORTEST_PATHS_TO_ANY_NODE + edge_cost
+                    }
+                    Some(_) => cost::TRAVERSAL + edge_cost,
+                };
+                candidates.push(Candidate {
+                    cost,
+                    anchor: link.ends[side],
+                    action: Action::Follow(position, side),
+                });
+            }
+        }
+        for (position, node) in self.pattern.nodes.iter().enumerate() {
+            if !self.is_bound(node.slot) {
+                candidates.push(create_scan(node.slot, node.span, &node.tables, position));
+            }
+        }
+        candidates
+    }
+}
+
+fn add_filter(predicate: Expression, allocator: &mut Allocator, operators: &mut Vec<Operator>) {
+    let span = predicate.span;
+    operators.push(allocator.create_operator(Step::Filter(predicate), span));
+}

@@ -38,6 +38,9 @@ pub(super) enum Command {
         /// Read the version with this tag
         #[arg(long, conflicts_with = "version")]
         tag: Option<String>,
+        /// Read the last version committed by this time, such as 2027-01-07T09:30:00Z
+        #[arg(long, conflicts_with_all = ["version", "tag"])]
+        time: Option<String>,
         /// Refuse statements that write
         #[arg(long)]
         read_only: bool,
@@ -63,6 +66,7 @@ pub(super) async fn run_command(command: Command, client: &Client, output: Outpu
         branch,
         version,
         tag,
+        time,
         read_only,
         write,
         expected_version,
@@ -76,6 +80,7 @@ pub(super) async fn run_command(command: Command, client: &Client, output: Outpu
         parameters,
         version,
         tag,
+        time,
         read_only,
         write_id,
         message,

@@ -115,3 +115,38 @@ async fn main() -> Result<ExitCode> {
     );
     Ok(if total.wrong == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn each_kind_of_difference_is_detected() {
+        let create = "CREATE (a:A {x: 1})-[:R]->() RETURN a, 1.0 AS y";
+        let rows = "Then the result should be, in any order:\n| a | y |\n| (:A {x: 1}) | 1.0 |";
+        let effects = "And the side effects should be:\n| +nodes | 2 |\n| +relationships | 1 |\n| +labels | 1 |\n| +properties | 1 |";
+        let error = "Then a SyntaxError should be raised at compile time: UndefinedVariable";
+        let cases = [
+            (create, format!("{rows}\n{effects}"), "Passed"),
+            (create, rows.replace("1.0", "1"), "Wrong"),
+            (create, rows.replace(":A", ":B"), "Wrong"),
+            (create, format!("{rows}\nAnd no side effects"), "Wrong"),
+            (create, error.to_owned(), "Wrong"),
+            (
+                "UNWIND [1, 2] AS x RETURN x",
+                "Then the result should be, in order:\n| x |\n| 2 |\n| 1 |".to_owned(),
+                "Wrong",
+            ),
+            ("RETURN x", error.to_owned(), "Passed"),
+            ("RETURN x", rows.to_owned(), "Wrong"),
+            ("RETURN time()", rows.to_owned(), "Unsupported"),
+        ];
+        for (query, expectation, expected_outcome) in cases {
+            let text = format!(
+                "Scenario: test\nWhen executing query:\n\"\"\"\n{query}\n\"\"\"\n{expectation}"
+            );
+            let outcome = run_scenario(&feature::parse_feature(&text)[0], None).await.unwrap();
+            assert!(format!("{outcome:?}").starts_with(expected_outcome), "{text}: {outcome:?}");
+        }
+    }
+}

@@ -196,8 +196,8 @@ impl Binder<'_> {
         // `ORDER BY` and `WHERE` also see the earlier variables, unless rows have been merged.
         if is_distinct || !aggregated.is_empty() {
             self.scope.variables.clear();
-            self.scope.computed = items.computed;
         }
+        self.scope.computed = items.computed;
         self.scope.variables.extend(projected.clone());
         if let Some(order) = &clause.order_by {
             self.bind_order(order, !aggregated.is_empty(), operators)?;

@@ -49,12 +49,14 @@ impl<'a> Execution<'a> {
                     position += 1;
                 }
                 if run_work >= RUN_ROWS || is_last {
-                    // The stable sort detects the rows that an earlier step has sorted.
-                    run.sort_by(|left, right| compare_entries(keys, left, right));
-                    reservation
-                        .shrink(run.drain(limit.min(run.len())..).map(|entry| entry.2).sum());
+                    let compare = |left: &Entry, right: &Entry| compare_entries(keys, left, right);
+                    if run.len() > limit {
+                        run.select_nth_unstable_by(limit, compare);
+                        reservation.shrink(run.drain(limit..).map(|entry| entry.2).sum());
+                    }
                     self.state.scheduler.spend(2 * std::mem::take(&mut run_work)).await;
                     if limit > RUN_ROWS || is_last {
+                        run.sort_unstable_by(compare);
                         runs.push(std::mem::take(&mut run));
                     }
                 }

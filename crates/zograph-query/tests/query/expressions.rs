@@ -111,6 +111,8 @@ async fn projections_group_order_and_page() {
             "{clauses}"
         );
     }
+    let top_rows = "UNWIND range(1, 20000) AS x RETURN x ORDER BY x % 7000 DESC LIMIT 3";
+    assert_eq!(session.get_rows(top_rows).await, json!([[6999], [13999], [6998]]));
     let large_sort =
         "UNWIND range(1, 20000) AS x WITH x ORDER BY x % 7 DESC SKIP 5714 LIMIT 2 RETURN x";
     assert_eq!(session.get_rows(large_sort).await, json!([[4], [11]]));

@@ -25,6 +25,8 @@ pub struct QueryRequest {
     pub version: Option<u64>,
     /// Reads only: the tag of the version to read.
     pub tag: Option<String>,
+    /// Reads only: reads the last version committed by this time, in RFC 3339.
+    pub time: Option<String>,
     /// Refuses a statement that writes.
     #[serde(default)]
     pub read_only: bool,

@@ -95,6 +95,13 @@ impl Database {
         let runtime = self.store().runtime();
         let version =
             self.resolve_version(&request.branch, request.version, request.tag.as_deref()).await?;
+        let version = match (version, &request.time) {
+            (None, Some(time)) => Some(Box::pin(self.resolve_time(&request.branch, time)).await?),
+            (Some(_), Some(_)) => {
+                return reject_request("give only one of `version`, `tag` and `time`");
+            }
+            (version, None) => version,
+        };
         let run_statement = |snapshot: Snapshot| async move {
             let version = snapshot.version();
             let mut transaction = Transaction::read_only(snapshot);
@@ -128,6 +135,7 @@ impl Database {
             parameters,
             version,
             tag,
+            time,
             read_only,
             write_id,
             message,
@@ -136,9 +144,9 @@ impl Database {
         if read_only {
             return reject_request("the statement writes, but the request has `read_only`");
         }
-        if version.is_some() || tag.is_some() {
+        if version.is_some() || tag.is_some() || time.is_some() {
             return reject_request(
-                "a write applies to the latest version, so it takes no `version` or `tag`; `expected_version` guards it",
+                "a write applies to the latest version, so it takes no `version`, `tag` or `time`; `expected_version` guards it",
             );
         }
         let mut parameters = Json::Object(parameters);

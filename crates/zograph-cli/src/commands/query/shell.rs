@@ -88,8 +88,12 @@ pub(super) async fn run_shell(
 
 impl Shell<'_> {
     fn format_prompt(&self) -> String {
-        let position =
-            self.template.tag.clone().or(self.template.version.map(|version| version.to_string()));
+        let position = self
+            .template
+            .tag
+            .clone()
+            .or(self.template.time.clone())
+            .or(self.template.version.map(|version| version.to_string()));
         escape_controls(&format!(
             "{}{}> ",
             self.template.branch,
@@ -136,6 +140,9 @@ impl Shell<'_> {
                 template.parameters.extend([parse_parameter(assignment)?])
             }
             _ => bail!("unknown command or missing argument; :help lists the commands"),
+        }
+        if [":version", ":tag", ":branch"].iter().any(|name| command.starts_with(name)) {
+            self.template.time = None;
         }
         Ok(())
     }

@@ -47,6 +47,7 @@ async fn requests_select_a_branch_version_or_tag() {
     let cases = [
         (json!({}), json!([[1]])),
         (json!({"version": 2}), json!([])),
+        (json!({"time": "2999-01-01T00:00:00Z"}), json!([[1]])),
         (json!({"tag": "v1"}), json!([[null]])),
         (json!({"branch": "side", "write_id": "ignored", "read_only": true}), json!([[2]])),
     ];
@@ -66,6 +67,7 @@ async fn requests_select_a_branch_version_or_tag() {
             ErrorCode::InvalidRequest,
             "`read_only`",
         ),
+        (json!({"query": "RETURN 1", "time": "yesterday"}), ErrorCode::InvalidRequest, "`time`"),
         (json!({"query": write, "expected_version": 3}), ErrorCode::Conflict, "version 4"),
     ];
     for (request, code, cause) in refusals {

@@ -90,11 +90,17 @@ async fn pins_of_two_deleted_branches_do_not_keep_each_other() {
 #[tokio::test(start_paused = true)]
 async fn fork_paused_at_any_request_is_whole_or_refused() {
     let mut outcome_counts = [0; 2];
-    for (request_count, pause) in (1..).flat_map(|count| [(count, DAY / 2), (count, DAY * 2)]) {
+    for (request_count, pause) in
+        (1..).flat_map(|count| [None, Some(DAY / 2), Some(DAY * 2)].map(|pause| (count, pause)))
+    {
         let (cluster, writer) = Cluster::create(request_count).await;
         writer.set_retention("main", 0).await;
         writer.commit_fragment("main", upsert_files("f", 50, 1)).await;
         let version = writer.commit("main", json!([upsert_file("in memory", 1)])).await;
+        if pause.is_none() {
+            // The fork then writes no file, so only its pin protects it.
+            writer.get_branch("main").checkpoint().await.unwrap();
+        }
         let (forker, expected) = (cluster.start_process(), writer.dump("main", None).await);
         let request =
             json!({"branch": "fork", "source_version": version, "source": "main", "write_id": "w"});
@@ -103,7 +109,9 @@ async fn fork_paused_at_any_request_is_whole_or_refused() {
             break;
         }
         overwrite_and_compact(&writer, "main", 2).await;
-        cluster.advance_time(pause).await;
+        if let Some(pause) = pause {
+            cluster.advance_time(pause).await;
+        }
         writer.collect_all().await;
         forker.resume();
         fork.await.ok();

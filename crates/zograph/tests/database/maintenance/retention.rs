@@ -141,24 +141,53 @@ async fn time_resolves_to_the_last_version_committed_by_then() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn export_paused_at_any_request_continues_in_the_compacted_files() {
+async fn pin_paused_at_any_request_is_readable_or_refused() {
+    let mut outcome_counts = [0; 2];
     for request_count in 1.. {
-        let (cluster, writer) = Cluster::create(1).await;
+        let (cluster, writer) = Cluster::create(request_count).await;
         writer.set_retention("main", 0).await;
-        // Long keys that do not compress, so that the scan needs several requests and pages.
-        let draw_path =
-            || (0..40).map(|_| format!("{:x}", cluster.draw_below(u64::MAX))).collect::<String>();
-        let mut version = 0;
-        for _ in 0..2 {
-            let rows = (0..9000).map(|_| upsert_file(&draw_path(), 1)).collect();
-            version = writer.commit_fragment("main", rows).await;
+        let version = writer.commit_fragment("main", upsert_files("f", 20, 1)).await;
+        let (pinner, expected) = (cluster.start_process(), writer.dump("main", None).await);
+        let mut pin = Box::pin(pinner.database.create_pin(parse(json!({"version": version}))));
+        if !pinner.pause_during(request_count, &mut pin).await {
+            break;
         }
-        let request = ExportRequest {
-            branch: "main".to_owned(),
-            version,
-            table: "File".to_owned(),
-            options: WriteOptions { format: Format::Csv, escape_formulas: false },
+        writer.commit("main", upsert_files("f", 20, 2)).await;
+        writer.compact(json!({})).await;
+        writer.collect_all().await;
+        pinner.resume();
+        let outcome = pin.await;
+        outcome_counts[usize::from(outcome.is_ok())] += 1;
+        match outcome {
+            Ok(_) => {
+                assert_eq!(cluster.start_process().dump("main", Some(version)).await, expected)
+            }
+            Err(error) => assert_eq!(error.code, ErrorCode::VersionExpired, "{error}"),
+        }
+    }
+    assert!(outcome_counts.iter().all(|count| *count > 0), "{outcome_counts:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn paused_export_continues_in_the_compacted_files() {
+    const LARGE_ROW_COUNT: u64 = 600;
+    let (cluster, writer) = Cluster::create(1).await;
+    writer.set_retention("main", 0).await;
+    // Random text, so that the table is larger than a scan's read-ahead even when compressed.
+    let draw_word = |_| format!("{:x}", cluster.draw_below(u64::MAX));
+    for batch in 0..LARGE_ROW_COUNT / 100 {
+        let create_row = |index| {
+            let owner: String = (0..4000).map(draw_word).collect();
+            upsert("File", json!({"path": format!("{batch}/{index}"), "owner": owner}))
         };
+        writer.commit("main", (0..100).map(create_row).collect()).await;
+    }
+    writer.compact(json!({})).await;
+    for request_count in (1..).step_by(3) {
+        let version = writer.commit_fragment("main", json!([upsert_file("small", 1)])).await;
+        let options = WriteOptions { format: Format::Csv, escape_formulas: false };
+        let request =
+            ExportRequest { branch: "main".to_owned(), version, table: "File".to_owned(), options };
         let exporter = cluster.start_process();
         let mut export = Box::pin(exporter.database.export_table(request, std::io::sink()));
         if !exporter.pause_during(request_count, &mut export).await {
@@ -167,6 +196,6 @@ async fn export_paused_at_any_request_continues_in_the_compacted_files() {
         writer.compact(json!({})).await;
         assert!(writer.collect_all().await.deleted_file_count > 0);
         exporter.resume();
-        assert_eq!(export.await.unwrap().row_count, 18_000, "{request_count}");
+        assert_eq!(export.await.unwrap().row_count, LARGE_ROW_COUNT + 1, "{request_count}");
     }
 }

@@ -11,7 +11,8 @@ use zograph_commit::{Error, ErrorCode, Result, Snapshot};
 use zograph_graph::{Direction, IndexState, TableSchema, describe_row_error, run_concurrently};
 use zograph_table::{Entry, KeyRange, ScanOptions, Scanner, TreeId};
 
-const PAGE_LENGTH: usize = 4096;
+/// A row may have 1 MiB.
+const PAGE_LENGTH: usize = 256;
 
 /// An order-independent digest of the entries of a tree.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -28,6 +29,14 @@ impl Digest {
     }
 }
 
+/// The nodes that may lead the keys of one direction of an edge table.
+struct NodeScan {
+    direction: Direction,
+    scanner: Scanner,
+    /// The last key read.
+    key: Option<Bytes>,
+}
+
 struct TableCheck<'a> {
     snapshot: &'a Snapshot,
     table: &'a TableSchema,
@@ -38,9 +47,10 @@ pub(super) async fn check_table(snapshot: &Snapshot, table: &TableSchema) -> Res
     let check = TableCheck { snapshot, table };
     let (mut expected, mut row_count) = (BTreeMap::<TreeId, Digest>::new(), 0);
     let mut scanner = check.scan_tree(table.get_primary_tree());
+    let mut nodes = check.scan_nodes(Direction::Outgoing);
     while let Some(page) = read_page(&mut scanner).await? {
         row_count += page.len() as u64;
-        check.check_endpoints(Direction::Outgoing, &page).await?;
+        check.check_endpoints(&mut nodes, &page).await?;
         for Entry { key, value, .. } in page {
             table.decode_row(Direction::Outgoing, &key, value.as_deref().unwrap_or_default())?;
             table.visit_tree_writes(key, None, value, |tree, key, value| {
@@ -57,11 +67,10 @@ pub(super) async fn check_table(snapshot: &Snapshot, table: &TableSchema) -> Res
         .collect();
     for (tree, label) in derived_trees {
         let (mut digest, mut scanner) = (Digest::default(), check.scan_tree(tree));
+        let mut nodes = check.scan_nodes(Direction::Incoming).filter(|_| Some(tree) == incoming);
         while let Some(page) = read_page(&mut scanner).await? {
             page.iter().for_each(|entry| digest.add_entry(&entry.key, entry.value.as_deref()));
-            if Some(tree) == incoming {
-                check.check_endpoints(Direction::Incoming, &page).await?;
-            }
+            check.check_endpoints(&mut nodes, &page).await?;
         }
         if digest != expected.get(&tree).copied().unwrap_or_default() {
             let expected_count = expected.get(&tree).map_or(0, |digest| digest.entry_count);
@@ -96,27 +105,33 @@ impl TableCheck<'_> {
         describe_row_error(ErrorCode::ConstraintViolation, self.table, key, reason)
     }
 
-    /// Looks up the nodes that lead the keys of `page`. They ascend, so each block is read once.
-    async fn check_endpoints(&self, direction: Direction, page: &[Entry]) -> Result<()> {
-        let Some(endpoints) = self.table.endpoints else { return Ok(()) };
-        let node_tree = endpoints.get_origin(direction).get_tree(Direction::Outgoing);
-        let mut origins = Vec::new();
-        for entry in page {
-            origins.push((self.table.split_edge_key(direction, &entry.key)?[0], &entry.key));
-        }
-        origins.dedup_by_key(|(origin, _)| *origin);
-        let lookups = (0..origins.len()).map(|index| self.get_value(node_tree, origins[index].0));
-        let Some(index) = run_concurrently(lookups).await?.iter().position(Option::is_none) else {
-            return Ok(());
-        };
-        let key = origins[index].1;
-        Err(match direction {
-            Direction::Outgoing => self.create_violation(key, "has no `from` node"),
-            Direction::Incoming => {
-                let key = self.table.reverse_edge_key(direction, key)?;
-                self.create_violation(&key, "has no `to` node")
+    /// `None` for a node table.
+    fn scan_nodes(&self, direction: Direction) -> Option<NodeScan> {
+        let tree = self.table.endpoints?.get_origin(direction).get_tree(Direction::Outgoing);
+        Some(NodeScan { direction, scanner: self.scan_tree(tree), key: None })
+    }
+
+    /// A merge join. Lookups of ascending keys would wait for one block at a time.
+    async fn check_endpoints(&self, nodes: &mut Option<NodeScan>, page: &[Entry]) -> Result<()> {
+        let Some(NodeScan { direction, scanner, key: node_key }) = nodes else { return Ok(()) };
+        for Entry { key, .. } in page {
+            let origin = Some(self.table.split_edge_key(*direction, key)?[0]);
+            while node_key.as_deref() < origin
+                && let Some(node) = scanner.next().await?
+            {
+                *node_key = Some(node.key);
             }
-        })
+            if node_key.as_deref() != origin {
+                return Err(match direction {
+                    Direction::Outgoing => self.create_violation(key, "has no `from` node"),
+                    Direction::Incoming => {
+                        let key = self.table.reverse_edge_key(*direction, key)?;
+                        self.create_violation(&key, "has no `to` node")
+                    }
+                });
+            }
+        }
+        Ok(())
     }
 
     /// Fails for the first row whose entry in `tree` is missing or different.

@@ -1,7 +1,8 @@
 //! Verification of stored objects and graph constraints.
 
+use futures::{StreamExt, stream};
 use zograph_commit::{Branch, Error, ErrorCode, Job, JobRequest, Result, VerificationReport};
-use zograph_graph::Schema;
+use zograph_graph::{Schema, TableId};
 
 use super::graph_check::check_table;
 use super::jobs::encode_result;
@@ -10,6 +11,9 @@ use crate::Database;
 
 /// Keeps the result of a job below its size limit, whatever the keys in the findings.
 const MAX_PROBLEM_CHARACTERS: usize = 1000;
+
+/// Each takes one core.
+const MAX_CONCURRENT_TABLES: usize = 4;
 
 impl Database {
     /// Reads and checks every object of the retained and pinned versions, and both edge directions,
@@ -69,23 +73,29 @@ impl Database {
 async fn verify_graph(branch: &Branch, report: &mut VerificationReport) -> Result<u64> {
     let read_schema = |snapshot| async move { Schema::read_snapshot(&snapshot).await };
     let schema = report.record_damage(branch.read_system_trees(read_schema).await)?;
+    let ids: Vec<_> = schema.unwrap_or_default().list_tables().iter().map(|it| it.id).collect();
+    let start_check = |id| branch.store().runtime().spawn(verify_table(branch.clone(), id));
+    let mut checks = stream::iter(ids).map(start_check).buffer_unordered(MAX_CONCURRENT_TABLES);
     let mut row_count = 0;
-    for table in schema.unwrap_or_default().list_tables() {
-        let (id, name) = (table.id, branch.name().as_str());
-        let check = branch.read_system_trees(|snapshot| async move {
-            let schema = Schema::read_snapshot(&snapshot).await?;
-            let Some(table) = schema.find_table_by_id(id) else { return Ok(Ok(0)) };
-            // A violation is no reason to read again, so it is not an error of the read.
-            match check_table(&snapshot, table).await {
-                Err(error) if error.code == ErrorCode::ConstraintViolation => {
-                    let version = snapshot.version();
-                    let message = format!("version {version} of branch {name:?}: {error}");
-                    Ok(Err(Error::new(ErrorCode::Damaged, message)))
-                }
-                result => result.map(Ok),
-            }
-        });
-        row_count += report.record_damage(check.await.flatten())?.unwrap_or(0);
+    while let Some(result) = checks.next().await {
+        row_count += report.record_damage(result)?.unwrap_or(0);
     }
     Ok(row_count)
+}
+
+async fn verify_table(branch: Branch, id: TableId) -> Result<u64> {
+    let name = branch.name().as_str();
+    let check = branch.read_system_trees(|snapshot| async move {
+        let schema = Schema::read_snapshot(&snapshot).await?;
+        let Some(table) = schema.find_table_by_id(id) else { return Ok(Ok(0)) };
+        // A violation is no reason to read again, so it is not an error of the read.
+        match check_table(&snapshot, table).await {
+            Err(error) if error.code == ErrorCode::ConstraintViolation => {
+                let message = format!("version {} of branch {name:?}: {error}", snapshot.version());
+                Ok(Err(Error::new(ErrorCode::Damaged, message)))
+            }
+            result => result.map(Ok),
+        }
+    });
+    check.await.flatten()
 }

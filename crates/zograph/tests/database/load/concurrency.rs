@@ -167,7 +167,7 @@ async fn check_history(seed: u64) -> [usize; 2] {
 #[tokio::test(start_paused = true)]
 async fn every_version_equals_a_serial_execution() {
     let (mut committed_count, mut overtaken_count) = (0, 0);
-    for seed in 0..40 {
+    for seed in 0..80 {
         let counts = check_history(seed).await;
         (committed_count, overtaken_count) =
             (committed_count + counts[0], overtaken_count + counts[1]);

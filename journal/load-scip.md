@@ -19,7 +19,8 @@ should write only what changed and must not disturb what other files and reposit
 ## Result
 
 From Django 5.2 to 5.2.1, the content hash skips 866 of 883 files. Of the other 17, the row comparison writes
-5,087 rows and deletes 16. Nearly all are `References` and `Defines` whose lines moved; positions relative to
+5,087 rows and deletes 16. Nearly all are `References` and `Defines` that keep their keys and change their positions;
+positions relative to
 the enclosing definition would avoid most, but would make a lookup by position a join, and were not tried.
 
 The tables are created in a commit of their own. Creating them in the load's commit would need a second path

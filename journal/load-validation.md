@@ -24,7 +24,7 @@ changes, at most 100,000; beyond that it sends the load back. With 2 M rows unde
 profile, loads took at most 2.9 s, and the longest gap between commits was 159 ms (p99 233 ms). Through a
 server the figures were 7.0 s, 189 ms and 224 ms, so low-priority threads, which I had planned, were not built.
 
-## Cases that the first sketch missed
+## Cases that need more than a recheck
 
 - **Created endpoints.** A default node in the load's run would overwrite the real node that an indexer wrote
   meanwhile. The check therefore copies the concurrent row above the run.
@@ -38,7 +38,9 @@ server the figures were 7.0 s, 189 ms and 224 ms, so low-priority threads, which
 ## Evidence
 
 A seeded test races loads in two processes with commits on ten nodes, and compares every version, both edge
-orders and both indexes with a serial model. MUTATIONS
+orders and both indexes with a serial model. To see that it can fail, six parts of the check were disabled in turn:
+the committer's recheck, its watch of the trees, the snapshot comparison, created endpoints, index corrections,
+and edges added to removed nodes. Each gave a dangling edge, a wrong index or a wrong row.
 
 ## Uploads
 

@@ -6,7 +6,8 @@ use zograph_commit::JobProgress;
 /// The phase of a load and the work done in it.
 ///
 /// The phases are `reading` (in bytes), `writing` (in rows, an edge counting twice), `checking`
-/// and `publishing`.
+/// and `publishing`. Before them come `waiting` while another job holds the write ID, and
+/// `downloading` (in bytes) for uploaded inputs.
 #[derive(Debug, Default)]
 pub struct LoadProgress(Mutex<JobProgress>);
 

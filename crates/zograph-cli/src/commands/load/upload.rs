@@ -133,7 +133,11 @@ async fn run_job(
                 return Ok(LoadResponse { replayed: job_count == 0, ..response });
             }
             Ok(LoadReply::Started { job_id }) => job_id,
-            Err(error) if error.code == ErrorCode::WriteInProgress => continue,
+            Err(error) if error.code == ErrorCode::WriteInProgress => {
+                progress.start_phase("waiting", None);
+                tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+                continue;
+            }
             // An attempt whose reply was lost may have started a job.
             Err(error) if matches!(error.code, ErrorCode::Unavailable | ErrorCode::Throttled) => {
                 return Err(describe_unknown_outcome(request, &error));

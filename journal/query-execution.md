@@ -22,12 +22,16 @@ Expressions are asynchronous too, with one boxed future per inner node and none 
 property. A node is only its key until a column outside the key is read. Write clauses are serial, so a concurrent dry
 pass first loads what they will read.
 
-In the test with virtual latencies, five shapes of cold read with a fan-out of 300 each finish within 15 round trips.
+In the test with virtual latencies, five shapes of cold read with a fan-out of 300 each finish within 600 ms, at 2 to
+40 ms a request.
 
 ## Results
 
 Release build on a machine with a load average of 55 on 32 cores, so all times are pessimistic. Against embedded Kuzu,
 over HTTP: 0.21 to 0.30 of its time for a point query, 0.02 to 0.04 for one and two hops (table in `docs/query.md`).
+
+400 closed-loop clients that each ran `SET n.count = n.count + 1` 20 times on one node, through 4 servers on the
+emulator, got 8,000 distinct counts and no error (p50 204 ms, p99 542 ms, one run).
 
 One run on a hub with 3 M incoming edges, on a server with **one** thread and a directory store, beside a client that
 commits continuously. With no query, commits took 5 to 20 ms, drifting with the disk.
@@ -48,7 +52,7 @@ The process peaked at 592 MiB. The sum does 3 M point reads where a scan of the 
 neighbor keys with a scan would fix that, and is not built. The top 3 sorted every 4,096 rows and decoded each key
 twice. It now selects instead and decodes once; that gain is not measured.
 
-## What failed
+## Stack and memory
 
 - 390 consecutive `MATCH` clauses overflowed a 2 MiB stack: each operator's poll frame holds its row's future. A lower
   operator limit would have depended on the optimization level, so the adapter grows the stack instead.

@@ -11,7 +11,7 @@ the plan.
 | Option | Result |
 |---|---|
 | Row counts from run metadata | Not built. They include overwritten rows and change with compaction, so a pinned version's order would change. They also say nothing about one node's degree |
-| Fixed rules: key, then outgoing, incoming, index, range, scan | Stable and cacheable by text and schema, but 3,000 rows instead of 2 on the test graph when the pattern starts at the hub |
+| Fixed rules: key, then outgoing, incoming, index, range, scan | Stable and cacheable by text and schema, but a pattern that starts at the hub of the test graph would read its 3,000 edges for 2 rows |
 | **Rules, and one race per pattern where two starts are comparable** | Chosen. Both first steps are counted to 16, 256, then 4,096 rows, and the shorter continues with the rows already read. The counts are a function of the version. At most 16 rows on that graph, from either end |
 
 Three rewrites remove work that the language does not need. `ORDER BY` in key order has no sort. A variable-length
@@ -24,7 +24,7 @@ along a chain with skip edges. A start key that is only expanded is not looked u
   references sorted all later ones. Edges are sorted by their far key, so a key range on that node is no longer a rival.
 - Skipping the start lookup was wrong when the hop's own key condition read another column of the missing node: an
   error instead of no rows. The default 3,600 random queries did not find it; query 163,000 of a longer run did
-  (`ZOGRAPH_TEST_GRAPH_COUNT`).
+  (`ZOGRAPH_TEST_GRAPH_COUNT`). After the fix, 300,000 agree.
 
 ## The parser
 

@@ -47,3 +47,23 @@ where
     }
     Ok(results.into_iter().flatten().collect())
 }
+
+/// Like [`run_concurrently`] for the lookups `read(0)` to `read(count - 1)` of sorted keys.
+///
+/// Neighboring keys share a block, so the lookups in flight would all wait for the same few
+/// blocks. This starts them at a stride that spreads the first ones over the whole key range.
+pub async fn run_sorted_lookups<T, F>(count: usize, read: impl Fn(usize) -> F) -> Result<Vec<T>>
+where
+    F: Future<Output = Result<T>>,
+{
+    let stride = count.div_ceil(MAX_PENDING_READ_COUNT);
+    if stride <= 1 {
+        return run_concurrently((0..count).map(read)).await;
+    }
+    let mut positions: Vec<usize> = (0..count).collect();
+    positions.sort_by_key(|position| position % stride);
+    let results = run_concurrently(positions.clone().into_iter().map(read)).await?;
+    let mut results: Vec<_> = positions.into_iter().zip(results).collect();
+    results.sort_by_key(|(position, _)| *position);
+    Ok(results.into_iter().map(|(_, result)| result).collect())
+}

@@ -5,7 +5,10 @@ use std::mem;
 use bytes::Bytes;
 use zograph_commit::{Error, ErrorCode, Result};
 
-use crate::{Direction, Graph, TableId, TableSchema, describe_row_error, run_concurrently};
+use crate::{
+    Direction, Graph, TableId, TableSchema, describe_row_error, run_concurrently,
+    run_sorted_lookups,
+};
 
 /// The most violations of each kind that one check reports.
 const MAX_VIOLATION_COUNT: usize = 100;
@@ -49,11 +52,11 @@ impl Graph<'_> {
         endpoints.sort_unstable();
         let groups: Vec<_> =
             endpoints.chunk_by(|left, right| (left.0, left.1) == (right.0, right.1)).collect();
-        let lookups = (0..groups.len()).map(|position| {
+        let lookups = run_sorted_lookups(groups.len(), |position| {
             let (node_table, node_key, ..) = groups[position][0];
             self.transaction.contains(node_table.get_tree(Direction::Outgoing), node_key)
         });
-        let exists = run_concurrently(lookups).await?;
+        let exists = lookups.await?;
         let mut violations = Vec::new();
         for (group, _) in groups.iter().zip(exists).filter(|(_, exists)| !exists) {
             for &(node_table, _, position, column) in *group {

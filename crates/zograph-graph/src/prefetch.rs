@@ -12,7 +12,7 @@ use zograph_commit::{Result, Snapshot, Transaction};
 use zograph_table::{KeyRange, TreeId};
 
 use crate::{
-    Direction, Graph, Mutation, MutationBatch, Record, Schema, TableSchema, run_concurrently,
+    Direction, Graph, Mutation, MutationBatch, Record, Schema, TableSchema, run_sorted_lookups,
 };
 
 /// The most entries that a range prefetch loads. A longer range is read ahead by its scanner.
@@ -64,16 +64,17 @@ async fn prefetch_batch(encoded_batch: &[u8], snapshot: Snapshot) -> Result<()> 
     }
     reads.sort_unstable();
     reads.dedup();
-    let fetch = |read| async move {
-        match read {
-            Read::Key(tree, key) => transaction.get(tree, &key).await.map(drop),
+    let reads = &reads;
+    let fetch = |position: usize| async move {
+        match &reads[position] {
+            Read::Key(tree, key) => transaction.get(*tree, key).await.map(drop),
             Read::Prefix(tree, prefix) => {
-                let range = KeyRange::with_prefix(&prefix);
-                transaction.scan(tree, range, PREFETCH_ROW_COUNT).await.map(drop)
+                let range = KeyRange::with_prefix(prefix);
+                transaction.scan(*tree, range, PREFETCH_ROW_COUNT).await.map(drop)
             }
         }
     };
-    run_concurrently(reads.into_iter().map(fetch)).await.map(drop)
+    run_sorted_lookups(reads.len(), fetch).await.map(drop)
 }
 
 fn list_reads(schema: &Schema, mutation: Mutation, reads: &mut Vec<Read>) -> Result<()> {

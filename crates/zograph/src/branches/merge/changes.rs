@@ -8,7 +8,9 @@ use std::{
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zograph_commit::Result;
-use zograph_graph::{IndexState, Row, Schema, TableId, TableSchema, run_concurrently};
+use zograph_graph::{
+    IndexState, Row, Schema, TableId, TableSchema, run_concurrently, run_sorted_lookups,
+};
 
 use super::{
     base::Base,
@@ -209,7 +211,9 @@ impl MergeStates {
                 None => old != new,
             };
             let mut keys = side.scan_keys(&plan);
-            'pages: while let Some(changes) = side.read_page(&plan, &mut keys).await? {
+            'pages: while let Some(changes) =
+                side.read_page(&plan, &mut keys, PAGE_KEY_COUNT).await?
+            {
                 for (key, change) in changes {
                     let convert = |table, value: &Option<Bytes>| {
                         plan.merger.convert_row(Some(table), &key, value.as_deref())
@@ -259,8 +263,9 @@ impl SideChanges<'_> {
         &self,
         plan: &TablePlan,
         keys: &mut KeyScanner,
+        key_count: usize,
     ) -> Result<Option<Vec<(Bytes, Change)>>> {
-        let Some(page) = keys.read_page(PAGE_KEY_COUNT).await? else { return Ok(None) };
+        let Some(page) = keys.read_page(key_count).await? else { return Ok(None) };
         let id: TableId = plan.get_table().id;
         let read_change = |key: Bytes| async move {
             let read_base = async {
@@ -272,7 +277,10 @@ impl SideChanges<'_> {
             let (base, value) = futures::try_join!(read_base, self.applied.get_value(id, &key))?;
             Ok((key, Change { base, value, resolved_count: 0 }))
         };
-        let mut changes = run_concurrently(page.keys.into_iter().map(read_change)).await?;
+        let mut changes = run_sorted_lookups(page.keys.len(), |position| {
+            read_change(page.keys[position].clone())
+        })
+        .await?;
         changes.retain(|(_, change)| {
             plan.is_rewrite || change.base != BaseValue::Known(change.value.clone())
         });

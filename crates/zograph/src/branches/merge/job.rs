@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, mem, sync::Arc};
 
 use bytes::Bytes;
 use zograph_commit::{Job, Result, Snapshot, Transaction, format::encode_row};
-use zograph_graph::{Graph, run_concurrently};
+use zograph_graph::{Graph, run_sorted_lookups};
 use zograph_table::{
     FileNamer, KeyRange, Layer, Memtable, Run, ScanOptions, TableStore, TombstonePolicy, TreeId,
 };
@@ -27,8 +27,8 @@ use crate::{
 const MAX_BUFFERED_BYTES: u64 = 64 << 20;
 /// More runs of one tree are merged into one before they are published.
 const MAX_RUN_COUNT: usize = 4;
-/// The rows whose constraints are checked together.
-const CHECK_ROW_COUNT: usize = 4_096;
+/// The keys that a job merges or checks together. Each page waits for the store a few times.
+const JOB_PAGE_KEY_COUNT: usize = 8_192;
 /// The most concurrently written rows that are left to the committer to revalidate.
 const MAX_UNCHECKED_ROW_COUNT: usize = 2_000;
 /// Bounds the revalidation if the target is written faster than the job can follow.
@@ -86,11 +86,11 @@ impl MergePlan {
         for plan in &side.tables {
             let (table, mut keys, first_row) = (plan.get_table(), side.scan_keys(plan), row_count);
             while !conflicts.is_full()
-                && let Some(changes) = side.read_page(plan, &mut keys).await?
+                && let Some(changes) = side.read_page(plan, &mut keys, JOB_PAGE_KEY_COUNT).await?
             {
-                let reads = (0..changes.len())
-                    .map(|position| side.kept.get_value(table.id, &changes[position].0));
-                let kept_rows = run_concurrently(reads).await?;
+                let read_kept =
+                    |position: usize| side.kept.get_value(table.id, &changes[position].0);
+                let kept_rows = run_sorted_lookups(changes.len(), read_kept).await?;
                 for ((key, change), kept) in changes.into_iter().zip(kept_rows) {
                     let resolved_before = conflicts.resolved_count;
                     let (value, is_changed) =
@@ -108,6 +108,9 @@ impl MergePlan {
                         })?;
                     }
                     row_count += 1;
+                    if row_count % PAGE_KEY_COUNT as u64 == 0 {
+                        tokio::task::yield_now().await;
+                    }
                 }
                 buffer.flush(MAX_BUFFERED_BYTES).await?;
                 job.set_progress("merge", row_count, None);
@@ -137,7 +140,7 @@ impl MergePlan {
             let options = ScanOptions { include_tombstones: true, ..ScanOptions::default() };
             let mut scanner = kept.tables().scan(&layers, KeyRange::all(), u64::MAX, options);
             while !conflicts.is_full() {
-                let page_length = if table.is_edge() { CHECK_ROW_COUNT } else { PAGE_KEY_COUNT };
+                let page_length = if table.is_edge() { JOB_PAGE_KEY_COUNT } else { PAGE_KEY_COUNT };
                 let entries = scanner.next_page(page_length).await?;
                 if entries.is_empty() {
                     break;

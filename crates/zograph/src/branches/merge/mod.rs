@@ -29,7 +29,7 @@ use self::{
     schema::{SchemaMerger, list_dropped_items},
 };
 use super::{
-    MergeRequest, MergeResponse, OnConflict, Payload, RevertRequest,
+    MergeRequest, MergeResponse, OnConflict, PAGE_KEY_COUNT, Payload, RevertRequest,
     adoption::{Adoption, SourcePin},
     is_refusal,
 };
@@ -400,7 +400,7 @@ async fn collect_changes(side: &SideChanges<'_>) -> Result<Option<Vec<TablePlan>
         let mut plan = side.tables[position].clone();
         let mut keys = side.scan_keys(&plan);
         while !is_too_large()
-            && let Some(changes) = side.read_page(&plan, &mut keys).await?
+            && let Some(changes) = side.read_page(&plan, &mut keys, PAGE_KEY_COUNT).await?
         {
             row_count.fetch_add(changes.len(), Relaxed);
             byte_count.fetch_add(

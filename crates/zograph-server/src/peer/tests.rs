@@ -221,3 +221,20 @@ async fn oversized_length_is_an_error() {
     let error = FrameReader::new(&[0xff; 12][..]).read_frame().await.err().unwrap();
     assert!(error.to_string().contains("exceeds the limit"), "{error}");
 }
+
+#[tokio::test]
+async fn every_damaged_or_truncated_stream_ends_in_an_error() {
+    let frame = [&3u32.to_be_bytes()[..], &1u64.to_be_bytes(), b"abc"].concat();
+    let stream = frame.repeat(3);
+    for bit in 0..stream.len() * 8 {
+        let mut damaged = stream.clone();
+        damaged[bit / 8] ^= 1 << (bit % 8);
+        for input in [&damaged[..], &stream[..bit / 8]] {
+            let (mut reader, mut payload_bytes) = (FrameReader::new(input), 0);
+            while let Ok(frame) = reader.read_frame().await {
+                payload_bytes += frame.payload.len() + 12;
+                assert!(payload_bytes <= input.len(), "bit {bit}");
+            }
+        }
+    }
+}

@@ -1,6 +1,8 @@
-//! Fuzzing of peer messages, payloads and cursors.
+//! Fuzzing of peer messages, submitted requests, payloads and cursors.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
@@ -11,6 +13,7 @@ use zograph::branches::DiffRequest;
 use zograph::{Database, NodeOptions, PayloadEvaluator, Runtime, Store};
 use zograph_commit::format::encode_row;
 use zograph_commit::{Evaluator, Result, Snapshot, Transaction, Transport, TransportError};
+use zograph_store::ObjectInfo;
 
 use crate::calls::Call;
 use crate::damage::get_corpus;
@@ -94,6 +97,39 @@ fn a_damaged_peer_message_changes_no_answer() {
 #[test]
 fn a_malformed_peer_message_causes_no_panic() {
     fuzz_peer_messages(100, true);
+}
+
+#[test]
+fn a_malformed_submission_through_the_store_causes_no_panic() {
+    run_cases(30, async |fuzzer| {
+        let store = Store::in_memory(Runtime::seeded(1));
+        let peers = [(); 2]
+            .map(|()| open_database(&store, Arc::new(PayloadEvaluator), NodeOptions::default()));
+        peers[0].create_main().await.unwrap();
+        let mut damaged_keys = BTreeSet::new();
+        let damage_submissions = async {
+            loop {
+                for ObjectInfo { key, .. } in store.list("requests/").await.unwrap() {
+                    if damaged_keys.insert(key.clone()) && fuzzer.draw_below(2) == 0 {
+                        let original = store.get(&key).await.unwrap().bytes;
+                        store.put_once(&key, fuzzer.mutate_envelope(&original)).await.unwrap();
+                    }
+                }
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+        };
+        let send_writes = async {
+            for write in list_writes() {
+                write.send(&peers[1]).await.ok();
+            }
+        };
+        tokio::select! {
+            biased;
+            () = send_writes => {}
+            () = damage_submissions => {}
+        }
+        !damaged_keys.is_empty()
+    });
 }
 
 /// Evaluates mutations of each payload on its snapshot, and then the payload itself.

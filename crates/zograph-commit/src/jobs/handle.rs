@@ -87,12 +87,28 @@ impl Job {
             error = self.wait_for_abort() => Err(error),
             outcome = work => outcome,
         };
+        let outcome = self.explain_failure(outcome).await;
         match &outcome {
             Ok(value) => self.succeed(encode_result(value)).await?,
             // If this fails too, the job is aborted after its timeout.
             Err(error) => drop(self.fail(error.clone()).await),
         }
         outcome
+    }
+
+    /// Replaces a `Damaged` error by the cause of the job's abort, if it was aborted: the collector
+    /// may then have deleted its files and its base.
+    pub async fn explain_failure<T>(&self, outcome: Result<T>) -> Result<T> {
+        if !outcome.as_ref().is_err_and(|error| error.code == ErrorCode::Damaged) {
+            return outcome;
+        }
+        match self.branch.get_job(self.id()).await {
+            Ok(JobStatus { state: JobState::Failed(cause), .. }) => Err(cause),
+            Err(error) if error.code != ErrorCode::Damaged => {
+                Err(Error::new(ErrorCode::Unavailable, error.message))
+            }
+            _ => outcome,
+        }
     }
 
     /// The runs of `tree` that this job has claimed, newest first; nothing lies beneath them.

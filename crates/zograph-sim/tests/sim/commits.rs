@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use tokio::time::sleep;
 use zograph::branches::OnConflict;
 use zograph::{ErrorCode, MAIN_BRANCH, NodeOptions};
 use zograph_commit::Counter;
@@ -123,21 +124,19 @@ fn a_large_commit_lands_although_others_keep_changing_what_it_reads() {
             Step::IncrementBalance { id: 1, amount: 1 },
             Step::Fill { row_count: 2000, label: 1 },
         ]);
-        let large_commits = async {
-            for index in 0..8 {
-                let server = session.cluster.choose_server();
-                session
-                    .write(&server, MAIN_BRANCH, &format!("large-{index}"), &change, None)
-                    .await
-                    .unwrap()
-                    .unwrap();
+        for index in 0.. {
+            assert!(index < 100, "no evaluation was exclusive");
+            let (server, write_id) = (session.cluster.choose_server(), format!("large-{index}"));
+            let load = offer_load(&session, &[0, 1], Duration::from_millis(5), 200);
+            let large_commit = async {
+                sleep(Duration::from_millis(300)).await;
+                session.write(&server, MAIN_BRANCH, &write_id, &change, None).await
+            };
+            futures::join!(load, large_commit).1.unwrap().unwrap();
+            if session.cluster.sum_counter(Counter::ExclusiveEvaluations) > 0 {
+                break;
             }
-        };
-        futures::join!(
-            offer_load(&session, &[0, 1], Duration::from_millis(5), 2000),
-            large_commits
-        );
+        }
         session.cluster.simulator.set_stall_probability(0.0);
-        assert!(session.cluster.sum_counter(Counter::ExclusiveEvaluations) > 0);
     });
 }

@@ -64,10 +64,15 @@ fn pause_process(simulator: &Simulator, process: ProcessId) {
     simulator.set_paused(process, true);
 }
 
-/// Waits until the jobs of the paused `server` have timed out, replaces the files, and resumes it.
-async fn collect_and_resume(session: &Session, server: &Server) {
-    sleep(Duration::from_secs(15)).await;
+fn is_file_read(request: &StoreRequest<'_>) -> bool {
+    request.operation == StoreOperation::Get && request.key.starts_with("data/")
+}
+
+/// Replaces the files after `delay_s`, and then resumes the paused `server`.
+async fn collect_and_resume(session: &Session, server: &Server, delay_s: u64) {
+    sleep(Duration::from_secs(delay_s)).await;
     replace_files(session, &session.cluster.get_server(0)).await;
+    session.cluster.store.clear_interceptor();
     session.cluster.simulator.set_paused(server.process, false);
 }
 
@@ -140,43 +145,55 @@ fn a_reader_that_is_paused_across_a_collection_resolves_its_version_again() {
     run_workload_scenario(4, create_options(1), create_expiring_workload(), |session| async move {
         let reader = session.cluster.start_batch_process();
         replace_files(&session, &session.cluster.get_server(0)).await;
-        act_at_request(
-            &session,
-            &reader,
-            |request| request.key.starts_with("data/"),
-            0,
-            pause_process,
-        );
+        act_at_request(&session, &reader, is_file_read, 0, pause_process);
         let read = session.read(&reader, MAIN_BRANCH, None, None);
-        let (outcome, ()) = futures::join!(read, collect_and_resume(&session, &reader));
+        let (outcome, ()) = futures::join!(read, collect_and_resume(&session, &reader, 1));
         assert!(matches!(outcome, Some(Ok(Response::Rows { .. }))), "{outcome:?}");
         assert!(session.cluster.sum_counter(Counter::MissingFileRetries) > 0);
     });
 }
 
-#[test]
-fn a_writer_that_is_paused_across_a_collection_commits_whole_or_is_refused() {
-    let [main, fork, _] = BRANCHES;
+/// Pauses `change` at each of its first requests that `filter` accepts. The checks at the end of
+/// the scenario judge the outcome, and verify every object that a commit refers to.
+fn pause_writer(filter: fn(&StoreRequest<'_>) -> bool, request_count: usize, delay_s: u64) {
+    let [main, fork, second_fork] = BRANCHES;
     let writes = [
         (main, Change::Load { mode: LoadMode::Upsert, ids: [5, 6], link: (5, 6), label: 1 }),
         (main, Change::Restore { version: 4 }),
-        (fork, Change::Fork { source: main, version: 4 }),
+        (second_fork, Change::Fork { source: main, version: 4 }),
+        (fork, Change::Merge { source: main, version: 4, on_conflict: OnConflict::Fail }),
     ];
-    for (write, write_index) in
-        writes.iter().flat_map(|write| (0..12).map(move |index| (write, index)))
+    for (write, index) in
+        writes.iter().flat_map(|write| (0..request_count).map(move |index| (write, index)))
     {
         let write = write.clone();
         run_workload_scenario(1, create_options(1), create_expiring_workload(), move |session| {
             let (branch, change) = write.clone();
             async move {
-                let server = session.cluster.get_server(0);
+                let (server, creation) =
+                    (session.cluster.get_server(0), Change::Fork { source: main, version: 2 });
+                session.write(&server, fork, "fork", &creation, None).await.unwrap().unwrap();
                 replace_files(&session, &server).await;
                 commit_increment(&session, &server, "unflushed").await.unwrap().unwrap();
                 let writer = session.cluster.start_batch_process();
-                act_at_request(&session, &writer, is_write, write_index, pause_process);
+                act_at_request(&session, &writer, filter, index, pause_process);
                 let write = session.write(&writer, branch, "paused", &change, None);
-                assert!(futures::join!(write, collect_and_resume(&session, &writer)).0.is_some());
+                assert!(
+                    futures::join!(write, collect_and_resume(&session, &writer, delay_s))
+                        .0
+                        .is_some()
+                );
             }
         });
     }
+}
+
+#[test]
+fn a_writer_whose_job_times_out_during_a_collection_commits_whole_or_is_refused() {
+    pause_writer(is_write, 12, 15);
+}
+
+#[test]
+fn a_writer_whose_inputs_are_collected_commits_whole_or_is_refused() {
+    pause_writer(is_file_read, 6, 1);
 }

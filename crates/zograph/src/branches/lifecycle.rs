@@ -220,7 +220,13 @@ impl Database {
             let version = self.resolve_version(&branch, version, tag.as_deref()).await?;
             let version = version
                 .ok_or_else(|| Error::new(ErrorCode::InvalidRequest, "give `version` or `tag`"))?;
-            self.prepare_restore(&options, version).await
+            match self.prepare_restore(&options, version).await {
+                // Nothing protects the version's files yet, so it may just have expired.
+                Err(error) if error.code == ErrorCode::Damaged => {
+                    self.prepare_restore(&options, version).await
+                }
+                result => result,
+            }
         };
         let outcome = match prepare.await {
             Ok(adoption) => {

@@ -162,7 +162,7 @@ impl LoadWrite {
             error = job.wait_for_abort() => Err(error),
             never = report_progress => never,
         };
-        let (context, plan, digest) = match built {
+        let (context, plan, digest) = match job.explain_failure(built).await {
             Ok(built) => built,
             Err(error) => {
                 // A job that cannot be closed now is aborted when its heartbeats stop.
@@ -173,7 +173,8 @@ impl LoadWrite {
         progress.start_phase("publishing", None);
         job.set_progress("publishing", 0, None);
         let mut is_uncertain = false;
-        match self.publish_plan(&job, &context, plan, digest, &mut is_uncertain).await {
+        let published = self.publish_plan(&job, &context, plan, digest, &mut is_uncertain).await;
+        match job.explain_failure(published).await {
             Ok(response) => Ok(response),
             Err(error) => self.settle_failure(&job, digest, error, is_uncertain).await,
         }

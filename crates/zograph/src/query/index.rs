@@ -256,6 +256,7 @@ impl Database {
                 // The job also ends when it publishes, so only the write ID tells which happened.
                 error = job.wait_for_abort() => Err(Error::new(ErrorCode::OutcomeUnknown, error.message)),
             };
+            let outcome = job.explain_failure(outcome).await;
             if let Err(error) = &outcome {
                 // If this fails too, the job ends by missing its heartbeats.
                 let _ = job.fail(error.clone()).await;

@@ -162,6 +162,10 @@ impl Merge {
                 _ => break result,
             }
         };
+        let result = match &self.job {
+            Some(job) => job.explain_failure(result).await,
+            None => result,
+        };
         let result = result.map(|(write, MergeOutcome { tables, resolved_count })| MergeResponse {
             write,
             dry_run: self.is_dry_run,

@@ -16,6 +16,10 @@ use crate::{
 /// The S3 limit on keys in one list page and in one delete request.
 const MAX_KEYS_PER_REQUEST: usize = 1000;
 
+/// Callers derive polling intervals and takeover delays from the medians. A pause or a stall
+/// leaves samples of many seconds, which a process with few requests is slow to replace.
+const MAX_REPORTED_LATENCY: Duration = Duration::from_millis(500);
+
 /// A shared handle to an object store. Keys are relative paths of `[A-Za-z0-9._=/-]`.
 #[derive(Clone)]
 pub struct Store {
@@ -178,14 +182,14 @@ impl Store {
         self.shared.clock.estimate_ms().unwrap_or_else(|| self.runtime().read_wall_clock_ms())
     }
 
-    /// Returns the running median latency of small puts, 50 ms before any sample.
+    /// Returns the running median latency of small puts, 50 ms before any sample and at most 500 ms.
     pub fn get_median_put_latency(&self) -> Duration {
-        self.shared.puts.latency.get_median()
+        self.shared.puts.latency.get_median().min(MAX_REPORTED_LATENCY)
     }
 
-    /// Returns the running median latency of small gets, 20 ms before any sample.
+    /// Returns the running median latency of small gets, 20 ms before any sample and at most 500 ms.
     pub fn get_median_get_latency(&self) -> Duration {
-        self.shared.gets.latency.get_median()
+        self.shared.gets.latency.get_median().min(MAX_REPORTED_LATENCY)
     }
 
     /// Returns the request counters.

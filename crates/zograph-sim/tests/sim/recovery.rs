@@ -3,6 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
+use futures::future::try_join_all;
 use tokio::time::{Instant, sleep};
 use zograph::{MAIN_BRANCH, WriteStatus};
 use zograph_commit::Counter;
@@ -169,5 +171,32 @@ fn an_intent_that_vanishes_during_recovery_is_no_error() {
             .unwrap()
             .unwrap();
         check_interrupted_write(&session, survivor, WriteStatus::NotCommitted).await;
+    });
+}
+
+#[test]
+fn a_past_stall_of_the_store_does_not_postpone_a_takeover() {
+    run_scenario(4, create_options(2), |session| async move {
+        let cluster = &session.cluster;
+        let survivor = 1 - find_committer(&session).await;
+        let server = cluster.get_server(survivor);
+        let process = server.process;
+        cluster.store.set_interceptor(move |request| {
+            (request.process == process).then_some(StoreFault::Stall)
+        });
+        let slow_puts = server.call(|database| async move {
+            let keys = Vec::from_iter((0..200).map(|index| format!("slow/{index}")));
+            try_join_all(keys.iter().map(|key| database.store().put_once(key, Bytes::new()))).await
+        });
+        slow_puts.await.unwrap().unwrap();
+        cluster.store.clear_interceptor();
+        sleep(Duration::from_secs(10)).await;
+        commit_increment(&session, &cluster.get_server(1 - survivor), "claim")
+            .await
+            .unwrap()
+            .unwrap();
+        fail_committer(&session, 1 - survivor, Failure::Pause);
+        // The stall timeout is 13 median put latencies: about 30 s if the median had no limit.
+        commit_increment(&session, &server, "takeover").await.unwrap().unwrap();
     });
 }

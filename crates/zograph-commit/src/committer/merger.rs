@@ -19,6 +19,9 @@ const MIN_MERGE_WIDTH: usize = 4;
 /// Runs below this size always count as similar: rewriting them costs less than searching them.
 const SMALL_RUN_ROWS: u64 = 16 * 1024;
 
+/// The stored size of a short key with a few values.
+const NARROW_ROW_BYTES: u64 = 16;
+
 /// A fork rewrites its source's runs only if a tree has more layers than this.
 const MAX_INHERITED_LAYERS: usize = 32;
 
@@ -56,7 +59,7 @@ pub(super) fn plan_merges(
             (is_free && (may_rewrite_inherited || run.owner() == name.owner())).then_some(run)
         });
         let candidates: Vec<_> = candidates.collect();
-        let row_counts: Vec<_> = candidates.iter().map(|run| run.map(Run::row_count)).collect();
+        let row_counts: Vec<_> = candidates.iter().map(|run| run.map(weigh_run)).collect();
         let range = choose_runs(&row_counts)?;
         let is_bottom = range.end == tree.layers.len();
         Some(MergePlan {
@@ -66,6 +69,12 @@ pub(super) fn plan_merges(
         })
     });
     plans.collect()
+}
+
+/// The size of `run` in rows, where a wide row counts as several. Otherwise a run of many MiB would
+/// count as small, and be rewritten, and retained, every few checkpoints.
+fn weigh_run(run: &Run) -> u64 {
+    run.row_count().max(run.stored_bytes() / NARROW_ROW_BYTES)
 }
 
 /// The newest range of similar runs that is wide enough. `None` marks a layer that must stay.

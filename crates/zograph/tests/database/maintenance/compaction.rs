@@ -191,3 +191,22 @@ async fn background_merges_bound_the_fragments_without_an_operator() {
     assert!(writer.count_fragments("main").await <= 5);
     assert_eq!(cluster.start_process().dump("main", None).await.len(), 400);
 }
+
+#[tokio::test(start_paused = true)]
+async fn background_merges_rewrite_wide_rows_a_logarithmic_number_of_times() {
+    let (cluster, writer) = Cluster::create(1).await;
+    let count_bytes = || -> usize {
+        let objects = cluster.objects.copy_objects().into_iter();
+        objects.filter(|(key, _)| key.ends_with(".parquet")).map(|it| it.1.bytes.len()).sum()
+    };
+    for index in 0..90 {
+        let owner: String =
+            (0..12_000).map(|_| format!("{:x}", cluster.draw_below(u64::MAX))).collect();
+        let row = json!({"path": index.to_string(), "owner": owner});
+        writer.commit_fragment("main", json!([upsert("File", row)])).await;
+    }
+    let written_bytes = count_bytes();
+    let table_bytes =
+        writer.compact(json!({"table": "File", "drop_tombstones": true})).await.output_bytes;
+    assert!(written_bytes as u64 <= 7 * table_bytes, "{written_bytes} bytes for {table_bytes}");
+}

@@ -1,0 +1,86 @@
+# Garbage collection
+
+## Problem
+
+A busy branch writes about 100,000 checkpoints and 13 million intents in a week. 1,500 forks share its
+files, and any process may pause for any time between writing a file and publishing it. The collector
+must delete nothing that is or will be needed, and in the end everything else.
+
+## Decisions
+
+**Fence, then delete.** A swap raises the bounds, the committer refuses references below them, and the
+sweep takes bounds and roots from one head. Age only chooses how far the bounds move.
+
+**Where the file bound goes.** Raising it to the present sequence is safe, but each collection would
+restart every checkpoint and background merge in flight. It goes just past the newest file that is older
+than the retention instead. The price is that orphans stay for one retention period.
+
+**Whose clock.** A checkpoint is written after its version is published, so its `Last-Modified` bounds
+when all earlier versions were superseded. One second is added for truncation. The log's commit times
+were rejected, because they are a host's estimate. An idle branch has no recent checkpoint, and a new one
+would take another week to expire. So an old head counts as evidence too, and is read before the
+collector's own job touches it.
+
+**Reading few checkpoints.** A checkpoint adds to the previous segment's runs only those that it flushed,
+under its own sequence. Files at or above the bound are no candidates, so only the first retained
+checkpoint and the pinned ones are read. With 400 retained checkpoints, reading all took 438 gets. With
+the shortcut, 11,771 took 38.
+
+**Memory.** Reachable files below the bound are a sorted vector of 8-byte nonces, and intents a bitmap.
+A collision can only keep a file. Segments and listings are streamed, and a listing stops at the first
+page of recent objects. By calculation, 13 million intents take under 20 MB; the largest history
+measured is 11,771 segments, where resident memory grew by 2 MB.
+
+**Pacing.** Each key of a batch delete counts against the store's limit per prefix, which the committer's
+puts share. The sweep takes one page a second from each of 16 prefixes.
+
+**Pins between branches.** The first rule was to keep a pin while any root of its holder reaches a file
+of the pinned segment. After merges in both directions, two deleted branches then keep each other
+forever. Now a pin protects only the runs added up to its position, and only the holder's versions from
+the pinning commit on count. Every dependency then points to a later pin, so there is no cycle.
+
+**Retention is stored in the branch,** not passed to the collector. A cron job with default flags can
+then never shorten it.
+
+## Measurements
+
+In-memory store with 20 ms per request, in simulated time.
+
+| Database | Time | Requests |
+|---|--:|---|
+| 1,500 forks, 500 of them deleted, all history expired | 38 s | 57,000 gets, 26,000 puts, 41,000 lists; 500 pins released |
+| The same a day later, nothing to do | 19 s | 28,000 gets, 42 puts, 6,100 lists |
+| 11,771 segments, all retained | 0.9 s | 38 gets, 59 lists |
+| The same, all expired | 7.6 s | 94,163 objects deleted, 31 left |
+
+## Can the tests fail?
+
+Each protection was removed in turn, and the tests in `crates/zograph/tests/database/maintenance` run.
+
+| Removed | Caught by |
+|---|---|
+| The committer's check of the file and position bounds | The paused restore and the paused fork |
+| The check of a new pin against the bounds | The paused pin and the paused fork (*) |
+| Jobs holding the bounds back | The paused load |
+| Keeping intents that may still be published | Five tests, among them concurrent collectors |
+| Keeping the pin of an undecided write | The paused fork (*) |
+| Keeping a pin whose files are reached | The grandchild, and random histories |
+| Keeping a merge base | The merge base test |
+| Ignoring the holder's earlier versions | The two deleted branches |
+| The store's clock, replaced by the host's | Both tests with a collector a day ahead |
+| The second for truncated timestamps | The truncation test |
+| Keeping tombstones above inherited runs | The fork's compaction |
+| An export resolving its version again | The paused export (*) |
+
+(*) At first no test failed. The fork test always paused long enough for another check to refuse the
+fork, no test paused a pin, and the exported table fitted into one read-ahead.
+
+## What went wrong
+
+- The head lists up to 32 intents from before its checkpoint, for followers. Treating them as roots kept
+  expired rows forever on an idle branch. A follower that misses one loads the checkpoint, so they go.
+- Deleting segment rows after reading the roots left the hedged duplicate of that request's own intent
+  behind. It now comes first.
+- An export held one snapshot, and failed if a compaction and a collection passed it.
+- Verification first looked up each edge's endpoints. The keys ascend, so all concurrent lookups waited
+  for the same block: 48 M rows were unfinished after 303 s, with 88 s of CPU. It is now a merge join.

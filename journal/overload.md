@@ -1,0 +1,76 @@
+# Throughput and overload of one branch
+
+## The first limit: a collapse
+
+The baseline took 12,000 commits/s at a p99 of 290 ms on one 8-core machine that also ran the
+generator and the emulator. In one run at that rate, with an allocator setting that made page faults
+slow, it fell to 2,759 commits/s with a p50 of 43 s, and never recovered. Puts per commit rose from
+0.006 to 0.65, and the profile showed the code that waits for late replies. The simulation cannot
+find this, because CPU is free there. Three mechanisms fed each other:
+
+1. Every request older than 300 ms polled the head, and woke on every new head, by itself.
+2. After 700 ms of silence every such request also put an object of its own in the store.
+3. Every admitted request was a task. Up to 24,576 of them queued ahead of each step of a swap, so
+   the head stalled and waiting processes had reason to take over.
+
+The fixes were made together, so their gains are not separated:
+
+- All late requests of a process share one watcher, and one outbox that puts up to 256 attempts in
+  an object. A process refuses new writes while 4,096 of its requests are late.
+- At most 16 workers evaluate small requests, and they wait when 1,024 results are queued for the
+  sequencer.
+- The committer's queue holds 600 ms of its measured throughput, instead of a fixed count. A fixed
+  count is 0.5 s on a large machine and several seconds on a small one.
+
+| 8 cores, 4 servers, one run each | Before | After |
+|---|---|---|
+| 12,000/s with slow page faults | 2,759/s, p99 56 s | 11,954/s, p99 531 ms |
+| 15,000/s before, 16,000/s after | 14,072/s, p99 2,452 ms | 15,984/s, p99 615 ms |
+
+## Where the committer's time goes
+
+A profile at 12,000 commits/s, about 250 µs per commit of 10 rows (17 entries with both edge
+directions, the write ID and the log), was flat and dominated by cache misses:
+
+| Part | Share | Runs |
+|---|--:|---|
+| Decoding, applying and checking the mutations | about 30% | In parallel |
+| Checkpoints and merges | about 20% | In parallel |
+| Kernel: sockets, scheduling, page faults | 16% | In parallel |
+| Sequencer: validating reads, inserting into memtables | 10% | **Serially** |
+| Compressing intents | 4% | In parallel |
+
+The serial 25 µs put the limit near 40,000 commits/s on any number of cores. The store is far from
+its limit: the rate of puts does not depend on the rate of commits, and 50,000 commits/s are about
+85 MB/s, spread over several concurrent puts.
+
+Three changes followed, again measured only together:
+
+- A check that an endpoint exists is still valid if its tree has had no deletion since. That
+  replaces most hash lookups of the sequencer with one comparison.
+- Another task frees the read sets and requests.
+- A checkpoint sorts keys by 15 cached bytes at a time, instead of comparing keys scattered in memory.
+
+With 70,000 commits/s offered to 8 servers on 32 cores, the committed rate went from 29,600, 30,200
+and 32,000 (the baseline) to 32,100, 45,500 and 50,100, in alternating runs. The host delayed the
+virtual CPUs by 75 s in total during the slowest of those. What remains serial is the 17 memtable
+inserts, about three cache misses each.
+
+## Tried without gain
+
+| Option | Result at 12,000/s |
+|---|---|
+| `MIMALLOC_PURGE_DELAY=-1`, to avoid page faults | Worse: fresh pages of the virtual machine were slower than reused ones. This is the run that collapsed |
+| `MIMALLOC_ALLOW_LARGE_OS_PAGES=1` | 436 µs of server CPU per commit against 387, on another machine of the same size |
+
+## Not built
+
+- Applying a group of records to the memtables of different trees in parallel. Validation needs each
+  record's rows before the next record, so it would need a second, per-group index.
+- A separate runtime for the publisher. Bounding the workers was enough to keep the head moving.
+
+## Requests that keep conflicting
+
+A request that three optimistic evaluations could not commit runs alone, so a job or a query that
+reads a busy table cannot starve. At first each had 2 s, and one client could stall a branch for as
+long as it liked. Now each has 1 s, and they share a tenth of the branch's time.

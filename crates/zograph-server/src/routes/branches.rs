@@ -161,7 +161,10 @@ async fn get_diff(caller: Caller, Query(request): Query<DiffRequest>) -> JsonRes
     let [old_branch, new_branch] = request.get_branches();
     caller.authorize_branch(Right::Read, old_branch)?;
     let database = caller.authorize_branch(Right::Read, new_branch)?;
-    Ok(Json(database.get_diff(request).await?))
+    let response = database.get_diff(request).await?;
+    // The merge base of the two branches may be a version of a third.
+    caller.authorize_branch(Right::Read, &response.from_branch)?;
+    Ok(Json(response))
 }
 
 /// Follow the commits of a branch with their row changes.

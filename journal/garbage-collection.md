@@ -83,4 +83,5 @@ fork, no test paused a pin, and the exported table fitted into one read-ahead.
   behind. It now comes first.
 - An export held one snapshot, and failed if a compaction and a collection passed it.
 - Verification first looked up each edge's endpoints. The keys ascend, so all concurrent lookups waited
-  for the same block: 48 M rows were unfinished after 303 s, with 88 s of CPU. It is now a merge join.
+  for the same block: 48 M rows were unfinished after 303 s, with 88 s of CPU. A merge join checks 9.6 M rows
+  in 17 s (dev build); the larger run was not repeated.

@@ -42,7 +42,7 @@ async fn stored_objects_equal_reachable_ones_after_crashes_expiry_and_one_collec
             match index % 4 {
                 0 => drop(process.commit_fragment("main", upsert_files("g", 20, index)).await),
                 1 => drop(load_rows(&process).await),
-                2 => drop(process.compact(json!({})).await),
+                2 => _ = process.compact(json!({})).await,
                 _ => drop(process.fork(&name, "main").await),
             }
         };

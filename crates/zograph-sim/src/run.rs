@@ -88,13 +88,11 @@ async fn run_scenario(simulator: Simulator) {
     injector.heal().await;
 
     require_progress(&session).await;
-    if !have_clients_ended {
-        if timeout(CALL_TIMEOUT, clients).await.is_err() {
-            let calls = session.list_calls();
-            let last = calls.iter().rfind(|call| call.outcome.is_none());
-            return simulator
-                .report_violation(format!("a call or a job never ends, possibly {last:?}"));
-        }
+    if !have_clients_ended && timeout(CALL_TIMEOUT, clients).await.is_err() {
+        let calls = session.list_calls();
+        let last = calls.iter().rfind(|call| call.outcome.is_none());
+        return simulator
+            .report_violation(format!("a call or a job never ends, possibly {last:?}"));
     }
     cluster.store.release_requests();
     require_quiescence(&cluster).await;

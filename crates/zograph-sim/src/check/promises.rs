@@ -173,6 +173,11 @@ impl Checker<'_> {
         let expected = self.timelines.apply_change(self.branch, version, change).err();
         match (change, code) {
             _ if expected == Some(code) => true,
+            (&Change::Merge { source, version: merged, .. }, VersionExpired)
+                if self.can_lose_base(source, merged, version) =>
+            {
+                true
+            }
             (
                 &Change::Fork { source, version } | &Change::Merge { source, version, .. },
                 VersionExpired,
@@ -232,6 +237,23 @@ impl Checker<'_> {
         };
         expiry_ms.is_some_and(|expiry_ms| expiry_ms <= self.end.time_ms)
             && !self.calls.iter().any(is_protection)
+    }
+
+    /// A merge base is kept only while both branches exist, even if a pin keeps the merged version.
+    fn can_lose_base(&self, source: &str, source_version: u64, target_version: u64) -> bool {
+        let (timelines, store) = (self.timelines, &self.session.cluster.store);
+        let is_deletion = |version| {
+            timelines.get_state(source, version).is_none()
+                && store
+                    .get_publication_time_ms(source, version)
+                    .is_some_and(|time_ms| time_ms <= self.end.time_ms)
+        };
+        let sides = timelines
+            .get_state(source, source_version)
+            .zip(timelines.get_state(self.branch, target_version));
+        let base = sides.and_then(|(source, target)| timelines.find_merge_base(source, target));
+        (source_version..=timelines.count_versions(source)).any(is_deletion)
+            && base.is_some_and(|base| self.can_expire(base.incarnation.0, base.get_version()))
     }
 
     fn list_read_versions(&self, requested: Option<u64>) -> RangeInclusive<u64> {

@@ -86,7 +86,7 @@ impl Timelines {
     }
 
     /// The common ancestor that descends from all the others.
-    fn find_merge_base(&self, left: &State, right: &State) -> Option<&State> {
+    pub(super) fn find_merge_base(&self, left: &State, right: &State) -> Option<&State> {
         let common: BTreeMap<_, _> = (left.ancestry.iter())
             .filter_map(|(key, version)| Some((*key, *version.min(right.ancestry.get(key)?))))
             .collect();

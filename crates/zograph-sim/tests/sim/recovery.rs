@@ -175,28 +175,28 @@ fn an_intent_that_vanishes_during_recovery_is_no_error() {
 }
 
 #[test]
-fn a_past_stall_of_the_store_does_not_postpone_a_takeover() {
-    run_scenario(4, create_options(2), |session| async move {
-        let cluster = &session.cluster;
-        let survivor = 1 - find_committer(&session).await;
-        let server = cluster.get_server(survivor);
-        let process = server.process;
-        cluster.store.set_interceptor(move |request| {
-            (request.process == process).then_some(StoreFault::Stall)
-        });
-        let slow_puts = server.call(|database| async move {
-            let keys = Vec::from_iter((0..200).map(|index| format!("slow/{index}")));
-            try_join_all(keys.iter().map(|key| database.store().put_once(key, Bytes::new()))).await
-        });
-        slow_puts.await.unwrap().unwrap();
-        cluster.store.clear_interceptor();
-        sleep(Duration::from_secs(10)).await;
-        commit_increment(&session, &cluster.get_server(1 - survivor), "claim")
-            .await
-            .unwrap()
-            .unwrap();
-        fail_committer(&session, 1 - survivor, Failure::Pause);
-        // The stall timeout is 13 median put latencies: about 30 s if the median had no limit.
-        commit_increment(&session, &server, "takeover").await.unwrap().unwrap();
-    });
+fn a_past_stall_of_the_store_does_not_delay_later_writes() {
+    run_scenario(
+        4,
+        ClusterOptions { store_only_count: 1, ..create_options(2) },
+        |session| async move {
+            let (store, server) = (&session.cluster.store, session.cluster.get_server(1));
+            sleep(Duration::from_secs(10)).await;
+            store.set_interceptor(|_| Some(StoreFault::Stall));
+            let slow_puts = server.call(|database| async move {
+                let keys = Vec::from_iter((0..200).map(|index| format!("slow/{index}")));
+                try_join_all(keys.iter().map(|key| database.store().put_once(key, Bytes::new())))
+                    .await
+            });
+            slow_puts.await.unwrap().unwrap();
+            store.clear_interceptor();
+            // Server 0 becomes the committer and stays so. Server 1 waits for its reply in the head.
+            let (_, samples) =
+                futures::join!(offer_load(&session, &[0], Duration::from_secs(1), 15), async {
+                    sleep(Duration::from_secs(1)).await;
+                    offer_load(&session, &[1], Duration::ZERO, 1).await
+                });
+            assert!(get_max_latency(&samples) <= MAX_DELAY);
+        },
+    );
 }

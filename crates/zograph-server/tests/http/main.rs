@@ -5,6 +5,7 @@
 mod access;
 mod branches;
 mod errors;
+mod isolation;
 mod limits;
 mod operations;
 mod outage;

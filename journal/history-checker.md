@@ -59,6 +59,11 @@ the newer version, so rare staleness needs long runs.
   attempt now stays open.
 - **Failed swaps per takeover first read 53.** The losing copies of hedged swaps fail all the time,
   30 to 40 per 10 s, so the benchmark also reports a cycle without a fault.
+- **A long run died with "Too many open files"** at a limit of 20,000. The guesses were a leak in the
+  proxies and unbounded store connections in the servers; both were wrong. At the peak, 5,740
+  connections were the checker's own requests, which pile up in the background while the store is
+  down, and each held three descriptors: the client's and two in the proxy. The six servers had about
+  140 store connections. Clients now reach the proxy in memory, with the same workload and faults.
 - **A "full" compaction rewrote 4 of 116 trees,** because it skips those with one run. The benchmarks
   now update rows all over each table first.
 

@@ -125,7 +125,7 @@ pub(crate) struct Page<Row> {
 
 impl Api {
     pub(crate) fn new(cluster: Arc<Cluster>, use_http2: bool) -> Self {
-        let client = Arc::new(HttpClient::new(use_http2, cluster.get_token()));
+        let client = Arc::new(cluster.create_client(use_http2));
         Self { cluster, client }
     }
 

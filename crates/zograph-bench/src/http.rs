@@ -7,10 +7,12 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
 use hyper::{Method, Request, header};
-use hyper_util::client::legacy::{Client, connect::HttpConnector};
+use hyper_util::client::legacy::Client;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
+
+use crate::connector::LocalListeners;
 
 /// The proxy in front of a deployment cuts every request after this time.
 pub(crate) const PROXY_TIMEOUT: Duration = Duration::from_secs(30);
@@ -19,7 +21,7 @@ pub(crate) const PROXY_TIMEOUT: Duration = Duration::from_secs(30);
 const HTTP2_CONNECTIONS_PER_SERVER: usize = 4;
 
 pub(crate) struct HttpClient {
-    pools: Vec<Client<HttpConnector, Full<Bytes>>>,
+    pools: Vec<Client<LocalListeners, Full<Bytes>>>,
     next_pool: AtomicUsize,
     authorization: Option<String>,
 }
@@ -51,15 +53,13 @@ impl std::fmt::Display for RequestError {
 impl std::error::Error for RequestError {}
 
 impl HttpClient {
-    pub(crate) fn new(use_http2: bool, token: Option<&str>) -> Self {
+    pub(crate) fn new(use_http2: bool, token: Option<&str>, listeners: &LocalListeners) -> Self {
         let create_pool = |_| {
-            let mut connector = HttpConnector::new();
-            connector.set_nodelay(true);
             Client::builder(TokioExecutor::new())
                 .pool_timer(TokioTimer::new())
                 .http2_only(use_http2)
                 .http2_initial_connection_window_size(1 << 26)
-                .build(connector)
+                .build(listeners.clone())
         };
         let pool_count = if use_http2 { HTTP2_CONNECTIONS_PER_SERVER } else { 1 };
         Self {

@@ -9,6 +9,7 @@ mod api;
 mod check;
 mod cluster;
 mod command;
+mod connector;
 mod dataset;
 mod faults;
 mod http;

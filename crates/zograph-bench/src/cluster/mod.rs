@@ -22,6 +22,7 @@ use self::process::{Process, create_command};
 pub(crate) use self::process::{Usage, read_usage};
 pub(crate) use self::proxy::LinkState;
 use self::proxy::Proxy;
+use crate::connector::LocalListeners;
 use crate::http::HttpClient;
 
 const START_CONCURRENCY: usize = 16;
@@ -40,6 +41,7 @@ pub(crate) struct Cluster {
     servers: Vec<RwLock<Server>>,
     pub store: ObjectStore,
     client: HttpClient,
+    local_listeners: LocalListeners,
     log_directory: PathBuf,
     temporary_directory: Mutex<Option<TempDir>>,
     started_count: AtomicUsize,
@@ -82,9 +84,11 @@ impl Cluster {
         if servers.is_empty() {
             servers.resize_with(options.server_count.into(), RwLock::default);
         }
+        let local_listeners = LocalListeners::default();
         Ok(Self {
             store: ObjectStore::start(options, &log_directory).await?,
-            client: HttpClient::new(false, options.token.as_deref()),
+            client: HttpClient::new(false, options.token.as_deref(), &local_listeners),
+            local_listeners,
             options: options.clone(),
             proxied_links: links.to_vec(),
             servers,
@@ -105,8 +109,9 @@ impl Cluster {
         self.servers.len()
     }
 
-    pub(crate) fn get_token(&self) -> Option<&str> {
-        self.options.token.as_deref()
+    /// Creates a client of the servers, with connections of its own.
+    pub(crate) fn create_client(&self, use_http2: bool) -> HttpClient {
+        HttpClient::new(use_http2, self.options.token.as_deref(), &self.local_listeners)
     }
 
     pub(crate) fn build_url(&self, server_index: usize, path: &str) -> String {
@@ -161,7 +166,7 @@ impl Cluster {
         }
         let mut proxies = Vec::new();
         for &link in &self.proxied_links {
-            let proxy = Proxy::start().await?;
+            let proxy = Proxy::start(&self.local_listeners).await?;
             if link == Link::ToStore {
                 proxy.set_target(self.store.get_address()?);
                 command.env("AWS_ENDPOINT_URL", format!("http://{}", proxy.address));
@@ -247,14 +252,16 @@ impl Cluster {
         samples.filter_map(|line| line.rsplit(' ').next()?.parse().ok()).reduce(|a, b| a + b)
     }
 
+    /// Returns `read_metric` of every server, by server index.
+    pub(crate) async fn read_metric_of_all(&self, name: &str) -> Vec<Option<f64>> {
+        let reads = (0..self.servers.len()).map(|index| self.read_metric(index, name));
+        futures::future::join_all(reads).await
+    }
+
     /// Returns the servers that consider themselves the committer of some branch.
     pub(crate) async fn find_committers(&self) -> Vec<usize> {
-        let read_gauge = async |index| {
-            let branch_count = self.read_metric(index, "zograph_committer_branches").await?;
-            (branch_count > 0.0).then_some(index)
-        };
-        let indexes = futures::future::join_all((0..self.servers.len()).map(read_gauge)).await;
-        indexes.into_iter().flatten().collect()
+        let branch_counts = self.read_metric_of_all("zograph_committer_branches").await;
+        (0..self.servers.len()).filter(|index| branch_counts[*index] > Some(0.0)).collect()
     }
 
     /// Returns the usage of every server process, including those that were killed.

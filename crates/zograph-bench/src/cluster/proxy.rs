@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use anyhow::Result;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{SetOnce, watch};
 use tokio::task::JoinHandle;
+
+use crate::connector::LocalListeners;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum LinkState {
@@ -30,19 +31,29 @@ pub(crate) struct Proxy {
 }
 
 impl Proxy {
-    /// Listens on loopback. Connections wait until `set_target` is called.
-    pub(crate) async fn start() -> Result<Self> {
+    /// Listens on loopback and, under the same address, in `local_listeners`. Connections wait
+    /// until `set_target` is called.
+    pub(crate) async fn start(local_listeners: &LocalListeners) -> Result<Self> {
         let listener = TcpListener::bind("127.0.0.1:0").await?;
         let address = listener.local_addr()?.to_string();
         let (state, receiver) = watch::channel(LinkState::Open);
         let target_address = Arc::new(SetOnce::<String>::new());
         let shared_address = target_address.clone();
+        let mut local_streams = local_listeners.listen(&address);
         let accept_task = tokio::spawn(async move {
             let target_address = shared_address.wait().await;
             loop {
-                // A failed accept concerns one connection only.
-                if let Ok((stream, _)) = listener.accept().await {
-                    tokio::spawn(relay(stream, target_address.clone(), receiver.clone()));
+                let (target_address, state) = (target_address.clone(), receiver.clone());
+                tokio::select! {
+                    Some(stream) = local_streams.recv() => {
+                        tokio::spawn(relay(stream, target_address, state));
+                    }
+                    result = listener.accept() => {
+                        // A failure concerns one connection only.
+                        if let Ok((stream, _)) = result && stream.set_nodelay(true).is_ok() {
+                            tokio::spawn(relay(stream, target_address, state));
+                        }
+                    }
                 }
             }
         });
@@ -67,14 +78,13 @@ impl Drop for Proxy {
 }
 
 async fn relay(
-    client: TcpStream,
+    client: impl AsyncRead + AsyncWrite,
     target_address: String,
     state: watch::Receiver<LinkState>,
 ) -> std::io::Result<()> {
     let target = TcpStream::connect(target_address).await?;
-    client.set_nodelay(true)?;
     target.set_nodelay(true)?;
-    let (client_reader, mut client_writer) = client.into_split();
+    let (client_reader, mut client_writer) = tokio::io::split(client);
     let (target_reader, mut target_writer) = target.into_split();
     let forward_requests = async {
         let result = forward(client_reader, &mut target_writer, false, state.clone()).await;
@@ -89,8 +99,8 @@ async fn relay(
 }
 
 async fn forward(
-    mut reader: OwnedReadHalf,
-    writer: &mut OwnedWriteHalf,
+    mut reader: impl AsyncRead + Unpin,
+    writer: &mut (impl AsyncWrite + Unpin),
     is_response: bool,
     mut state: watch::Receiver<LinkState>,
 ) -> std::io::Result<()> {

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 
+use super::takeovers::{TakeoverCounters, add_takeovers};
 use super::{add_writes, parse_rate, parse_resend_delay, parse_seconds, warm_up};
 use crate::api::RetryPolicy;
 use crate::faults::ServerFault;
@@ -107,7 +108,7 @@ async fn inject_faults(
     let count_failed_swaps =
         async || cluster.store.read_counts().await?.get("failed_swaps").copied();
     let mut failed_swap_counts = Vec::new();
-    let mut fault_count = 0;
+    let mut cycles = Vec::new();
     // The losing copies of hedged swaps fail without any fault, so their rate is measured first.
     let initial_count = count_failed_swaps().await;
     tokio::time::sleep(options.fault_duration).await;
@@ -119,6 +120,10 @@ async fn inject_faults(
     while Instant::now() + options.fault_duration < end {
         let committers = cluster.find_committers().await;
         let committer = committers.first().context("no server reports that it is the committer")?;
+        let mut counters_before = TakeoverCounters::read(cluster).await;
+        if fault == ServerFault::Kill {
+            counters_before.reset_server(*committer);
+        }
         let count_before = count_failed_swaps().await;
         fault.inject(cluster, *committer, options.fault_duration).await?;
         tokio::time::sleep(
@@ -127,13 +132,16 @@ async fn inject_faults(
         .await;
         let counts = count_failed_swaps().await.zip(count_before);
         failed_swap_counts.extend(counts.map(|(after, before)| after - before));
-        fault_count += 1;
+        cycles.push(TakeoverCounters::read(cluster).await.subtract(&counters_before));
     }
-    ensure!(fault_count > 0, "--duration must exceed twice --fault-duration");
-    report.add("faults", fault_count);
+    ensure!(!cycles.is_empty(), "--duration must exceed twice --fault-duration");
+    report.add("faults", cycles.len());
+    add_takeovers(report, &cycles);
     report.add("max_failed_swaps_per_fault_cycle", failed_swap_counts.into_iter().max());
     report.add_headlines(&[
         "faults",
+        "takeovers",
+        "max_failed_swaps_per_takeover",
         "failed_swaps_per_faultless_cycle",
         "max_failed_swaps_per_fault_cycle",
         "commit_max_ms",

@@ -8,6 +8,7 @@ pub(crate) mod compaction;
 pub(crate) mod day;
 pub(crate) mod naive;
 pub(crate) mod reads;
+mod takeovers;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -91,11 +91,23 @@ pub struct Service {
 impl Service {
     /// Opens the database in `store`, and creates it if the store is empty.
     pub async fn open(store: Store, options: ServiceOptions) -> Result<Self> {
+        let service = Self::new(store, options);
+        service.get_database().create_main().await?;
+        Ok(service)
+    }
+
+    /// Opens the database in `store`, or returns `None` if the store has none.
+    pub async fn open_existing(store: Store, options: ServiceOptions) -> Result<Option<Self>> {
+        let service = Self::new(store, options);
+        Ok(service.get_database().has_main().await?.then_some(service))
+    }
+
+    fn new(store: Store, options: ServiceOptions) -> Self {
         let ServiceOptions { mut node, is_store_only, anonymous_access, limits } = options;
         let peer_secret = PeerSecret::new(store.clone());
         node.transport = (!is_store_only)
             .then(|| Arc::new(PeerTransport::new(peer_secret.clone())) as Arc<dyn Transport>);
-        let database = Database::from_store(store.clone(), node).await?;
+        let database = Database::new(store.clone(), node);
         let router = Router::from(routes::build_router())
             .fallback(routes::refuse_unknown_path)
             .method_not_allowed_fallback(routes::refuse_unknown_method)
@@ -114,7 +126,7 @@ impl Service {
             peer_secret,
             is_shutting_down: AtomicBool::new(false),
         };
-        Ok(Self { state: Arc::new(state), router })
+        Self { state: Arc::new(state), router }
     }
 
     /// Answers `request`, which came from `remote_address` or, if that is `None`, this process.

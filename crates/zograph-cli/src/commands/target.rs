@@ -1,12 +1,13 @@
 //! The options that choose a database: a server, or a store that this process opens itself.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::builder::BoolishValueParser;
 use clap::error::ErrorKind;
 use clap::{ArgMatches, Args, FromArgMatches};
+use zograph::{Error, ErrorCode};
 use zograph_server::{Service, ServiceOptions};
 use zograph_store::{Runtime, Store, StoreOptions};
 
@@ -39,7 +40,7 @@ impl StoreArguments {
     pub(super) async fn open_store(&self) -> Result<Store> {
         let options = StoreOptions { instance_credentials: self.instance_credentials };
         let store = Store::open(self.get_store_url(), &options, Runtime::system()).await;
-        Ok(store.map_err(zograph::Error::from)?)
+        Ok(store.map_err(Error::from)?)
     }
 
     pub(super) fn build_service_options(&self) -> ServiceOptions {
@@ -48,6 +49,29 @@ impl StoreArguments {
             options.node.cache_bytes = u64::from(cache_mib) << 20;
         }
         options
+    }
+
+    /// Opens the database. Unless `creates_database` is set, a store without one is `not_found`.
+    async fn open_service(&self, creates_database: bool) -> Result<Service> {
+        let (url, options) = (self.get_store_url(), self.build_service_options());
+        if creates_database {
+            return Ok(Service::open(self.open_store().await?, options).await?);
+        }
+        // Opening the store would create its directory.
+        let path = url.strip_prefix("file://").unwrap_or(url);
+        let is_directory_missing =
+            !path.contains(':') && matches!(Path::new(path).try_exists(), Ok(false));
+        let service = match is_directory_missing {
+            true => None,
+            false => Service::open_existing(self.open_store().await?, options).await?,
+        };
+        service.ok_or_else(|| {
+            let message = format!(
+                "there is no database at {url}; check --store or pass --server. \
+                 `zograph serve`, `commit`, `load` and `query` create one"
+            );
+            Error::new(ErrorCode::NotFound, message).into()
+        })
     }
 }
 
@@ -96,7 +120,9 @@ impl TargetArguments {
         Ok(arguments)
     }
 
-    pub(super) async fn open_client(&self) -> Result<Client> {
+    /// Connects to the server or opens the store, which must have a database unless
+    /// `creates_database` is set.
+    pub(super) async fn open_client(&self, creates_database: bool) -> Result<Client> {
         let client = match &self.server {
             Some(url) => {
                 let read_file = |path: &PathBuf| {
@@ -105,9 +131,7 @@ impl TargetArguments {
                 Client::connect(url, self.tls_ca.as_ref().map(read_file).transpose()?.as_deref())?
             }
             None => {
-                let store = self.store_arguments.open_store().await?;
-                let options = self.store_arguments.build_service_options();
-                Client::from_service(Service::open(store, options).await?)
+                Client::from_service(self.store_arguments.open_service(creates_database).await?)
             }
         };
         let client = client.with_retry_timeout(Duration::from_secs(self.retry_timeout_s.into()));

@@ -29,7 +29,7 @@ const INSTRUCTIONS: &str = "A versioned graph database. Call `schema` first. To 
 pub(crate) struct McpArguments {
     /// Offer only the tools that cannot write
     #[arg(long, env = "ZOGRAPH_MCP_READ_ONLY", value_parser = BoolishValueParser::new())]
-    read_only: bool,
+    pub(crate) read_only: bool,
     /// Truncate a tool's result to this size
     #[arg(long, env = "ZOGRAPH_MCP_MAX_OUTPUT_BYTES", value_name = "BYTES", default_value_t = 48_000,
         value_parser = clap::value_parser!(u32).range(1_000..))]

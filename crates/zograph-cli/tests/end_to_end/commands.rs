@@ -71,6 +71,35 @@ async fn core_commands_work_in_the_default_directory() {
 }
 
 #[tokio::test]
+async fn commands_that_need_a_database_refuse_a_mistyped_store() {
+    let (cluster, directory) = (start_cluster(1).await, tempfile::tempdir().unwrap());
+    let missing_path = directory.path().join("mistyped");
+    let s3_url = format!("s3://zograph/mistyped-{:016x}", rand::random::<u64>());
+    for url in [missing_path.to_str().unwrap(), directory.path().to_str().unwrap(), &s3_url] {
+        for arguments in [
+            "read",
+            "log",
+            "tables",
+            "status w1",
+            "verify",
+            "gc",
+            "compact",
+            "export -",
+            "diff 1 1",
+            "branch list",
+            "token list",
+            "query --read-only",
+        ] {
+            let mut command = cluster.create_command();
+            command.args(arguments.split(' ')).args(["--store", url]);
+            let outcome = run_command(&mut command, "[]").await;
+            outcome.assert_failure(4, &format!("no database at {url}"));
+        }
+    }
+    assert!(!missing_path.exists());
+}
+
+#[tokio::test]
 async fn first_token_takes_one_command_and_never_reaches_the_log() {
     let mut options = build_cluster_options(1);
     options.server_arguments.push("--require-tokens".into());

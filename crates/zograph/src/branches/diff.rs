@@ -228,7 +228,8 @@ impl DiffReader<'_> {
 }
 
 impl DiffRequest {
-    fn has_old_state(&self) -> bool {
+    /// Returns whether the request names its old state, which otherwise is the merge base.
+    pub fn has_old_state(&self) -> bool {
         self.from_branch.is_some() || self.from_version.is_some() || self.from_tag.is_some()
     }
 

@@ -106,10 +106,15 @@ pub(super) async fn restore_version(
 }
 
 impl Database {
-    /// Creates the branch `main` as version 1, unless it exists, which one request shows.
-    pub async fn create_main(&self) -> Result<()> {
+    /// Returns whether the branch `main`, and therefore the database, exists. Takes one request.
+    pub async fn has_main(&self) -> Result<bool> {
         let head = self.get_branch(MAIN_BRANCH)?.read_head().await?;
-        if head.is_some_and(|stored| stored.head.state.control.is_live) {
+        Ok(head.is_some_and(|stored| stored.head.state.control.is_live))
+    }
+
+    /// Creates the branch `main` as version 1, unless it exists.
+    pub async fn create_main(&self) -> Result<()> {
+        if self.has_main().await? {
             return Ok(());
         }
         let options =

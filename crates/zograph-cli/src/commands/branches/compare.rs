@@ -5,7 +5,7 @@ use zograph::branches::{
     ChangesRequest, ChangesResponse, DiffRequest, DiffResponse, RowChange, RowHistoryRequest,
     RowHistoryResponse, SchemaChange, TableChangeCounts,
 };
-use zograph::{CommitInfo, Record};
+use zograph::{CommitInfo, Error, ErrorCode, MAIN_BRANCH, Record};
 
 use super::{BranchArgument, Client, Output, Result, Subcommand};
 use crate::output::{escape_controls, format_table, print_line};
@@ -82,6 +82,10 @@ pub(super) async fn run_command(command: Command, client: &Client, output: Outpu
                 states.next().unwrap_or_default();
             (request.from_branch, request.from_version, request.from_tag) =
                 states.next().unwrap_or_default();
+            if !request.has_old_state() && request.get_branches()[1] == MAIN_BRANCH {
+                let message = "give a branch other than main, or two states: `zograph diff 41 42`";
+                return Err(Error::new(ErrorCode::InvalidRequest, message).into());
+            }
             print_diff(request, client, output).await
         }
         Command::Changes { branch, after_version, cursor, follow } => {

@@ -142,7 +142,12 @@ impl Request {
     /// Whether the request is sent again after throttling, because it is one of the many steps of a
     /// collection, a compaction or a fork, and a refusal would fail them all.
     pub(crate) fn waits_for_queue(&self) -> bool {
-        matches!(self, Self::Pin(_) | Self::Maintenance(_) | Self::Job(JobOperation::Close { .. }))
+        matches!(
+            self,
+            Self::Pin(_)
+                | Self::Maintenance(_)
+                | Self::Job(JobOperation::Close { .. } | JobOperation::AbortIfOverdue(_))
+        )
     }
 
     /// Whether the request creates a head for a branch name that has none.

@@ -4,13 +4,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::TryStreamExt;
+use tokio::time::{Instant, sleep};
 use zograph_table::FileId;
 
 use super::roots::Roots;
 use super::{Collector, retry_while_changing};
+use crate::branch::REQUEST_TIMEOUT;
 use crate::format::{WRITE_ID_TREE, WriteRecord};
 use crate::request::Request;
 use crate::{Branch, ErrorCode, Pin, PinHolder, Result};
+
+const THROTTLING_DELAY: Duration = Duration::from_millis(200);
 
 /// A pin that the write `write_id` of another branch has taken on `source`.
 #[derive(Clone)]
@@ -66,10 +70,16 @@ impl Collector {
         {
             return Ok(());
         }
-        let status = Request::Status { write_id: held.write_id.clone(), cancel: false };
-        match holder.submit(status).await {
-            Err(error) if error.code == ErrorCode::WriteInProgress => Ok(()),
-            result => result.map(drop),
+        let deadline = Instant::now() + REQUEST_TIMEOUT;
+        loop {
+            let status = Request::Status { write_id: held.write_id.clone(), cancel: false };
+            match holder.submit(status).await {
+                Err(error) if error.code == ErrorCode::WriteInProgress => return Ok(()),
+                // Unlike a client's status call, this step waits for room in the queue.
+                Err(error) if error.code == ErrorCode::Throttled && Instant::now() < deadline => {}
+                result => return result.map(drop),
+            }
+            sleep(THROTTLING_DELAY).await;
         }
     }
 

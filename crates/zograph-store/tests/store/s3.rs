@@ -1,6 +1,6 @@
 //! The S3 backend against a scripted HTTP server on loopback.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -209,7 +209,9 @@ async fn a_denied_key_of_a_batch_delete_is_a_permanent_error() {
 fn plain_http_beyond_loopback_needs_the_variable() {
     let create_backend = |variables: &[(&str, &str)]| {
         let variables = variables.iter().map(|&(name, value)| (name.into(), value.into()));
-        let variables = create_variables("http://store.invalid").into_iter().chain(variables);
+        // As in an environment, a later value replaces an earlier one.
+        let variables: BTreeMap<String, String> =
+            create_variables("http://store.invalid").into_iter().chain(variables).collect();
         S3Backend::new("s3://bucket", variables, &StoreOptions::default()).map(drop)
     };
     for variables in [&[][..], &[("AWS_ALLOW_HTTP", "false")]] {

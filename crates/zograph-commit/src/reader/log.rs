@@ -89,7 +89,9 @@ impl Branch {
         let last_position = head.state.position;
         if self.can_call_committer(head) {
             let request = PeerRequest::ReadBatches { after_position, last_position };
-            let call = timeout(self.get_peer_read_timeout(), self.call_committer(head, request));
+            // The alternative is a get per intent, by every follower at once.
+            let time_limit = self.get_peer_read_timeout() * 5;
+            let call = timeout(time_limit, self.call_committer(head, request));
             if let Ok(Some(Ok(PeerResponse::Batches(batches)))) = call.await
                 && let Ok(batches) =
                     decode_batches(self.runtime(), "peer".into(), batches, after_position).await

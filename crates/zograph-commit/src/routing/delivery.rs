@@ -15,7 +15,7 @@ use crate::{Branch, TransportError};
 const WATCH_DELAY: Duration = Duration::from_millis(300);
 
 /// A connection loses no message silently, so this only covers a faulty transport or proxy.
-const FIRST_RESEND_DELAY: Duration = Duration::from_secs(2);
+const FIRST_RESEND_DELAY: Duration = Duration::from_secs(4);
 
 /// How an attempt's own calls have failed.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

@@ -62,9 +62,8 @@ impl Branch {
         let Ok(outcome) = timeout(REQUEST_TIMEOUT, attempts).await else {
             return Err(self.create_timeout_error(&request, may_have_effect, last_error));
         };
-        if outcome.as_ref().is_err_and(|error| error.code == ErrorCode::Throttled) {
-            permit.record_throttling();
-        }
+        permit
+            .record_answer(outcome.as_ref().is_err_and(|error| error.code == ErrorCode::Throttled));
         outcome
     }
 

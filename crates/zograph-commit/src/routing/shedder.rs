@@ -18,11 +18,19 @@ const LIMIT_DURATION: Duration = Duration::from_millis(100);
 /// A committer that has stalled or failed cannot throttle, so this bounds what piles up for it.
 const MAX_LATE_REQUESTS: usize = 4096;
 
+/// Longer than a takeover. Such a delay means a queue that the committer cannot see, for example in
+/// its network, and hundreds of processes that keep sending would make it permanent.
+const CONGESTION_DELAY: Duration = Duration::from_millis(2500);
+const CONGESTION_DURATION: Duration = Duration::from_secs(1);
+const CONGESTION_LIMIT: usize = 4;
+
 #[derive(Clone, Copy, Default)]
 struct Window {
     in_flight: usize,
     /// The highest `in_flight`, and when that limit ends.
     limit: Option<(usize, Instant)>,
+    /// Since when requests have been in flight without any being answered.
+    waiting_since: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -32,6 +40,7 @@ pub(crate) struct Shedder(Mutex<[Window; WINDOW_COUNT]>);
 pub(super) struct Permit<'a> {
     shedder: &'a Shedder,
     index: usize,
+    start: Instant,
 }
 
 impl Shedder {
@@ -39,27 +48,59 @@ impl Shedder {
         let author = request.get_write().and_then(|write| write.author.as_deref());
         let index = xxh3_64(author.unwrap_or_default().as_bytes()) as usize % WINDOW_COUNT;
         let window = &mut self.0.lock()[index];
-        let is_full = |(limit, end)| window.in_flight >= limit && Instant::now() < end;
-        if (window.limit.is_some_and(is_full) || late_count >= MAX_LATE_REQUESTS)
-            && !request.has_priority()
-        {
-            return Err(Error::new(ErrorCode::Throttled, "the branch's commit queue is full"));
+        let now = Instant::now();
+        let is_full =
+            window.limit.is_some_and(|(limit, end)| window.in_flight >= limit && now < end);
+        let is_stalled = window.in_flight >= CONGESTION_LIMIT
+            && window.waiting_since.is_some_and(|start| now > start + CONGESTION_DELAY);
+        if (is_full || is_stalled || late_count >= MAX_LATE_REQUESTS) && !request.has_priority() {
+            let message = "the branch's commit queue is full, or is not moving";
+            return Err(Error::new(ErrorCode::Throttled, message));
         }
         window.in_flight += 1;
-        Ok(Permit { shedder: self, index })
+        window.waiting_since.get_or_insert(now);
+        Ok(Permit { shedder: self, index, start: now })
     }
 }
 
 impl Permit<'_> {
-    pub(super) fn record_throttling(self) {
+    pub(super) fn record_answer(self, is_throttled: bool) {
+        let now = Instant::now();
         let window = &mut self.shedder.0.lock()[self.index];
-        let limit = (window.in_flight * 15 / 16).max(1);
-        window.limit = Some((limit, Instant::now() + LIMIT_DURATION));
+        window.waiting_since = Some(now);
+        if is_throttled {
+            window.limit = Some(((window.in_flight * 15 / 16).max(1), now + LIMIT_DURATION));
+        } else if now > self.start + CONGESTION_DELAY {
+            let limit = (window.in_flight / 2).max(CONGESTION_LIMIT);
+            window.limit = Some((limit, now + CONGESTION_DURATION));
+        }
     }
 }
 
 impl Drop for Permit<'_> {
     fn drop(&mut self) {
-        self.shedder.0.lock()[self.index].in_flight -= 1;
+        let window = &mut self.shedder.0.lock()[self.index];
+        window.in_flight -= 1;
+        window.waiting_since = window.waiting_since.filter(|_| window.in_flight > 0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Write;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_stalled_branch_refuses_writes_until_it_answers() {
+        let (shedder, request) =
+            (Shedder::default(), Request::Write { write: Write::default(), nonce: 0 });
+        let mut permits: Vec<_> = (0..8).map(|_| shedder.admit(&request, 0).unwrap()).collect();
+        tokio::time::advance(CONGESTION_DELAY * 2).await;
+        assert!(shedder.admit(&request, 0).is_err());
+
+        permits.pop().unwrap().record_answer(false);
+        assert!(shedder.admit(&request, 0).is_err(), "a late answer halves the window");
+        tokio::time::advance(CONGESTION_DURATION).await;
+        assert!(shedder.admit(&request, 0).is_ok());
     }
 }

@@ -41,8 +41,12 @@ use publisher::Ending;
 use sequencer::{Input, MAX_QUEUED_INPUTS};
 
 /// Durable batches are kept in memory for followers, up to these limits.
-const MAX_RECENT_BATCH_BYTES: usize = 32 << 20;
+const MAX_RECENT_BATCH_BYTES: usize = 8 << 20;
 const MAX_RECENT_BATCH_COUNT: usize = 1024;
+
+/// A follower that needs more reads it from the store. Otherwise hundreds of cold followers would
+/// fill the one network link that every commit needs.
+const MAX_SHARED_BATCH_BYTES: usize = 1 << 20;
 
 /// A branch counts as contended for this long after a request from another process.
 const CONTENTION_PERIOD: Duration = Duration::from_secs(1);
@@ -150,7 +154,8 @@ impl Committer {
         reply.unwrap_or(Reply::NotCommitter)
     }
 
-    /// The durable batches that hold the given positions, or none if the first is forgotten.
+    /// The durable batches that hold the given positions, or none if the first is forgotten or they
+    /// are too large.
     pub(crate) fn list_batches(
         &self,
         after_position: u64,
@@ -161,11 +166,12 @@ impl Committer {
             return Vec::new();
         }
         let start = batches.partition_point(|batch| batch.last_position <= after_position);
-        batches
-            .range(start..)
-            .take_while(|batch| batch.last_position <= last_position)
-            .cloned()
-            .collect()
+        let selected =
+            batches.range(start..).take_while(|batch| batch.last_position <= last_position);
+        if selected.clone().map(|batch| batch.body.len()).sum::<usize>() > MAX_SHARED_BATCH_BYTES {
+            return Vec::new();
+        }
+        selected.cloned().collect()
     }
 
     fn remember_batch(&self, batch: EncodedBatch) {

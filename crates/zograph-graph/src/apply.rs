@@ -53,6 +53,11 @@ impl Graph<'_> {
         let table = self.schema.get_table(&table)?;
         let key = table.convert_key(key)?;
         let failure = match (unchanged_since, equals, exists) {
+            // Forks number their versions from 1, so a version of another branch would always pass.
+            (Some(limit), None, None) if limit > self.transaction.snapshot().version() => {
+                let latest = self.transaction.read_version();
+                Some(format!("cannot be compared with version {limit}: the latest is {latest}"))
+            }
             (Some(limit), None, None) => {
                 let tree = table.get_primary_tree();
                 let version = self.transaction.get_change_version(tree, &key).await?;

@@ -127,6 +127,7 @@ async fn checks_guards() {
     for (path, condition, value, holds) in [
         ("a", "unchanged_since", json!(3), true),
         ("a", "unchanged_since", json!(2), false),
+        ("a", "unchanged_since", json!(1_000), false),
         ("b", "unchanged_since", json!(3), false),
         ("never", "unchanged_since", json!(3), true),
         ("a", "equals", json!({"size": 1, "owner": null}), true),

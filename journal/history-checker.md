@@ -63,7 +63,9 @@ the newer version, so rare staleness needs long runs.
   proxies and unbounded store connections in the servers; both were wrong. At the peak, 5,740
   connections were the checker's own requests, which pile up in the background while the store is
   down, and each held three descriptors: the client's and two in the proxy. The six servers had about
-  140 store connections. Clients now reach the proxy in memory, with the same workload and faults.
+  140 store connections. Clients now reach the proxy in memory. With the same seed and options
+  (`--duration 120 --servers 6 --store-only`), the peak was 20,000 and 10,394 descriptors in two runs
+  before, and 4,713 in one run after.
 - **A "full" compaction rewrote 4 of 116 trees,** because it skips those with one run. The benchmarks
   now update rows all over each table first.
 

@@ -73,3 +73,17 @@ async fn malformed_requests_get_the_error_shape() {
     reply.assert_error(405, "invalid_request", "GET");
     assert_eq!(reply.headers["allow"], "POST");
 }
+
+#[tokio::test]
+async fn optional_fields_of_collections_and_queries_are_accepted_and_checked() {
+    let server = TestServer::start().await;
+    server.post_json("/v1/commit", json!({"mutations": [build_file_table()]})).await.into_success();
+    assert_eq!(server.post_json("/v1/gc", json!({"table": "File"})).await.status, 202);
+    server.post_json("/v1/gc", json!({"table": "Fiel"})).await.assert_error(
+        404,
+        "not_found",
+        "Fiel",
+    );
+    let query = json!({"query": "RETURN 1", "parameters": null, "version": null});
+    assert_eq!(server.post_json("/v1/query", query).await.into_success()["rows"], json!([[1]]));
+}

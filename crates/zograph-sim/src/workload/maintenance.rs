@@ -73,6 +73,7 @@ impl Session {
         let branch = self.choose_branch().to_owned();
         let collection = CollectRequest {
             branch: branch.clone(),
+            table: None,
             all_branches: random.sample_bool(0.7),
             dry_run: random.sample_bool(0.05),
         };

@@ -58,6 +58,8 @@ pub struct CollectRequest {
     /// The branch, which may be deleted; `main` by default.
     #[default(get_main_branch())]
     pub branch: String,
+    /// A table that `branch` must have. Tables share files, so the whole branch is collected.
+    pub table: Option<String>,
     /// Collect every branch, including deleted ones. `branch` then only holds the job.
     pub all_branches: bool,
     /// Count what would be deleted, and delete nothing.

@@ -1,11 +1,18 @@
 //! The request and the response of a query.
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::{Map, Value as Json};
 use smart_default::SmartDefault;
 use utoipa::ToSchema;
 
 use crate::get_main_branch;
+
+/// Reads null as no parameters, as for every other optional field of a query.
+fn deserialize_parameters<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Map<String, Json>, D::Error> {
+    Option::deserialize(deserializer).map(Option::unwrap_or_default)
+}
 
 /// One statement. A read runs on one snapshot; a write is one serializable commit.
 #[derive(Clone, Debug, SmartDefault, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -18,8 +25,8 @@ pub struct QueryRequest {
     /// The text of the statement.
     pub query: String,
     /// The values of `$name` in the text.
-    #[serde(default)]
-    #[schema(value_type = Object)]
+    #[serde(default, deserialize_with = "deserialize_parameters")]
+    #[schema(value_type = Option<Object>)]
     pub parameters: Map<String, Json>,
     /// Reads only: the version to read instead of the latest.
     pub version: Option<u64>,

@@ -110,7 +110,7 @@ pub(super) async fn run_command(command: Command, client: &Client, output: Outpu
             result.map_or(Ok(()), |result| output.print_value(&result, format_compaction))
         }
         Command::Gc { branch: BranchArgument { branch }, all_branches, dry_run, wait } => {
-            let request = CollectRequest { branch, all_branches, dry_run };
+            let request = CollectRequest { branch, table: None, all_branches, dry_run };
             let result = wait.run_job(client, output, "/v1/gc", &request).await?;
             result.map_or(Ok(()), |result| output.print_value(&result, format_collection))
         }

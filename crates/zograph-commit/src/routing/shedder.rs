@@ -12,8 +12,9 @@ use crate::{Error, ErrorCode, Result};
 /// Authors are hashed to windows, so that a throttled one rarely holds back another.
 const WINDOW_COUNT: usize = 32;
 
-/// How long one throttled reply limits a window. The next requests then probe the committer.
-const LIMIT_DURATION: Duration = Duration::from_millis(100);
+/// How long one throttled reply limits a window. The next requests then probe the committer,
+/// and with hundreds of senders more frequent probes would be an overload of their own.
+const LIMIT_DURATION: Duration = Duration::from_millis(500);
 
 /// A committer that has stalled or failed cannot throttle, so this bounds what piles up for it.
 const MAX_LATE_REQUESTS: usize = 4096;

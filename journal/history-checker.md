@@ -65,7 +65,7 @@ the newer version, so rare staleness needs long runs.
   down, and each held three descriptors: the client's and two in the proxy. The six servers had about
   140 store connections. Clients now reach the proxy in memory. With the same seed and options
   (`--duration 120 --servers 6 --store-only`), the peak was 20,000 and 10,394 descriptors in two runs
-  before, and 4,713 in one run after.
+  before, and 4,713 in one run after. Another seed, with peer connections, reached 8,589 after.
 - **A "full" compaction rewrote 4 of 116 trees,** because it skips those with one run. The benchmarks
   now update rows all over each table first.
 

@@ -27,6 +27,29 @@ The fixes were made together, so their gains are not separated:
 | 12,000/s with slow page faults | 2,759/s, p99 56 s | 11,954/s, p99 531 ms |
 | 15,000/s before, 16,000/s after | 14,072/s, p99 2,452 ms | 15,984/s, p99 615 ms |
 
+## The second limit: a saturated network link
+
+With 400 servers on 16 machines whose traffic passed through user-space tunnels, 5,000 commits/s
+collapsed without any fault, although 4 servers had delivered 34,000/s to one committer over the
+same tunnels: 400 connections cannot coalesce their packets. The queue was in the network, where the
+committer cannot see it, and the limit of 4,096 late requests per process was no limit for 400.
+
+| Change | Reason |
+|---|---|
+| A sender with no answer for 2.5 s, or with an answer that late, cuts its window to as few as 4 | Only the sender sees a queue in the network |
+| A refusal limits the sender for 500 ms, not 100 | The probes of 400 senders were 4,000 requests/s |
+| The stall timeout follows the latency of gets too | Takeovers followed each other every few seconds while the store was slow for everybody |
+| The committer sends a follower at most 1 MiB | Cold followers each took about 12 MB through the link that every commit needs |
+
+With the first and third change, 2,000 commits/s with faults and the history checker reading through
+all 400 servers still failed: 7% of the writes never committed in 90 s, and the p50 was 53 s. No
+promise was violated. With all four, the same set-up saturated the store's tunnel at about 40 MB/s
+before the measurement began, and was stopped. The cause is in the design: every server that reads a
+branch fetches its whole log, so the traffic is the number of reading servers times the write
+bandwidth. `docs/performance.md` has the run in which the checker read through 16 servers.
+
+The remedy, not built, is to forward reads on a server that rarely reads to one that follows the log.
+
 ## Where the committer's time goes
 
 A profile at 12,000 commits/s, about 250 µs per commit of 10 rows (17 entries with both edge

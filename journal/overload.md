@@ -48,7 +48,10 @@ before the measurement began, and was stopped. The cause is in the design: every
 branch fetches its whole log, so the traffic is the number of reading servers times the write
 bandwidth. `docs/performance.md` has the run in which the checker read through 16 servers.
 
-The remedy, not built, is to forward reads on a server that rarely reads to one that follows the log.
+The 2.5 s were too close to a takeover, which takes up to 2.4 s: with a paused committer, 1,010
+writes were refused and the slowest took 3.5 s. The delay is now 4 s.
+
+The remedy for the traffic, not built, is to forward reads on a server that rarely reads to one that follows the log.
 
 ## Where the committer's time goes
 

@@ -19,9 +19,9 @@ const LIMIT_DURATION: Duration = Duration::from_millis(500);
 /// A committer that has stalled or failed cannot throttle, so this bounds what piles up for it.
 const MAX_LATE_REQUESTS: usize = 4096;
 
-/// Longer than a takeover. Such a delay means a queue that the committer cannot see, for example in
+/// Well above a takeover. Such a delay means a queue that the committer cannot see, for example in
 /// its network, and hundreds of processes that keep sending would make it permanent.
-const CONGESTION_DELAY: Duration = Duration::from_millis(2500);
+const CONGESTION_DELAY: Duration = Duration::from_secs(4);
 const CONGESTION_DURATION: Duration = Duration::from_secs(1);
 const CONGESTION_LIMIT: usize = 4;
 

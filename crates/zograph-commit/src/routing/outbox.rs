@@ -132,6 +132,9 @@ impl Outbox {
     }
 
     async fn poll_replies(&self, branch: &Branch) {
+        // A process with a transport is here because a committer failed, and so are all the others.
+        let has_transport = branch.0.context.options.transport.is_some();
+        let min_interval = if has_transport { MAX_POLL_INTERVAL } else { Duration::from_millis(1) };
         let mut last_sequence = 0;
         loop {
             let Some(queued_at) = self.entries.lock().values().map(|entry| entry.queued_at).min()
@@ -142,8 +145,7 @@ impl Outbox {
             // A reply needs the submission, a listing, a get, an intent and a swap in sequence.
             sleep_until(queued_at + branch.store().get_median_put_latency() * 7 / 2).await;
             // Poll less often the longer the wait: hundreds of processes may be waiting.
-            let interval =
-                (queued_at.elapsed() / 16).clamp(Duration::from_millis(1), MAX_POLL_INTERVAL);
+            let interval = (queued_at.elapsed() / 16).clamp(min_interval, MAX_POLL_INTERVAL);
             if let Ok(Some(stored)) = branch.read_recent_head(interval).await
                 && std::mem::replace(&mut last_sequence, stored.head.sequence) != last_sequence
             {

@@ -23,9 +23,6 @@ const PING_TIMEOUT: Duration = Duration::from_secs(2);
 const MIN_STALL_TIMEOUT: Duration = Duration::from_millis(800);
 /// The stall timeout in median put latencies, for stores slower than S3.
 const STALL_PUT_COUNT: u32 = 13;
-/// A waiting process makes few puts, so only its gets show that the store has slowed down for all.
-/// A takeover would then only add to the load.
-const STALL_GET_COUNT: u32 = 30;
 
 /// Over this window, waiting processes spread their takeovers.
 const TAKEOVER_WINDOW: Duration = Duration::from_millis(500);
@@ -155,9 +152,6 @@ impl Shared {
         if has_exited || self.outbox.is_ignored() {
             return Duration::ZERO;
         }
-        let store = self.branch.store();
-        MIN_STALL_TIMEOUT
-            .max(store.get_median_put_latency() * STALL_PUT_COUNT)
-            .max(store.get_median_get_latency() * STALL_GET_COUNT)
+        MIN_STALL_TIMEOUT.max(self.branch.store().get_median_put_latency() * STALL_PUT_COUNT)
     }
 }

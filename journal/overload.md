@@ -38,7 +38,7 @@ committer cannot see it, and the limit of 4,096 late requests per process was no
 |---|---|
 | A sender with no answer for 2.5 s, or with an answer that late, cuts its window to as few as 4 | Only the sender sees a queue in the network |
 | A refusal limits the sender for 500 ms, not 100 | The probes of 400 senders were 4,000 requests/s |
-| The stall timeout follows the latency of gets too | Takeovers followed each other every few seconds while the store was slow for everybody |
+| The stall timeout follows the latency of gets too (since removed) | Takeovers followed each other every few seconds while the store was slow for everybody |
 | The committer sends a follower at most 1 MiB | Cold followers each took about 12 MB through the link that every commit needs |
 
 With the first and third change, 2,000 commits/s with faults and the history checker reading through
@@ -50,6 +50,12 @@ bandwidth. `docs/performance.md` has the run in which the checker read through 1
 
 The 2.5 s were too close to a takeover, which takes up to 2.4 s: with a paused committer, 1,010
 writes were refused and the slowest took 3.5 s. The delay is now 4 s.
+
+The third change was a mistake. With 400 servers on one 8-core machine and a paused or isolated
+committer, four of five runs then collapsed, where two of two had passed. In one, the takeover came
+after about 35 s. The likely loop: the waiting processes' own polling slowed their gets, which
+lengthened the timeout. With that change removed, and the polling of those processes slowed to 100 ms,
+five of six runs recovered.
 
 The remedy for the traffic, not built, is to forward reads on a server that rarely reads to one that follows the log.
 

@@ -20,9 +20,10 @@ use crate::{Branch, Counter, Error, ErrorCode, Result};
 /// The number of waiting processes that the stagger is shaped for.
 const EXPECTED_WAITER_COUNT: f64 = 400.0;
 
-/// Intents are looked for this many at a time.
-const PROBE_WINDOW: u64 = 12;
-const MAX_PROBE_WINDOWS: u64 = 4;
+/// Intents are looked for this many at a time. Hundreds of processes may probe at once, and each
+/// concurrent get needs a connection.
+const PROBE_WINDOW: u64 = 3;
+const MAX_PROBE_WINDOWS: u64 = 3;
 
 const MAX_SWAP_TRIES: u32 = 12;
 
@@ -180,9 +181,9 @@ impl Branch {
                 ((intent.epoch, intent.number) == (head.epoch, number)).then_some(intent)
             });
             let found = join_all(probes).await;
-            let may_continue = found.iter().rev().take(3).any(Option::is_some);
+            let may_continue = found.iter().any(Option::is_some);
             intents.extend(found.into_iter().flatten());
-            if !may_continue {
+            if !may_continue || self.has_advanced(head.sequence) {
                 break;
             }
         }

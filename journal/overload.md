@@ -55,7 +55,13 @@ The third change was a mistake. With 400 servers on one 8-core machine and a pau
 committer, four of five runs then collapsed, where two of two had passed. In one, the takeover came
 after about 35 s. The likely loop: the waiting processes' own polling slowed their gets, which
 lengthened the timeout. With that change removed, and the polling of those processes slowed to 100 ms,
-five of six runs recovered.
+five of six runs recovered, and five of eight more with an isolated committer.
+
+In the others each server held 100 to 180 descriptors within seconds of the first fault, and the
+generator had reached its limit of 20,000. The guess was the takeover's probes, up to 48 gets in each
+of hundreds of processes. With at most 9, a paused committer delayed writes by 2.6 to 2.9 s instead
+of 2.6 to 3.5 s (three runs each), but with an isolated one the same three machines collapsed again.
+So the guess was wrong or incomplete, and this collapse is not solved.
 
 The remedy for the traffic, not built, is to forward reads on a server that rarely reads to one that follows the log.
 

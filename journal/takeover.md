@@ -16,7 +16,7 @@ merely slow or that only one process cannot reach.
   double the load exactly when the committer is overloaded.
 - **Claim first, load second.** Only the winner loads state and writes intents. The head's own
   fields follow from the intents alone, so finishing the chain needs no table data.
-- **Predictable intent names.** A takeover fetches the next 12 names at once instead of listing.
+- **Predictable intent names.** A takeover fetches the next 9 names, 3 at a time, instead of listing.
   Missing an intent is safe, since none of its requests has been answered.
 - **The new committer tells the old one.** A committer that is cut off from the store alone cannot
   read who replaced it, and its own clients would wait for the whole outage.
@@ -31,7 +31,7 @@ whose density grows exponentially. The expected number of failures is then about
 
 ## Measured
 
-The `latency_model` example: 400 nodes, 1,000 commits/s, the worst of 20 seeds.
+The `latency_model` example, on the baseline: 400 nodes, 1,000 commits/s, the worst of 20 seeds.
 
 | Committer cut off from | Longest write | Failed swaps |
 |---|--:|--:|

@@ -58,9 +58,9 @@ impl RequestSender {
             bulk_permits: Semaphore::new(MAX_BULK_IN_FLIGHT),
             success_count: AtomicU64::new(0),
             is_hedged,
-            hedge_budget: Budget::new(0.2, 1.0),
+            hedge_budget: Budget::new(0.2, 1.0, 5.0),
             // A successful retry pays for the next one, so a backlog drains soon after an outage.
-            retry_budget: Budget::new(1.0, 10.0),
+            retry_budget: Budget::new(1.0, 10.0, 100.0),
             runtime,
         }
     }

@@ -13,7 +13,7 @@ use crate::format::{
     Bounds, LOG_TREE, LogEntry, StoredHead, WRITE_ID_TREE, WriteRecord, decode_row,
 };
 use crate::node::Context;
-use crate::reader::{Coalescer, HeadTracker, View};
+use crate::reader::{HeadTracker, View};
 use crate::request::{Request, validate_write_id};
 use crate::routing::{Link, RoleSlot, Shedder};
 use crate::{BranchName, Counter, Error, ErrorCode, Receipt, Result, Snapshot, Write};
@@ -32,8 +32,6 @@ pub(crate) struct BranchState {
     pub(crate) name: BranchName,
     pub(crate) heads: HeadTracker,
     pub(crate) view: View,
-    /// Coalesces the head reads of default reads, which may go through the committer.
-    pub(crate) synchronizer: Coalescer,
     /// Held while an earlier version is reconstructed, so that concurrent readers share the work.
     pub(crate) history_lock: tokio::sync::Mutex<()>,
     pub(crate) role: RoleSlot,
@@ -53,7 +51,6 @@ impl Branch {
             name,
             heads: HeadTracker::default(),
             view: View::default(),
-            synchronizer: Coalescer::default(),
             history_lock: tokio::sync::Mutex::default(),
             role: RoleSlot::default(),
             link: Link::default(),

@@ -61,6 +61,20 @@ impl Coalescer {
         if let Some(start) = start {
             runtime.spawn(run_refresh(self.0.clone(), number, start, create_refresh())).detach();
         }
+        self.wait_for_refresh(number).await
+    }
+
+    /// Waits for the latest refresh, unless it started over `max_age` ago.
+    pub(crate) async fn join_recent_refresh(&self, max_age: Duration) -> Option<Result<()>> {
+        let number = {
+            let schedule = self.0.schedule.lock();
+            schedule.last_start.filter(|start| start.elapsed() < max_age)?;
+            schedule.started_count
+        };
+        Some(self.wait_for_refresh(number).await)
+    }
+
+    async fn wait_for_refresh(&self, number: u64) -> Result<()> {
         self.0.finished.wait_for(|(finished_number, _)| *finished_number >= number).await.1.clone()
     }
 }

@@ -4,9 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use parking_lot::Mutex;
 use tokio::sync::watch;
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 use zograph_store::{ETag, StoreError};
 
 use super::Coalescer;
@@ -20,9 +19,8 @@ const READS_PER_ROUND_TRIP: u32 = 5;
 #[derive(Default)]
 pub(crate) struct HeadTracker {
     latest: watch::Sender<Option<Arc<StoredHead>>>,
-    reads: Coalescer,
-    /// When the latest-started successful read from the store began.
-    last_read_start: Mutex<Option<Instant>>,
+    store_reads: Coalescer,
+    committer_reads: Coalescer,
 }
 
 impl HeadTracker {
@@ -52,7 +50,11 @@ impl Branch {
     /// name has never been used.
     pub async fn read_head(&self) -> Result<Option<Arc<StoredHead>>> {
         let create_read = || self.clone().fetch_head();
-        self.0.heads.reads.refresh(self.runtime(), self.get_read_spacing(), create_read).await?;
+        self.0
+            .heads
+            .store_reads
+            .refresh(self.runtime(), self.get_read_spacing(), create_read)
+            .await?;
         Ok(self.0.heads.get_latest())
     }
 
@@ -61,10 +63,10 @@ impl Branch {
         &self,
         max_age: Duration,
     ) -> Result<Option<Arc<StoredHead>>> {
-        if self.0.heads.last_read_start.lock().is_some_and(|start| start.elapsed() < max_age) {
-            return Ok(self.0.heads.get_latest());
+        match self.0.heads.store_reads.join_recent_refresh(max_age).await {
+            Some(Ok(())) => Ok(self.0.heads.get_latest()),
+            Some(Err(_)) | None => self.read_head().await,
         }
-        self.read_head().await
     }
 
     /// Like [`read_head`](Self::read_head), but through the committer if there is one, because
@@ -74,7 +76,11 @@ impl Branch {
             self.0.heads.get_latest().filter(|stored| self.can_call_committer(&stored.head));
         let Some(known) = known else { return self.read_head().await };
         let create_read = || self.clone().fetch_head_from_committer(known);
-        self.0.synchronizer.refresh(self.runtime(), self.get_read_spacing(), create_read).await?;
+        self.0
+            .heads
+            .committer_reads
+            .refresh(self.runtime(), self.get_read_spacing(), create_read)
+            .await?;
         Ok(self.0.heads.get_latest())
     }
 
@@ -94,15 +100,11 @@ impl Branch {
     }
 
     async fn fetch_head(self) -> Result<()> {
-        let start = Instant::now();
         match self.store().get(self.name().head_key()).await {
-            Ok(object) => self.observe_head_object(object.bytes, object.etag)?,
-            Err(StoreError::NotFound { .. }) => {}
-            Err(error) => return Err(error.into()),
+            Ok(object) => self.observe_head_object(object.bytes, object.etag),
+            Err(StoreError::NotFound { .. }) => Ok(()),
+            Err(error) => Err(error.into()),
         }
-        let mut last_read_start = self.0.heads.last_read_start.lock();
-        *last_read_start = (*last_read_start).max(Some(start));
-        Ok(())
     }
 
     async fn fetch_head_from_committer(self, known: Arc<StoredHead>) -> Result<()> {

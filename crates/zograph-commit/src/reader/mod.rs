@@ -7,7 +7,7 @@ mod history;
 mod log;
 mod view;
 
-pub(crate) use coalescer::Coalescer;
+use coalescer::Coalescer;
 pub use commits::Commit;
 pub(crate) use heads::HeadTracker;
 pub(crate) use history::HistoryCache;

@@ -103,16 +103,11 @@ impl Delivery<'_> {
         let Some(watcher) = self.branch.join_watcher(self.head) else {
             return Reply::NotCommitter;
         };
-        let report_exit = async {
-            self.wait_for(CallFailure::Gone).await;
-            watcher.report_exit();
-            pending().await
-        };
         let store_route = async {
             tokio::select! {
                 biased;
                 () = self.wait_for(CallFailure::Unreachable) => {}
-                () = watcher.wait_until_unreachable() => {}
+                () = watcher.wait_for_store_route() => {}
             }
             if *self.failure.borrow() == CallFailure::Gone {
                 // The usual cause is a stale head, which makes a submission pointless.
@@ -120,6 +115,7 @@ impl Delivery<'_> {
                 if self.has_epoch_ended() {
                     return Reply::NotCommitter;
                 }
+                watcher.wait_for_store_route().await;
             }
             watcher.get_outbox().submit(self.branch, &self.attempt).await
         };
@@ -127,7 +123,6 @@ impl Delivery<'_> {
             biased;
             reply = store_route => reply,
             () = watcher.wait_for_epoch_end() => Reply::NotCommitter,
-            reply = report_exit => reply,
         }
     }
 }

@@ -24,9 +24,23 @@ struct LinkState {
     /// When the first call since the last response was made.
     silent_since: Option<Instant>,
     last_ping: Option<Instant>,
-    /// The committer advanced the head although its address refuses connections.
-    has_outlived_refusal: bool,
+    /// The committer has answered a call.
+    has_responded: bool,
+    /// The last call was refused, so the committer has probably exited.
+    is_refused: bool,
+    /// The committer advanced the head after its last answer, while the route was failing.
+    has_outlived_failure: bool,
     watcher: Weak<Watcher>,
+}
+
+impl LinkState {
+    fn is_unreachable(&self) -> bool {
+        self.silent_since.is_some_and(|start| start.elapsed() > UNREACHABLE_SILENCE)
+    }
+
+    fn is_failing(&self) -> bool {
+        self.is_refused || self.is_unreachable()
+    }
 }
 
 #[derive(Default)]
@@ -53,10 +67,21 @@ impl Link {
         epoch: Epoch,
         response: &Result<PeerResponse, TransportError>,
     ) {
-        if let (Some(mut state), Ok(response)) = (self.lock_epoch(epoch), response) {
+        let Some(mut state) = self.lock_epoch(epoch) else { return };
+        if response.is_ok() {
             state.silent_since = None;
-            if let PeerResponse::Reply { generation, .. } = response {
-                state.generation = state.generation.max(*generation);
+        }
+        match response {
+            Err(TransportError::Failed) => {}
+            Err(TransportError::Refused) | Ok(PeerResponse::NotCommitter) => {
+                state.is_refused = true
+            }
+            Ok(response) => {
+                state.has_responded = true;
+                (state.is_refused, state.has_outlived_failure) = (false, false);
+                if let PeerResponse::Reply { generation, .. } = response {
+                    state.generation = state.generation.max(*generation);
+                }
             }
         }
     }
@@ -71,9 +96,8 @@ impl Link {
         self.0.lock().watcher.strong_count()
     }
 
-    pub(super) fn is_unreachable(&self, epoch: Epoch) -> bool {
-        let silent_since = self.lock_epoch(epoch).and_then(|state| state.silent_since);
-        silent_since.is_some_and(|start| start.elapsed() > UNREACHABLE_SILENCE)
+    pub(crate) fn is_unreachable(&self, epoch: Epoch) -> bool {
+        self.lock_epoch(epoch).is_some_and(|state| state.is_unreachable())
     }
 
     /// Whether the caller should send a ping now; true for one caller per interval.
@@ -86,14 +110,26 @@ impl Link {
         is_due
     }
 
-    pub(super) fn record_progress_after_refusal(&self, epoch: Epoch) {
+    /// Records that the head has advanced within `epoch`.
+    pub(super) fn record_progress(&self, epoch: Epoch) {
         if let Some(mut state) = self.lock_epoch(epoch) {
-            state.has_outlived_refusal = true;
+            state.has_outlived_failure |= state.is_failing();
         }
     }
 
-    pub(super) fn has_outlived_refusal(&self, epoch: Epoch) -> bool {
-        self.lock_epoch(epoch).is_some_and(|state| state.has_outlived_refusal)
+    /// Whether a takeover need not wait for a stall.
+    pub(super) fn has_committer_exited(&self, epoch: Epoch) -> bool {
+        self.lock_epoch(epoch).is_some_and(|state| state.is_refused && !state.has_outlived_failure)
+    }
+
+    /// Whether the route fails although the committer may be running.
+    ///
+    /// If a route stops working, the committer has probably failed, unless the head still advances.
+    /// The submissions of hundreds of processes would then only delay the takeover.
+    pub(super) fn needs_store_route(&self, epoch: Epoch) -> bool {
+        self.lock_epoch(epoch).is_some_and(|state| {
+            state.is_failing() && (!state.has_responded || state.has_outlived_failure)
+        })
     }
 }
 
@@ -107,14 +143,17 @@ impl Branch {
         Some(watcher)
     }
 
-    /// Whether a read should go through the committer that `head` names, which is another process.
-    pub(crate) fn can_call_committer(&self, head: &Head) -> bool {
+    /// Whether `head` names another process as committer, and both have a network.
+    pub(crate) fn has_remote_committer(&self, head: &Head) -> bool {
         let options = &self.0.context.options;
         let Role::Held { address: address @ Some(_), .. } = &head.role else { return false };
-        if options.transport.is_none() || *address == options.address {
-            return false;
-        }
+        options.transport.is_some() && *address != options.address
+    }
+
+    /// Whether the head and the log should be read through the committer that `head` names.
+    pub(crate) fn can_call_committer(&self, head: &Head) -> bool {
         // An occasional call finds out that the route works again.
-        !self.0.link.is_unreachable(head.epoch) || self.0.link.begin_ping(head.epoch)
+        self.has_remote_committer(head)
+            && (!self.0.link.is_unreachable(head.epoch) || self.0.link.begin_ping(head.epoch))
     }
 }

@@ -4,7 +4,6 @@
 //! stall at a high rate would cost enough CPU and store requests to make it permanent.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
@@ -17,6 +16,12 @@ use crate::observable::Observable;
 use crate::peer::PeerRequest;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// Hundreds of processes poll one key. A successor needs about this long to load the branch, so
+/// more frequent polls would not end their wait sooner.
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// A head read that is slower is overtaken by another. The limit doubles each time.
+const FIRST_POLL_TIMEOUT: Duration = Duration::from_millis(300);
+const MAX_POLL_TIMEOUT: Duration = Duration::from_secs(2);
 const PING_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A committer with pending requests swaps at least every 250 ms plus one put.
@@ -32,9 +37,7 @@ struct Shared {
     /// A head of the watched epoch.
     head: Head,
     outbox: Outbox,
-    /// A call was refused, so a takeover need not wait for a stall.
-    has_exited: AtomicBool,
-    is_unreachable: Observable<bool>,
+    needs_store_route: Observable<bool>,
     has_epoch_ended: Observable<bool>,
 }
 
@@ -50,8 +53,7 @@ impl Watcher {
             branch: branch.clone(),
             head: head.clone(),
             outbox: Outbox::default(),
-            has_exited: AtomicBool::new(false),
-            is_unreachable: Observable::new(false),
+            needs_store_route: Observable::new(false),
             has_epoch_ended: Observable::new(false),
         });
         Self { _task: branch.runtime().spawn(shared.clone().run()), shared }
@@ -61,12 +63,9 @@ impl Watcher {
         &self.shared.outbox
     }
 
-    pub(super) fn report_exit(&self) {
-        self.shared.has_exited.store(true, Ordering::Relaxed);
-    }
-
-    pub(super) async fn wait_until_unreachable(&self) {
-        drop(self.shared.is_unreachable.wait_for(|is_set| *is_set).await);
+    /// Waits until the committer may be running and this process has no route to it.
+    pub(super) async fn wait_for_store_route(&self) {
+        drop(self.shared.needs_store_route.wait_for(|is_set| *is_set).await);
     }
 
     pub(super) async fn wait_for_epoch_end(&self) {
@@ -93,13 +92,17 @@ impl Shared {
         self.has_epoch_ended.send_replace(true);
     }
 
+    fn update_route(&self) {
+        let is_needed = self.branch.0.link.needs_store_route(self.head.epoch);
+        self.needs_store_route
+            .send_if_modified(|old| std::mem::replace(old, is_needed) != is_needed);
+    }
+
     /// A ping tells a slow request from a broken route.
     async fn check_link(&self) {
         let (link, epoch) = (&self.branch.0.link, self.head.epoch);
         loop {
-            let is_unreachable = link.is_unreachable(epoch);
-            (self.is_unreachable)
-                .send_if_modified(|old| std::mem::replace(old, is_unreachable) != is_unreachable);
+            self.update_route();
             if link.begin_ping(epoch) {
                 let (branch, head) = (self.branch.clone(), self.head.clone());
                 let ping = async move {
@@ -117,9 +120,14 @@ impl Shared {
         let stagger = branch.compute_stagger(epoch, TAKEOVER_WINDOW);
         // The newest sequence, and when this watcher first saw it.
         let mut progress: Option<(u64, Instant)> = None;
+        let mut poll_timeout = FIRST_POLL_TIMEOUT;
         loop {
-            let mut delay = CHECK_INTERVAL;
-            let read = timeout(CHECK_INTERVAL * 3, branch.read_recent_head(CHECK_INTERVAL)).await;
+            let mut delay = POLL_INTERVAL;
+            let read = timeout(poll_timeout, branch.read_recent_head(CHECK_INTERVAL)).await;
+            poll_timeout = match read {
+                Ok(_) => FIRST_POLL_TIMEOUT,
+                Err(_) => MAX_POLL_TIMEOUT.min(poll_timeout * 2),
+            };
             if let Ok(Ok(Some(stored))) = read {
                 if !stored.head.is_held_by(epoch) {
                     return;
@@ -127,9 +135,8 @@ impl Shared {
                 let sequence = stored.head.sequence;
                 if progress.is_some_and(|(old, _)| old < sequence) && !self.outbox.is_ignored() {
                     progress = None;
-                    if self.has_exited.load(Ordering::Relaxed) {
-                        branch.0.link.record_progress_after_refusal(epoch);
-                    }
+                    branch.0.link.record_progress(epoch);
+                    self.update_route();
                 }
                 let (_, since) = *progress.get_or_insert((sequence, Instant::now()));
                 let remaining =
@@ -147,9 +154,7 @@ impl Shared {
     }
 
     fn get_stall_timeout(&self) -> Duration {
-        let has_exited = self.has_exited.load(Ordering::Relaxed)
-            && !self.branch.0.link.has_outlived_refusal(self.head.epoch);
-        if has_exited || self.outbox.is_ignored() {
+        if self.branch.0.link.has_committer_exited(self.head.epoch) || self.outbox.is_ignored() {
             return Duration::ZERO;
         }
         MIN_STALL_TIMEOUT.max(self.branch.store().get_median_put_latency() * STALL_PUT_COUNT)

@@ -3,12 +3,14 @@
 //! A key is the concatenation of its columns' encodings. Each encoding is self-delimiting, so an
 //! edge key starts with the key of one node, followed by the key of the other.
 
+use std::borrow::Cow;
+
 use bytes::Bytes;
 use zograph_commit::{Error, Result};
 use zograph_table::KeyRange;
 
 use crate::{
-    ColumnSchema, ColumnType, Direction, Record, ScalarType, TableSchema, Value,
+    ColumnSchema, ColumnType, Direction, Record, ScalarType, TableSchema, Value, ValueRef,
     errors::{damaged, invalid_request, limit_exceeded},
     limits::MAX_KEY_VALUE_BYTES,
 };
@@ -62,6 +64,7 @@ pub fn get_prefix_end(prefix: &[u8]) -> Option<Bytes> {
 }
 
 /// Returns the length of the encoded value of type `column_type` at the start of `key`.
+#[inline]
 pub(crate) fn measure_key_value(column_type: ColumnType, key: &[u8]) -> Option<usize> {
     let ColumnType::Scalar(scalar) = column_type else { return None };
     let length = match scalar {
@@ -73,33 +76,39 @@ pub(crate) fn measure_key_value(column_type: ColumnType, key: &[u8]) -> Option<u
     (length <= key.len()).then_some(length)
 }
 
-fn decode_key_value(column_type: ColumnType, input: &mut &[u8]) -> Option<Value> {
-    let encoded = input.split_off(..measure_key_value(column_type, input)?)?;
+/// Decodes `encoded`, which has the length that [`measure_key_value`] returned.
+#[inline]
+pub(crate) fn decode_key_value(column_type: ColumnType, encoded: &[u8]) -> Option<ValueRef<'_>> {
     let decode_integer =
         || Some((u64::from_be_bytes(encoded.try_into().ok()?) ^ SIGN_BIT).cast_signed());
     let ColumnType::Scalar(scalar) = column_type else { return None };
-    Some(match scalar {
-        ScalarType::String => Value::String(String::from_utf8(decode_terminated(encoded)?).ok()?),
-        ScalarType::Bytes => Value::Bytes(decode_terminated(encoded)?),
+    let value = match scalar {
+        ScalarType::String => match decode_terminated(encoded)? {
+            Cow::Borrowed(bytes) => return str::from_utf8(bytes).ok().map(ValueRef::Text),
+            Cow::Owned(bytes) => Value::String(String::from_utf8(bytes).ok()?),
+        },
+        ScalarType::Bytes => Value::Bytes(decode_terminated(encoded)?.into_owned()),
         ScalarType::Int64 => Value::Int(decode_integer()?),
         ScalarType::Timestamp => Value::Timestamp(decode_integer()?),
         ScalarType::Date => Value::Date(i32::from_be_bytes(encoded.try_into().ok()?) ^ i32::MIN),
         ScalarType::Bool => Value::Bool(encoded != [0]),
         ScalarType::Float64 => return None,
-    })
+    };
+    Some(value.into())
 }
 
-fn decode_terminated(encoded: &[u8]) -> Option<Vec<u8>> {
+#[inline]
+fn decode_terminated(encoded: &[u8]) -> Option<Cow<'_, [u8]>> {
     let (_, body) = encoded.split_last()?;
     if memchr::memchr(ESCAPE, body).is_none() {
-        return Some(body.to_vec());
+        return Some(Cow::Borrowed(body));
     }
     let mut decoded = Vec::with_capacity(body.len());
     let mut bytes = body.iter().copied();
     while let Some(byte) = bytes.next() {
         decoded.push(if byte == ESCAPE { bytes.next()?.checked_sub(1)? } else { byte });
     }
-    Some(decoded)
+    Some(Cow::Owned(decoded))
 }
 
 fn get_variable_length(value: &Value) -> Option<usize> {
@@ -181,30 +190,33 @@ impl TableSchema {
         Ok((direction, prefix.into()))
     }
 
-    /// Appends the key columns of `key`, a key of the order `direction`, to `row` in column order.
-    pub(crate) fn read_key(
+    /// Calls `visit` with the column position and the encoding of each value of `key`, a key of
+    /// the order `direction`. Returns `None` if `key` is malformed or `visit` does.
+    #[inline]
+    pub(crate) fn split_key<'a>(
         &self,
         direction: Direction,
-        mut key: &[u8],
-        row: &mut Vec<Value>,
-    ) -> Result<()> {
+        mut key: &'a [u8],
+        mut visit: impl FnMut(usize, &'a [u8]) -> Option<()>,
+    ) -> Option<()> {
         let is_swapped = direction == Direction::Incoming && self.is_edge();
         for position in 0..self.key_column_count {
             let position = if is_swapped && position < 2 { 1 - position } else { position };
-            let value = decode_key_value(self.columns[position].column_type, &mut key);
-            row.push(value.ok_or_else(|| self.describe_damage("key"))?);
+            let length = measure_key_value(self.columns[position].column_type, key)?;
+            visit(position, key.split_off(..length)?)?;
         }
-        if is_swapped {
-            row.swap(0, 1);
-        }
-        if key.is_empty() { Ok(()) } else { Err(self.describe_damage("key")) }
+        key.is_empty().then_some(())
     }
 
     /// Decodes the values of a primary key.
     pub fn decode_key(&self, key: &[u8]) -> Result<Vec<Value>> {
         let mut values = Vec::with_capacity(self.key_column_count);
-        self.read_key(Direction::Outgoing, key, &mut values)?;
-        Ok(values)
+        let result = self.split_key(Direction::Outgoing, key, |position, encoded| {
+            let value = decode_key_value(self.columns[position].column_type, encoded)?;
+            values.push(value.into_owned());
+            Some(())
+        });
+        result.map(|()| values).ok_or_else(|| self.describe_damage("key"))
     }
 
     /// Decodes a primary key to its column names and values, for responses and error messages.
@@ -233,6 +245,7 @@ impl TableSchema {
         Ok([neighbor, origin, remainder].concat().into())
     }
 
+    #[cold]
     pub(crate) fn describe_damage(&self, part: &str) -> Error {
         damaged(format!("a stored {part} of table {:?} does not match the schema", self.name))
     }

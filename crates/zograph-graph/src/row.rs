@@ -4,16 +4,45 @@
 //! the column ID above a 4-bit wire type. Decoders skip unknown IDs and use the default of a
 //! column that has no field, so adding, dropping and renaming a column rewrite no row.
 
+use std::borrow::Cow;
+
 use bytes::Bytes;
+use smallvec::{SmallVec, smallvec};
 use zograph_commit::Result;
 
 use crate::{
-    ColumnId, ColumnType, Direction, Record, ScalarType, TableSchema, Value,
-    errors::limit_exceeded, limits::MAX_ROW_BYTES,
+    ColumnId, ColumnType, Direction, Record, ScalarType, TableSchema, Value, ValueRef,
+    errors::limit_exceeded, key::decode_key_value, limits::MAX_ROW_BYTES,
 };
 
 /// The values of one row, in the order of [`TableSchema::columns`].
 pub type Row = Vec<Value>;
+
+/// A stored row that is split into its columns, which are decoded on demand.
+pub struct EncodedRow<'a> {
+    table: &'a TableSchema,
+    /// The encoding of each column; `None` for one that takes its default.
+    fields: SmallVec<[Option<&'a [u8]>; 8]>,
+}
+
+impl<'a> EncodedRow<'a> {
+    /// Decodes the column at `position`.
+    #[inline]
+    pub fn decode_value(&self, position: usize) -> Result<ValueRef<'a>> {
+        let Self { table, fields } = self;
+        let column = &table.columns[position];
+        match fields[position] {
+            None => Ok(ValueRef::Value(Cow::Borrowed(&column.default))),
+            Some(field) if position < table.key_column_count => {
+                decode_key_value(column.column_type, field)
+                    .ok_or_else(|| table.describe_damage("key"))
+            }
+            Some(field) => {
+                read_value(column.column_type, field).ok_or_else(|| table.describe_damage("row"))
+            }
+        }
+    }
+}
 
 const WIRE_NULL: u32 = 0;
 const WIRE_VARINT: u32 = 1;
@@ -28,6 +57,7 @@ fn write_varint(mut number: u64, output: &mut Vec<u8>) {
     output.push(number as u8);
 }
 
+#[inline]
 fn read_varint(input: &mut &[u8]) -> Option<u64> {
     let mut number = 0;
     for shift in (0..64).step_by(7) {
@@ -44,6 +74,7 @@ fn write_signed(integer: i64, output: &mut Vec<u8>) {
     write_varint(((integer << 1) ^ (integer >> 63)).cast_unsigned(), output);
 }
 
+#[inline]
 fn read_signed(input: &mut &[u8]) -> Option<i64> {
     read_varint(input).map(|number| (number >> 1).cast_signed() ^ -(number & 1).cast_signed())
 }
@@ -84,8 +115,9 @@ fn write_value(value: &Value, output: &mut Vec<u8>) {
     }
 }
 
-fn read_scalar(scalar: ScalarType, input: &mut &[u8]) -> Option<Value> {
-    Some(match scalar {
+#[inline]
+fn read_scalar<'a>(scalar: ScalarType, input: &mut &'a [u8]) -> Option<ValueRef<'a>> {
+    let value = match scalar {
         ScalarType::Bool => Value::Bool(read_varint(input)? != 0),
         ScalarType::Int64 => Value::Int(read_signed(input)?),
         ScalarType::Timestamp => Value::Timestamp(read_signed(input)?),
@@ -93,26 +125,29 @@ fn read_scalar(scalar: ScalarType, input: &mut &[u8]) -> Option<Value> {
         ScalarType::Float64 => {
             Value::Float(f64::from_le_bytes(input.split_off(..8)?.try_into().ok()?))
         }
-        ScalarType::String => Value::String(str::from_utf8(read_slice(input)?).ok()?.to_owned()),
+        ScalarType::String => return str::from_utf8(read_slice(input)?).ok().map(ValueRef::Text),
         ScalarType::Bytes => Value::Bytes(read_slice(input)?.to_vec()),
-    })
+    };
+    Some(value.into())
 }
 
-fn read_value(column_type: ColumnType, mut body: &[u8]) -> Option<Value> {
+#[inline]
+fn read_value(column_type: ColumnType, mut body: &[u8]) -> Option<ValueRef<'_>> {
     match column_type {
-        _ if body.is_empty() => Some(Value::Null),
+        _ if body.is_empty() => Some(Value::Null.into()),
         ColumnType::Scalar(scalar) => read_scalar(scalar, &mut body),
         ColumnType::List(scalar) => {
             let (mut body, mut elements) = (read_slice(&mut body)?, Vec::new());
             while !body.is_empty() {
-                elements.push(read_scalar(scalar, &mut body)?);
+                elements.push(read_scalar(scalar, &mut body)?.into_owned());
             }
-            Some(Value::List(elements))
+            Some(Value::List(elements).into())
         }
     }
 }
 
 /// Removes one field from `input`, and returns its column ID and its bytes after the tag.
+#[inline]
 fn read_field<'a>(input: &mut &'a [u8]) -> Option<(ColumnId, &'a [u8])> {
     let tag = u32::from_le_bytes(input.split_off(..4)?.try_into().ok()?);
     let start = *input;
@@ -178,11 +213,21 @@ impl TableSchema {
         }
     }
 
-    /// Decodes an entry of the tree with the sort order `direction`.
-    pub fn decode_row(&self, direction: Direction, key: &[u8], mut value: &[u8]) -> Result<Row> {
-        let mut row = Vec::with_capacity(self.columns.len());
-        self.read_key(direction, key, &mut row)?;
-        row.extend(self.get_value_columns().iter().map(|column| column.default.clone()));
+    /// Finds the columns of an entry of the tree with the sort order `direction`.
+    #[inline]
+    pub fn split_row<'a>(
+        &'a self,
+        direction: Direction,
+        key: &'a [u8],
+        mut value: &'a [u8],
+    ) -> Result<EncodedRow<'a>> {
+        let mut row = EncodedRow { table: self, fields: smallvec![None; self.columns.len()] };
+        let fields = &mut row.fields[..];
+        let store_field = |position: usize, field| {
+            fields[position] = Some(field);
+            Some(())
+        };
+        self.split_key(direction, key, store_field).ok_or_else(|| self.describe_damage("key"))?;
         // Fields are nearly always in column order, so the search starts after the last match.
         let mut next_position = self.key_column_count;
         while !value.is_empty() {
@@ -190,10 +235,19 @@ impl TableSchema {
             let mut positions =
                 (next_position..self.columns.len()).chain(self.key_column_count..next_position);
             if let Some(position) = positions.find(|&position| self.columns[position].id == id) {
-                let decoded = read_value(self.columns[position].column_type, body);
-                row[position] = decoded.ok_or_else(|| self.describe_damage("row"))?;
+                fields[position] = Some(body);
                 next_position = position + 1;
             }
+        }
+        Ok(row)
+    }
+
+    /// Decodes an entry of the tree with the sort order `direction`.
+    pub fn decode_row(&self, direction: Direction, key: &[u8], value: &[u8]) -> Result<Row> {
+        let encoded = self.split_row(direction, key, value)?;
+        let mut row = Vec::with_capacity(self.columns.len());
+        for position in 0..self.columns.len() {
+            row.push(encoded.decode_value(position)?.into_owned());
         }
         Ok(row)
     }
@@ -207,7 +261,7 @@ impl TableSchema {
         while !value.is_empty() {
             let (id, body) = read_field(&mut value).ok_or_else(|| self.describe_damage("row"))?;
             if id == column.id {
-                let decoded = read_value(column.column_type, body);
+                let decoded = read_value(column.column_type, body).map(ValueRef::into_owned);
                 return decoded.ok_or_else(|| self.describe_damage("row"));
             }
         }

@@ -1,6 +1,6 @@
 //! Property values and their JSON and binary forms.
 
-use std::fmt;
+use std::{borrow::Cow, fmt};
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
@@ -37,6 +37,33 @@ pub enum Value {
     Timestamp(i64),
     /// A list of non-null scalars of one type.
     List(Vec<Value>),
+}
+
+/// A decoded value that allocates only if it cannot borrow from its encoded row or its schema.
+#[derive(Clone, Debug)]
+pub enum ValueRef<'a> {
+    /// A [`Value::String`].
+    Text(&'a str),
+    /// Any value, strings included.
+    Value(Cow<'a, Value>),
+}
+
+impl ValueRef<'_> {
+    /// Copies what is borrowed.
+    #[inline]
+    pub fn into_owned(self) -> Value {
+        match self {
+            Self::Text(text) => Value::String(text.to_owned()),
+            Self::Value(value) => value.into_owned(),
+        }
+    }
+}
+
+impl From<Value> for ValueRef<'_> {
+    #[inline]
+    fn from(value: Value) -> Self {
+        Self::Value(Cow::Owned(value))
+    }
 }
 
 /// The form of [`Value`] in binary formats. Stored schemas and payload digests depend on the
@@ -250,7 +277,7 @@ impl utoipa::PartialSchema for Value {
 }
 
 impl utoipa::ToSchema for Value {
-    fn name() -> std::borrow::Cow<'static, str> {
+    fn name() -> Cow<'static, str> {
         "ColumnValue".into()
     }
 }

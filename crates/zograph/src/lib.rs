@@ -32,6 +32,7 @@ mod history;
 pub mod limits;
 pub mod load;
 pub mod maintenance;
+mod page;
 mod payload;
 pub mod query;
 mod read;

@@ -1,10 +1,11 @@
 //! Reads of rows and of table definitions.
 
+use std::ops::ControlFlow;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bytes::Bytes;
 use zograph_commit::{Error, ErrorCode, Result, Snapshot};
-use zograph_graph::{Direction, Row, Schema, TableSchema, Value, run_concurrently};
+use zograph_graph::{Direction, Schema, TableSchema, run_concurrently};
 use zograph_table::{KeyRange, Layer, ScanOptions, TreeId};
 
 use crate::{
@@ -14,6 +15,7 @@ use crate::{
     limits::{
         DEFAULT_ROW_PAGE_LENGTH, MAX_READ_OPERATION_COUNT, MAX_RESPONSE_BYTES, resolve_page_length,
     },
+    page::{JsonPage, Page},
 };
 
 /// The version of a paged read, and the last key that it returned.
@@ -36,17 +38,6 @@ impl ReadOperation {
     }
 }
 
-/// Estimates the memory of `row` in a response.
-pub(crate) fn estimate_row_bytes(row: &[Value]) -> usize {
-    let estimate = |value: &Value| match value {
-        Value::String(text) => text.len(),
-        Value::Bytes(bytes) => bytes.len(),
-        Value::List(elements) => estimate_row_bytes(elements),
-        _ => 0,
-    };
-    row.iter().map(|value| 56 + estimate(value)).sum()
-}
-
 /// The state that the operations of one read share.
 struct Reader<'a> {
     request: &'a ReadRequest,
@@ -56,22 +47,18 @@ struct Reader<'a> {
 }
 
 impl Reader<'_> {
-    async fn read(
-        &self,
-        operation: &ReadOperation,
-        position: Option<&PagePosition>,
-    ) -> Result<ReadResult> {
+    async fn read_page<P: Page>(&self, index: usize, position: Option<&PagePosition>) -> Result<P> {
+        let (operation, version) = (&self.request.requests[index], self.snapshot.version());
         let (table, direction, range, limit) = match operation {
             ReadOperation::Get { table, key } => {
                 let table = self.schema.get_table(table)?;
                 let key = table.convert_key(key.clone())?;
                 let cell = self.snapshot.get(table.get_primary_tree(), &key).await?;
-                let mut rows = Vec::new();
+                let mut page = P::new(table, version, index)?;
                 if let Some(value) = cell.and_then(|cell| cell.value) {
-                    let (row, _) = self.decode_row(table, Direction::Outgoing, &key, &value)?;
-                    rows.push(table.to_record(row));
+                    self.push_row(&mut page, table, Direction::Outgoing, &key, &value)?;
                 }
-                return Ok(ReadResult { rows, next_cursor: None });
+                return page.finish(None);
             }
             ReadOperation::Edges { table, from, to, limit, .. } => {
                 let table = self.schema.get_table(table)?;
@@ -91,33 +78,37 @@ impl Reader<'_> {
         let mut scanner = self.snapshot.scan(table.get_tree(direction), range, options);
         // Equal shares keep the page boundaries independent of the order in which reads complete.
         let max_page_bytes = MAX_RESPONSE_BYTES / self.request.requests.len();
-        let (mut rows, mut page_bytes, mut last_key) = (Vec::new(), 0, Bytes::new());
-        while let Some(entry) = scanner.next().await? {
-            if rows.len() == limit || page_bytes >= max_page_bytes {
-                let scope = operation.get_cursor_scope(&self.request.branch);
-                let cursor = encode_cursor(&scope, &(self.snapshot.version(), last_key));
-                return Ok(ReadResult { rows, next_cursor: Some(cursor) });
+        let (mut page, mut row_count, mut page_bytes) = (P::new(table, version, index)?, 0, 0);
+        let last_key = scanner.visit_entries(|key, value| {
+            match self.push_row(&mut page, table, direction, key, value.unwrap_or_default()) {
+                Ok(row_bytes) => (row_count, page_bytes) = (row_count + 1, page_bytes + row_bytes),
+                Err(error) => return ControlFlow::Break(Err(error)),
             }
-            let value = entry.value.unwrap_or_default();
-            let (row, row_bytes) = self.decode_row(table, direction, &entry.key, &value)?;
-            rows.push(table.to_record(row));
-            page_bytes += row_bytes;
-            last_key = entry.key;
+            if row_count == limit || page_bytes >= max_page_bytes {
+                return ControlFlow::Break(Ok(Bytes::copy_from_slice(key)));
+            }
+            ControlFlow::Continue(())
+        });
+        if let Some(last_key) = last_key.await?.transpose()?
+            && scanner.visit_entries(|_, _| ControlFlow::Break(())).await?.is_some()
+        {
+            let scope = operation.get_cursor_scope(&self.request.branch);
+            return page.finish(Some(encode_cursor(&scope, &(version, last_key))));
         }
-        Ok(ReadResult { rows, next_cursor: None })
+        page.finish(None)
     }
 
-    /// Decodes a row and counts its size. Every operation may pass its share by one row, so the
-    /// total has a limit of its own.
-    fn decode_row(
+    /// Appends a row to `page` and returns its size. Every operation may pass its share by one
+    /// row, so the total has a limit of its own.
+    fn push_row(
         &self,
+        page: &mut impl Page,
         table: &TableSchema,
         direction: Direction,
         key: &[u8],
         value: &[u8],
-    ) -> Result<(Row, usize)> {
-        let row = table.decode_row(direction, key, value)?;
-        let row_bytes = estimate_row_bytes(&row);
+    ) -> Result<usize> {
+        let row_bytes = page.push_row(table, &table.split_row(direction, key, value)?)?;
         if self.response_bytes.fetch_add(row_bytes, Ordering::Relaxed) > 2 * MAX_RESPONSE_BYTES {
             let message = format!(
                 "the rows of the response exceed {} bytes; send fewer `requests`",
@@ -125,13 +116,22 @@ impl Reader<'_> {
             );
             return Err(Error::new(ErrorCode::LimitExceeded, message));
         }
-        Ok((row, row_bytes))
+        Ok(row_bytes)
     }
 }
 
 impl Database {
     /// Runs the reads of `request` on one snapshot.
     pub async fn read(&self, request: ReadRequest) -> Result<ReadResponse> {
+        self.read_pages::<ReadResult>(&request).await
+    }
+
+    /// Returns the JSON of what [`read`](Self::read) returns, without allocating for each row.
+    pub async fn read_json(&self, request: ReadRequest) -> Result<Bytes> {
+        self.read_pages::<JsonPage>(&request).await.map(Bytes::from)
+    }
+
+    async fn read_pages<P: Page>(&self, request: &ReadRequest) -> Result<P::Response> {
         let operation_count = request.requests.len();
         if operation_count > MAX_READ_OPERATION_COUNT {
             let message = format!(
@@ -166,17 +166,14 @@ impl Database {
         if let (None, Some(time)) = (version, &request.time) {
             version = Some(Box::pin(self.resolve_time(&request.branch, time)).await?);
         }
-        let (request, positions) = (&request, &positions);
+        let positions = &positions;
         let read_snapshot = |snapshot: Snapshot| async move {
             let schema = Schema::read_snapshot(&snapshot).await?;
             let response_bytes = AtomicUsize::new(0);
             let reader = Reader { request, snapshot: &snapshot, schema: &schema, response_bytes };
             let reads = (0..operation_count)
-                .map(|index| reader.read(&request.requests[index], positions[index].as_ref()));
-            Ok(ReadResponse {
-                version: snapshot.version(),
-                results: run_concurrently(reads).await?,
-            })
+                .map(|index| reader.read_page::<P>(index, positions[index].as_ref()));
+            P::build_response(snapshot.version(), run_concurrently(reads).await?)
         };
         branch.read(version, read_snapshot).await
     }

@@ -5,6 +5,7 @@ use axum::extract::{FromRequest, FromRequestParts, Request};
 use axum::http::request::Parts;
 use axum::http::{HeaderValue, header};
 use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
 use http_body_util::BodyExt;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -22,6 +23,9 @@ const MAX_JSON_VALUE_COUNT: usize = 2_000_000;
 
 /// A JSON request or response body. The request's `Content-Type` is not checked.
 pub(crate) struct Json<T>(pub(crate) T);
+
+/// A response body that is JSON already.
+pub(crate) struct EncodedJson(pub(crate) Bytes);
 
 /// The parameters of the query string.
 pub(crate) struct Query<T>(pub(crate) T);
@@ -129,7 +133,13 @@ impl<T: Serialize> IntoResponse for Json<T> {
             let message = format!("cannot encode the response: {error}");
             return ApiError::new(ErrorCode::OutcomeUnknown, message).into_response();
         }
-        let mut response = Response::new(Body::from(buffer));
+        EncodedJson(buffer.into()).into_response()
+    }
+}
+
+impl IntoResponse for EncodedJson {
+    fn into_response(self) -> Response {
+        let mut response = Response::new(Body::from(self.0));
         let content_type = HeaderValue::from_static("application/json");
         response.headers_mut().insert(header::CONTENT_TYPE, content_type);
         response

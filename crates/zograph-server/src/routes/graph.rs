@@ -6,6 +6,7 @@ use zograph::{
 };
 
 use super::{Caller, Json, JsonResult, OpenApiRouter, Query, Right, routes};
+use crate::http::{error::ApiError, extract::EncodedJson};
 
 pub(super) fn build_router() -> OpenApiRouter {
     OpenApiRouter::new()
@@ -30,9 +31,12 @@ async fn commit_mutations(
 /// Read rows and edges from one snapshot.
 #[utoipa::path(post, path = "/v1/read", request_body = ReadRequest,
     responses((status = 200, description = "One result per request", body = ReadResponse)))]
-async fn read_rows(caller: Caller, Json(request): Json<ReadRequest>) -> JsonResult<ReadResponse> {
+async fn read_rows(
+    caller: Caller,
+    Json(request): Json<ReadRequest>,
+) -> Result<EncodedJson, ApiError> {
     let database = caller.authorize_branch(Right::Read, &request.branch)?;
-    Ok(Json(database.read(request).await?))
+    Ok(EncodedJson(database.read_json(request).await?))
 }
 
 /// Decide whether a write ID is committed.

@@ -6,6 +6,7 @@ mod merger;
 
 use std::collections::VecDeque;
 use std::future::poll_fn;
+use std::ops::ControlFlow;
 use std::task::{Context, Poll, ready};
 
 use bytes::{Bytes, BytesMut};
@@ -13,6 +14,7 @@ use bytes::{Bytes, BytesMut};
 pub(crate) use self::block_reader::ReadPolicy;
 pub(crate) use self::cursor::Cursor;
 pub(crate) use self::merger::Merger;
+use crate::entry::RowRef;
 use crate::{Entry, KeyRange, Layer, Result, TableStore};
 
 /// Entries are copied into shared buffers of this size, which bounds what one entry can pin.
@@ -75,9 +77,7 @@ impl TableStore {
         }
         cursors.reverse();
         Scanner {
-            merger: Merger::new(cursors),
-            include_tombstones,
-            changed_after,
+            rows: SelectedRows { merger: Merger::new(cursors), include_tombstones, changed_after },
             output_buffer: BytesMut::new(),
             page: VecDeque::new(),
         }
@@ -87,9 +87,7 @@ impl TableStore {
 /// The state of a scan. Its methods complete on their first poll when everything that they need
 /// is cached, and lose no entry if their future is dropped. An error is final.
 pub struct Scanner {
-    merger: Merger,
-    include_tombstones: bool,
-    changed_after: Option<u64>,
+    rows: SelectedRows,
     output_buffer: BytesMut,
     /// Entries collected by a `next_page` call that has not returned.
     page: VecDeque<Entry>,
@@ -116,23 +114,55 @@ impl Scanner {
         Ok(std::mem::replace(&mut self.page, surplus).into())
     }
 
+    /// Calls `visit` with the key and the value of each following entry, without copying them,
+    /// until it breaks. Returns its break value, or `None` at the end of the range.
+    pub async fn visit_entries<B>(
+        &mut self,
+        mut visit: impl FnMut(&[u8], Option<&[u8]>) -> ControlFlow<B>,
+    ) -> Result<Option<B>> {
+        while let Some(entry) = self.page.pop_front() {
+            if let ControlFlow::Break(result) = visit(&entry.key, entry.value.as_deref()) {
+                return Ok(Some(result));
+            }
+        }
+        poll_fn(|context| self.rows.poll_visit(context, |row| visit(row.key, row.value))).await
+    }
+
     fn poll_entry(&mut self, context: &mut Context<'_>) -> Poll<Result<Option<Entry>>> {
-        loop {
-            let Some(row) = ready!(self.merger.poll_row(context))? else {
-                return Poll::Ready(Ok(None));
-            };
-            let is_selected = (self.include_tombstones || row.value.is_some())
-                && self.changed_after.is_none_or(|version| row.version > version);
-            let entry = is_selected.then(|| Entry {
+        self.rows.poll_visit(context, |row| {
+            ControlFlow::Break(Entry {
                 key: copy_bytes(&mut self.output_buffer, row.key),
                 value: row.value.map(|value| copy_bytes(&mut self.output_buffer, value)),
                 version: row.version,
-            });
+            })
+        })
+    }
+}
+
+/// The rows of a merge that the [`ScanOptions`] select.
+struct SelectedRows {
+    merger: Merger,
+    include_tombstones: bool,
+    changed_after: Option<u64>,
+}
+
+impl SelectedRows {
+    /// Consumes rows until `visit` breaks; `None` at the end of the range.
+    fn poll_visit<B>(
+        &mut self,
+        context: &mut Context<'_>,
+        mut visit: impl FnMut(RowRef<'_>) -> ControlFlow<B>,
+    ) -> Poll<Result<Option<B>>> {
+        while let Some(row) = ready!(self.merger.poll_row(context))? {
+            let is_selected = (self.include_tombstones || row.value.is_some())
+                && self.changed_after.is_none_or(|version| row.version > version);
+            let flow = if is_selected { visit(row) } else { ControlFlow::Continue(()) };
             self.merger.consume_row();
-            if entry.is_some() {
-                return Poll::Ready(Ok(entry));
+            if let ControlFlow::Break(result) = flow {
+                return Poll::Ready(Ok(Some(result)));
             }
         }
+        Poll::Ready(Ok(None))
     }
 }
 

@@ -16,7 +16,7 @@ use crate::{
     Database, MAIN_BRANCH,
     cursor::{decode_cursor, encode_cursor},
     limits::{DEFAULT_ROW_PAGE_LENGTH, MAX_RESPONSE_BYTES, resolve_page_length},
-    read::estimate_row_bytes,
+    page::estimate_row_bytes,
 };
 
 /// After this time a page ends early, so that its response beats a proxy's timeout.

@@ -51,7 +51,9 @@ pub use name::{BranchName, MAIN_BRANCH};
 pub use node::{BranchInfo, Node, NodeOptions, PublishOptions};
 pub use peer::{Transport, TransportError};
 pub use reader::Commit;
-pub use request::{Evaluator, MAX_RESULT_BYTES, MAX_WRITE_ID_BYTES, Receipt, Write};
+pub use request::{
+    Evaluator, MAX_RESULT_BYTES, MAX_WRITE_ID_BYTES, Receipt, Write, validate_write_id,
+};
 pub use retention::{DEFAULT_RETENTION, Retention};
 pub use state::{Snapshot, Transaction};
 pub use statistics::{BATCH_SIZE_BOUNDS, Counter, NodeStatistics};

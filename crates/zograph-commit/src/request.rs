@@ -169,7 +169,8 @@ impl Write {
     }
 }
 
-pub(crate) fn validate_write_id(write_id: &str) -> Result<()> {
+/// Refuses a write ID that is empty or longer than [`MAX_WRITE_ID_BYTES`].
+pub fn validate_write_id(write_id: &str) -> Result<()> {
     if write_id.is_empty() {
         return Err(Error::new(ErrorCode::InvalidRequest, "write_id must not be empty"));
     }

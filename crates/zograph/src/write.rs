@@ -1,7 +1,7 @@
 //! Commits, and the path that every kind of write takes to the committer.
 
 use bytes::Bytes;
-use zograph_commit::{BranchName, Error, ErrorCode, JobId, MAX_WRITE_ID_BYTES, Result, Write};
+use zograph_commit::{BranchName, Error, ErrorCode, JobId, Result, Write, validate_write_id};
 use zograph_graph::MutationBatch;
 
 use crate::{
@@ -31,21 +31,7 @@ impl WriteOptions {
     /// Refuses a malformed branch name or write ID before a write's preparation has any effect.
     pub(crate) fn validate(&self) -> Result<()> {
         BranchName::new(&self.branch)?;
-        check_write_id(self.get_write_id())
-    }
-}
-
-pub(crate) fn check_write_id(write_id: &str) -> Result<()> {
-    match write_id.len() {
-        1..=MAX_WRITE_ID_BYTES => Ok(()),
-        length => {
-            let code =
-                if length == 0 { ErrorCode::InvalidRequest } else { ErrorCode::LimitExceeded };
-            Err(Error::new(
-                code,
-                format!("write_id has {length} bytes, not 1 to {MAX_WRITE_ID_BYTES}"),
-            ))
-        }
+        validate_write_id(self.get_write_id())
     }
 }
 

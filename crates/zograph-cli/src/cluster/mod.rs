@@ -117,7 +117,8 @@ pub fn create_isolated_command(executable: impl AsRef<std::ffi::OsStr>) -> Comma
 pub struct Cluster {
     servers: Vec<ServerProcess>,
     proxy: Proxy,
-    emulator: Option<Emulator>,
+    /// Stops when the cluster is dropped.
+    _emulator: Option<Emulator>,
     store: StoreLocation,
     options: ClusterOptions,
 }
@@ -138,7 +139,7 @@ impl Cluster {
                 (Some(emulator), store)
             }
         };
-        let mut cluster = Self { servers: Vec::new(), proxy, emulator, store, options };
+        let mut cluster = Self { servers: Vec::new(), proxy, _emulator: emulator, store, options };
         let starts = (0..cluster.options.server_count).map(|_| cluster.start_server());
         let starts: Vec<_> = starts.collect();
         cluster.servers =
@@ -183,11 +184,6 @@ impl Cluster {
     /// Returns the proxy, to inject faults.
     pub fn get_proxy(&self) -> &Proxy {
         &self.proxy
-    }
-
-    /// Returns the emulator, unless the store is external.
-    pub fn get_emulator(&self) -> Option<&Emulator> {
-        self.emulator.as_ref()
     }
 
     /// Returns the store.

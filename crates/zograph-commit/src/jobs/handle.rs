@@ -164,12 +164,6 @@ impl Branch {
         })
     }
 
-    /// Continues a job that another process opened. It renews the job for `timeout` first.
-    pub async fn attach_job(&self, id: JobId, timeout: Duration) -> Result<Job> {
-        self.renew_job(id, timeout, None).await?;
-        self.create_handle(id, timeout).await
-    }
-
     /// Returns the status of a job, after aborting it if it has missed its heartbeats.
     pub async fn get_job(&self, id: JobId) -> Result<JobStatus> {
         let stored = self.read_shared_head().await?;

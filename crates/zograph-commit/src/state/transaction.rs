@@ -196,7 +196,7 @@ impl Transaction {
     }
 
     /// A random number that is the same in every evaluation of one request.
-    pub fn generate_seed(&self) -> u64 {
+    pub fn get_seed(&self) -> u64 {
         self.seed
     }
 

@@ -1,13 +1,12 @@
 //! Tags: named pins that do not expire.
 
-use zograph_commit::{Error, ErrorCode, Pin, PinHolder, Result};
+use zograph_commit::{Error, ErrorCode, Pin, PinHolder, Result, validate_write_id};
 
 use super::{CreateTagRequest, DeleteTagRequest, ListTagsRequest, ListTagsResponse, TagInfo};
 use crate::{
     Database,
     cursor::{decode_cursor, encode_cursor},
     limits::{DEFAULT_LIST_PAGE_LENGTH, resolve_page_length},
-    write::check_write_id,
 };
 
 const PIN_ID_PREFIX: &str = "tag/";
@@ -26,7 +25,7 @@ impl Database {
     pub async fn create_tag(&self, request: CreateTagRequest) -> Result<TagInfo> {
         let CreateTagRequest { branch, tag, version, write_id } = request;
         let write_id = write_id.unwrap_or_else(|| self.generate_write_id());
-        check_write_id(&write_id)?;
+        validate_write_id(&write_id)?;
 
         let holder = PinHolder::Tag { write_id };
         let handle = self.get_branch(&branch)?;

@@ -196,7 +196,7 @@ impl Database {
 /// Evaluates a payload of this module, given without its first byte.
 pub(crate) async fn evaluate(payload: Bytes, transaction: &mut Transaction) -> Result<Bytes> {
     let (runtime, seed) =
-        (transaction.snapshot().tables().store().runtime().clone(), transaction.generate_seed());
+        (transaction.snapshot().tables().store().runtime().clone(), transaction.get_seed());
     let mut graph = Graph::open(transaction).await?;
     let result = match decode_payload(&payload)? {
         QueryPayload::Statement { text, parameters_json, expected_version } => {

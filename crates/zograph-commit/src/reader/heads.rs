@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use tokio::sync::watch;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use zograph_store::{ETag, StoreError};
 
 use super::Coalescer;
@@ -21,9 +22,15 @@ pub(crate) struct HeadTracker {
     latest: watch::Sender<Option<Arc<StoredHead>>>,
     store_reads: Coalescer,
     committer_reads: Coalescer,
+    last_read_latency: Mutex<Duration>,
 }
 
 impl HeadTracker {
+    /// How long the latest read of the head from the store took.
+    pub(crate) fn get_last_read_latency(&self) -> Duration {
+        *self.last_read_latency.lock()
+    }
+
     pub(crate) fn get_latest(&self) -> Option<Arc<StoredHead>> {
         self.latest.borrow().clone()
     }
@@ -100,7 +107,10 @@ impl Branch {
     }
 
     async fn fetch_head(self) -> Result<()> {
-        match self.store().get(self.name().head_key()).await {
+        let start = Instant::now();
+        let object = self.store().get(self.name().head_key()).await;
+        *self.0.heads.last_read_latency.lock() = start.elapsed();
+        match object {
             Ok(object) => self.observe_head_object(object.bytes, object.etag),
             Err(StoreError::NotFound { .. }) => Ok(()),
             Err(error) => Err(error.into()),

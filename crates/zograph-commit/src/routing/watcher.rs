@@ -28,6 +28,8 @@ const PING_TIMEOUT: Duration = Duration::from_secs(2);
 const MIN_STALL_TIMEOUT: Duration = Duration::from_millis(800);
 /// The stall timeout in median put latencies, for stores slower than S3.
 const STALL_PUT_COUNT: u32 = 13;
+/// The median put takes at most about this many times as long as a fast get.
+const READS_PER_PUT: u32 = 4;
 
 /// Over this window, waiting processes spread their takeovers.
 const TAKEOVER_WINDOW: Duration = Duration::from_millis(500);
@@ -120,7 +122,7 @@ impl Shared {
         let stagger = branch.compute_stagger(epoch, TAKEOVER_WINDOW);
         // The newest sequence, and when this watcher first saw it.
         let mut progress: Option<(u64, Instant)> = None;
-        let mut poll_timeout = FIRST_POLL_TIMEOUT;
+        let (mut poll_timeout, mut min_read_latency) = (FIRST_POLL_TIMEOUT, MAX_POLL_TIMEOUT);
         loop {
             let mut delay = POLL_INTERVAL;
             let read = timeout(poll_timeout, branch.read_recent_head(CHECK_INTERVAL)).await;
@@ -139,8 +141,9 @@ impl Shared {
                     self.update_route();
                 }
                 let (_, since) = *progress.get_or_insert((sequence, Instant::now()));
-                let remaining =
-                    (self.get_stall_timeout() + stagger).saturating_sub(since.elapsed());
+                min_read_latency = min_read_latency.min(branch.0.heads.get_last_read_latency());
+                let remaining = (self.get_stall_timeout(min_read_latency) + stagger)
+                    .saturating_sub(since.elapsed());
                 delay = delay.min(remaining);
                 if remaining.is_zero() {
                     if let Err(error) = branch.acquire_role(Some(stored)).await {
@@ -153,10 +156,14 @@ impl Shared {
         }
     }
 
-    fn get_stall_timeout(&self) -> Duration {
+    /// `min_read_latency` is that of the fastest head read since this watcher started.
+    fn get_stall_timeout(&self, min_read_latency: Duration) -> Duration {
         if self.branch.0.link.has_committer_exited(self.head.epoch) || self.outbox.is_ignored() {
             return Duration::ZERO;
         }
-        MIN_STALL_TIMEOUT.max(self.branch.store().get_median_put_latency() * STALL_PUT_COUNT)
+        // A waiting process makes few puts, so their median can date from a stall that has ended.
+        let max_put_latency = min_read_latency * READS_PER_PUT;
+        let put_latency = self.branch.store().get_median_put_latency().min(max_put_latency);
+        MIN_STALL_TIMEOUT.max(put_latency * STALL_PUT_COUNT)
     }
 }

@@ -201,6 +201,8 @@ impl Publisher {
         if matches!(outcome, SwapOutcome::Throttled) {
             // Some stores accept one write per key and second: try again soon, but not at once.
             round.next_swap_at = now + TICK_INTERVAL;
+            let record_count = self.next.state.position - self.current.head.state.position;
+            self.committer.ledger.lock().queue_limit.record_throttled_swap(record_count);
         }
     }
 

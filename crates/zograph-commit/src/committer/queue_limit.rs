@@ -15,25 +15,38 @@ const QUEUE_PUT_COUNT: u32 = 12;
 /// Leaves room for a burst on a quiet branch.
 const MIN_LIMIT: usize = 4096;
 
+/// Bounds the queue if the store throttles every swap.
+const MAX_DEFERRED_COUNT: u64 = 8192;
+
 pub(super) struct QueueLimit {
     limit: usize,
     max_limit: usize,
     period_start: Instant,
     record_count: u64,
+    /// The durable records that wait only for the store to accept another swap.
+    deferred_count: usize,
 }
 
 impl QueueLimit {
     pub(super) fn new(max_limit: usize) -> Self {
         // A new committer first receives everything that waited for it.
-        Self { limit: max_limit, max_limit, period_start: Instant::now(), record_count: 0 }
+        let period_start = Instant::now();
+        Self { limit: max_limit, max_limit, period_start, record_count: 0, deferred_count: 0 }
     }
 
     pub(super) fn get_limit(&self) -> usize {
-        self.limit
+        self.limit + self.deferred_count
+    }
+
+    /// Some stores accept one write per key and second. If the `record_count` records that wait for
+    /// it filled the queue, throughput would fall to one queue per second on an idle committer.
+    pub(super) fn record_throttled_swap(&mut self, record_count: u64) {
+        self.deferred_count = record_count.min(MAX_DEFERRED_COUNT) as usize;
     }
 
     pub(super) fn record_swap(&mut self, record_count: u64, put_latency: Duration) {
         self.record_count += record_count;
+        self.deferred_count = 0;
         let elapsed = self.period_start.elapsed();
         if elapsed >= MEASUREMENT_PERIOD {
             let queue_time = QUEUE_TIME.max(put_latency * QUEUE_PUT_COUNT);

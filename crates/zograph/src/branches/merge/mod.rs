@@ -156,7 +156,10 @@ impl Merge {
             attempt_count += 1;
             match &result {
                 Err(error) if is_stale_plan(error) && attempt_count < MAX_ATTEMPT_COUNT => {}
-                Err(error) if error.code == ErrorCode::Damaged && attempt_count == 1 => {
+                // A collector can delete a file of a cached snapshot during any attempt.
+                Err(error)
+                    if error.code == ErrorCode::Damaged && attempt_count < MAX_ATTEMPT_COUNT =>
+                {
                     self.database.node().refresh_snapshots().await;
                 }
                 _ => break result,

@@ -11,7 +11,7 @@ use zograph_table::TableOptions;
 
 use crate::environment::{ClusterOptions, NetworkFaults, Random, StoreFault};
 use crate::faults::{Episode, FaultOptions};
-use crate::workload::{Action, WorkloadOptions};
+use crate::workload::{Action, BRANCHES, WorkloadOptions};
 
 /// The number of actions that the clients of one run share.
 const ACTION_COUNT: usize = 160;
@@ -63,9 +63,6 @@ fn generate_cluster_options(random: &Random, has_large_table: bool) -> ClusterOp
         OneWritePerSecond,
         Profile::None,
     ]);
-    // At one swap per second, a tiny queue could not serve all clients within the recovery timeout.
-    let queue_lengths: &[usize] =
-        if profile == OneWritePerSecond { &[8, 1000] } else { &[1, 3, 8, 1000, 1000] };
     ClusterOptions {
         server_count,
         store_only_count: random.choose_item(&[0, 0, 0, 1, server_count]),
@@ -78,7 +75,7 @@ fn generate_cluster_options(random: &Random, has_large_table: bool) -> ClusterOp
                 random.choose_item(&[1 << 14, 1 << 20])
             },
             checkpoint_intent_count: random.choose_item(&[4, 12, 40, 128]),
-            max_pending_requests: random.choose_item(queue_lengths),
+            max_pending_requests: random.choose_item(&[1, 3, 8, 1000, 1000]),
             ..NodeOptions::default()
         },
         table: if has_small_tables { small_tables } else { TableOptions::default() },
@@ -100,6 +97,12 @@ fn generate_workload_options(random: &Random) -> WorkloadOptions {
         random,
         &[(ReadLatest, 15), (ReadVersion, 15), (Load, 4), (Compact, 2)],
     ));
+    actions.extend(choose_subset(random, &[(Query, 20), (WriteQuery, 25)]));
+    let has_schema_changes = random.sample_bool(0.6);
+    if has_schema_changes {
+        actions.extend(choose_subset(random, &[(AlterColumn, 12), (WriteNotes, 12)]));
+        actions.push((AlterIndex, 8));
+    }
     let retention_s = random.choose_item(&[None, None, None, Some(0), Some(0), Some(5)]);
     if retention_s.is_some() {
         actions.extend([(Collect, 4), (Pin, random.choose_item(&[0, 3]))]);
@@ -107,19 +110,31 @@ fn generate_workload_options(random: &Random) -> WorkloadOptions {
     let has_forks = random.sample_bool(0.5);
     if has_forks {
         actions.push((Fork, 8));
-        actions.extend(choose_subset(random, &[(Delete, 4), (Restore, 3), (Merge, 10)]));
+        actions.extend(choose_subset(random, &[(Delete, 4), (Restore, 3), (Revert, 3)]));
+        actions.push((Merge, random.choose_item(&[0, 10, 10, 40])));
     }
+    let [main, fork, second_fork] = BRANCHES;
+    let pairs = [
+        (main, fork),
+        (fork, main),
+        (main, second_fork),
+        (second_fork, main),
+        (fork, second_fork),
+        (second_fork, fork),
+    ];
     WorkloadOptions {
         actions,
         key_count: random.choose_item(&[2, 6, 20]),
-        // Above 1,000 changed rows a merge adopts files, and above 5,000 it is a job.
+        // Above 1,000 changed rows a merge adopts files, and above 5,000 it is a job. Above
+        // 10,000 rows an index is built by a job.
         filler_count: match random.sample_index(100) {
             0..=2 if has_forks => 1100,
             3 if has_forks => 5100,
+            4 | 5 if has_schema_changes => 10_100,
             _ => 0,
         },
         retention_s,
-        merges_into_main: random.sample_bool(0.5),
+        merge_pairs: pairs[random.choose_item(&[0..1, 1..2, 0..2, 0..2, 0..6])].to_vec(),
         max_think_time_ms: random.choose_item(&[10, 300, 8000]),
         fault_probability: random.choose_item(&[0.0, 0.03, 0.2]),
     }

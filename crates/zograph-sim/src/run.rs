@@ -147,8 +147,8 @@ async fn require_job_resolution(session: &Session) {
         sleep(session.cluster.get_max_clock_error() * 2).await;
     }
     for call in session.list_calls().into_iter().filter(|call| call.outcome.is_none()) {
-        if let Request::Write { write_id, change: Change::Load { .. } | Change::Merge { .. } } =
-            &call.request
+        if let Request::Write { write_id, change } = &call.request
+            && change.may_open_job()
         {
             let server = session.cluster.choose_server();
             let outcome = loop {

@@ -3,9 +3,16 @@
 //! The log supplies only the order of the commits. Their effects come from the clients' own
 //! payloads, replayed on the model.
 
+mod coverage;
+mod merge;
 mod model;
+mod outcomes;
 mod promises;
+mod queries;
+mod reads;
+mod refusals;
 mod storage;
+mod tables;
 mod timeline;
 
 use std::collections::BTreeMap;
@@ -16,7 +23,11 @@ use zograph_commit::LogEntry;
 pub use storage::{check_collection, check_storage};
 
 use crate::environment::Server;
-use crate::workload::{BRANCHES, Session};
+use crate::workload::{Action, BRANCHES, Query, Session, Table};
+use timeline::{Choices, Timelines};
+
+/// The most combinations of [`Choices`] that are tried on one history.
+const MAX_REPLAY_COUNT: usize = 256;
 
 /// Reads the logs and up to `sample_count` versions per branch through a new process, and then
 /// checks the whole history. The faults must have ended, and every call too.
@@ -44,12 +55,51 @@ pub async fn check_session(session: &Session, sample_count: u64) {
                 simulator.report_violation(format!("cannot read {branch} at version {version}"));
             }
         }
+        query_indexes(session, &server, branch).await;
     }
-    let calls = session.list_calls();
-    match timeline::replay_logs(&calls, &logs) {
-        Ok(timelines) => promises::check_calls(session, &calls, &timelines),
-        Err(message) => simulator.report_violation(message),
+    check_history(session, &logs);
+}
+
+/// Reads the latest version through every index that it may have.
+async fn query_indexes(session: &Session, server: &Server, branch: &'static str) {
+    let version = session.cluster.store.get_version(branch);
+    if version == 0 || !session.has_action(Action::AlterIndex) {
+        return;
     }
+    let selections = Table::ALL.into_iter().flat_map(|table| {
+        let select = move |&column| Query::Select { table, column, min: -1000 };
+        table.list_columns().iter().map(select)
+    });
+    for query in Vec::from_iter(selections.chain([Query::ListIndexes])) {
+        session.run_query(server, branch, Some(version), query).await;
+    }
+}
+
+/// Requires that one combination of the outcomes that the documentation allows explains every call.
+fn check_history(session: &Session, logs: &BTreeMap<&'static str, Vec<LogEntry>>) {
+    let (simulator, calls) = (&session.cluster.simulator, session.list_calls());
+    let (mut choices, mut fewest_violations) = (Choices::default(), None::<Vec<String>>);
+    for replay_index in 0..MAX_REPLAY_COUNT {
+        let timelines = Timelines::new(session.options.retention_s.is_some());
+        let violations = match timelines.replay_logs(&calls, logs, &mut choices) {
+            Ok(timelines) => {
+                let violations = promises::check_calls(session, &calls, &timelines);
+                if violations.is_empty() {
+                    simulator.count_events("model/alternative_outcome", replay_index.min(1) as u64);
+                    return coverage::count_events(simulator, &calls, &timelines);
+                }
+                violations
+            }
+            Err(message) => vec![message],
+        };
+        if fewest_violations.as_ref().is_none_or(|fewest| violations.len() < fewest.len()) {
+            fewest_violations = Some(violations);
+        }
+        if !choices.advance() {
+            break;
+        }
+    }
+    fewest_violations.into_iter().flatten().for_each(|message| simulator.report_violation(message));
 }
 
 /// Returns the whole log of a branch name, oldest first.

@@ -1,25 +1,44 @@
-//! What each write means, on plain maps.
+//! One version of a branch: its tables, its ancestors, and what guards need.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use zograph::ErrorCode::{self, Conflict, ConstraintViolation};
-use zograph::branches::OnConflict;
-use zograph::load::LoadMode;
+use zograph::ErrorCode::{self, Conflict};
 
-use crate::workload::{Guard, Rows, Step};
+use super::tables::{BALANCE, Tables};
+use crate::workload::{Guard, QueryRows, Table};
 
 /// A branch name and the version that created it.
 pub(super) type Incarnation = (&'static str, u64);
 
+/// A set of versions with all their ancestors, as the latest version in each incarnation.
+pub(super) type Ancestry = BTreeMap<Incarnation, u64>;
+
 /// One version of a branch that exists.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(super) struct State {
-    pub(super) rows: Rows,
+    pub(super) tables: Tables,
     pub(super) incarnation: Incarnation,
-    /// The latest ancestor in each incarnation, including this version.
-    pub(super) ancestry: BTreeMap<Incarnation, u64>,
+    /// It includes this version.
+    pub(super) ancestry: Ancestry,
+    /// The versions that a fork or a merge of this incarnation has named as its source.
+    pub(super) sources: Ancestry,
     /// The last version that changed each account, including deleted ones.
     pub(super) change_versions: BTreeMap<i64, u64>,
+    /// The result of the query that created this version.
+    pub(super) result: QueryRows,
+    /// The rare cases that the commit of this version exercised.
+    pub(super) events: Vec<&'static str>,
+}
+
+pub(super) fn intersect_ancestries(left: &Ancestry, right: &Ancestry) -> Ancestry {
+    left.iter().filter_map(|(key, version)| Some((*key, *version.min(right.get(key)?)))).collect()
+}
+
+pub(super) fn extend_ancestry(ancestry: &mut Ancestry, other: &Ancestry) {
+    for (incarnation, &version) in other {
+        let known = ancestry.entry(*incarnation).or_default();
+        *known = version.max(*known);
+    }
 }
 
 impl State {
@@ -27,132 +46,61 @@ impl State {
         self.ancestry.get(&self.incarnation).copied().unwrap_or(0)
     }
 
-    /// Returns the state of `version`, which follows this one and has `rows`.
-    pub(super) fn create_successor(&self, version: u64, rows: Rows) -> Self {
-        let mut next = Self { rows, ..self.clone() };
-        next.ancestry.insert(self.incarnation, version);
-        for id in self.rows.accounts.keys().chain(next.rows.accounts.keys()) {
-            if self.rows.accounts.get(id) != next.rows.accounts.get(id) {
-                next.change_versions.insert(*id, version);
-            }
+    pub(super) fn count_ancestors(&self) -> u64 {
+        self.ancestry.iter().map(|((_, first), last)| last + 1 - first).sum()
+    }
+
+    /// Returns the state of `version`, which follows this one and has `tables`.
+    pub(super) fn create_successor(&self, version: u64, tables: Tables) -> Self {
+        let (mut ancestry, mut change_versions) =
+            (self.ancestry.clone(), self.change_versions.clone());
+        ancestry.insert(self.incarnation, version);
+        let sides = [&self.tables, &tables];
+        for &key in sides
+            .iter()
+            .flat_map(|side| side.get(Table::Account))
+            .flat_map(|table| table.rows.keys())
+        {
+            let is_changed = match sides.map(|side| side.find_row(Table::Account, key)) {
+                // Adding or dropping a column changes no row.
+                [Some(old), Some(new)] => {
+                    old.iter().any(|(id, old)| new.get(id).is_some_and(|new| new != old))
+                }
+                _ => true,
+            };
+            change_versions.extend(is_changed.then_some((key.0, version)));
         }
-        next
+        let (incarnation, sources) = (self.incarnation, self.sources.clone());
+        Self { tables, incarnation, ancestry, sources, change_versions, ..Self::default() }
+    }
+
+    /// Makes `source` an ancestor.
+    pub(super) fn add_source(&mut self, source: &Self) {
+        if self.ancestry.get(&source.incarnation) < Some(&source.get_version()) {
+            self.sources.insert(source.incarnation, source.get_version());
+        }
+        extend_ancestry(&mut self.ancestry, &source.ancestry);
+    }
+
+    /// Returns whether `other` is a source, and no later version of its branch is an ancestor.
+    pub(super) fn has_latest_source(&self, other: &Self) -> bool {
+        [&self.sources, &self.ancestry]
+            .iter()
+            .all(|versions| versions.get(&other.incarnation) == Some(&other.get_version()))
     }
 
     pub(super) fn check_guard(&self, guard: &Guard) -> Result<(), ErrorCode> {
-        let accounts = &self.rows.accounts;
+        let find_account = |id| self.tables.find_row(Table::Account, (id, 0));
         let is_met = match *guard {
             Guard::Version(version) => version == self.get_version(),
-            Guard::Exists { id, exists } => accounts.contains_key(&id) == exists,
+            Guard::Exists { id, exists } => find_account(id).is_some() == exists,
             Guard::Balance { id, balance } => {
-                accounts.get(&id).is_some_and(|row| row[0] == balance)
+                find_account(id).is_some_and(|row| row[&BALANCE] == balance)
             }
             Guard::UnchangedSince { id, version } => {
                 self.change_versions.get(&id) <= Some(&version)
             }
         };
         is_met.then_some(()).ok_or(Conflict)
-    }
-}
-
-pub(super) fn apply_steps(rows: &Rows, steps: &[Step]) -> Result<Rows, ErrorCode> {
-    let mut rows = rows.clone();
-    let Rows { accounts, links, filler } = &mut rows;
-    for step in steps {
-        match *step {
-            Step::InsertAccount { id, .. } if accounts.contains_key(&id) => return Err(Conflict),
-            Step::InsertAccount { id, label } | Step::UpsertAccount { id, label } => {
-                accounts.insert(id, [0, label]);
-            }
-            Step::IncrementBalance { id, amount } => accounts.entry(id).or_default()[0] += amount,
-            Step::SetLabel { id, label } => accounts.get_mut(&id).ok_or(Conflict)?[1] = label,
-            Step::DeleteAccount { id, detach } => {
-                if accounts.remove(&id).is_some() && detach {
-                    links.retain(|&(from, to), _| from != id && to != id);
-                }
-            }
-            Step::UpsertLink { from, to, label } => drop(links.insert((from, to), [label])),
-            Step::DeleteLink { from, to } => drop(links.remove(&(from, to))),
-            Step::ReplaceLinks { from, to, label } => {
-                links.retain(|key, _| key.1 != to);
-                links.insert((from, to), [label]);
-            }
-            Step::Fill { label, .. } => drop(filler.insert((), [label])),
-        }
-    }
-    check_endpoints(rows)
-}
-
-pub(super) fn apply_load(
-    rows: &Rows,
-    mode: LoadMode,
-    ids: [i64; 2],
-    (from, to): (i64, i64),
-    label: i64,
-) -> Result<Rows, ErrorCode> {
-    let has_key =
-        ids.iter().any(|id| rows.accounts.contains_key(id)) || rows.links.contains_key(&(from, to));
-    let [first, second] = ids.map(|id| Step::UpsertAccount { id, label });
-    let steps = [first, second, Step::UpsertLink { from, to, label }];
-    match mode {
-        LoadMode::Insert if has_key => Err(Conflict),
-        LoadMode::Replace => {
-            apply_steps(&Rows { filler: rows.filler.clone(), ..Rows::default() }, &steps)
-        }
-        _ => apply_steps(rows, &steps),
-    }
-}
-
-/// A three-way merge per property.
-pub(super) fn merge_rows(
-    [base, source, target]: [&Rows; 3],
-    on_conflict: OnConflict,
-) -> Result<Rows, ErrorCode> {
-    check_endpoints(Rows {
-        accounts: merge_table([&base.accounts, &source.accounts, &target.accounts], on_conflict)?,
-        links: merge_table([&base.links, &source.links, &target.links], on_conflict)?,
-        filler: merge_table([&base.filler, &source.filler, &target.filler], on_conflict)?,
-    })
-}
-
-fn check_endpoints(rows: Rows) -> Result<Rows, ErrorCode> {
-    let mut endpoints = rows.links.keys().flat_map(|(from, to)| [from, to]);
-    let is_valid = endpoints.all(|id| rows.accounts.contains_key(id));
-    is_valid.then_some(rows.clone()).ok_or(ConstraintViolation)
-}
-
-fn merge_table<K: Ord + Copy, const N: usize>(
-    sides: [&BTreeMap<K, [i64; N]>; 3],
-    on_conflict: OnConflict,
-) -> Result<BTreeMap<K, [i64; N]>, ErrorCode> {
-    let keys: BTreeSet<K> = sides.iter().flat_map(|side| side.keys().copied()).collect();
-    let mut table = BTreeMap::new();
-    for key in keys {
-        let rows = sides.map(|side| side.get(&key).copied());
-        let merged = match rows {
-            [_, Some(mut merged), Some(_)] => {
-                for (index, value) in merged.iter_mut().enumerate() {
-                    let values = rows.map(|row| row.map(|row| row[index]));
-                    *value = merge_value(values, on_conflict)?.unwrap_or_default();
-                }
-                Some(merged)
-            }
-            _ => merge_value(rows, on_conflict)?,
-        };
-        table.extend(merged.map(|row| (key, row)));
-    }
-    Ok(table)
-}
-
-fn merge_value<T: PartialEq>(
-    [base, source, target]: [T; 3],
-    on_conflict: OnConflict,
-) -> Result<T, ErrorCode> {
-    match on_conflict {
-        _ if source == base || source == target => Ok(target),
-        _ if target == base => Ok(source),
-        OnConflict::Source => Ok(source),
-        OnConflict::Target => Ok(target),
-        OnConflict::Fail => Err(Conflict),
     }
 }

@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use zograph::ErrorCode::{self, Conflict, NotFound};
 use zograph_commit::LogEntry;
 
-use super::model::{State, apply_load, apply_steps, merge_rows};
-use crate::workload::{BRANCHES, Call, Change, Request, Rows};
+use super::model::State;
+use super::tables::Tables;
+use crate::workload::{BRANCHES, Call, Change, Request};
 
 /// The commit of one write ID.
 #[derive(Clone, Copy, Debug)]
@@ -21,9 +21,41 @@ pub(super) struct Timelines {
     states: BTreeMap<&'static str, Vec<Option<State>>>,
     /// By branch and write ID.
     commits: BTreeMap<(&'static str, String), Commit>,
+    /// Whether versions can expire during the run.
+    pub(super) has_retention: bool,
+}
+
+/// Enumerates the ways to choose one state for each commit that may have several.
+#[derive(Default)]
+pub(super) struct Choices {
+    /// The chosen index and the number of states at each such commit, in the order of the replay.
+    path: Vec<(usize, usize)>,
+    /// How much of `path` the present replay has used.
+    used_count: usize,
+}
+
+impl Choices {
+    fn choose_index(&mut self, state_count: usize) -> usize {
+        if self.used_count == self.path.len() {
+            self.path.push((0, state_count));
+        }
+        self.used_count += 1;
+        self.path[self.used_count - 1].0
+    }
+
+    /// Prepares the next replay, or returns false if every combination has been tried.
+    pub(super) fn advance(&mut self) -> bool {
+        self.used_count = 0;
+        while self.path.pop_if(|(index, state_count)| *index + 1 == *state_count).is_some() {}
+        self.path.last_mut().map(|(index, _)| *index += 1).is_some()
+    }
 }
 
 impl Timelines {
+    pub(super) fn new(has_retention: bool) -> Self {
+        Self { has_retention, ..Self::default() }
+    }
+
     pub(super) fn get_state(&self, branch: &str, version: u64) -> Option<&State> {
         self.states.get(branch)?.get(version.checked_sub(1)? as usize)?.as_ref()
     }
@@ -36,63 +68,8 @@ impl Timelines {
         self.states.get(branch).map_or(0, Vec::len) as u64
     }
 
-    /// Returns the state that `change` makes of `branch` at `previous_version`.
-    pub(super) fn apply_change(
-        &self,
-        branch: &'static str,
-        previous_version: u64,
-        change: &Change,
-    ) -> Result<Option<State>, ErrorCode> {
-        let version = previous_version + 1;
-        let get_state = |branch, version| self.get_state(branch, version).ok_or(NotFound);
-        let current = get_state(branch, previous_version);
-        Ok(Some(match *change {
-            Change::CreateTables => current?.create_successor(version, Rows::default()),
-            Change::Commit { ref guard, ref steps } => {
-                let current = current?;
-                guard.iter().try_for_each(|guard| current.check_guard(guard))?;
-                current.create_successor(version, apply_steps(&current.rows, steps)?)
-            }
-            Change::Fork { source, version: source_version } => {
-                let source = get_state(source, source_version)?;
-                if current.is_ok() {
-                    return Err(Conflict);
-                }
-                let (incarnation, ancestry) = ((branch, version), source.ancestry.clone());
-                State { incarnation, ancestry, ..State::default() }
-                    .create_successor(version, source.rows.clone())
-            }
-            Change::Load { mode, ids, link, label } => {
-                let current = current?;
-                current
-                    .create_successor(version, apply_load(&current.rows, mode, ids, link, label)?)
-            }
-            Change::Delete => return current.map(|_| None),
-            Change::Restore { version: restored } => {
-                current?.create_successor(version, get_state(branch, restored)?.rows.clone())
-            }
-            Change::Merge { source, version: source_version, on_conflict } => {
-                let (source, target) = (get_state(source, source_version)?, current?);
-                let base = self.find_merge_base(source, target).ok_or(NotFound)?;
-                let rows = merge_rows([&base.rows, &source.rows, &target.rows], on_conflict)?;
-                let mut merged = target.create_successor(version, rows);
-                for (incarnation, &ancestor) in &source.ancestry {
-                    let known = merged.ancestry.entry(*incarnation).or_default();
-                    *known = ancestor.max(*known);
-                }
-                merged
-            }
-        }))
-    }
-
-    /// The common ancestor that descends from all the others.
-    pub(super) fn find_merge_base(&self, left: &State, right: &State) -> Option<&State> {
-        let common: BTreeMap<_, _> = (left.ancestry.iter())
-            .filter_map(|(key, version)| Some((*key, *version.min(right.ancestry.get(key)?))))
-            .collect();
-        let mut states =
-            common.iter().filter_map(|((branch, _), version)| self.get_state(branch, *version));
-        states.find(|state| state.ancestry == common)
+    pub(super) fn list_states(&self) -> impl Iterator<Item = &State> {
+        self.states.values().flatten().flatten()
     }
 
     /// Appends `entry`, unless it depends on a version of another branch that is still missing.
@@ -101,6 +78,7 @@ impl Timelines {
         branch: &'static str,
         entry: &LogEntry,
         calls: &[Call],
+        choices: &mut Choices,
     ) -> Result<bool, String> {
         let previous_version = self.count_versions(branch);
         if entry.version != previous_version + 1 {
@@ -108,7 +86,7 @@ impl Timelines {
         }
         if (branch, entry.version) == (BRANCHES[0], 1) {
             let empty = State { incarnation: (branch, 1), ..State::default() };
-            self.states.insert(branch, vec![Some(empty.create_successor(1, Rows::default()))]);
+            self.states.insert(branch, vec![Some(empty.create_successor(1, Tables::default()))]);
             return Ok(true);
         }
         let call_index = entry.message.as_ref().and_then(|message| message.parse::<usize>().ok());
@@ -131,35 +109,54 @@ impl Timelines {
         if let Some(earlier) = self.commits.insert((branch, write_id.clone()), commit) {
             return Err(format!("its write ID was committed as version {} too", earlier.version));
         }
-        let state = self.apply_change(branch, previous_version, change);
-        let state = state.map_err(|code| format!("the model refuses {change:?} with {code:?}"))?;
+        let versions = calls[call_index].start.version..=previous_version;
+        let (mut states, mut refusals) = (Vec::<Option<State>>::new(), Vec::new());
+        for outcome in self.list_outcomes(branch, versions, change) {
+            match outcome {
+                Ok(state) => {
+                    let tables = state.as_ref().map(|state| &state.tables);
+                    if !states.iter().flatten().any(|other| Some(&other.tables) == tables) {
+                        states.push(state);
+                    }
+                }
+                Err(code) => refusals.push(code),
+            }
+        }
+        let state = match states.len() {
+            0 => return Err(format!("the model refuses {change:?} with {refusals:?}")),
+            1 => states.swap_remove(0),
+            state_count => states.swap_remove(choices.choose_index(state_count)),
+        };
         self.states.entry(branch).or_default().push(state);
         Ok(true)
     }
-}
 
-/// Fails unless each log is gapless, has each write ID once, and is a valid serial execution.
-pub(super) fn replay_logs(
-    calls: &[Call],
-    logs: &BTreeMap<&'static str, Vec<LogEntry>>,
-) -> Result<Timelines, String> {
-    let mut timelines = Timelines::default();
-    loop {
-        let (mut has_advanced, mut blocked_entry) = (false, None);
-        for (&branch, log) in logs {
-            for entry in &log[timelines.count_versions(branch) as usize..] {
-                let describe = |cause| format!("the log of {branch} has {entry:?}, but {cause}");
-                if !timelines.append_entry(branch, entry, calls).map_err(describe)? {
-                    blocked_entry = Some(describe("its source version does not precede it".into()));
-                    break;
+    /// Fails unless each log is gapless, has each write ID once, and is a valid serial execution.
+    pub(super) fn replay_logs(
+        mut self,
+        calls: &[Call],
+        logs: &BTreeMap<&'static str, Vec<LogEntry>>,
+        choices: &mut Choices,
+    ) -> Result<Self, String> {
+        loop {
+            let (mut has_advanced, mut blocked_entry) = (false, None);
+            for (&branch, log) in logs {
+                for entry in &log[self.count_versions(branch) as usize..] {
+                    let describe =
+                        |cause| format!("the log of {branch} has {entry:?}, but {cause}");
+                    if !self.append_entry(branch, entry, calls, choices).map_err(describe)? {
+                        blocked_entry =
+                            Some(describe("its source version does not precede it".into()));
+                        break;
+                    }
+                    has_advanced = true;
                 }
-                has_advanced = true;
             }
-        }
-        match blocked_entry {
-            None => return Ok(timelines),
-            Some(message) if !has_advanced => return Err(message),
-            Some(_) => {}
+            match blocked_entry {
+                None => return Ok(self),
+                Some(message) if !has_advanced => return Err(message),
+                Some(_) => {}
+            }
         }
     }
 }

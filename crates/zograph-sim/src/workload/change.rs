@@ -5,57 +5,15 @@ use std::io::Cursor;
 use serde_json::{Value as Json, json};
 use zograph::branches::{
     CreateBranchRequest, DeleteBranchRequest, MergeRequest, OnConflict, RestoreRequest,
+    RevertRequest,
 };
 use zograph::load::{
     Input, LoadContent, LoadMode, LoadOptions, LoadRequest, LoadResources, LoadResponse, Source,
 };
-use zograph::{Database, Error, ErrorCode, Result, WriteResponse};
+use zograph::query::QueryRequest;
+use zograph::{Database, Error, ErrorCode, Result};
 
-/// One mutation. Accounts are nodes, and links are edges between them.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Step {
-    UpsertAccount {
-        id: i64,
-        label: i64,
-    },
-    InsertAccount {
-        id: i64,
-        label: i64,
-    },
-    /// Creates the account if necessary.
-    IncrementBalance {
-        id: i64,
-        amount: i64,
-    },
-    SetLabel {
-        id: i64,
-        label: i64,
-    },
-    DeleteAccount {
-        id: i64,
-        detach: bool,
-    },
-    UpsertLink {
-        from: i64,
-        to: i64,
-        label: i64,
-    },
-    DeleteLink {
-        from: i64,
-        to: i64,
-    },
-    /// Makes the link from `from` the only one that ends at `to`.
-    ReplaceLinks {
-        from: i64,
-        to: i64,
-        label: i64,
-    },
-    /// Gives every row of a large table this label, so that a merge adopts files or is a job.
-    Fill {
-        row_count: i64,
-        label: i64,
-    },
-}
+use super::{Response, Statement, Step, Table};
 
 /// A condition of a commit.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -74,6 +32,8 @@ pub enum Change {
         guard: Option<Guard>,
         steps: Vec<Step>,
     },
+    /// A query that writes.
+    Statement(Statement),
     /// A bulk load of these accounts, and of one link.
     Load {
         mode: LoadMode,
@@ -89,49 +49,15 @@ pub enum Change {
     Restore {
         version: u64,
     },
+    Revert {
+        version: u64,
+        on_conflict: OnConflict,
+    },
     Merge {
         source: &'static str,
         version: u64,
         on_conflict: OnConflict,
     },
-}
-
-impl Step {
-    fn list_mutations(&self) -> Vec<Json> {
-        let write_row = |op, table, row| json!({"op": op, "table": table, "row": row});
-        let write_account = |op, id, label| {
-            write_row(op, "Account", json!({"id": id, "balance": 0, "label": label}))
-        };
-        match *self {
-            Self::UpsertAccount { id, label } => vec![write_account("upsert", id, label)],
-            Self::InsertAccount { id, label } => vec![write_account("insert", id, label)],
-            Self::IncrementBalance { id, amount } => vec![
-                write_account("insert_if_absent", id, 0),
-                json!({"op": "update", "table": "Account", "key": {"id": id}, "increment": {"balance": amount}}),
-            ],
-            Self::SetLabel { id, label } => vec![
-                json!({"op": "update", "table": "Account", "key": {"id": id}, "set": {"label": label}}),
-            ],
-            Self::DeleteAccount { id, detach } => {
-                vec![
-                    json!({"op": "delete", "table": "Account", "key": {"id": id}, "detach": detach}),
-                ]
-            }
-            Self::UpsertLink { from, to, label } => {
-                vec![write_row("upsert", "Link", json!({"from": from, "to": to, "label": label}))]
-            }
-            Self::DeleteLink { from, to } => {
-                vec![json!({"op": "delete", "table": "Link", "key": {"from": from, "to": to}})]
-            }
-            Self::ReplaceLinks { from, to, label } => {
-                let row = json!({"from": from, "label": label});
-                vec![json!({"op": "replace_edges", "table": "Link", "to": to, "rows": [row]})]
-            }
-            Self::Fill { row_count, label } => (0..row_count)
-                .map(|id| write_row("upsert", "Filler", json!({"id": id, "label": label})))
-                .collect(),
-        }
-    }
 }
 
 impl Guard {
@@ -146,30 +72,30 @@ impl Guard {
     }
 }
 
-fn list_table_definitions() -> Json {
-    let [id, balance, label] =
-        ["id", "balance", "label"].map(|name| json!({"name": name, "type": "int64"}));
-    json!([
-        {"op": "create_table", "table": "Account", "kind": "node", "primary_key": "id",
-         "columns": [id, balance, label]},
-        {"op": "create_table", "table": "Link", "kind": "edge", "from": "Account", "to": "Account",
-         "columns": [label]},
-        {"op": "create_table", "table": "Filler", "kind": "node", "primary_key": "id",
-         "columns": [id, label]},
-    ])
-}
-
 impl Change {
     /// Returns the name of the kind of write.
     pub fn get_name(&self) -> &'static str {
         match self {
             Self::CreateTables | Self::Commit { .. } => "commit",
+            Self::Statement(statement) => statement.get_name(),
             Self::Load { .. } => "load",
             Self::Fork { .. } => "fork",
             Self::Delete => "delete",
             Self::Restore { .. } => "restore",
+            Self::Revert { .. } => "revert",
             Self::Merge { .. } => "merge",
         }
+    }
+
+    /// Returns whether the write can run as a job, which has no time limit.
+    pub fn may_open_job(&self) -> bool {
+        matches!(
+            self,
+            Self::Load { .. }
+                | Self::Merge { .. }
+                | Self::Revert { .. }
+                | Self::Statement(Statement::CreateIndex { .. })
+        )
     }
 
     pub(super) async fn send(
@@ -178,11 +104,20 @@ impl Change {
         branch: &str,
         write_id: String,
         message: String,
-    ) -> Result<WriteResponse> {
+    ) -> Result<Response> {
         let mut request = json!({"branch": branch, "write_id": write_id, "message": message});
         let (branch, write_id, message) = (branch.to_owned(), Some(write_id), Some(message));
         match self {
-            Self::CreateTables => request["mutations"] = list_table_definitions(),
+            Self::CreateTables => {
+                let tables = [Table::Account, Table::Link, Table::Filler];
+                request["mutations"] = tables.map(Table::describe_creation).into();
+            }
+            Self::Statement(statement) => {
+                let request = QueryRequest { branch, write_id, message, ..statement.to_request() };
+                let response = Box::pin(database.query(request)).await?;
+                let (version, replayed) = (response.version, response.replayed == Some(true));
+                return Ok(Response::Executed { version, replayed, rows: response.rows });
+            }
             Self::Commit { guard, steps } => {
                 guard.inspect(|guard| guard.add_to_request(&mut request));
                 request["mutations"] = steps.iter().flat_map(Step::list_mutations).collect();
@@ -207,9 +142,9 @@ impl Change {
                     resources,
                     ..Default::default()
                 };
-                let LoadResponse { version, write_id, replayed, .. } =
+                let LoadResponse { version, replayed, .. } =
                     Box::pin(database.load(request)).await?;
-                return Ok(WriteResponse { version, write_id, replayed });
+                return Ok(Response::Written { version, replayed });
             }
             Self::Fork { source, version } => {
                 let (source, source_version) = (source.to_owned(), Some(version));
@@ -221,18 +156,29 @@ impl Change {
                     message,
                     ..Default::default()
                 };
-                return database.create_branch(request).await;
+                return database.create_branch(request).await.map(Response::from);
             }
             Self::Delete => {
                 let request =
                     DeleteBranchRequest { branch, write_id, message, expected_version: None };
-                return database.delete_branch(request).await;
+                return database.delete_branch(request).await.map(Response::from);
             }
             Self::Restore { version } => {
                 let version = Some(version);
                 let request =
                     RestoreRequest { branch, version, write_id, message, ..Default::default() };
-                return database.restore_version(request).await;
+                return database.restore_version(request).await.map(Response::from);
+            }
+            Self::Revert { version, on_conflict } => {
+                let request = RevertRequest {
+                    branch,
+                    version,
+                    on_conflict,
+                    write_id,
+                    message,
+                    dry_run: false,
+                };
+                return Ok(database.revert_commit(request).await?.write.into());
             }
             Self::Merge { source, version, on_conflict } => {
                 let (source, source_version) = (source.to_owned(), Some(version));
@@ -245,11 +191,11 @@ impl Change {
                     message,
                     dry_run: false,
                 };
-                return Ok(database.merge_branch(request).await?.write);
+                return Ok(database.merge_branch(request).await?.write.into());
             }
         }
         let request = serde_json::from_value(request)
             .map_err(|error| Error::new(ErrorCode::InvalidRequest, error.to_string()))?;
-        database.commit(request).await
+        database.commit(request).await.map(Response::from)
     }
 }

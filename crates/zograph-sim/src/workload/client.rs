@@ -7,7 +7,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
 use zograph::{ErrorCode, Result};
 
-use super::{Action, Change, Response, Session};
+use super::{Action, Change, Response, Session, Statement};
 use crate::environment::ProcessId;
 
 const PROXY_TIMEOUT: Duration = Duration::from_secs(30);
@@ -56,6 +56,12 @@ impl Client {
                 let version = (action == Action::ReadVersion).then_some(version);
                 let page_length = session.random().sample_bool(0.2).then_some(4);
                 session.read(&session.cluster.choose_server(), branch, version, page_length).await;
+            }
+            Action::Query => {
+                let (branch, version) = session.choose_read_target();
+                let version = session.random().sample_bool(0.3).then_some(version);
+                let server = session.cluster.choose_server();
+                session.run_query(&server, branch, version, session.generate_query()).await;
             }
             Action::Pin => session.create_pin().await,
             Action::Compact | Action::Collect => {
@@ -125,7 +131,10 @@ impl Client {
         let (proxy_delay, cancel_after) = (sample_delay(40_000), sample_delay(2000));
         self.session.cluster.simulator.spawn(ProcessId::ENVIRONMENT, async move {
             sleep(proxy_delay.unwrap_or_default()).await;
-            let server = session.choose_process(matches!(change, Change::Load { .. }));
+            let server = session.choose_process(matches!(
+                change,
+                Change::Load { .. } | Change::Statement(Statement::CreateIndex { .. })
+            ));
             session.write(&server, branch, &write_id, &change, cancel_after).await
         })
     }

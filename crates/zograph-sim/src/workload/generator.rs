@@ -3,7 +3,10 @@
 use zograph::branches::OnConflict;
 use zograph::load::LoadMode;
 
-use super::{BRANCHES, Change, Guard, Session, Step};
+use super::{BRANCHES, Change, Guard, Query, Session, Statement, Step, Table};
+
+/// The names of the columns that schema changes add, drop and rename.
+const ADDED_COLUMNS: [&str; 2] = ["score", "rank"];
 
 /// What a client does next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -11,9 +14,20 @@ pub enum Action {
     Commit,
     ReadLatest,
     ReadVersion,
+    /// A query that only reads.
+    Query,
+    /// A query that writes rows.
+    WriteQuery,
+    /// Adds, drops or renames a column.
+    AlterColumn,
+    /// Creates or drops an index.
+    AlterIndex,
+    /// Creates, drops or writes the table of notes.
+    WriteNotes,
     Fork,
     Delete,
     Restore,
+    Revert,
     Merge,
     Load,
     Pin,
@@ -30,8 +44,8 @@ pub struct WorkloadOptions {
     pub key_count: u64,
     /// The number of rows in the large table.
     pub filler_count: i64,
-    /// Merges go in one direction per run, so that every merge has a single base.
-    pub merges_into_main: bool,
+    /// The target and the source of each possible merge. With several, merges can have several bases.
+    pub merge_pairs: Vec<(&'static str, &'static str)>,
     /// Replaces the default retention, under which nothing expires during a run.
     pub retention_s: Option<u64>,
     /// The longest delay between two actions of a client.
@@ -46,7 +60,7 @@ impl Default for WorkloadOptions {
             actions: vec![(Action::Commit, 1)],
             key_count: 8,
             filler_count: 0,
-            merges_into_main: true,
+            merge_pairs: Vec::new(),
             retention_s: None,
             max_think_time_ms: 100,
             fault_probability: 0.0,
@@ -77,6 +91,8 @@ impl Session {
     pub(super) fn generate_write(&self, action: Action) -> (&'static str, Change) {
         let random = self.random();
         let [main, fork, second_fork] = BRANCHES;
+        let on_conflict =
+            random.choose_item(&[OnConflict::Fail, OnConflict::Source, OnConflict::Target]);
         match action {
             // A source version must be published before the call, or its absence proves nothing.
             Action::Fork | Action::Merge if self.cluster.store.get_version(fork) == 0 => {
@@ -104,11 +120,41 @@ impl Session {
                 let branch = self.choose_branch();
                 (branch, Change::Restore { version: self.choose_version(branch) })
             }
+            Action::Revert => {
+                // Version 2 of `main` creates the tables that every read expects.
+                let branch = self.choose_branch();
+                (
+                    branch,
+                    Change::Revert { version: self.choose_version(branch).max(3), on_conflict },
+                )
+            }
+            Action::WriteQuery => (self.choose_branch(), Change::Statement(self.generate_update())),
+            Action::AlterColumn => {
+                (self.choose_branch(), Change::Statement(self.generate_column_change()))
+            }
+            Action::AlterIndex => {
+                let (table, column) = self.choose_column();
+                let statement = match random.sample_bool(0.7) {
+                    true => Statement::CreateIndex { table, column },
+                    false => Statement::DropIndex { table, column },
+                };
+                (self.choose_branch(), Change::Statement(statement))
+            }
+            Action::WriteNotes => {
+                let write = self.generate_row_write(Table::Note);
+                let steps = match random.sample_index(8) {
+                    0 | 1 => vec![Step::CreateNotes, write],
+                    2 => vec![Step::DropNotes],
+                    3 => vec![Step::DropNotes, Step::CreateNotes, write],
+                    _ => vec![write],
+                };
+                (self.choose_branch(), Change::Commit { guard: None, steps })
+            }
             Action::Merge => {
-                let (branch, source) =
-                    if self.options.merges_into_main { (main, fork) } else { (fork, main) };
-                let on_conflict =
-                    random.choose_item(&[OnConflict::Fail, OnConflict::Source, OnConflict::Target]);
+                let (branch, source) = random.choose_item(&self.options.merge_pairs);
+                if self.cluster.store.get_version(source) == 0 {
+                    return self.generate_write(Action::Fork);
+                }
                 (
                     branch,
                     Change::Merge { source, version: self.choose_version(source), on_conflict },
@@ -137,7 +183,81 @@ impl Session {
             let label = self.generate_number() as i64;
             steps.push(Step::Fill { row_count: self.options.filler_count, label });
         }
+        if self.options.filler_count > 0 {
+            steps.push(self.generate_row_write(Table::Filler));
+        }
+        if self.has_action(Action::AlterColumn) && random.sample_bool(0.15) {
+            let (column, value) =
+                (random.choose_item(&ADDED_COLUMNS), self.generate_number() as i64);
+            steps.push(Step::IncrementBalance { id, amount: 0 });
+            steps.push(Step::SetValue { id, column, value });
+        }
         Change::Commit { guard, steps }
+    }
+
+    pub(super) fn generate_query(&self) -> Query {
+        let (random, (table, column)) = (self.random(), self.choose_column());
+        match random.sample_index(8) {
+            0 => Query::ListIndexes,
+            1 => Query::Explain { table, column },
+            2 | 3 => {
+                Query::Traverse { id: self.generate_key(), is_outgoing: random.sample_bool(0.5) }
+            }
+            _ => Query::Select { table, column, min: random.choose_item(&[-1000, 1, 100]) },
+        }
+    }
+
+    /// Returns whether clients perform `action` in this run.
+    pub fn has_action(&self, action: Action) -> bool {
+        self.options.actions.iter().any(|&(other, weight)| other == action && weight > 0)
+    }
+
+    /// Chooses a column that may not exist.
+    fn choose_column(&self) -> (Table, &'static str) {
+        let weigh = |is_used: bool, weight: u32| weight * u32::from(is_used);
+        let added_weight = weigh(self.has_action(Action::AlterColumn), 1);
+        let columns = [
+            ((Table::Account, "balance"), 2),
+            ((Table::Account, "label"), 1),
+            ((Table::Link, "label"), 1),
+            ((Table::Account, ADDED_COLUMNS[0]), added_weight),
+            ((Table::Account, ADDED_COLUMNS[1]), added_weight),
+            ((Table::Filler, "label"), weigh(self.options.filler_count > 0, 10)),
+            ((Table::Note, "label"), weigh(self.has_action(Action::WriteNotes), 2)),
+        ];
+        self.random().choose_weighted(&columns).unwrap_or(columns[0].0)
+    }
+
+    fn generate_update(&self) -> Statement {
+        let (id, to, label) =
+            (self.generate_key(), self.generate_key(), self.generate_number() as i64);
+        let min = self.random().sample_range(0..=2) as i64;
+        match self.random().sample_index(12) {
+            0..=2 => Statement::Deposit { id, label },
+            3..=5 => Statement::Transfer { from: id, to },
+            6 | 7 => Statement::Connect { from: id, to, label },
+            8 | 9 => Statement::LabelByBalance { min, label },
+            10 => Statement::LabelReachable { id, label },
+            _ => Statement::DeleteByBalance { min: min + 2 },
+        }
+    }
+
+    fn generate_column_change(&self) -> Statement {
+        let random = self.random();
+        let table =
+            random.choose_item(&[Table::Account, Table::Account, Table::Account, Table::Link]);
+        let index = random.sample_index(2);
+        let (column, new_name) = (ADDED_COLUMNS[index], ADDED_COLUMNS[1 - index]);
+        match random.sample_index(5) {
+            0 | 1 => Statement::AddColumn { table, column },
+            2 | 3 => Statement::DropColumn { table, column },
+            _ => Statement::RenameColumn { table, column, new_name },
+        }
+    }
+
+    fn generate_row_write(&self, table: Table) -> Step {
+        let label = self.random().sample_bool(0.75).then(|| self.generate_number() as i64);
+        Step::WriteRow { table, id: -self.generate_key(), label }
     }
 
     fn generate_steps(&self) -> Vec<Step> {
@@ -149,7 +269,7 @@ impl Session {
         match random.sample_index(16) {
             0 => vec![Step::UpsertAccount { id, label }],
             1 => vec![Step::InsertAccount { id, label }],
-            2 => vec![Step::SetLabel { id, label }],
+            2 => vec![Step::SetValue { id, column: "label", value: label }],
             3 => vec![Step::DeleteAccount { id, detach: false }],
             4 => vec![Step::DeleteAccount { id, detach: true }],
             5 | 6 => vec![Step::UpsertLink { from, to, label }],

@@ -1,8 +1,8 @@
 //! What a client sent and received.
 
-use zograph::{Result, WriteStatus};
+use zograph::{Result, WriteResponse, WriteStatus};
 
-use super::{Change, Rows};
+use super::{Change, Query, QueryRows, Rows};
 
 /// One call of the API.
 #[derive(Clone, Debug)]
@@ -18,6 +18,10 @@ pub enum Request {
     Read {
         version: Option<u64>,
     },
+    Query {
+        query: Query,
+        version: Option<u64>,
+    },
     Pin {
         version: u64,
         retention_s: u64,
@@ -27,10 +31,33 @@ pub enum Request {
 /// The answer to a [`Request`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Response {
-    Written { version: u64, replayed: bool },
+    Written {
+        version: u64,
+        replayed: bool,
+    },
+    /// The receipt and the result of a query that writes.
+    Executed {
+        version: u64,
+        replayed: bool,
+        rows: QueryRows,
+    },
     Status(WriteStatus),
-    Rows { version: u64, rows: Rows },
+    Rows {
+        version: u64,
+        rows: Rows,
+    },
+    /// The result of a query that only reads.
+    Answered {
+        version: u64,
+        rows: QueryRows,
+    },
     Pinned,
+}
+
+impl From<WriteResponse> for Response {
+    fn from(WriteResponse { version, replayed, .. }: WriteResponse) -> Self {
+        Self::Written { version, replayed }
+    }
 }
 
 /// The start or the end of a call.

@@ -2,17 +2,20 @@
 
 use std::collections::BTreeMap;
 
-use zograph::{ReadOperation, Record, Value};
+use zograph::{ReadOperation, Record};
 
-/// Every row of one version.
+/// The values of one row outside its key, by column name.
+pub type Values = BTreeMap<String, i64>;
+
+/// The accounts, the links and the filled rows of one version.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Rows {
-    /// The balance and the label by ID.
-    pub accounts: BTreeMap<i64, [i64; 2]>,
-    /// The label by source and target.
-    pub links: BTreeMap<(i64, i64), [i64; 1]>,
-    /// The label that all rows of the large table share, under the key `()`.
-    pub filler: BTreeMap<(), [i64; 1]>,
+    /// By ID.
+    pub accounts: BTreeMap<i64, Values>,
+    /// By source and target.
+    pub links: BTreeMap<(i64, i64), Values>,
+    /// The values that all rows of a [`Step::Fill`](super::Step::Fill) share, under the key `()`.
+    pub filler: BTreeMap<(), Values>,
 }
 
 /// The reads that together return [`Rows`], and check links in their second sort order.
@@ -50,23 +53,11 @@ impl RowReader {
     /// Fails if the results contradict each other.
     pub(super) fn finish(self) -> Result<Rows, String> {
         let [accounts, links, first_filler, last_filler, incoming] = &self.records;
-        let parse_links = |records| {
-            parse_rows(records, |row| {
-                Some((
-                    (get_integer(row, "from")?, get_integer(row, "to")?),
-                    [get_integer(row, "label")?],
-                ))
-            })
-        };
-        let parse_filler =
-            |records| parse_rows(records, |row| Some(((), [get_integer(row, "label")?])));
+        let parse_links =
+            |records| parse_rows(records, |row| Some((row.remove("from")?, row.remove("to")?)));
+        let parse_filler = |records| parse_rows(records, |row| row.remove("id").map(drop));
         let rows = Rows {
-            accounts: parse_rows(accounts, |row| {
-                Some((
-                    get_integer(row, "id")?,
-                    [get_integer(row, "balance")?, get_integer(row, "label")?],
-                ))
-            })?,
+            accounts: parse_rows(accounts, |row| row.remove("id"))?,
             links: parse_links(links)?,
             filler: parse_filler(first_filler)?,
         };
@@ -84,14 +75,15 @@ impl RowReader {
     }
 }
 
-fn get_integer(record: &Record, column: &str) -> Option<i64> {
-    record.get(column).and_then(Value::as_i64)
-}
-
-fn parse_rows<K: Ord, V>(
+fn parse_rows<K: Ord>(
     records: &[Record],
-    parse_row: impl Fn(&Record) -> Option<(K, V)>,
-) -> Result<BTreeMap<K, V>, String> {
+    remove_key: impl Fn(&mut Values) -> Option<K>,
+) -> Result<BTreeMap<K, Values>, String> {
+    let parse_row = |record: &Record| {
+        let fields = record.0.iter().map(|(name, value)| Some((name.to_string(), value.as_i64()?)));
+        let mut values = fields.collect::<Option<Values>>()?;
+        Some((remove_key(&mut values)?, values))
+    };
     let rows: Option<Vec<_>> = records.iter().map(parse_row).collect();
     let rows = rows.filter(|rows| rows.is_sorted_by(|left, right| left.0 < right.0));
     rows.map(BTreeMap::from_iter)

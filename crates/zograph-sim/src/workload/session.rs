@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
+use zograph::query::{QueryRequest, QueryResponse};
 use zograph::{Database, MAIN_BRANCH, ReadOperation, ReadRequest, Result, WriteStatusRequest};
 
 use super::rows::RowReader;
-use super::{Call, Change, Moment, Request, Response, WorkloadOptions};
+use super::{Call, Change, Moment, Query, Request, Response, WorkloadOptions};
 use crate::environment::{Cluster, Random, Server};
 
 /// Every commit and status call must be answered within this time.
@@ -88,15 +89,12 @@ impl Session {
             Request::Write { write_id: write_id.clone(), change: change.clone() },
         );
         let author = format!("author-{}", self.random().sample_index(3));
-        let is_timed = matches!(change, Change::Commit { .. });
+        let is_timed = matches!(change, Change::Commit { .. } | Change::Statement(_))
+            && !change.may_open_job();
         let write = move |database: Database| async move {
             let response =
                 change.send(database.with_author(author), branch, write_id, index.to_string());
-            let response = timeout(cancel_after.unwrap_or(Duration::MAX), response).await.ok()?;
-            Some(response.map(|response| Response::Written {
-                version: response.version,
-                replayed: response.replayed,
-            }))
+            timeout(cancel_after.unwrap_or(Duration::MAX), response).await.ok()
         };
         let outcome = server.call(write).await.ok().flatten();
         self.end_call(index, outcome, is_timed.then_some(server))
@@ -130,6 +128,21 @@ impl Session {
         let index = self.begin_call(branch, Request::Read { version });
         let outcome = self.read_pages(server.clone(), branch, version, page_length).await;
         self.end_call(index, outcome, None)
+    }
+
+    /// Runs a query that only reads.
+    pub async fn run_query(
+        &self,
+        server: &Server,
+        branch: &'static str,
+        version: Option<u64>,
+        query: Query,
+    ) -> Option<Result<Response>> {
+        let index = self.begin_call(branch, Request::Query { query, version });
+        let request = QueryRequest { branch: branch.into(), version, ..query.to_request() };
+        let response = server.call(|database| async move { database.query(request).await });
+        let convert = |QueryResponse { version, rows, .. }| Response::Answered { version, rows };
+        self.end_call(index, response.await.ok().map(|response| response.map(convert)), None)
     }
 
     async fn read_pages(

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use zograph::branches::OnConflict;
 use zograph::{ErrorCode, MAIN_BRANCH, NodeOptions};
 use zograph_commit::Counter;
+use zograph_emulator::Profile;
 use zograph_sim::environment::ClusterOptions;
 use zograph_sim::workload::{BRANCHES, Change, Response, Step};
 
@@ -53,6 +54,26 @@ fn throughput_stays_level_under_overload_and_the_excess_is_throttled() {
             commit_counts.iter().all(|count| count * 10 >= commit_counts[0] * 9),
             "{commit_counts:?}"
         );
+    });
+}
+
+#[test]
+fn a_tiny_queue_starves_no_server_on_a_store_that_takes_one_swap_per_second() {
+    let node = NodeOptions { max_pending_requests: 1, ..NodeOptions::default() };
+    let profile = Profile::OneWritePerSecond;
+    let options = ClusterOptions { store_only_count: 1, profile, node, ..create_options(2) };
+    run_scenario(4, options, |session| async move {
+        sleep(Duration::from_secs(10)).await;
+        // Server 0 becomes the committer, whose own writes reach a free slot first.
+        let load = offer_load(&session, &[0], Duration::from_millis(100), 200);
+        let remote_write = async {
+            sleep(Duration::from_secs(2)).await;
+            let server = session.cluster.get_server(1);
+            while commit_increment(&session, &server, "remote").await.unwrap().is_err() {
+                sleep(Duration::from_millis(200)).await;
+            }
+        };
+        futures::join!(load, timeout(Duration::from_secs(2 + 15), remote_write)).1.unwrap();
     });
 }
 

@@ -35,31 +35,6 @@ async fn replace_files(session: &Session, server: &Server) {
     work.await.unwrap().unwrap();
 }
 
-/// Calls `action` once, when `server` sends the request number `index` that `filter` accepts.
-fn act_at_request(
-    session: &Session,
-    server: &Server,
-    filter: fn(&StoreRequest<'_>) -> bool,
-    index: usize,
-    action: fn(&Simulator, ProcessId),
-) {
-    let (simulator, process, mut request_count) =
-        (session.cluster.simulator.clone(), server.process, 0);
-    session.cluster.store.set_interceptor(move |request| {
-        if request.process == process && filter(request) {
-            if request_count == index {
-                action(&simulator, process);
-            }
-            request_count += 1;
-        }
-        None
-    });
-}
-
-fn is_write(request: &StoreRequest<'_>) -> bool {
-    matches!(request.operation, StoreOperation::Put | StoreOperation::Swap)
-}
-
 fn pause_process(simulator: &Simulator, process: ProcessId) {
     simulator.set_paused(process, true);
 }

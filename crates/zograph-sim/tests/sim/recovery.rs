@@ -8,7 +8,7 @@ use futures::future::try_join_all;
 use tokio::time::{Instant, sleep};
 use zograph::{MAIN_BRANCH, WriteStatus};
 use zograph_commit::Counter;
-use zograph_sim::environment::{ClusterOptions, Partition, StoreFault, StoreOperation};
+use zograph_sim::environment::{ClusterOptions, Partition, Server, StoreFault, StoreOperation};
 use zograph_sim::workload::{Response, Session};
 
 use crate::scenario::*;
@@ -174,22 +174,26 @@ fn an_intent_that_vanishes_during_recovery_is_no_error() {
     });
 }
 
+/// Leaves `server` with 200 samples of put latency between 1 and 5 s.
+async fn stall_puts(session: &Session, server: &Server) {
+    let (store, process) = (&session.cluster.store, server.process);
+    store.set_interceptor(move |request| (request.process == process).then_some(StoreFault::Stall));
+    let slow_puts = server.call(|database| async move {
+        let keys = Vec::from_iter((0..200).map(|index| format!("slow/{index}")));
+        try_join_all(keys.iter().map(|key| database.store().put_once(key, Bytes::new()))).await
+    });
+    slow_puts.await.unwrap().unwrap();
+    store.clear_interceptor();
+}
+
 #[test]
 fn a_past_stall_of_the_store_does_not_delay_later_writes() {
     run_scenario(
         4,
         ClusterOptions { store_only_count: 1, ..create_options(2) },
         |session| async move {
-            let (store, server) = (&session.cluster.store, session.cluster.get_server(1));
             sleep(Duration::from_secs(10)).await;
-            store.set_interceptor(|_| Some(StoreFault::Stall));
-            let slow_puts = server.call(|database| async move {
-                let keys = Vec::from_iter((0..200).map(|index| format!("slow/{index}")));
-                try_join_all(keys.iter().map(|key| database.store().put_once(key, Bytes::new())))
-                    .await
-            });
-            slow_puts.await.unwrap().unwrap();
-            store.clear_interceptor();
+            stall_puts(&session, &session.cluster.get_server(1)).await;
             // Server 0 becomes the committer and stays so. Server 1 waits for its reply in the head.
             let (_, samples) =
                 futures::join!(offer_load(&session, &[0], Duration::from_secs(1), 15), async {
@@ -199,4 +203,21 @@ fn a_past_stall_of_the_store_does_not_delay_later_writes() {
             assert!(get_max_latency(&samples) <= MAX_DELAY);
         },
     );
+}
+
+#[test]
+fn a_past_stall_of_the_store_does_not_delay_a_takeover() {
+    for (failure, store_only_count) in FAILURES.into_iter().flat_map(|f| [(f, 0), (f, 1)]) {
+        let options = ClusterOptions { store_only_count, ..create_options(2) };
+        run_scenario(16, options, move |session| async move {
+            stall_puts(&session, &session.cluster.get_server(1)).await;
+            // The role becomes vacant, and server 0 claims it.
+            sleep(Duration::from_secs(10)).await;
+            offer_load(&session, &[0], Duration::ZERO, 1).await;
+            fail_committer(&session, 0, failure);
+            let latency = get_max_latency(&offer_load(&session, &[1], Duration::ZERO, 1).await);
+            assert!(latency <= MAX_DELAY, "{failure:?}: the write took {latency:?}");
+            assert_eq!(session.cluster.sum_counter(Counter::Takeovers), 1);
+        });
+    }
 }

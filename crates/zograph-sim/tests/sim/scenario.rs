@@ -7,7 +7,9 @@ use futures::future::join_all;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use zograph::{ErrorCode, MAIN_BRANCH, Result};
 use zograph_sim::check::{check_session, check_storage};
-use zograph_sim::environment::{Cluster, ClusterOptions, ProcessId, Server, simulate};
+use zograph_sim::environment::{
+    Cluster, ClusterOptions, ProcessId, Server, Simulator, StoreOperation, StoreRequest, simulate,
+};
 use zograph_sim::workload::{Change, Response, Session, Step, WorkloadOptions};
 
 /// Runs `scenario` with seeds 0 to `seed_count`, and checks each history against every promise.
@@ -71,6 +73,31 @@ pub(crate) async fn find_committer(session: &Session) -> usize {
     let write_id = session.generate_number().to_string();
     commit_increment(session, &session.cluster.choose_server(), &write_id).await.unwrap().unwrap();
     session.cluster.find_committer(MAIN_BRANCH).unwrap()
+}
+
+/// Calls `action` once, when `server` sends the request number `index` that `filter` accepts.
+pub(crate) fn act_at_request(
+    session: &Session,
+    server: &Server,
+    filter: fn(&StoreRequest<'_>) -> bool,
+    index: usize,
+    action: fn(&Simulator, ProcessId),
+) {
+    let (simulator, process, mut request_count) =
+        (session.cluster.simulator.clone(), server.process, 0);
+    session.cluster.store.set_interceptor(move |request| {
+        if request.process == process && filter(request) {
+            if request_count == index {
+                action(&simulator, process);
+            }
+            request_count += 1;
+        }
+        None
+    });
+}
+
+pub(crate) fn is_write(request: &StoreRequest<'_>) -> bool {
+    matches!(request.operation, StoreOperation::Put | StoreOperation::Swap)
 }
 
 /// The result of one write of [`offer_load`].

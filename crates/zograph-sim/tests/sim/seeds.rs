@@ -37,9 +37,29 @@ fn every_promise_holds_and_every_rare_path_runs() {
         "load/Replayed",
         "pin/Ok",
         "read/VersionExpired",
+        "revert/Ok",
+        "query/Ok",
+        "query/InvalidRequest",
+        "write_query/Ok",
+        "write_query/Replayed",
+        "add_column/Ok",
+        "drop_column/Ok",
+        "rename_column/Ok",
+        "create_index/Ok",
+        "create_index/Replayed",
+        "drop_index/Ok",
     ];
     let events = counters.chain(outcomes.map(|outcome| format!("call/{outcome}")));
     let events = events.chain(["job/Compact/Ok", "job/Collect/deleted_files"].map(String::from));
+    let cases = [
+        "index_read/Account",
+        "index_read/Link",
+        "index_read/Note",
+        "criss_cross_merge",
+        "merge_with_conflicting_bases",
+        "merge_with_schema_change",
+    ];
+    let events = events.chain(cases.map(|case| format!("model/{case}")));
     let missing: Vec<_> =
         events.filter(|event| !summary.event_counts.contains_key(event)).collect();
     assert_eq!(missing, [""; 0]);

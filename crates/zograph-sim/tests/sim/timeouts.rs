@@ -145,7 +145,7 @@ fn a_late_copy_of_a_refused_write_never_commits() {
                 .network
                 .set_faults(NetworkFaults { duplication: 1.0, ..NetworkFaults::default() });
             let sender = session.cluster.get_server(1 - committer);
-            let change = create_commit([Step::SetLabel { id: 2, label: 1 }]);
+            let change = create_commit([Step::SetValue { id: 2, column: "label", value: 1 }]);
             for index in 0..30 {
                 let outcome = session
                     .write(&sender, MAIN_BRANCH, &format!("refused-{index}"), &change, None)

@@ -1,0 +1,196 @@
+//! The outcomes that a write may have at one version.
+//!
+//! There is exactly one, except for the merges whose documented result depends on timing.
+
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+
+use zograph::ErrorCode::{self, Conflict, InvalidRequest, NotFound};
+use zograph::branches::OnConflict;
+
+use super::merge::Merged;
+use super::model::{Ancestry, State, extend_ancestry, intersect_ancestries};
+use super::tables::Tables;
+use super::timeline::Timelines;
+use crate::workload::{Change, Statement};
+
+/// The next state of the branch, which is `None` after a deletion, or a refusal.
+pub(super) type Outcome = Result<Option<State>, ErrorCode>;
+
+/// The levels of bases of merge bases that the product reads.
+const MAX_BASE_DEPTH: usize = 8;
+
+/// A job builds the index of a table with more rows.
+const MAX_INLINE_INDEX_ROWS: i64 = 10_000;
+
+impl Timelines {
+    /// Lists the possible outcomes of `change` at the last of `versions`, which were the latest
+    /// versions of `branch` since its call began. The usual outcome is the first.
+    pub(super) fn list_outcomes(
+        &self,
+        branch: &'static str,
+        versions: RangeInclusive<u64>,
+        change: &Change,
+    ) -> Vec<Outcome> {
+        self.apply_change(branch, versions, change).unwrap_or_else(|code| vec![Err(code)])
+    }
+
+    fn apply_change(
+        &self,
+        branch: &'static str,
+        versions: RangeInclusive<u64>,
+        change: &Change,
+    ) -> Result<Vec<Outcome>, ErrorCode> {
+        let version = versions.end() + 1;
+        let get_state = |branch, version| self.get_state(branch, version).ok_or(NotFound);
+        let current = get_state(branch, version - 1);
+        let copy_tables = || current.map(|current| current.tables.clone());
+        let state = match *change {
+            Change::CreateTables => current?.create_successor(version, Tables::create_initial()),
+            Change::Commit { ref guard, ref steps } => {
+                guard.iter().try_for_each(|guard| current?.check_guard(guard))?;
+                current?.create_successor(version, copy_tables()?.apply_steps(steps)?)
+            }
+            Change::Statement(statement) => {
+                let mut tables = copy_tables()?;
+                let result = tables.execute(statement)?;
+                let is_job = matches!(statement, Statement::CreateIndex { table, .. }
+                    if tables.get(table)?.rows.keys().any(|key| key.0 > MAX_INLINE_INDEX_ROWS));
+                let events = Vec::from_iter(is_job.then_some("index_built_by_job"));
+                State { result, events, ..current?.create_successor(version, tables) }
+            }
+            Change::Fork { source, version: source_version } => {
+                let source = get_state(source, source_version)?;
+                current.err().ok_or(Conflict)?;
+                let mut empty = State { incarnation: (branch, version), ..State::default() };
+                empty.add_source(source);
+                empty.create_successor(version, source.tables.clone())
+            }
+            Change::Load { mode, ids, link, label } => current?
+                .create_successor(version, copy_tables()?.apply_load(mode, ids, link, label)?),
+            Change::Delete => return current.map(|_| vec![Ok(None)]),
+            Change::Restore { version: restored } => {
+                current?.create_successor(version, get_state(branch, restored)?.tables.clone())
+            }
+            Change::Revert { version: reverted, on_conflict } => {
+                let base = get_state(branch, reverted)
+                    .ok()
+                    .filter(|_| reverted < version)
+                    .ok_or(NotFound)?;
+                if reverted <= current?.incarnation.1 {
+                    return Err(InvalidRequest);
+                }
+                let source = get_state(branch, reverted - 1)?;
+                let base = base.tables.clone().into();
+                return Ok(self.list_merges(&base, source, current?, versions, on_conflict));
+            }
+            Change::Merge { source, version: source_version, on_conflict } => {
+                let (source, target) = (get_state(source, source_version)?, current?);
+                return Ok(self.merge_branch(source, target, versions, on_conflict));
+            }
+        };
+        Ok(vec![Ok(Some(state))])
+    }
+
+    fn merge_branch(
+        &self,
+        source: &State,
+        target: &State,
+        versions: RangeInclusive<u64>,
+        on_conflict: OnConflict,
+    ) -> Vec<Outcome> {
+        let common = intersect_ancestries(&source.ancestry, &target.ancestry);
+        let base_count = self.find_merge_bases(&common).len();
+        // Only the merge bases are kept from expiring, and not their own bases.
+        let min_depth = if self.has_retention && base_count > 1 { 0 } else { MAX_BASE_DEPTH };
+        let mut outcomes = Vec::new();
+        for max_depth in (min_depth..=MAX_BASE_DEPTH).rev() {
+            let base = self.compute_base(&common, max_depth).unwrap_or_default();
+            for mut outcome in
+                self.list_merges(&base, source, target, versions.clone(), on_conflict)
+            {
+                if let Ok(Some(state)) = &mut outcome {
+                    state.events.extend((base_count > 1).then_some("criss_cross_merge"));
+                    state.events.extend((base_count > 2).then_some("merge_with_three_bases"));
+                }
+                outcomes.push(outcome);
+            }
+        }
+        outcomes
+    }
+
+    /// A merge looks for changed values of the columns that it drops while it plans, which is at
+    /// any of `versions`.
+    fn list_merges(
+        &self,
+        base: &Merged,
+        source: &State,
+        target: &State,
+        versions: RangeInclusive<u64>,
+        on_conflict: OnConflict,
+    ) -> Vec<Outcome> {
+        let sides = [&source.tables, &target.tables];
+        let modified_items = base.list_modified_items(sides);
+        let mut alternatives = BTreeSet::new();
+        let planned_states =
+            versions.filter_map(|version| self.get_state(target.incarnation.0, version));
+        for planned in planned_states.filter(|state| state.tables.has_equal_schema(&target.tables))
+        {
+            let mut items = base.list_modified_items([&source.tables, &planned.tables]);
+            items.retain(|(_, column)| column.is_some());
+            items.extend(modified_items.iter().filter(|(_, column)| column.is_none()));
+            alternatives.insert(items);
+        }
+        alternatives.remove(&modified_items);
+        let merge = |modified_items| {
+            let tables = base.merge_sides(sides, on_conflict, modified_items)?;
+            let events = [
+                (!tables.has_equal_schema(&target.tables), "merge_with_schema_change"),
+                (!modified_items.is_empty(), "merge_with_overruled_drop"),
+                (!base.conflicting_rows.is_empty(), "merge_with_conflicting_bases"),
+            ];
+            let mut state = target.create_successor(target.get_version() + 1, tables);
+            state.events.extend(events.into_iter().filter(|event| event.0).map(|event| event.1));
+            state.add_source(source);
+            Ok(Some(state))
+        };
+        let mut outcomes =
+            Vec::from_iter([&modified_items].into_iter().chain(&alternatives).map(merge));
+        // Such a merge is refused unless the schemas are equal, down to the order of the columns.
+        if base.has_schema_conflict && on_conflict == OnConflict::Fail {
+            outcomes.retain(|_| source.tables.has_equal_schema(&target.tables));
+            outcomes.push(Err(Conflict));
+        }
+        outcomes
+    }
+
+    /// Lists the versions in `common` from which no other descends, those with more ancestors first.
+    pub(super) fn find_merge_bases(&self, common: &Ancestry) -> Vec<&State> {
+        let latest =
+            common.iter().filter_map(|((branch, _), version)| self.get_state(branch, *version));
+        let is_ancestor = |state: &State, other: &State| {
+            other.incarnation != state.incarnation
+                && other.ancestry.get(&state.incarnation) >= Some(&state.get_version())
+        };
+        let bases =
+            latest.clone().filter(|state| !latest.clone().any(|other| is_ancestor(state, other)));
+        let mut bases = Vec::from_iter(bases);
+        bases.sort_by_key(|state| std::cmp::Reverse((state.count_ancestors(), state.incarnation)));
+        bases
+    }
+
+    /// Merges the merge bases, from `max_depth` levels of their own bases.
+    fn compute_base(&self, common: &Ancestry, max_depth: usize) -> Option<Merged> {
+        let mut bases = self.find_merge_bases(common).into_iter();
+        let first = bases.next()?;
+        let (mut merged, mut ancestry) =
+            (Merged::from(first.tables.clone()), first.ancestry.clone());
+        for next in bases {
+            let common = intersect_ancestries(&ancestry, &next.ancestry);
+            let base = max_depth.checked_sub(1).and_then(|depth| self.compute_base(&common, depth));
+            merged = Merged::combine_bases(base, merged, &next.tables);
+            extend_ancestry(&mut ancestry, &next.ancestry);
+        }
+        Some(merged)
+    }
+}

@@ -1,0 +1,97 @@
+//! Jobs that build an index while the table changes, or that crash.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::time::sleep;
+use zograph::{ErrorCode, MAIN_BRANCH};
+use zograph_sim::environment::Simulator;
+use zograph_sim::workload::{Change, Query, Response, Session, Statement, Step, Table};
+
+use crate::scenario::*;
+
+/// Above 10,000 rows, a job builds the index.
+const ROW_COUNT: i64 = 10_100;
+
+const CREATE_INDEX: Change =
+    Change::Statement(Statement::CreateIndex { table: Table::Filler, column: "label" });
+
+async fn commit_change(session: &Session, change: Change) {
+    let (server, write_id) = (session.cluster.get_server(0), session.generate_number().to_string());
+    session.write(&server, MAIN_BRANCH, &write_id, &change, None).await.unwrap().unwrap();
+}
+
+async fn fill_table(session: &Session, label: i64) {
+    commit_change(session, create_commit([Step::Fill { row_count: ROW_COUNT, label }])).await;
+}
+
+/// The checks at the end of the scenario compare the answers with the model.
+async fn query_index(session: &Session) {
+    let (table, column, server) = (Table::Filler, "label", session.cluster.choose_server());
+    for query in [Query::Explain { table, column }, Query::Select { table, column, min: 0 }] {
+        session.run_query(&server, MAIN_BRANCH, None, query).await.unwrap().unwrap();
+    }
+}
+
+#[test]
+fn an_index_that_is_built_during_writes_is_exact() {
+    run_scenario(3, create_options(2), |session| async move {
+        let session = &session;
+        fill_table(session, 1).await;
+        let write_row = |index: i64| async move {
+            sleep(Duration::from_millis(20) * index as u32).await;
+            // Few rows are written after the build, which would repair their entries.
+            let (id, label) = (-1 - index % 8 - index / 32 * 8, (index % 5 > 0).then_some(index));
+            let step = Step::WriteRow { table: Table::Filler, id, label };
+            commit_change(session, create_commit([step])).await;
+        };
+        // More changes than the publishing commit handles, so the job needs another round.
+        let refill = async {
+            sleep(session.random().sample_duration(300..=600)).await;
+            fill_table(session, 2).await;
+        };
+        let builder = session.cluster.get_server(1);
+        let build = session.write(&builder, MAIN_BRANCH, "index", &CREATE_INDEX, None);
+        let (outcome, ..) = futures::join!(build, join_all((0..150).map(write_row)), refill);
+        assert!(
+            matches!(outcome, Some(Ok(Response::Executed { version: 10..150, .. }))),
+            "{outcome:?}"
+        );
+        query_index(session).await;
+    });
+}
+
+#[test]
+fn an_index_build_that_crashes_at_any_step_leaves_all_or_nothing_and_can_be_resent() {
+    run_scenario(1, create_options(1), |session| async move {
+        fill_table(&session, 1).await;
+        for write_index in 0.. {
+            // The builder becomes the committer.
+            sleep(Duration::from_secs(20)).await;
+            let (builder, write_id) =
+                (session.cluster.start_batch_process(), format!("index-{write_index}"));
+            act_at_request(&session, &builder, is_write, write_index, Simulator::crash_process);
+            let outcome =
+                session.write(&builder, MAIN_BRANCH, &write_id, &CREATE_INDEX, None).await;
+            query_index(&session).await;
+            if let Some(outcome) = outcome {
+                assert!(write_index > 8 && outcome.is_ok(), "{write_index}: {outcome:?}");
+                return;
+            }
+            let server = session.cluster.get_server(0);
+            let resend = || session.write(&server, MAIN_BRANCH, &write_id, &CREATE_INDEX, None);
+            for resend_count in 0.. {
+                match get_error_code(resend().await) {
+                    None => break,
+                    Some(ErrorCode::WriteInProgress) if resend_count < 30 => {
+                        sleep(Duration::from_secs(1)).await;
+                    }
+                    Some(code) => panic!("write {write_index}: the resend gives {code:?}"),
+                }
+            }
+            query_index(&session).await;
+            let drop_index = Statement::DropIndex { table: Table::Filler, column: "label" };
+            commit_change(&session, Change::Statement(drop_index)).await;
+        }
+    });
+}

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use open_cypher::Span;
 use open_cypher::ast::{BinaryOperator, QuantifiedPredicateKind, SubqueryExpressionKind};
+use zograph_graph::ColumnType;
 
 use super::{Query, Slot};
 use crate::catalog::TableSet;
@@ -74,6 +75,8 @@ pub(crate) enum Operation {
     IsNull {
         is_negated: bool,
     },
+    /// The value that a write would store in a column of this type, or else the operand itself.
+    ConvertToColumn(ColumnType),
     /// A label test.
     InTables(TableSet),
     Binary(BinaryOperator),

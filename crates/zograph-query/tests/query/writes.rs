@@ -54,6 +54,24 @@ async fn merge_sees_its_own_rows_and_fills_required_columns_on_create() {
 }
 
 #[tokio::test]
+async fn merge_finds_the_values_that_it_has_converted_from_strings() {
+    let script = "CREATE NODE TABLE Day(day DATE PRIMARY KEY);
+        CREATE NODE TABLE Run(_id INT64 PRIMARY KEY, start TIMESTAMP, hashes BLOB[]);
+        CREATE REL TABLE During(FROM Run TO Day, _id INT64 PRIMARY KEY, hash BLOB);
+        CREATE INDEX ON Run(start);";
+    let mut session = Session::create(script).await;
+    let text = "MERGE (d:Day {day: $day}) MERGE (r:Run {start: $start, hashes: ['aGk=']})
+        MERGE (r)-[:During {hash: 'aGk='}]->(d)";
+    for start in ["2024-01-02T00:00:00Z", "2024-01-02T01:00:00+01:00"] {
+        session.run_statement(text, json!({"day": "2024-01-02", "start": start})).await.unwrap();
+    }
+    let counts = "RETURN COUNT { (:Day) }, COUNT { (:Run) }, COUNT { ()-->() }";
+    assert_eq!(session.get_rows(counts).await, json!([[1, 1, 1]]));
+    let error = session.get_error("MERGE (:Day {day: 'today'})").await;
+    assert!(error.message.contains("YYYY-MM-DD"), "{error}");
+}
+
+#[tokio::test]
 async fn refused_writes_name_their_cause_and_change_nothing() {
     let mut session = Session::create(SCRIPT).await;
     let dump = "MATCH (f) OPTIONAL MATCH (f)-[i]->() RETURN f, i";

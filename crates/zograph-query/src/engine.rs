@@ -138,13 +138,15 @@ impl Engine {
             let syntax = parse_statement(&shared_text)?;
             Ok(Arc::new(Statement { text: shared_text, syntax, plans: Mutex::default() }))
         };
-        let statement =
-            self.compile(text, runtime, parse).await.map_err(|error| error.into_error(text))?;
+        let statement = self
+            .run_compilation(text, runtime, parse)
+            .await
+            .map_err(|error| error.into_error(text))?;
         self.statements.insert(Arc::clone(&statement.text), Arc::clone(&statement));
         Ok(statement)
     }
 
-    async fn compile<T: Send + 'static>(
+    async fn run_compilation<T: Send + 'static>(
         &self,
         text: &str,
         runtime: &Runtime,
@@ -253,7 +255,7 @@ impl Engine {
             ),
             Body::Schema(_) => Reason::Unsupported.fail("a schema statement has no plan"),
         };
-        let plan = Arc::new(self.compile(&statement.text, runtime, bind).await?);
+        let plan = Arc::new(self.run_compilation(&statement.text, runtime, bind).await?);
         let mut plans = statement.plans.lock();
         plans.truncate(CACHED_PLAN_COUNT - 1);
         plans.insert(0, Arc::clone(&plan));

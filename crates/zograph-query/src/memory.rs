@@ -31,7 +31,7 @@ struct Account {
     pool: Arc<MemoryPool>,
     limit_bytes: usize,
     used_bytes: AtomicUsize,
-    /// Taken from the pool in whole mebibytes. The first is free, so small queries always run.
+    /// Taken from the pool in whole mebibytes. The first is not counted, so small queries always run.
     pooled_bytes: AtomicUsize,
 }
 
@@ -116,7 +116,7 @@ impl Memory {
     pub(crate) fn track_value(&self, value: &Value) -> Result<usize> {
         match value.get_size() {
             size if size < LARGE_VALUE_BYTES => Ok(size),
-            _ => self.large_values.lock().track(value),
+            _ => self.large_values.lock().track_value(value),
         }
     }
 
@@ -127,7 +127,7 @@ impl Memory {
 }
 
 impl LargeValues {
-    fn track(&mut self, value: &Value) -> Result<usize> {
+    fn track_value(&mut self, value: &Value) -> Result<usize> {
         let size = value.get_size();
         let Some((address, _)) = value.get_allocation().filter(|_| size >= LARGE_VALUE_BYTES)
         else {
@@ -136,7 +136,7 @@ impl LargeValues {
         if !self.values.contains_key(&address) {
             let mut own_bytes = size;
             for element in value.list_children() {
-                own_bytes -= element.get_size() - self.track(element)?;
+                own_bytes -= element.get_size() - self.track_value(element)?;
             }
             if self.reservation.byte_count + own_bytes > self.next_sweep_bytes {
                 self.release_unused_values();

@@ -106,18 +106,18 @@ impl Literal {
 struct Parser<'a>(&'a str);
 
 impl Parser<'_> {
-    fn accept(&mut self, prefix: &str) -> bool {
+    fn accept_prefix(&mut self, prefix: &str) -> bool {
         self.0 = self.0.trim_start();
         self.0.strip_prefix(prefix).map(|remainder| self.0 = remainder).is_some()
     }
 
-    fn expect(&mut self, prefix: &str) -> Result<()> {
-        ensure!(self.accept(prefix), "expected {prefix}");
+    fn expect_prefix(&mut self, prefix: &str) -> Result<()> {
+        ensure!(self.accept_prefix(prefix), "expected {prefix}");
         Ok(())
     }
 
     fn parse_word(&mut self) -> Result<String> {
-        if self.accept("`") {
+        if self.accept_prefix("`") {
             return self.parse_quoted('`');
         }
         let end = self
@@ -152,9 +152,9 @@ impl Parser<'_> {
         parse_item: impl Fn(&mut Self) -> Result<T>,
     ) -> Result<Vec<T>> {
         let mut items = Vec::new();
-        while !self.accept(closer) {
+        while !self.accept_prefix(closer) {
             if !items.is_empty() {
-                self.expect(",")?;
+                self.expect_prefix(",")?;
             }
             items.push(parse_item(self)?);
         }
@@ -163,7 +163,7 @@ impl Parser<'_> {
 
     fn parse_entity(&mut self, closer: &str) -> Result<(Vec<String>, Box<Literal>)> {
         let mut labels = Vec::new();
-        while self.accept(":") {
+        while self.accept_prefix(":") {
             labels.push(self.parse_word()?);
         }
         labels.sort();
@@ -172,20 +172,20 @@ impl Parser<'_> {
         } else {
             Literal::Map(BTreeMap::new())
         };
-        self.expect(closer)?;
+        self.expect_prefix(closer)?;
         Ok((labels, Box::new(properties)))
     }
 
     fn parse_value(&mut self) -> Result<Literal> {
-        if self.accept("'") {
+        if self.accept_prefix("'") {
             return self.parse_quoted('\'').map(Literal::String);
         }
-        if self.accept("(") {
+        if self.accept_prefix("(") {
             return self
                 .parse_entity(")")
                 .map(|(labels, properties)| Literal::Node(labels, properties));
         }
-        if self.accept("[") {
+        if self.accept_prefix("[") {
             if self.0.starts_with(':') {
                 return self
                     .parse_entity("]")
@@ -193,21 +193,21 @@ impl Parser<'_> {
             }
             return self.parse_items("]", Self::parse_value).map(Literal::List);
         }
-        if self.accept("{") {
+        if self.accept_prefix("{") {
             let entries = self.parse_items("}", |parser| {
                 let key = parser.parse_word()?;
-                parser.expect(":")?;
+                parser.expect_prefix(":")?;
                 Ok((key, parser.parse_value()?))
             });
             return Ok(Literal::Map(entries?.into_iter().collect()));
         }
-        if self.accept("<") {
+        if self.accept_prefix("<") {
             let (start, mut steps) = (self.parse_value()?, Vec::new());
-            while !self.accept(">") {
-                let is_forward = !self.accept("<");
-                self.expect("-")?;
+            while !self.accept_prefix(">") {
+                let is_forward = !self.accept_prefix("<");
+                self.expect_prefix("-")?;
                 let relationship = self.parse_value()?;
-                self.expect(if is_forward { "->" } else { "-" })?;
+                self.expect_prefix(if is_forward { "->" } else { "-" })?;
                 steps.push((is_forward, relationship, self.parse_value()?));
             }
             return Ok(Literal::Path(Box::new(start), steps));

@@ -44,7 +44,7 @@ pub(crate) enum Outcome {
     Unsupported(String),
     /// The engine refused the initial graph, which does not fit typed single-label tables.
     Unfit(String),
-    /// Other rows or side effects, a missing error, or an error that blames a valid query.
+    /// Other rows or side effects, a missing error, or any other error for a valid query.
     Wrong(String),
 }
 

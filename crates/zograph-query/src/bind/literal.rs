@@ -1,14 +1,10 @@
-//! Literals, label expressions and path lengths.
+//! Conversion of literals and path lengths.
 
 use open_cypher::Span;
-use open_cypher::ast::{
-    IntegerRadix, LabelExpression, LabelExpressionKind, LiteralKind, Quantifier, QuantifierKind,
-};
-use serde_json::json;
+use open_cypher::ast::{IntegerRadix, LiteralKind, Quantifier, QuantifierKind};
 
-use super::{Binder, reject_unsupported};
-use crate::catalog::{Table, TableSet, get_label};
-use crate::error::{QueryError, Reason, Result};
+use super::reject_unsupported;
+use crate::error::{Reason, Result};
 use crate::value::Value;
 
 /// Converts a literal. The sign is part of it, since -2^63 has no positive counterpart.
@@ -74,59 +70,4 @@ pub(super) fn convert_length(
         ),
         _ => return reject_unsupported(quantifier.span, "this quantifier"),
     })
-}
-
-pub(super) fn describe_unknown_label(label: &str, is_edge: Option<bool>) -> QueryError {
-    let kind = is_edge.map_or("", |is_edge| if is_edge { "relationship " } else { "node " });
-    Reason::UnknownTable
-        .to_error(format!("there is no {kind}table {label:?}; CALL show_tables() lists the tables"))
-        .with_details(json!({ "table": label }))
-}
-
-impl Binder<'_> {
-    /// Returns the node tables, edge tables or (`None`) tables of both kinds that `labels` selects.
-    pub(super) fn bind_labels(
-        &mut self,
-        labels: Option<&LabelExpression>,
-        is_edge: Option<bool>,
-    ) -> Result<TableSet> {
-        let is_of_kind = |table: &Table| is_edge.is_none_or(|is_edge| is_edge == table.is_edge());
-        let mut tables = self.catalog.select_tables(is_of_kind);
-        let Some(labels) = labels else { return Ok(tables) };
-        self.enter_expression(labels.span)?;
-        match &labels.kind {
-            LabelExpressionKind::Name(name) => {
-                tables.retain(|&table| {
-                    get_label(&self.catalog.tables[table]) == Some(&name.kind.text)
-                });
-                if tables.is_empty() && !self.options.allows_unknown_names {
-                    return Err(
-                        describe_unknown_label(&name.kind.text, is_edge).with_span(name.span)
-                    );
-                }
-            }
-            LabelExpressionKind::Wildcard => {
-                tables.retain(|&table| get_label(&self.catalog.tables[table]).is_some())
-            }
-            LabelExpressionKind::Parenthesized(inner) => {
-                tables = self.bind_labels(Some(inner), is_edge)?
-            }
-            LabelExpressionKind::Not(inner) => {
-                let excluded = self.bind_labels(Some(inner), is_edge)?;
-                tables.retain(|table| !excluded.contains(table));
-            }
-            LabelExpressionKind::And(operands) | LabelExpressionKind::Or(operands) => {
-                let sets = operands.iter().map(|operand| self.bind_labels(Some(operand), is_edge));
-                let sets = sets.collect::<Result<Vec<_>>>()?;
-                let required_count =
-                    if matches!(labels.kind, LabelExpressionKind::And(_)) { sets.len() } else { 1 };
-                tables.retain(|table| {
-                    sets.iter().filter(|set| set.contains(table)).count() >= required_count
-                });
-            }
-            _ => return Reason::UnexpectedSyntax.fail_at(labels.span, "expected a label"),
-        }
-        self.expression_depth -= 1;
-        Ok(tables)
-    }
 }

@@ -1,11 +1,16 @@
 //! Syntax tree to plan: resolves variables, tables and functions, and rejects invalid queries.
 
+mod aggregation;
 mod calls;
+mod computed;
 mod expression;
+mod labels;
 mod literal;
 mod loops;
+mod order;
 mod pattern;
 mod projection;
+mod subquery;
 mod write;
 
 use std::collections::BTreeMap;
@@ -44,7 +49,7 @@ struct Scope {
     /// Beside an aggregate: the names that exist, but have no single value in a group.
     ungrouped: Vec<String>,
     /// Expressions that a projection has computed, and that later parts of it may repeat.
-    computed: Vec<projection::Computed>,
+    computed: Vec<computed::Computed>,
 }
 
 struct Binder<'a> {
@@ -58,7 +63,7 @@ struct Binder<'a> {
     row_counts: Vec<Expression>,
     scope: Scope,
     /// Present where an aggregate function is allowed.
-    aggregation: Option<projection::Aggregation>,
+    aggregation: Option<aggregation::Aggregation>,
     /// Every slot that an expression has read, in order: the dependencies of subqueries.
     read_slots: Vec<Slot>,
     /// The latest `rand()` call.

@@ -1,110 +1,30 @@
-//! Binding of `WITH` and `RETURN`, with their aggregates, order and paging.
+//! Binding of `WITH` and `RETURN`.
 
-use open_cypher::ast::visit::{Visitor, walk_expr};
+use open_cypher::Span;
 use open_cypher::ast::{self, Expr, ExprKind, ProjectionClause, ProjectionItemKind, SetQuantifier};
-use open_cypher::{Span, Token, TokenKind};
 
-use super::calls::{check_argument_count, join_name};
-use super::{Binder, Scope, Variable, Variables};
+use super::aggregation::has_aggregate;
+use super::computed::Computed;
+use super::{Binder, Variable, Variables};
 use crate::error::{Reason, Result};
-use crate::function::aggregate::AggregateFunction;
-use crate::plan::order::{ignore_duplicates, is_sorted_by};
-use crate::plan::{Aggregate, Expression, Kind, Operator, Slot, Step};
-use crate::types::{Kinds, Type};
-use crate::value::Value;
+use crate::plan::order::ignore_duplicates;
+use crate::plan::{Expression, Operator, Slot, Step};
 
-/// An expression whose value is in a slot. A repetition of its text reads that slot.
-#[derive(Clone)]
-pub(super) struct Computed {
-    span: Span,
-    variable: Variable,
-    /// The slots that the expression read. A repetition whose names now mean others is different.
-    inputs: Vec<Slot>,
-    /// A property of a variable, or a value of the whole group: usable beside an aggregate.
-    is_simple: bool,
-}
-
-/// The aggregates that a projection has so far.
-#[derive(Default)]
-pub(super) struct Aggregation {
-    /// The scope of the arguments. `None` within one, and in `ORDER BY`, where none can be added.
-    input_scope: Option<Scope>,
-    is_in_argument: bool,
-    arguments: Vec<(Slot, Expression)>,
-    aggregates: Vec<Aggregate>,
-    computed: Vec<Computed>,
-}
-
-/// Whether `expression` calls an aggregate function outside a subquery.
-fn has_aggregate(expression: &Expr) -> bool {
-    struct Search(bool);
-    impl<'a> Visitor<'a> for Search {
-        fn visit_query(&mut self, _: &'a ast::Query) {}
-
-        fn visit_expr(&mut self, expression: &'a Expr) {
-            match &expression.kind {
-                ExprKind::Function(call)
-                    if AggregateFunction::find_by_name(&join_name(&call.name)).is_some() =>
-                {
-                    self.0 = true
-                }
-                _ => walk_expr(self, expression),
-            }
-        }
-    }
-    let mut search = Search(false);
-    search.visit_expr(expression);
-    search.0
-}
-
-fn is_distinct(quantifier: Option<&ast::Node<SetQuantifier>>) -> bool {
+pub(super) fn is_distinct(quantifier: Option<&ast::Node<SetQuantifier>>) -> bool {
     quantifier.is_some_and(|quantifier| quantifier.kind == SetQuantifier::Distinct)
 }
 
 /// The items of a projection after binding.
 #[derive(Default)]
-struct Items {
+pub(super) struct Items {
     /// The columns, in order; `None` until the item is bound.
-    columns: Vec<(String, Option<Variable>)>,
-    computed: Vec<Computed>,
+    pub(super) columns: Vec<(String, Option<Variable>)>,
+    pub(super) computed: Vec<Computed>,
 }
 
 impl Binder<'_> {
-    fn get_tokens(&self, span: Span) -> &[Token] {
-        let find = |offset| self.syntax.tokens.partition_point(|token| token.span.start < offset);
-        &self.syntax.tokens[find(span.start)..find(span.end)]
-    }
-
-    pub(super) fn find_computed(&self, expression: &Expr) -> Option<Variable> {
-        if self.scope.computed.is_empty() || matches!(expression.kind, ExprKind::Variable(_)) {
-            return None;
-        }
-        let tokens = self.get_tokens(expression.span);
-        let get_text = |token: &Token| token.text(&self.syntax.source.text).unwrap_or_default();
-        let is_same = |computed: &&Computed| {
-            let others = self.get_tokens(computed.span);
-            others.len() == tokens.len()
-                && tokens.iter().zip(others).enumerate().all(|(position, (token, other))| {
-                    let is_call = tokens
-                        .get(position + 1)
-                        .is_some_and(|next| next.kind == TokenKind::LeftParen);
-                    get_text(token) == get_text(other)
-                        || is_call && get_text(token).eq_ignore_ascii_case(get_text(other))
-                })
-        };
-        let is_shadowed = |&slot: &Slot| {
-            let name = self.allocator.slots[slot].name.as_ref();
-            name.and_then(|name| self.scope.variables.get(name))
-                .is_some_and(|variable| variable.slot != slot)
-        };
-        let mut matches = self.scope.computed.iter().filter(is_same);
-        matches
-            .find(|computed| !computed.inputs.iter().any(is_shadowed))
-            .map(|computed| computed.variable.clone())
-    }
-
     /// Returns the slot of `value`, after adding an assignment unless it is a variable.
-    fn assign_slot(
+    pub(super) fn assign_slot(
         &mut self,
         value: Expression,
         name: Option<&str>,
@@ -121,7 +41,7 @@ impl Binder<'_> {
         Variable { slot, value_type }
     }
 
-    fn add_projection(
+    pub(super) fn add_projection(
         &mut self,
         assignments: Vec<(Slot, Expression)>,
         span: Span,
@@ -222,7 +142,7 @@ impl Binder<'_> {
     }
 
     /// Binds the `expressions`, each with the position of its column.
-    fn bind_items(
+    pub(super) fn bind_items(
         &mut self,
         expressions: &[(usize, &Expr)],
         is_aggregated: bool,
@@ -246,186 +166,5 @@ impl Binder<'_> {
             *column = Some(variable);
         }
         Ok(assignments)
-    }
-
-    fn bind_aggregation(
-        &mut self,
-        expressions: &[(usize, &Expr)],
-        mut assignments: Vec<(Slot, Expression)>,
-        items: &mut Items,
-        span: Span,
-        operators: &mut Vec<Operator>,
-    ) -> Result<()> {
-        let keys: Vec<_> = items
-            .columns
-            .iter()
-            .filter_map(|(_, variable)| Some(variable.as_ref()?.slot))
-            .collect();
-        // Beside an aggregate, only the grouping keys that are variables or their properties exist.
-        let input_scope = self.scope.clone();
-        for (name, mut variable) in std::mem::take(&mut self.scope.variables) {
-            let alias =
-                assignments.iter().find(|(_, value)| value.get_slot() == Some(variable.slot));
-            variable.slot = alias
-                .filter(|_| !keys.contains(&variable.slot))
-                .map_or(variable.slot, |(slot, _)| *slot);
-            if keys.contains(&variable.slot) {
-                self.scope.variables.insert(name, variable);
-            } else {
-                self.scope.ungrouped.push(name);
-            }
-        }
-        self.scope.computed =
-            items.computed.iter().filter(|computed| computed.is_simple).cloned().collect();
-        self.aggregation =
-            Some(Aggregation { input_scope: Some(input_scope.clone()), ..Aggregation::default() });
-        let results = self.bind_items(expressions, true, items)?;
-        let Aggregation { arguments, aggregates, computed, .. } =
-            self.aggregation.take().unwrap_or_default();
-        self.scope = input_scope;
-        items.computed.extend(computed);
-        assignments.extend(arguments);
-        self.add_projection(assignments, span, operators);
-        if aggregates
-            .iter()
-            .all(|aggregate| aggregate.is_distinct || aggregate.function.ignores_duplicates())
-        {
-            ignore_duplicates(operators);
-        }
-        self.add_operator(operators, Step::Aggregate { keys, aggregates }, span);
-        self.add_projection(results, span, operators);
-        Ok(())
-    }
-
-    pub(super) fn bind_aggregate(
-        &mut self,
-        function: AggregateFunction,
-        call: &ast::FunctionInvocation,
-        span: Span,
-    ) -> Result<Expression> {
-        let name = join_name(&call.name);
-        let Some(mut aggregation) = self.aggregation.take() else {
-            return Reason::InvalidAggregation.fail_at(
-                span,
-                format!("the aggregate {name}() is allowed only in the items of WITH and RETURN"),
-            );
-        };
-        if aggregation.is_in_argument {
-            return Reason::NestedAggregation.fail_at(span, "an aggregate cannot contain another");
-        }
-        let expected_count = function.get_argument_count();
-        check_argument_count(&name, call.arguments.len(), (expected_count, expected_count), span)?;
-        let arguments =
-            call.arguments.iter().filter(|argument| argument.kind != ExprKind::Wildcard);
-        let Some(input_scope) = aggregation.input_scope.clone() else {
-            self.bind_expressions(arguments)?;
-            return Reason::InvalidAggregation
-                .fail_at(span, "an aggregate in ORDER BY must also be in the projection");
-        };
-        let scope = std::mem::replace(&mut self.scope, input_scope);
-        self.aggregation = Some(Aggregation { is_in_argument: true, ..Aggregation::default() });
-        let arguments = self.bind_expressions(arguments)?;
-        self.scope = scope;
-        if let Some(argument) = arguments.iter().find(|argument| argument.is_random()) {
-            return Reason::NonConstantExpression
-                .fail_at(argument.span, "rand() cannot be in an aggregate; compute it in a WITH");
-        }
-        let argument_type =
-            arguments.first().map_or(Type::Any, |argument| argument.value_type.clone());
-        let value_type = match function {
-            AggregateFunction::Count => Type::Integer,
-            AggregateFunction::Collect => argument_type.into_list(),
-            AggregateFunction::Minimum | AggregateFunction::Maximum => argument_type,
-            _ => Type::Any,
-        };
-        let arguments = arguments
-            .into_iter()
-            .map(|argument| self.assign_slot(argument, None, &mut aggregation.arguments).slot)
-            .collect();
-        let variable = Variable { slot: self.allocator.create_slot(None), value_type };
-        let is_distinct = is_distinct(call.quantifier.as_ref());
-        aggregation.aggregates.push(Aggregate {
-            function,
-            is_distinct,
-            arguments,
-            output: variable.slot,
-            span,
-        });
-        aggregation.computed.push(Computed {
-            span,
-            variable: variable.clone(),
-            inputs: Vec::new(),
-            is_simple: true,
-        });
-        self.aggregation = Some(aggregation);
-        Ok(self.read_variable(variable, span))
-    }
-
-    fn bind_order(
-        &mut self,
-        order: &ast::OrderBy,
-        is_aggregated: bool,
-        operators: &mut Vec<Operator>,
-    ) -> Result<()> {
-        let mut keys = Vec::new();
-        for item in &order.items {
-            let scope = self.scope.clone();
-            if is_aggregated && has_aggregate(&item.expression) {
-                self.aggregation = Some(Aggregation::default());
-                let (simple, compound): (_, Vec<_>) =
-                    scope.computed.iter().cloned().partition(|computed| computed.is_simple);
-                let compound_inputs = compound.iter().flat_map(|computed| &computed.inputs);
-                let is_repeated = self.bind_expression(&item.expression).is_ok();
-                self.aggregation = Some(Aggregation::default());
-                self.scope = Scope { computed: simple, ..scope.clone() };
-                // A key such as `a.x + b.x` may be repeated only as a whole sort key.
-                if is_repeated {
-                    self.scope.ungrouped.extend(
-                        compound_inputs.filter_map(|&slot| self.allocator.slots[slot].name.clone()),
-                    );
-                }
-            }
-            let key = self.bind_expression(&item.expression)?;
-            (self.scope, self.aggregation) = (scope, None);
-            let is_descending = item
-                .direction
-                .as_ref()
-                .is_some_and(|direction| direction.kind == ast::SortDirection::Descending);
-            keys.push((key, is_descending));
-        }
-        let ascending_keys: Option<Vec<_>> =
-            keys.iter().map(|(key, is_descending)| (!is_descending).then_some(key)).collect();
-        if ascending_keys.is_some_and(|keys| is_sorted_by(operators, &keys, self.catalog)) {
-            return Ok(());
-        }
-        let mut assignments = Vec::new();
-        let keys = keys
-            .into_iter()
-            .map(|(key, is_descending)| {
-                (self.assign_slot(key, None, &mut assignments).slot, is_descending)
-            })
-            .collect();
-        self.add_projection(assignments, order.span, operators);
-        self.add_operator(operators, Step::Sort(keys), order.span);
-        Ok(())
-    }
-
-    /// Binds the value of `SKIP` or `LIMIT`, and returns its position in the plan's row counts.
-    fn bind_row_count(&mut self, expression: Option<&Expr>) -> Result<Option<usize>> {
-        let Some(expression) = expression else { return Ok(None) };
-        let (computed, first_own_slot) =
-            (std::mem::take(&mut self.scope.computed), self.allocator.slots.len());
-        let count = self.bind_typed(expression, Kinds::INTEGER)?;
-        self.scope.computed = computed;
-        if count.reads_slot(|slot| slot < first_own_slot) || count.has_subquery() {
-            return Reason::NonConstantExpression
-                .fail_at(count.span, "SKIP and LIMIT cannot depend on a variable or on the graph");
-        }
-        if let Kind::Literal(Value::Integer(..0)) = count.kind {
-            return Reason::NegativeIntegerArgument
-                .fail_at(count.span, "SKIP and LIMIT cannot be negative");
-        }
-        self.row_counts.push(count);
-        Ok(Some(self.row_counts.len() - 1))
     }
 }

@@ -112,7 +112,7 @@ impl<'a> Execution<'a> {
             }
             drop(seen);
             for (key, accumulators) in groups {
-                self.state.scheduler.spend(1).await;
+                self.state.scheduler.add_work_and_yield(1).await;
                 let mut row = template.clone();
                 keys.iter().zip(key.0).for_each(|(&slot, value)| row[slot] = value);
                 for (aggregate, accumulator) in aggregates.iter().zip(accumulators) {

@@ -32,7 +32,7 @@ struct Concurrent<'a, F: Future> {
     input: Option<BoxStream<'a, F>>,
     queue: Option<FuturesOrdered<Pin<Box<F>>>>,
     /// The allocation of the last future that never waited.
-    spare: Option<Pin<Box<F>>>,
+    reusable_allocation: Option<Pin<Box<F>>>,
     window: usize,
     scheduler: &'a Scheduler,
 }
@@ -73,7 +73,7 @@ impl<F: Future> Concurrent<'_, F> {
                 self.input = None;
                 continue;
             };
-            let mut future = match self.spare.take() {
+            let mut future = match self.reusable_allocation.take() {
                 Some(mut allocation) => {
                     allocation.set(future);
                     allocation
@@ -81,7 +81,7 @@ impl<F: Future> Concurrent<'_, F> {
                 None => Box::pin(future),
             };
             if !is_waiting && let Poll::Ready(output) = future.as_mut().poll(context) {
-                self.spare = Some(future);
+                self.reusable_allocation = Some(future);
                 return Poll::Ready(Some(output));
             }
             self.scheduler.queued_count.fetch_add(1, Relaxed);
@@ -124,7 +124,7 @@ impl<'a> Execution<'a> {
         let outputs = Concurrent {
             input: Some(futures.boxed()),
             queue: None,
-            spare: None,
+            reusable_allocation: None,
             window,
             scheduler,
         };

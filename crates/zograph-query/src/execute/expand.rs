@@ -21,7 +21,7 @@ pub(super) struct EdgeSelection<'a> {
     pub(super) accesses: &'a [KeyAccess],
     pub(super) is_undirected: bool,
     /// The relationships get their columns.
-    pub(super) decodes: bool,
+    pub(super) decodes_rows: bool,
 }
 
 impl<'a> Execution<'a> {
@@ -50,7 +50,7 @@ impl<'a> Execution<'a> {
             let ranges = self.list_ranges(access, prefix, row).await?;
             let relationships = self.scan_ranges(
                 ranges.into_iter().map(|range| (access, range)).collect(),
-                selection.decodes,
+                selection.decodes_rows,
             );
             // Without a direction, a self-loop is in both orders, and matches once.
             let skips_loops = selection.is_undirected
@@ -87,9 +87,12 @@ impl<'a> Execution<'a> {
     pub(super) async fn open_expansion(self, hop: &'a Hop, mut row: Row) -> Result<Rows<'a>> {
         let origin = Arc::clone(row[hop.origin].to_node()?);
         let target = hop.is_target_bound.then(|| row[hop.target].to_node().cloned()).transpose()?;
-        let decodes = self.plan.is_read(hop.relationship);
-        let selection =
-            EdgeSelection { accesses: &hop.accesses, is_undirected: hop.is_undirected, decodes };
+        let decodes_rows = self.plan.is_read(hop.relationship);
+        let selection = EdgeSelection {
+            accesses: &hop.accesses,
+            is_undirected: hop.is_undirected,
+            decodes_rows,
+        };
         let edges = self.open_edges(selection, origin, target.as_ref(), &mut row).await?;
         let bind = move |(relationship, neighbor): Edge| {
             let mut output = row.clone();

@@ -4,10 +4,13 @@ mod aggregate;
 mod concurrent;
 mod evaluate;
 mod expand;
+mod loops;
 mod operation;
 mod pipeline;
+mod prefetch;
 mod properties;
 mod ranges;
+mod regex_match;
 mod result;
 mod scan;
 mod scheduler;
@@ -100,7 +103,7 @@ impl State {
         graph: &mut Graph<'_>,
         limits: Limits,
     ) -> Result<Vec<Vec<Value>>> {
-        self.scheduler.run(limits.timeout, self.run_branches(plan, graph, limits)).await
+        self.scheduler.run_query(limits.timeout, self.run_branches(plan, graph, limits)).await
     }
 
     async fn run_branches(

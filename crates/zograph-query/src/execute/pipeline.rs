@@ -13,7 +13,7 @@ use crate::plan::{Expression, Operator, Slot, Step};
 use crate::value::Value;
 
 /// The rows up to which the alternatives of a choice are counted, round by round.
-const PROBE_ROW_COUNTS: [usize; 3] = [16, 256, 4_096];
+const SAMPLE_ROW_COUNTS: [usize; 3] = [16, 256, 4_096];
 
 impl<'a> Execution<'a> {
     /// Chains `operators`, none of which writes. `outer` is the row of the enclosing query.
@@ -154,29 +154,29 @@ impl<'a> Execution<'a> {
         alternatives: &'a [Vec<Operator>; 2],
         row: Row,
     ) -> Result<Rows<'a>> {
-        let [mut first, mut second] = alternatives.each_ref().map(|operators| Probe {
+        let [mut first, mut second] = alternatives.each_ref().map(|operators| RowSample {
             rows: Vec::new(),
             remainder: self
-                .with_demand(PROBE_ROW_COUNTS[0])
+                .with_demand(SAMPLE_ROW_COUNTS[0])
                 .build_pipeline(&operators[..1], stream_items([row.clone()]), None)
                 .fuse(),
         });
         let mut reservation = self.state.memory.create_reservation();
-        for row_count in PROBE_ROW_COUNTS {
+        for row_count in SAMPLE_ROW_COUNTS {
             reservation.grow(2 * row_count * size_of_val(row.as_slice()))?;
             let (first_result, second_result) =
-                futures::join!(first.fill(row_count), second.fill(row_count));
+                futures::join!(first.fetch_rows(row_count), second.fetch_rows(row_count));
             first_result.and(second_result)?;
             if first.rows.len().min(second.rows.len()) < row_count {
                 break;
             }
         }
-        let (operators, probe) = if second.rows.len() < first.rows.len() {
+        let (operators, sample) = if second.rows.len() < first.rows.len() {
             (&alternatives[1], second)
         } else {
             (&alternatives[0], first)
         };
-        let rows = stream_items(probe.rows).chain(probe.remainder).boxed();
+        let rows = stream_items(sample.rows).chain(sample.remainder).boxed();
         Ok(self.build_pipeline(&operators[1..], rows, None))
     }
 
@@ -199,7 +199,7 @@ impl<'a> Execution<'a> {
         let bind = move |element| {
             let mut output = row.clone();
             output[slot] = element;
-            self.state.scheduler.spend(1 + output.len() / 32).map(|()| Ok(output))
+            self.state.scheduler.add_work_and_yield(1 + output.len() / 32).map(|()| Ok(output))
         };
         Ok(stream::iter(elements).then(bind).boxed())
     }
@@ -236,13 +236,13 @@ impl<'a> Execution<'a> {
 }
 
 /// The first operator of an alternative, and the rows that it has returned so far.
-struct Probe<'a> {
+struct RowSample<'a> {
     rows: Vec<Row>,
     remainder: stream::Fuse<Rows<'a>>,
 }
 
-impl Probe<'_> {
-    async fn fill(&mut self, row_count: usize) -> Result<()> {
+impl RowSample<'_> {
+    async fn fetch_rows(&mut self, row_count: usize) -> Result<()> {
         while self.rows.len() < row_count
             && let Some(row) = self.remainder.try_next().await?
         {

@@ -121,7 +121,7 @@ impl<'a> Execution<'a> {
                         reservation
                             .get_or_insert_with(|| self.state.memory.create_reservation())
                             .grow(key.len() + 64)?;
-                        self.state.scheduler.spend(4).await;
+                        self.state.scheduler.add_work_and_yield(4).await;
                     }
                     extended.push(key);
                 }

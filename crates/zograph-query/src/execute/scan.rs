@@ -21,12 +21,12 @@ const MAX_PAGE_ROWS: usize = 4_096;
 const MAX_PAGE_BYTES: usize = 4 * MEBIBYTE;
 
 impl<'a> Execution<'a> {
-    /// Streams the rows in one range of the tree of `access`. With `decodes`, they get their columns.
+    /// Streams the rows in one range of the tree of `access`. With `decodes_rows`, they get their columns.
     pub(super) fn scan_range(
         self,
         access: &'a KeyAccess,
         mut range: KeyRange,
-        decodes: bool,
+        decodes_rows: bool,
     ) -> Items<'a, Arc<Entity>> {
         let table = &self.plan.catalog.tables[access.table];
         let tree = match access.order {
@@ -36,7 +36,7 @@ impl<'a> Execution<'a> {
         let mut page_rows = self.demand.clamp(FIRST_PAGE_ROWS.0, FIRST_PAGE_ROWS.1);
         try_fn_stream(move |output| async move {
             loop {
-                self.state.scheduler.spend(16).await;
+                self.state.scheduler.add_work_and_yield(16).await;
                 let page = self.transaction.scan(tree, range.clone(), page_rows).await?;
                 let page_bytes: usize =
                     page.iter().map(|(key, value)| key.len() + value.len() + 64).sum();
@@ -45,7 +45,7 @@ impl<'a> Execution<'a> {
                 let last_key =
                     page.last().filter(|_| page.len() == page_rows).map(|(key, _)| key.clone());
                 for (key, value) in page {
-                    self.state.scheduler.spend(1).await;
+                    self.state.scheduler.add_work_and_yield(1).await;
                     let key = match access.order {
                         KeyOrder::Table(Direction::Outgoing) => key,
                         KeyOrder::Table(Direction::Incoming) => {
@@ -56,7 +56,7 @@ impl<'a> Execution<'a> {
                         }
                     };
                     let entity = Entity::new(table, key, None);
-                    if decodes && matches!(access.order, KeyOrder::Table(_)) {
+                    if decodes_rows && matches!(access.order, KeyOrder::Table(_)) {
                         let _ = entity.row.set(self.decode_row(&entity, &value)?);
                     }
                     output.emit(entity).await;
@@ -76,27 +76,27 @@ impl<'a> Execution<'a> {
     pub(super) fn scan_ranges(
         self,
         mut ranges: Vec<(&'a KeyAccess, KeyRange)>,
-        decodes: bool,
+        decodes_rows: bool,
     ) -> Items<'a, Arc<Entity>> {
         if ranges.len() == 1
             && let Some((access, range)) = ranges.pop()
         {
-            return self.scan_range(access, range, decodes);
+            return self.scan_range(access, range, decodes_rows);
         }
         self.flat_map_items(stream_items(ranges), move |(access, range)| {
-            std::future::ready(Ok(self.scan_range(access, range, decodes)))
+            std::future::ready(Ok(self.scan_range(access, range, decodes_rows)))
         })
     }
 
     async fn find_entity(
         self,
         entity: Arc<Entity>,
-        decodes: bool,
+        decodes_rows: bool,
         checks_existence: bool,
     ) -> Result<Option<Arc<Entity>>> {
         let exists = if !checks_existence {
             true
-        } else if decodes {
+        } else if decodes_rows {
             self.find_row(&entity).await?.is_some()
         } else {
             // Unlike a read of the row, this does not conflict with updates of its columns.
@@ -111,18 +111,21 @@ impl<'a> Execution<'a> {
         self,
         access: &'a KeyAccess,
         mut row: Row,
-        decodes: bool,
+        decodes_rows: bool,
         checks_existence: bool,
     ) -> Result<Items<'a, Arc<Entity>>> {
         let table = &self.plan.catalog.tables[access.table];
         if !access.is_lookup(table) {
             let ranges = self.list_ranges(access, Bytes::new(), &mut row).await?;
-            return Ok(self
-                .scan_ranges(ranges.into_iter().map(|range| (access, range)).collect(), decodes));
+            return Ok(self.scan_ranges(
+                ranges.into_iter().map(|range| (access, range)).collect(),
+                decodes_rows,
+            ));
         }
         let mut keys = self.list_prefixes(access, Bytes::new(), &mut row).await?;
-        let find =
-            move |key| self.find_entity(Entity::new(table, key, None), decodes, checks_existence);
+        let find = move |key| {
+            self.find_entity(Entity::new(table, key, None), decodes_rows, checks_existence)
+        };
         if keys.len() == 1
             && let Some(key) = keys.pop()
         {
@@ -139,11 +142,11 @@ impl<'a> Execution<'a> {
         checks_existence: bool,
         row: Row,
     ) -> Result<Rows<'a>> {
-        let (decodes, input) = (self.plan.is_read(slot), row.clone());
+        let (decodes_rows, input) = (self.plan.is_read(slot), row.clone());
         let entities = match accesses {
-            [access] => self.open_access(access, input, decodes, checks_existence).await?,
+            [access] => self.open_access(access, input, decodes_rows, checks_existence).await?,
             _ => self.flat_map_items(stream_items(accesses), move |access| {
-                self.open_access(access, input.clone(), decodes, checks_existence)
+                self.open_access(access, input.clone(), decodes_rows, checks_existence)
             }),
         };
         let bind = move |entity: Arc<Entity>| {

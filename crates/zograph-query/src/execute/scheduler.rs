@@ -45,13 +45,13 @@ impl Scheduler {
     }
 
     /// Counts work, and yields if the time slice is used up.
-    pub(super) fn spend(&self, work_units: usize) -> impl Future<Output = ()> + Send {
+    pub(super) fn add_work_and_yield(&self, work_units: usize) -> impl Future<Output = ()> + Send {
         self.add_work(work_units);
         poll_fn(|context| self.poll_slice(context))
     }
 
     /// Runs `query`, with a new time slice at each poll.
-    pub(super) async fn run<T>(
+    pub(super) async fn run_query<T>(
         &self,
         timeout: Duration,
         query: impl Future<Output = Result<T>>,

@@ -43,7 +43,7 @@ impl Search {
 
     /// Lists the shortest paths from the node at `position` back to the root.
     fn list_paths(&self, position: usize) -> impl Iterator<Item = Vec<Value>> + Send {
-        // The chosen parent of each node on the current path, advanced like an odometer.
+        // `choices` has the chosen parent of each node on the path. The last choice advances first.
         let extend = move |mut choices: Vec<(usize, usize)>| {
             let mut node = choices
                 .last()
@@ -70,7 +70,7 @@ impl Search {
 }
 
 /// One run of the operator.
-struct Finder<'a> {
+struct ShortestPathFinder<'a> {
     execution: Execution<'a>,
     traversal: &'a Traversal,
     origin: Arc<Entity>,
@@ -87,7 +87,13 @@ impl<'a> Execution<'a> {
         row: Row,
     ) -> Rows<'a> {
         try_fn_stream(move |output| async move {
-            let finder = Finder { execution: self, traversal, origin, row: &row, output: &output };
+            let finder = ShortestPathFinder {
+                execution: self,
+                traversal,
+                origin,
+                row: &row,
+                output: &output,
+            };
             // A node is joined to itself only by the empty path.
             if traversal.min_length == 0
                 && target.as_ref().is_none_or(|target| target.is_same(&finder.origin))
@@ -111,7 +117,7 @@ impl<'a> Execution<'a> {
     }
 }
 
-impl Finder<'_> {
+impl ShortestPathFinder<'_> {
     /// Returns whether the first path found to a node is the only one needed.
     fn needs_one_path(&self) -> bool {
         self.traversal.shortest == Some(Shortest::One) && self.traversal.path_filters.is_empty()
@@ -136,7 +142,8 @@ impl Finder<'_> {
         );
         while let Some((parent, (relationship, node))) = edges.try_next().await? {
             let entry = search.visits.entry(node.get_id());
-            let is_meeting = other.is_some_and(|other| other.visits.contains_key(entry.key()));
+            let is_in_both_searches =
+                other.is_some_and(|other| other.visits.contains_key(entry.key()));
             if entry.index() >= search.level_start {
                 let visit = entry.or_insert_with(|| Visit { node, parents: Vec::with_capacity(1) });
                 if visit.parents.is_empty() || !self.needs_one_path() {
@@ -144,7 +151,7 @@ impl Finder<'_> {
                     visit.parents.push((relationship, parent));
                 }
             }
-            if is_meeting && self.needs_one_path() {
+            if is_in_both_searches && self.needs_one_path() {
                 break;
             }
         }
@@ -193,18 +200,18 @@ impl Finder<'_> {
             if near.get_level_size() == 0 {
                 break;
             }
-            let meetings: Vec<_> = near
+            let common_nodes: Vec<_> = near
                 .visits
                 .keys()
                 .skip(near.level_start)
                 .filter(|id| far.visits.contains_key(*id))
                 .cloned()
                 .collect();
-            if meetings.is_empty() {
+            if common_nodes.is_empty() {
                 continue;
             }
             let (forward, backward) = (&forward, &backward);
-            let positions = meetings.iter().filter_map(|id| {
+            let positions = common_nodes.iter().filter_map(|id| {
                 forward.visits.get_index_of(id).zip(backward.visits.get_index_of(id))
             });
             let paths = positions.flat_map(|(forward_position, backward_position)| {
@@ -268,7 +275,7 @@ impl Finder<'_> {
     }
 
     async fn emit_if_accepted(&self, mut row: Row) -> Result<bool> {
-        self.execution.state.scheduler.spend(1).await;
+        self.execution.state.scheduler.add_work_and_yield(1).await;
         if let Some(path) =
             self.traversal.path.as_ref().filter(|_| !self.traversal.path_filters.is_empty())
         {

@@ -54,7 +54,10 @@ impl<'a> Execution<'a> {
                         run.select_nth_unstable_by(limit, compare);
                         reservation.shrink(run.drain(limit..).map(|entry| entry.2).sum());
                     }
-                    self.state.scheduler.spend(2 * std::mem::take(&mut run_work)).await;
+                    self.state
+                        .scheduler
+                        .add_work_and_yield(2 * std::mem::take(&mut run_work))
+                        .await;
                     if limit > RUN_ROWS || is_last {
                         run.sort_unstable_by(compare);
                         runs.push(std::mem::take(&mut run));
@@ -67,7 +70,7 @@ impl<'a> Execution<'a> {
             for (row, ..) in
                 runs.into_iter().kmerge_by(|left, right| compare_entries(keys, left, right).is_lt())
             {
-                self.state.scheduler.spend(2).await;
+                self.state.scheduler.add_work_and_yield(2).await;
                 output.emit(row).await;
             }
             Ok(())

@@ -51,9 +51,9 @@ impl<'a> Execution<'a> {
         target: Option<Arc<Entity>>,
         row: &'a Row,
     ) -> Items<'a, (usize, Edge)> {
-        let decodes = !traversal.relationship_filters.is_empty();
+        let decodes_rows = !traversal.relationship_filters.is_empty();
         let selection =
-            EdgeSelection { accesses, is_undirected: traversal.hop.is_undirected, decodes };
+            EdgeSelection { accesses, is_undirected: traversal.hop.is_undirected, decodes_rows };
         let edges = self.flat_map_items(stream_items(frontier), move |(tag, node)| {
             let target = target.clone();
             async move {

@@ -2,13 +2,10 @@
 
 use std::sync::Arc;
 
-use futures::{StreamExt, TryStreamExt};
 use open_cypher::Span;
 use zograph_graph::{Graph, Value as Stored};
-use zograph_table::KeyRange;
 
 use super::{Changes, Execution, Row, State, reject_deleted, stream_items};
-use crate::catalog::Table;
 use crate::error::{Reason, Result, WithSpan};
 use crate::memory::Reservation;
 use crate::plan::{Assignment, AssignmentKind, Creation, Expression, Operator, Plan, Step, Write};
@@ -69,7 +66,7 @@ impl<'a, 'g> Writer<'a, 'g> {
         }
         let mut merged_rows = Vec::new();
         for row in &mut rows {
-            self.state.scheduler.spend(16).await;
+            self.state.scheduler.add_work_and_yield(16).await;
             match write {
                 Write::Create(creation) => self.create_elements(creation, false, row).await?,
                 Write::Set(assignments) => self.apply_assignments(assignments, row).await?,
@@ -252,73 +249,11 @@ impl<'a, 'g> Writer<'a, 'g> {
                     self.graph.detach_node(&entity.table, &entity.key).await?;
                 }
                 self.has_detached |= detaches;
-                self.state.scheduler.spend(if detaches { 256 } else { 16 }).await;
+                self.state.scheduler.add_work_and_yield(if detaches { 256 } else { 16 }).await;
                 self.reservation.grow(WRITE_BYTES + entity.key.len())?;
                 self.changes.insert(entity.get_id(), None);
             }
         }
-        Ok(())
-    }
-}
-
-impl<'a> Execution<'a> {
-    /// Starts the reads of a clause for all its rows at once, so that the serial pass finds them
-    /// cached. Errors are left to that pass.
-    async fn prefetch_write(self, write: &'a Write, rows: &'a [Row]) {
-        let prefetch = move |row: &'a Row| async move {
-            let _ = self.prefetch_row(write, row.clone()).await;
-            Ok(None::<()>)
-        };
-        self.map_items(stream_items(rows), prefetch).next().await;
-    }
-
-    async fn prefetch_row(self, write: &'a Write, mut row: Row) -> Result<()> {
-        match write {
-            Write::Create(creation) => {
-                for element in &creation.elements {
-                    let (table, values) = self.build_new_row(element, false, &mut row).await?;
-                    let key = table.encode_key(&values)?;
-                    if !values[..table.key_column_count].contains(&Stored::Null) {
-                        self.transaction.contains(table.get_primary_tree(), &key).await?;
-                    }
-                    row[element.slot] = Entity::new(table, key, None).into_value();
-                }
-            }
-            Write::Merge { search, .. } => {
-                _ = self.build_pipeline(search, stream_items([row]), None).try_next().await?
-            }
-            Write::Set(assignments) => {
-                for assignment in assignments {
-                    self.find_row(self.evaluate(&assignment.target, &mut row).await?.to_entity()?)
-                        .await?;
-                    self.evaluate(&assignment.value, &mut row).await?;
-                }
-            }
-            Write::Delete { targets, detach } => {
-                for target in targets {
-                    let value = self.evaluate(target, &mut row).await?;
-                    self.prefetch_deletion(value.to_entity()?, *detach).await?;
-                }
-            }
-        }
-        Ok(())
-    }
-
-    async fn prefetch_deletion(self, entity: &Entity, detach: bool) -> Result<()> {
-        self.transaction.contains(entity.table.get_primary_tree(), &entity.key).await?;
-        let table: &Table = &entity.table;
-        let orders = if detach {
-            self.plan.catalog.schema.list_incident_tables(table.id)
-        } else {
-            Vec::new()
-        };
-        let trees: Vec<_> =
-            orders.iter().map(|(edges, direction)| edges.get_tree(*direction)).collect();
-        self.state.scheduler.spend(16 * trees.len()).await;
-        let probes = trees
-            .into_iter()
-            .map(|tree| self.transaction.scan(tree, KeyRange::with_prefix(&entity.key), 1));
-        zograph_graph::run_concurrently(probes.collect::<Vec<_>>()).await?;
         Ok(())
     }
 }

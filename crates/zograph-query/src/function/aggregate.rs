@@ -1,7 +1,7 @@
 //! Aggregate functions.
 
 use crate::error::{Reason, Result};
-use crate::value::operators::describe_overflow;
+use crate::value::operators::create_overflow_error;
 use crate::value::{Value, order_values};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -103,12 +103,12 @@ impl Accumulator {
             }
             Self::Extreme(extreme) => {
                 let ordering = order_values(&arguments[0], extreme);
-                let is_better = if function == AggregateFunction::Minimum {
+                let is_new_extreme = if function == AggregateFunction::Minimum {
                     ordering.is_lt()
                 } else {
                     ordering.is_gt()
                 };
-                if is_better || extreme.is_null() {
+                if is_new_extreme || extreme.is_null() {
                     *extreme = arguments[0].clone();
                 }
             }
@@ -146,7 +146,7 @@ impl Accumulator {
                 Value::Float(integers as f64 + floats)
             }
             (Self::Sum { integers, .. }, _) => {
-                Value::Integer(integers.try_into().map_err(|_| describe_overflow())?)
+                Value::Integer(integers.try_into().map_err(|_| create_overflow_error())?)
             }
             (Self::Extreme(value), _) => value,
             (Self::Deviation { count, squares, .. }, _) => {

@@ -6,7 +6,7 @@ use super::{Function, Returns};
 use crate::error::{Reason, Result};
 use crate::types::Kinds;
 use crate::value::Value;
-use crate::value::operators::describe_overflow;
+use crate::value::operators::create_overflow_error;
 
 const ANY: &[Kinds] = &[Kinds::ANY];
 
@@ -66,7 +66,7 @@ fn convert_to_integer(value: &Value) -> Result<Value> {
         Value::Boolean(flag) => Ok(Value::Integer(i64::from(*flag))),
         Value::Float(float) if float.is_nan() => Ok(Value::Null),
         Value::Float(float) => {
-            i64::try_from(*float as i128).map(Value::Integer).map_err(|_| describe_overflow())
+            i64::try_from(*float as i128).map(Value::Integer).map_err(|_| create_overflow_error())
         }
         Value::String(text) => match (text.trim().parse(), convert_to_float(value)?) {
             (Ok(integer), _) => Ok(Value::Integer(integer)),

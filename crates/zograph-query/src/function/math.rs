@@ -4,7 +4,7 @@ use super::{Function, Implementation, Returns};
 use crate::error::{Reason, Result};
 use crate::types::Kinds;
 use crate::value::Value;
-use crate::value::operators::describe_overflow;
+use crate::value::operators::create_overflow_error;
 
 const NUMBER: &[Kinds] = &[Kinds::NUMBER];
 
@@ -20,7 +20,7 @@ macro_rules! define_float_function {
 pub(super) const FUNCTIONS: &[Function] = &[
     Function::new_pure("abs", NUMBER, Returns::Same, |arguments| match &arguments[0] {
         Value::Integer(integer) => {
-            integer.checked_abs().map(Value::Integer).ok_or_else(describe_overflow)
+            integer.checked_abs().map(Value::Integer).ok_or_else(create_overflow_error)
         }
         other => Ok(Value::Float(other.to_float()?.abs())),
     }),

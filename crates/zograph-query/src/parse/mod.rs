@@ -142,7 +142,7 @@ fn parse_query(text: &str, start: usize) -> Result<RegularQuery> {
 }
 
 fn convert_diagnostic(diagnostic: &Diagnostic) -> QueryError {
-    // A long list of expected tokens, in the grammar's own terms, helps nobody.
+    // A long list of expected tokens uses the grammar's internal names, so it is omitted.
     let message = match diagnostic.message.split_once("; expected ") {
         Some((cause, expected)) if expected.len() > 60 => cause,
         _ => &diagnostic.message,

@@ -65,29 +65,31 @@ pub(super) fn parse_schema_statement(
 ) -> Result<Option<SchemaStatement>> {
     let mut parser = Parser { text, tokens, is_conditional: false };
     let is_path_name = tokens.get(2).is_some_and(|token| token.kind == TokenKind::Equal);
-    let change = if parser.accept("CREATE NODE TABLE") {
+    let change = if parser.accept_words("CREATE NODE TABLE") {
         SchemaChange::CreateTable(parser.parse_table(false)?)
-    } else if parser.accept("CREATE REL TABLE GROUP") || parser.accept("CREATE REL TABLE") {
+    } else if parser.accept_words("CREATE REL TABLE GROUP")
+        || parser.accept_words("CREATE REL TABLE")
+    {
         SchemaChange::CreateTable(parser.parse_table(true)?)
-    } else if !is_path_name && parser.accept("CREATE INDEX") {
+    } else if !is_path_name && parser.accept_words("CREATE INDEX") {
         SchemaChange::CreateIndex(parser.parse_index()?)
-    } else if parser.accept("ALTER") {
-        parser.expect("TABLE")?;
+    } else if parser.accept_words("ALTER") {
+        parser.expect_words("TABLE")?;
         SchemaChange::AlterTable(parser.parse_name()?, parser.parse_alteration()?)
-    } else if parser.accept("DROP INDEX") {
+    } else if parser.accept_words("DROP INDEX") {
         let name = parser.parse_conditional_name("IF EXISTS")?;
         SchemaChange::DropIndex {
             name,
-            table: parser.accept("ON").then(|| parser.parse_name()).transpose()?,
+            table: parser.accept_words("ON").then(|| parser.parse_name()).transpose()?,
         }
-    } else if parser.accept("DROP") {
-        parser.expect("TABLE")?;
+    } else if parser.accept_words("DROP") {
+        parser.expect_words("TABLE")?;
         SchemaChange::DropTable(parser.parse_conditional_name("IF EXISTS")?)
     } else {
         return Ok(None);
     };
     if !parser.tokens.is_empty() {
-        return parser.fail("the end of the statement");
+        return parser.reject_token("the end of the statement");
     }
     Ok(Some(SchemaStatement { change, is_conditional: parser.is_conditional }))
 }
@@ -97,7 +99,7 @@ impl Parser<'_> {
         self.tokens.first().map_or(Span::empty(self.text.trim_end().len()), |token| token.span)
     }
 
-    fn fail<T>(&self, expected: &str) -> Result<T> {
+    fn reject_token<T>(&self, expected: &str) -> Result<T> {
         Reason::UnexpectedSyntax
             .fail_at(self.get_span(), format!("syntax error: expected {expected}"))
     }
@@ -109,7 +111,7 @@ impl Parser<'_> {
     }
 
     /// Consumes the space-separated `words` if they all follow.
-    fn accept(&mut self, words: &str) -> bool {
+    fn accept_words(&mut self, words: &str) -> bool {
         let is_match = self.starts_with(words);
         if is_match {
             self.tokens = &self.tokens[words.split(' ').count()..];
@@ -117,8 +119,8 @@ impl Parser<'_> {
         is_match
     }
 
-    fn expect(&mut self, words: &str) -> Result<()> {
-        if self.accept(words) { Ok(()) } else { self.fail(&format!("`{words}`")) }
+    fn expect_words(&mut self, words: &str) -> Result<()> {
+        if self.accept_words(words) { Ok(()) } else { self.reject_token(&format!("`{words}`")) }
     }
 
     fn parse_name(&mut self) -> Result<String> {
@@ -128,9 +130,9 @@ impl Parser<'_> {
             // The query parser resolves escapes, so that a name means the same in a query.
             Some(TokenKind::EscapedIdentifier) => match parse_expression(text)? {
                 ExprKind::Variable(name) => name.kind.text,
-                _ => return self.fail("a name"),
+                _ => return self.reject_token("a name"),
             },
-            _ => return self.fail("a name"),
+            _ => return self.reject_token("a name"),
         };
         self.tokens = &self.tokens[1..];
         Ok(name)
@@ -138,9 +140,9 @@ impl Parser<'_> {
 
     /// Parses a name with `condition` before or after it.
     fn parse_conditional_name(&mut self, condition: &str) -> Result<String> {
-        self.is_conditional = self.accept(condition);
+        self.is_conditional = self.accept_words(condition);
         let name = self.parse_name()?;
-        self.is_conditional |= self.accept(condition);
+        self.is_conditional |= self.accept_words(condition);
         Ok(name)
     }
 
@@ -149,11 +151,11 @@ impl Parser<'_> {
         &mut self,
         mut parse_item: impl FnMut(&mut Self) -> Result<T>,
     ) -> Result<Vec<T>> {
-        self.expect("(")?;
+        self.expect_words("(")?;
         let mut items = Vec::new();
-        while !self.accept(")") {
-            if !items.is_empty() && !self.accept(",") {
-                return self.fail("`,` or `)`");
+        while !self.accept_words(")") {
+            if !items.is_empty() && !self.accept_words(",") {
+                return self.reject_token("`,` or `)`");
             }
             items.push(parse_item(self)?);
         }
@@ -163,7 +165,7 @@ impl Parser<'_> {
     /// Parses `name TO name`.
     fn parse_name_pair(&mut self) -> Result<(String, String)> {
         let source = self.parse_name()?;
-        self.expect("TO")?;
+        self.expect_words("TO")?;
         Ok((source, self.parse_name()?))
     }
 
@@ -173,9 +175,9 @@ impl Parser<'_> {
             NewTable { name, endpoints: Vec::new(), columns: Vec::new(), key_columns: Vec::new() };
         let span = self.get_span();
         self.parse_list(|parser| {
-            if is_relationship && parser.accept("FROM") {
+            if is_relationship && parser.accept_words("FROM") {
                 table.endpoints.push(parser.parse_name_pair()?);
-            } else if parser.accept("PRIMARY KEY") {
+            } else if parser.accept_words("PRIMARY KEY") {
                 table.key_columns.extend(parser.parse_list(Self::parse_name)?);
             } else if ["ONE_ONE", "ONE_MANY", "MANY_ONE"]
                 .iter()
@@ -183,7 +185,7 @@ impl Parser<'_> {
             {
                 return Reason::Unsupported
                     .fail_at(parser.get_span(), "only the multiplicity MANY_MANY is supported");
-            } else if !parser.accept("MANY_MANY") {
+            } else if !parser.accept_words("MANY_MANY") {
                 let (column, is_key) = parser.parse_column()?;
                 table.key_columns.extend(is_key.then(|| column.name.clone()));
                 table.columns.push(column);
@@ -211,11 +213,11 @@ impl Parser<'_> {
         let (mut column, mut is_key) =
             (ColumnDefinition::new(&name, self.parse_type()?, true), false);
         loop {
-            if self.accept("PRIMARY KEY") {
+            if self.accept_words("PRIMARY KEY") {
                 is_key = true;
-            } else if self.accept("NOT NULL") {
+            } else if self.accept_words("NOT NULL") {
                 column.nullable = false;
-            } else if self.accept("DEFAULT") {
+            } else if self.accept_words("DEFAULT") {
                 column.default = self.parse_constant()?;
             } else {
                 return Ok((column, is_key));
@@ -244,7 +246,11 @@ impl Parser<'_> {
                 return Reason::Unsupported.fail_at(span, message);
             }
         };
-        Ok(if self.accept("[ ]") { ColumnType::List(scalar) } else { ColumnType::Scalar(scalar) })
+        Ok(if self.accept_words("[ ]") {
+            ColumnType::List(scalar)
+        } else {
+            ColumnType::Scalar(scalar)
+        })
     }
 
     /// Parses a literal, or a list of them. The column's type converts it.
@@ -262,28 +268,28 @@ impl Parser<'_> {
         let value =
             source.and_then(|source| convert_constant(&parse_expression(source).ok()?, false));
         let Some(value) = value.and_then(|value| value.to_stored().ok()) else {
-            return self.fail("a literal");
+            return self.reject_token("a literal");
         };
         self.tokens = &self.tokens[length..];
         Ok(value)
     }
 
     fn parse_alteration(&mut self) -> Result<Alteration> {
-        if self.accept("RENAME TO") {
+        if self.accept_words("RENAME TO") {
             return Ok(Alteration::Rename(self.parse_name()?));
         }
-        if self.accept("RENAME COLUMN") || self.accept("RENAME") {
+        if self.accept_words("RENAME COLUMN") || self.accept_words("RENAME") {
             let (name, new_name) = self.parse_name_pair()?;
             return Ok(Alteration::RenameColumn(name, new_name));
         }
-        if self.accept("DROP COLUMN") || self.accept("DROP") {
+        if self.accept_words("DROP COLUMN") || self.accept_words("DROP") {
             return Ok(Alteration::DropColumn(self.parse_conditional_name("IF EXISTS")?));
         }
-        if !(self.accept("ADD COLUMN") || self.accept("ADD")) {
-            return self.fail("ADD, DROP or RENAME");
+        if !(self.accept_words("ADD COLUMN") || self.accept_words("ADD")) {
+            return self.reject_token("ADD, DROP or RENAME");
         }
-        self.is_conditional = self.accept("IF NOT EXISTS");
-        if self.accept("FROM") {
+        self.is_conditional = self.accept_words("IF NOT EXISTS");
+        if self.accept_words("FROM") {
             let (source, target) = self.parse_name_pair()?;
             return Ok(Alteration::AddEndpoints(source, target));
         }
@@ -298,32 +304,32 @@ impl Parser<'_> {
 
     /// Parses `[name] ON Table(a, b)`, or `[name] FOR (n:Table) ON (n.a, n.b)`.
     fn parse_index(&mut self) -> Result<IndexDefinition> {
-        self.is_conditional = self.accept("IF NOT EXISTS");
+        self.is_conditional = self.accept_words("IF NOT EXISTS");
         let has_name = !self.starts_with("ON") && !self.starts_with("FOR");
         let name = has_name.then(|| self.parse_name()).transpose()?;
-        self.is_conditional |= self.accept("IF NOT EXISTS");
+        self.is_conditional |= self.accept_words("IF NOT EXISTS");
         let (table, columns);
-        if self.accept("FOR") {
-            let is_relationship = self.accept("( ) - [");
+        if self.accept_words("FOR") {
+            let is_relationship = self.accept_words("( ) - [");
             if !is_relationship {
-                self.expect("(")?;
+                self.expect_words("(")?;
             }
             let variable = self.parse_name()?;
-            self.expect(":")?;
+            self.expect_words(":")?;
             table = self.parse_name()?;
-            if !(is_relationship && self.accept("] -> ( ) ON")) {
-                self.expect(if is_relationship { "] - ( ) ON" } else { ") ON" })?;
+            if !(is_relationship && self.accept_words("] -> ( ) ON")) {
+                self.expect_words(if is_relationship { "] - ( ) ON" } else { ") ON" })?;
             }
             columns = self.parse_list(|parser| {
                 if parser.parse_name()? != variable {
-                    return parser.fail(&format!("a property of `{variable}`"));
+                    return parser.reject_token(&format!("a property of `{variable}`"));
                 }
-                parser.expect(".")?;
+                parser.expect_words(".")?;
                 parser.parse_name()
             })?;
         } else {
-            self.expect("ON")?;
-            self.accept(":");
+            self.expect_words("ON")?;
+            self.accept_words(":");
             table = self.parse_name()?;
             columns = self.parse_list(Self::parse_name)?;
         }

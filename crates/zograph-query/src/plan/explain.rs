@@ -99,7 +99,7 @@ impl Explainer<'_> {
                 .join(separator)
         };
         match &expression.kind {
-            Kind::Variable(slot) => self.name_slot(*slot),
+            Kind::Variable(slot) => self.format_slot(*slot),
             Kind::Connective { is_conjunction: true } => quote_operands(" AND "),
             Kind::Connective { is_conjunction: false } => format!("({})", quote_operands(" OR ")),
             Kind::Strict(Operation::Disjoint) => {
@@ -109,7 +109,7 @@ impl Explainer<'_> {
         }
     }
 
-    fn name_slot(&self, slot: Slot) -> String {
+    fn format_slot(&self, slot: Slot) -> String {
         self.plan.allocator.slots[slot].name.clone().unwrap_or_else(|| format!("#{slot}"))
     }
 
@@ -130,13 +130,13 @@ impl Explainer<'_> {
     }
 
     fn describe_hop(&self, hop: &Hop) -> String {
-        let (origin, target) = (self.name_slot(hop.origin), self.name_slot(hop.target));
+        let (origin, target) = (self.format_slot(hop.origin), self.format_slot(hop.target));
         format!("from {origin} to {target}: {}", self.describe_accesses(&hop.accesses))
     }
 
     fn describe_operator(&self, operator: &Operator) -> (&'static str, String) {
-        let name_slots = |slots: &mut dyn Iterator<Item = Slot>| {
-            slots.map(|slot| self.name_slot(slot)).collect::<Vec<_>>().join(", ")
+        let format_slots = |slots: &mut dyn Iterator<Item = Slot>| {
+            slots.map(|slot| self.format_slot(slot)).collect::<Vec<_>>().join(", ")
         };
         let source = self.quote_text(operator.span);
         match &operator.step {
@@ -159,7 +159,7 @@ impl Explainer<'_> {
                     }
                     _ => "KeyRangeScan",
                 };
-                (name, format!("{}: {}", self.name_slot(*slot), self.describe_accesses(accesses)))
+                (name, format!("{}: {}", self.format_slot(*slot), self.describe_accesses(accesses)))
             }
             Step::Expand(hop) => {
                 (if hop.is_target_bound { "ExpandInto" } else { "Expand" }, self.describe_hop(hop))
@@ -172,7 +172,7 @@ impl Explainer<'_> {
                 };
                 (name, self.describe_hop(&traversal.hop))
             }
-            Step::Endpoints(endpoints) => ("Endpoints", self.name_slot(endpoints.relationship)),
+            Step::Endpoints(endpoints) => ("Endpoints", self.format_slot(endpoints.relationship)),
             Step::Choose(_) => {
                 ("Choose", "the alternative whose first operator returns fewer rows".to_owned())
             }
@@ -196,7 +196,7 @@ impl Explainer<'_> {
                     .collect::<Vec<_>>()
                     .join(", "),
             ),
-            Step::Distinct(slots) => ("Distinct", name_slots(&mut slots.iter().copied())),
+            Step::Distinct(slots) => ("Distinct", format_slots(&mut slots.iter().copied())),
             Step::Sort(_) => ("Sort", source),
             Step::Slice { skip, limit } => {
                 let parts = [("SKIP", skip), ("LIMIT", limit)].into_iter().filter_map(

@@ -92,11 +92,6 @@ impl Entity {
         get_label(&self.table)
     }
 
-    /// Returns the value of the column `name`, which may be `from`, `to` or a generated key.
-    pub fn get_column(&self, name: &str) -> Option<&Value> {
-        self.row.get()?.values.get(self.table.find_column(name)?)
-    }
-
     /// Lists the non-null properties, in column order.
     pub fn list_properties(&self) -> Vec<(&str, &Value)> {
         self.row.get().map(|row| row.list_properties(&self.table).collect()).unwrap_or_default()

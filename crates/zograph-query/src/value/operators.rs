@@ -7,7 +7,7 @@ use open_cypher::ast::BinaryOperator as Operator;
 use super::{Value, check_value_size, compare_values, test_equality};
 use crate::error::{QueryError, Reason, Result};
 
-pub(crate) fn describe_overflow() -> QueryError {
+pub(crate) fn create_overflow_error() -> QueryError {
     Reason::IntegerOverflow.to_error("the result is outside the range of a 64-bit integer")
 }
 
@@ -94,7 +94,7 @@ fn apply_arithmetic(operator: Operator, left: &Value, right: &Value) -> Result<V
             Operator::Divide => left.checked_div(right),
             _ => Some(left.wrapping_rem(right)),
         };
-        return result.map(Value::Integer).ok_or_else(describe_overflow);
+        return result.map(Value::Integer).ok_or_else(create_overflow_error);
     }
     let (left, right) = (left.to_float()?, right.to_float()?);
     Ok(Value::Float(match operator {
@@ -111,7 +111,7 @@ pub(crate) fn negate_value(value: &Value) -> Result<Value> {
     match value {
         Value::Null => Ok(Value::Null),
         Value::Integer(integer) => {
-            integer.checked_neg().map(Value::Integer).ok_or_else(describe_overflow)
+            integer.checked_neg().map(Value::Integer).ok_or_else(create_overflow_error)
         }
         other => Ok(Value::Float(-other.to_float()?)),
     }

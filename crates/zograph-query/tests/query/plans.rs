@@ -12,7 +12,7 @@ const SCRIPT: &str = "
     MATCH (a:Symbol), (b:Symbol) WHERE a.id > 0 AND b.id IN [0, a.id + 1, a.id + 2] CREATE (a)-[:Calls]->(b);";
 
 /// Returns the most rows that an operator returns.
-async fn measure_work(session: &mut Session, text: &str) -> u64 {
+async fn measure_max_row_count(session: &mut Session, text: &str) -> u64 {
     let profile = session.get_rows(&format!("PROFILE {text}")).await;
     profile.as_array().unwrap().iter().filter_map(|row| row[2].as_u64()).max().unwrap()
 }
@@ -61,11 +61,12 @@ async fn selective_queries_read_few_rows_beside_a_hub() {
     ];
     for (text, expected, max_row_count) in cases {
         assert_eq!(session.get_rows(text).await, expected, "{text}");
-        let row_count = measure_work(&mut session, text).await;
+        let row_count = measure_max_row_count(&mut session, text).await;
         assert!(row_count <= max_row_count, "{text}: an operator returned {row_count} rows");
     }
     assert_eq!(
-        measure_work(&mut session, "MATCH (a:Symbol) WHERE a.name ENDS WITH '7' RETURN a").await,
+        measure_max_row_count(&mut session, "MATCH (a:Symbol) WHERE a.name ENDS WITH '7' RETURN a")
+            .await,
         3001
     );
 }

@@ -22,7 +22,7 @@ async fn later_clauses_and_the_result_see_earlier_writes() {
 }
 
 #[tokio::test]
-async fn a_write_does_not_feed_the_match_before_it_and_ignores_a_later_limit() {
+async fn a_write_is_invisible_to_the_match_before_it_and_ignores_a_later_limit() {
     let mut session = Session::create(SCRIPT).await;
     assert_eq!(
         session

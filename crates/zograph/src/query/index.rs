@@ -51,7 +51,7 @@ pub(super) struct BuiltIndex {
     row_runs: Vec<Run>,
 }
 
-fn describe_conflict(definition: &IndexDefinition, cause: &str) -> Error {
+fn create_conflict_error(definition: &IndexDefinition, cause: &str) -> Error {
     let IndexDefinition { name, table, .. } = definition;
     Error::new(
         ErrorCode::Conflict,
@@ -82,7 +82,7 @@ impl BuiltIndex {
         if !has_same_columns
             || self.version.is_some_and(|version| snapshot.get_purged_version(tree) > version)
         {
-            return Err(describe_conflict(
+            return Err(create_conflict_error(
                 &self.definition,
                 "was replaced or altered during the build",
             ));
@@ -134,7 +134,7 @@ impl BuiltIndex {
     }
 
     /// Makes the entries exact at `snapshot`.
-    async fn catch_up(&mut self, job: &Job, snapshot: &Snapshot) -> Result<()> {
+    async fn update_entries(&mut self, job: &Job, snapshot: &Snapshot) -> Result<()> {
         let mut scanner = self.scan_changes(snapshot, &*Schema::read_snapshot(snapshot).await?)?;
         let (mut runs, mut changes, mut byte_count, mut row_count) = (Vec::new(), Vec::new(), 0, 0);
         loop {
@@ -177,7 +177,7 @@ impl BuiltIndex {
     }
 
     /// Adds the index in the committer's transaction.
-    pub(super) async fn publish(&self, graph: &mut Graph<'_>) -> Result<QueryOutput> {
+    pub(super) async fn publish_index(&self, graph: &mut Graph<'_>) -> Result<QueryOutput> {
         check_expected_version(self.expected_version, graph.transaction())?;
         let IndexDefinition { table, name, columns, .. } = &self.definition;
         if self.definition.is_present(graph.schema())? {
@@ -191,12 +191,12 @@ impl BuiltIndex {
             .await?;
         if rows.len() > MAX_FINAL_CHANGE_COUNT {
             let error =
-                describe_conflict(&self.definition, "changes faster than the build catches up");
+                create_conflict_error(&self.definition, "changes faster than the build catches up");
             return Err(error.with_details(serde_json::json!({ "is_behind": true })));
         }
         let index = graph.add_index(table, name, columns)?;
         if index.columns != self.get_index()?.columns {
-            return Err(describe_conflict(
+            return Err(create_conflict_error(
                 &self.definition,
                 "had a column renamed during the build",
             ));
@@ -298,7 +298,7 @@ impl Database {
         let mut snapshot = job.base().clone();
         let options = WriteOptions { job: Some(job.id()), ..options };
         for _ in 0..MAX_CATCH_UP_ROUNDS {
-            index.catch_up(job, &snapshot).await?;
+            index.update_entries(job, &snapshot).await?;
             let payload =
                 PayloadKind::Query.encode_payload(&QueryPayload::Index(Box::new(index.clone())));
             match self.submit_write(options.clone(), payload).await {
@@ -309,6 +309,6 @@ impl Database {
             }
             snapshot = job.branch().get_exact_snapshot(None).await?;
         }
-        Err(describe_conflict(&index.definition, "changes faster than the build catches up"))
+        Err(create_conflict_error(&index.definition, "changes faster than the build catches up"))
     }
 }

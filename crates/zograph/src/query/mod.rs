@@ -208,7 +208,9 @@ pub(crate) async fn evaluate(payload: Bytes, transaction: &mut Transaction) -> R
                 ENGINE.execute(&statement, &parameters, &mut graph, Limits::WRITE, seed).await?,
             )
         }
-        QueryPayload::Index(index) => convert_output(Box::pin(index.publish(&mut graph)).await?),
+        QueryPayload::Index(index) => {
+            convert_output(Box::pin(index.publish_index(&mut graph)).await?)
+        }
     };
     let tables = graph.finish().await?;
     CommitDetails::new(CommitKind::Commit, tables).attach(transaction);

@@ -86,12 +86,14 @@ impl Planner<'_> {
             candidates.sort_by_key(|candidate| candidate.cost);
             let mut candidates = candidates.into_iter();
             let Some(best) = candidates.next() else { break };
-            let Some(rival) = candidates.find(|rival| self.is_rival(&best, rival)) else {
+            let Some(alternative) =
+                candidates.find(|alternative| self.needs_runtime_choice(&best, alternative))
+            else {
                 self.apply_action(best.action, allocator, &mut operators);
                 continue;
             };
             let span = self.pattern.nodes[best.anchor].span;
-            let alternatives = [best, rival].map(|candidate| {
+            let alternatives = [best, alternative].map(|candidate| {
                 let mut planner = Self { has_choice: true, ..self.clone() };
                 let mut operators = Vec::new();
                 planner.apply_action(candidate.action, allocator, &mut operators);
@@ -105,15 +107,15 @@ impl Planner<'_> {
     }
 
     /// Returns whether only the data can tell which of two candidates is cheaper.
-    fn is_rival(&self, best: &Candidate, rival: &Candidate) -> bool {
+    fn needs_runtime_choice(&self, best: &Candidate, alternative: &Candidate) -> bool {
         let is_measurable = |candidate: &Candidate| match candidate.action {
             Action::Follow(link, _) => self.pattern.links[link].length.is_none(),
             _ => candidate.cost < cost::FILTERED_SCAN || best.cost >= cost::FILTERED_SCAN,
         };
         // Edges are sorted by the key of their far end, so they serve a range of it as well.
-        let is_redundant = match (&best.action, &rival.action) {
+        let is_redundant = match (&best.action, &alternative.action) {
             (Action::Follow(link, side), Action::Scan(_, _, accesses)) => {
-                self.pattern.links[*link].ends[1 - side] == rival.anchor
+                self.pattern.links[*link].ends[1 - side] == alternative.anchor
                     && accesses.iter().all(|access| matches!(access.order, KeyOrder::Table(_)))
             }
             _ => false,
@@ -122,11 +124,11 @@ impl Planner<'_> {
             && !is_redundant
             && best.cost >= cost::OUTGOING_EDGES
             && best.cost != cost::EDGE_SCAN
-            && rival.cost < cost::EDGE_SCAN
-            && best.anchor != rival.anchor
+            && alternative.cost < cost::EDGE_SCAN
+            && best.anchor != alternative.anchor
             && is_measurable(best)
-            && is_measurable(rival)
-            && self.pattern.is_connected(best.anchor, rival.anchor)
+            && is_measurable(alternative)
+            && self.pattern.is_connected(best.anchor, alternative.anchor)
     }
 
     /// Adds the paths and predicates whose variables are bound. `rand()` waits for the last step.

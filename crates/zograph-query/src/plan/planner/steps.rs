@@ -57,11 +57,11 @@ impl Planner<'_> {
         operators.push(allocator.create_operator(step, link.span));
         for (side, end) in link.ends.into_iter().enumerate() {
             let node = &self.pattern.nodes[end];
-            let is_reachable_elsewhere = link.length.is_some_and(|(min_length, _)| min_length == 0)
+            let can_reach_other_tables = link.length.is_some_and(|(min_length, _)| min_length == 0)
                 || (link.list_sides(side).into_iter()).any(|(table, direction)| {
                     !node.tables.contains(&self.catalog.tables[table].get_origin(direction))
                 });
-            if !self.is_bound(node.slot) && !is_expansion && is_reachable_elsewhere {
+            if !self.is_bound(node.slot) && !is_expansion && can_reach_other_tables {
                 add_filter(
                     Expression::from_label_test(node.slot, node.tables.clone(), node.span),
                     allocator,

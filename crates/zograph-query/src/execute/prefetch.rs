@@ -1,0 +1,73 @@
+//! Concurrent reads ahead of a clause that writes.
+
+use futures::{StreamExt, TryStreamExt};
+use zograph_graph::Value as Stored;
+use zograph_table::KeyRange;
+
+use super::{Execution, Row, stream_items};
+use crate::catalog::Table;
+use crate::error::Result;
+use crate::plan::Write;
+use crate::value::Entity;
+
+impl<'a> Execution<'a> {
+    /// Starts the reads of a clause for all its rows at once, so that the serial pass finds them
+    /// cached. Errors are left to that pass.
+    pub(super) async fn prefetch_write(self, write: &'a Write, rows: &'a [Row]) {
+        let prefetch = move |row: &'a Row| async move {
+            let _ = self.prefetch_row(write, row.clone()).await;
+            Ok(None::<()>)
+        };
+        self.map_items(stream_items(rows), prefetch).next().await;
+    }
+
+    async fn prefetch_row(self, write: &'a Write, mut row: Row) -> Result<()> {
+        match write {
+            Write::Create(creation) => {
+                for element in &creation.elements {
+                    let (table, values) = self.build_new_row(element, false, &mut row).await?;
+                    let key = table.encode_key(&values)?;
+                    if !values[..table.key_column_count].contains(&Stored::Null) {
+                        self.transaction.contains(table.get_primary_tree(), &key).await?;
+                    }
+                    row[element.slot] = Entity::new(table, key, None).into_value();
+                }
+            }
+            Write::Merge { search, .. } => {
+                _ = self.build_pipeline(search, stream_items([row]), None).try_next().await?
+            }
+            Write::Set(assignments) => {
+                for assignment in assignments {
+                    self.find_row(self.evaluate(&assignment.target, &mut row).await?.to_entity()?)
+                        .await?;
+                    self.evaluate(&assignment.value, &mut row).await?;
+                }
+            }
+            Write::Delete { targets, detach } => {
+                for target in targets {
+                    let value = self.evaluate(target, &mut row).await?;
+                    self.prefetch_deletion(value.to_entity()?, *detach).await?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn prefetch_deletion(self, entity: &Entity, detach: bool) -> Result<()> {
+        self.transaction.contains(entity.table.get_primary_tree(), &entity.key).await?;
+        let table: &Table = &entity.table;
+        let orders = if detach {
+            self.plan.catalog.schema.list_incident_tables(table.id)
+        } else {
+            Vec::new()
+        };
+        let trees: Vec<_> =
+            orders.iter().map(|(edges, direction)| edges.get_tree(*direction)).collect();
+        self.state.scheduler.add_work_and_yield(16 * trees.len()).await;
+        let probes = trees
+            .into_iter()
+            .map(|tree| self.transaction.scan(tree, KeyRange::with_prefix(&entity.key), 1));
+        zograph_graph::run_concurrently(probes.collect::<Vec<_>>()).await?;
+        Ok(())
+    }
+}

@@ -83,7 +83,7 @@ impl EmulatorClient {
         Ok(Self { endpoint: endpoint.trim_end_matches('/').to_owned(), client })
     }
 
-    /// See [`Emulator::set_profile`](crate::Emulator::set_profile).
+    /// Changes the profile for requests that arrive from now on.
     pub async fn set_profile(&self, profile: Profile) -> Result<()> {
         self.send_request::<Profile>(Method::PUT, "profile", Some(json!(profile))).await.map(drop)
     }

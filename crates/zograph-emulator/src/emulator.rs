@@ -87,7 +87,7 @@ impl State {
 }
 
 /// An emulator on the current Tokio runtime. Dropping it stops it.
-/// [`EmulatorClient`](crate::EmulatorClient) has the same controls for one in another process.
+/// [`EmulatorClient`](crate::EmulatorClient) controls one through its admin API.
 pub struct Emulator {
     state: Arc<State>,
     listener: Listener,
@@ -129,11 +129,6 @@ impl Emulator {
     /// Returns `http://ADDRESS`, the value for `AWS_ENDPOINT_URL`.
     pub fn get_endpoint(&self) -> String {
         format!("http://{}", self.listener.address)
-    }
-
-    /// Changes the profile for requests that arrive from now on.
-    pub fn set_profile(&self, profile: Profile) {
-        self.state.scheduler.lock().profile = profile;
     }
 
     /// Replaces all fault settings for requests that arrive from now on.

@@ -17,7 +17,7 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use crate::emulator::State;
-use crate::listener::{Disconnect, Reply, spawn_until_shutdown, wait_until};
+use crate::listener::{Disconnect, Reply, spawn_until_shutdown, wait_for_deadline};
 use crate::operation::RequestSummary;
 use crate::s3::{self, Execution};
 use crate::statistics::RequestRecord;
@@ -147,7 +147,7 @@ async fn process_request(
         }
         _ => Some(Ok(response)),
     };
-    wait_until(response_time).await;
+    wait_for_deadline(response_time).await;
 
     let (status, response_bytes) = match &reply {
         Some(Ok(response)) => (response.status().as_u16(), response_bytes),
@@ -226,7 +226,7 @@ fn pace_body(body: Body, profile: Profile) -> Body {
         let release_time = *start_time.get_or_insert_with(Instant::now)
             + profile.compute_transfer_time(byte_count);
         async move {
-            wait_until(release_time).await;
+            wait_for_deadline(release_time).await;
             Ok(Frame::data(chunk))
         }
     });

@@ -124,7 +124,7 @@ pub(crate) fn spawn_until_shutdown(
 }
 
 /// Like `sleep_until`, which rounds up to the next millisecond even for a `deadline` just passed.
-pub(crate) async fn wait_until(deadline: Instant) {
+pub(crate) async fn wait_for_deadline(deadline: Instant) {
     if deadline > Instant::now() {
         sleep_until(deadline).await;
     }

@@ -307,8 +307,8 @@ fn limit_body_time(body: Body, deadline: Instant) -> Body {
     let mut frames = Box::pin(BodyStream::new(body).take_until(sleep_until(deadline)));
     let frames = futures::stream::poll_fn(move |context| {
         let frame = std::task::ready!(frames.poll_next_unpin(context));
-        let is_cut = frame.is_none() && Instant::now() >= deadline;
-        std::task::Poll::Ready(if is_cut {
+        let is_truncated = frame.is_none() && Instant::now() >= deadline;
+        std::task::Poll::Ready(if is_truncated {
             Some(Err(StdError::from(Disconnect::Close)))
         } else {
             frame

@@ -11,7 +11,7 @@ use s3s::{Body, S3, S3Request, S3Response, S3Result, s3_error};
 use super::payload::Payload;
 use super::{CHUNK_BYTES, Execution, listing, run_work};
 use crate::limits::RateLimiter;
-use crate::listener::wait_until;
+use crate::listener::wait_for_deadline;
 use crate::storage::{Attributes, Conditions, Description, Reader, Storage, matches_etag};
 
 const MAX_DELETE_KEYS: usize = 1_000;
@@ -44,7 +44,7 @@ impl Backend {
         extensions: &Extensions,
         work: impl FnOnce(&Storage) -> S3Result<T> + Send + 'static,
     ) -> Reply<T> {
-        wait_until(get_extension::<Execution>(extensions)?.effect_time).await;
+        wait_for_deadline(get_extension::<Execution>(extensions)?.effect_time).await;
         self.prepare_effect(work).await.map(S3Response::new)
     }
 

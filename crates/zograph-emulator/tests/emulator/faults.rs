@@ -1,3 +1,5 @@
+//! The effect of each injected fault.
+
 use std::time::{Duration, Instant};
 
 use futures::TryStreamExt;

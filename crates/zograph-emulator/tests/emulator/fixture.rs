@@ -1,3 +1,5 @@
+//! An emulator with raw and S3 clients.
+
 use std::path::Path;
 use std::time::Duration;
 

@@ -1,3 +1,5 @@
+//! Paged listings and batch deletes.
+
 use std::collections::BTreeSet;
 
 use futures::{StreamExt, TryStreamExt, stream};

@@ -1,3 +1,5 @@
+//! Conditions, ranges, multipart uploads, checksums and the data directory.
+
 use bytes::Bytes;
 use futures::future::join_all;
 use object_store::multipart::MultipartStore;
@@ -62,15 +64,17 @@ async fn exactly_one_concurrent_conditional_put_succeeds() {
     run_in_memory_and_on_disk(async |fixture| {
         let mut condition = ("if-none-match", "*".to_owned());
         for round in 0..20 {
-            let responses = join_all((0..16).map(|racer| {
-                let request = fixture.build_put("head", &format!("{round}-{racer}"));
+            let responses = join_all((0..16).map(|writer_index| {
+                let request = fixture.build_put("head", &format!("{round}-{writer_index}"));
                 request.header(condition.0, &condition.1).send()
             }));
             let responses: Vec<_> = responses.await.into_iter().map(Result::unwrap).collect();
-            let winner = responses.iter().position(|response| response.status() == 200).unwrap();
+            let applied_index =
+                responses.iter().position(|response| response.status() == 200).unwrap();
             assert_eq!(responses.iter().filter(|response| response.status() == 412).count(), 15);
-            assert_eq!(fixture.get_text("head").await, Some(format!("{round}-{winner}")));
-            condition = ("if-match", responses[winner].headers()["etag"].to_str().unwrap().into());
+            assert_eq!(fixture.get_text("head").await, Some(format!("{round}-{applied_index}")));
+            condition =
+                ("if-match", responses[applied_index].headers()["etag"].to_str().unwrap().into());
         }
     })
     .await;

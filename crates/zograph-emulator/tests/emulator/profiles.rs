@@ -1,3 +1,5 @@
+//! Latencies and rate limits.
+
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;

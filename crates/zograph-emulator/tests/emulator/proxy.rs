@@ -1,3 +1,5 @@
+//! The proxy's rotation, timeout and faults.
+
 use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
@@ -63,7 +65,7 @@ async fn delivered_request_is_never_resent() {
 }
 
 #[tokio::test]
-async fn timeout_cuts_missing_headers_and_unfinished_bodies() {
+async fn timeout_applies_to_response_headers_and_bodies() {
     let upstream = Fixture::start(Profile::None, None).await;
     upstream
         .emulator

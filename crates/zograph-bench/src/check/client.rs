@@ -1,4 +1,4 @@
-//! Clients that use the API in every way that it allows, including the careless ones.
+//! Clients that use the API in every way that it allows, including concurrent and abandoned attempts.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -8,6 +8,7 @@ use hyper::Method;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use serde_json::{Value, json};
+use tokio::task::JoinError;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -45,6 +46,13 @@ fn build_commit(branch: &str, write_id: &str, body: Value) -> Request {
     Request::post(branch, operation, "/v1/commit", body)
 }
 
+/// An operation that panics may have left its request out of the history, so the check must fail.
+fn propagate_panic(result: Result<(), JoinError>) {
+    if let Some(panic) = result.err().and_then(|error| error.try_into_panic().ok()) {
+        std::panic::resume_unwind(panic);
+    }
+}
+
 impl Client {
     pub(super) fn new(recorder: Arc<Recorder>, name: String, seed: u64) -> Self {
         let random = SmallRng::seed_from_u64(xxh3_64_with_seed(name.as_bytes(), seed));
@@ -79,12 +87,13 @@ impl Client {
                     _ => client.read_log_page().await,
                 }
             });
-            if tokio::time::timeout(FOREGROUND_TIMEOUT, &mut operation).await.is_err() {
-                slow_operations.push(operation);
+            match tokio::time::timeout(FOREGROUND_TIMEOUT, &mut operation).await {
+                Ok(result) => propagate_panic(result),
+                Err(_) => slow_operations.push(operation),
             }
             self.sleep_up_to(20).await;
         }
-        futures::future::join_all(slow_operations).await;
+        futures::future::join_all(slow_operations).await.into_iter().for_each(propagate_panic);
     }
 
     pub(super) async fn sleep_up_to(&mut self, limit_ms: u64) {

@@ -86,7 +86,7 @@ impl Client {
     async fn read_by_query(&mut self) {
         let scan = self.recorder.tables.build_scans().swap_remove(self.random.random_range(0..2));
         let query = format!(
-            "MATCH (n:{}) RETURN n.id, n.value, n.writer",
+            "MATCH (n:{}) RETURN n.id, n.value, n.writer ORDER BY n.id",
             scan["table"].as_str().unwrap_or_default()
         );
         let route = Route::ScanQuery { body: json!({"query": query}) };

@@ -117,8 +117,8 @@ impl<'a> Injector<'a> {
             ];
             let mut settings = json!({"seed": random.random::<u64>(), "late_delay_ms": LATE_EFFECT_DELAY.as_millis() as u64});
             let choice_count = random.random_range(1..=3);
-            let chosen: Vec<_> = choices.sample(random, choice_count).collect();
-            for (name, value) in &chosen {
+            let selected_faults: Vec<_> = choices.sample(random, choice_count).collect();
+            for (name, value) in &selected_faults {
                 settings[name] = value.clone();
             }
             if settings.get("outage").is_some() && needs_long_outage {
@@ -128,7 +128,7 @@ impl<'a> Injector<'a> {
             self.cluster.store.set_faults(serde_json::from_value(settings)?).await?;
             self.sleep_unless_stopped(duration).await;
             self.cluster.store.set_faults(Default::default()).await?;
-            self.records.lock().extend(chosen.iter().map(|(name, _)| FaultRecord {
+            self.records.lock().extend(selected_faults.iter().map(|(name, _)| FaultRecord {
                 name: format!("store_{name}"),
                 interval: start..Instant::now(),
                 unreachable_server: None,

@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 
 use super::history::{Answer, Effect, Event, History, Operation};
 use super::replay::{Replay, Timeline};
-use super::state::{list_items, sort_rows};
+use super::state::list_items;
 
 /// Retention is judged by the store's clock, which has whole seconds.
 const CLOCK_TOLERANCE_US: u64 = 2_000_000;
@@ -241,8 +241,15 @@ impl Checker<'_> {
         );
         let state = timeline.build_state(version);
         for (position, request) in requests.iter().enumerate() {
-            let (actual, expected) =
-                (sort_rows(&body["results"][position]["rows"]), state.read_rows(request));
+            let rows = list_items(&body["results"][position]["rows"]);
+            let actual: Vec<_> = rows.iter().filter_map(Value::as_object).collect();
+            let expected = state.read_rows(request);
+            let is_permutation =
+                actual.len() == expected.len() && expected.iter().all(|row| actual.contains(row));
+            require!(
+                actual == expected || !is_permutation,
+                "wrong order: {request} at version {version}"
+            );
             require!(
                 actual == expected,
                 "wrong rows: {request} at version {version} lacks {}, and has {} in excess",

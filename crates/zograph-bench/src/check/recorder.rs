@@ -118,12 +118,12 @@ impl Recorder {
         let start_us = self.read_clock_us();
         let answer = match &request.route {
             Route::Http { method, path, body } => {
-                self.call(server_index, method.clone(), path, body, timeout).await
+                self.send_http(server_index, method.clone(), path, body, timeout).await
             }
             Route::PagedRead { body } => self.read_pages(server_index, body.clone()).await,
             Route::ScanQuery { body } => {
                 let mut answer =
-                    self.call(server_index, Method::POST, "/v1/query", body, timeout).await;
+                    self.send_http(server_index, Method::POST, "/v1/query", body, timeout).await;
                 if let Answer::Response { status: 200, body, .. } = &mut answer {
                     let build_row =
                         |row: &Value| json!({"id": row[0], "value": row[1], "writer": row[2]});
@@ -157,7 +157,7 @@ impl Recorder {
         answer
     }
 
-    async fn call(
+    async fn send_http(
         &self,
         server_index: usize,
         method: Method,
@@ -183,7 +183,7 @@ impl Recorder {
         let (mut rows, mut first_version) = (Vec::new(), None);
         loop {
             let mut answer = self
-                .call(server_index, Method::POST, "/v1/read", &request_body, PROXY_TIMEOUT)
+                .send_http(server_index, Method::POST, "/v1/read", &request_body, PROXY_TIMEOUT)
                 .await;
             let version = *first_version.get_or_insert(answer.get_version());
             let Answer::Response { status: 200, body, .. } = &mut answer else {

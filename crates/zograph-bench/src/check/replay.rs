@@ -118,7 +118,7 @@ impl<'a> Replay<'a> {
                 timeline.earliest_times_us.push(earliest_us);
             }
         }
-        // A fork or a merge needs another branch's version, so the branches take turns.
+        // A fork or a merge needs another branch's version, so the branches advance alternately.
         while history.logs.keys().fold(false, |has_advanced, branch| {
             replay.advance_branch(history, branch, violations) | has_advanced
         }) {}

@@ -149,7 +149,7 @@ impl State {
         self.rows.keys().try_for_each(|edge| {
             let endpoints = list_endpoints(edge, edge_tables);
             require(endpoints.iter().all(|node| self.rows.contains_key(node)), || {
-                format!("{edge:?} dangles")
+                format!("{edge:?} has a missing endpoint")
             })
         })
     }
@@ -215,11 +215,4 @@ fn list_endpoints(key: &RowKey, edge_tables: &EdgeTables) -> Vec<RowKey> {
         .zip(&key[1..])
         .map(|(table, id)| Arc::new([table.clone(), id.clone(), String::new()]))
         .collect()
-}
-
-/// Sorts the rows of an answer by key, because the API promises no particular order.
-pub(super) fn sort_rows(rows: &Value) -> Vec<&Row> {
-    let mut rows: Vec<&Value> = list_items(rows).iter().collect();
-    rows.sort_by_cached_key(|row| build_key(&Value::Null, row));
-    rows.into_iter().filter_map(Value::as_object).collect()
 }

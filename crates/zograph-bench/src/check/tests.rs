@@ -4,10 +4,11 @@ use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
 
+use super::checker::find_late_answers;
 use super::history::{Answer, Effect, Event, History, Operation};
+use super::injector::FaultRecord;
 use super::payloads::Tables;
 use super::promises::check_history;
-use super::{FaultRecord, find_late_answers};
 use crate::api::LogEntry;
 
 /// Builds a history of sequential requests. Version 2 of `main` has 12 accounts of value 1000.
@@ -16,42 +17,42 @@ struct Builder {
     branch: &'static str,
 }
 
-fn respond(status: u16, body: Value) -> Answer {
+fn build_response(status: u16, body: Value) -> Answer {
     Answer::Response { status, has_retry_after: true, body }
 }
 
-fn acknowledge(version: u64, replayed: bool) -> Answer {
-    respond(200, json!({"version": version, "replayed": replayed}))
+fn build_receipt(version: u64, replayed: bool) -> Answer {
+    build_response(200, json!({"version": version, "replayed": replayed}))
 }
 
-fn refuse(status: u16, code: &str) -> Answer {
-    respond(status, json!({"error": {"code": code}}))
+fn build_refusal(status: u16, code: &str) -> Answer {
+    build_response(status, json!({"error": {"code": code}}))
 }
 
-fn lose_response() -> Answer {
+fn build_timeout() -> Answer {
     Answer::NoResponse("timeout".to_owned())
 }
 
-fn commit(mutations: Value) -> Effect {
+fn build_commit(mutations: Value) -> Effect {
     Effect::Commit(json!({"mutations": mutations}))
 }
 
-fn increment(amount: i64) -> Effect {
-    commit(
+fn increment_account(amount: i64) -> Effect {
+    build_commit(
         json!([{"op": "update", "table": "Account_t", "key": {"id": "a0"}, "increment": {"value": amount}}]),
     )
 }
 
 fn insert_item() -> Effect {
-    commit(json!([{"op": "insert", "table": "Item_t", "row": {"id": "i"}}]))
+    build_commit(json!([{"op": "insert", "table": "Item_t", "row": {"id": "i"}}]))
 }
 
 fn insert_link() -> Effect {
-    commit(json!([{"op": "insert", "table": "Link_t", "row": {"from": "a0", "to": "i"}}]))
+    build_commit(json!([{"op": "insert", "table": "Link_t", "row": {"from": "a0", "to": "i"}}]))
 }
 
 fn delete_item(detach: bool) -> Effect {
-    commit(json!([{"op": "delete", "table": "Item_t", "key": {"id": "i"}, "detach": detach}]))
+    build_commit(json!([{"op": "delete", "table": "Item_t", "key": {"id": "i"}, "detach": detach}]))
 }
 
 fn fork_main() -> Effect {
@@ -107,12 +108,12 @@ impl Builder {
     fn commit_write(self, write_id: &str, effect: Effect) -> Self {
         let builder = self.append_log(write_id);
         let version = builder.history.logs[builder.branch].len() as u64;
-        builder.attempt_write(write_id, effect, acknowledge(version, false))
+        builder.attempt_write(write_id, effect, build_receipt(version, false))
     }
 
     fn ask_status(self, write_id: &str, version: Option<u64>) -> Self {
         let status = if version.is_some() { "committed" } else { "not_committed" };
-        let answer = respond(200, json!({"status": status, "version": version}));
+        let answer = build_response(200, json!({"status": status, "version": version}));
         self.record_event(Operation::Status { write_id: write_id.to_owned() }, answer)
     }
 
@@ -126,7 +127,7 @@ impl Builder {
         self.attempt_read(
             stated_version,
             false,
-            respond(200, json!({"version": version, "results": [{"rows": rows}]})),
+            build_response(200, json!({"version": version, "results": [{"rows": rows}]})),
         )
     }
 
@@ -147,7 +148,7 @@ impl Builder {
 
 /// Version 3 of `main` is the write `w1`, after which the account has value 1001.
 fn start_with_increment() -> Builder {
-    Builder::new().commit_write("w1", increment(1))
+    Builder::new().commit_write("w1", increment_account(1))
 }
 
 #[test]
@@ -155,15 +156,15 @@ fn valid_history_with_every_outcome_passes() {
     start_with_increment()
         .read_value(None, 2, 1000)
         .overlap_previous()
-        .attempt_write("w1", increment(1), acknowledge(3, true))
-        .attempt_write("w1", increment(2), refuse(422, "write_id_reused"))
-        .attempt_write("w2", increment(5), lose_response())
+        .attempt_write("w1", increment_account(1), build_receipt(3, true))
+        .attempt_write("w1", increment_account(2), build_refusal(422, "write_id_reused"))
+        .attempt_write("w2", increment_account(5), build_timeout())
         .append_log("w2")
         .ask_status("w2", Some(4))
-        .attempt_write("w3", increment(7), lose_response())
+        .attempt_write("w3", increment_account(7), build_timeout())
         .ask_status("w3", None)
-        .attempt_write("w3", increment(7), refuse(409, "write_id_fenced"))
-        .attempt_write("w4", insert_link(), refuse(409, "constraint_violation"))
+        .attempt_write("w3", increment_account(7), build_refusal(409, "write_id_fenced"))
+        .attempt_write("w4", insert_link(), build_refusal(409, "constraint_violation"))
         .commit_write("w4", insert_item())
         .append_log("other-client")
         .read_value(None, 6, 1006)
@@ -174,18 +175,20 @@ fn valid_history_with_every_outcome_passes() {
 #[test]
 fn lost_duplicated_and_refused_writes_are_detected() {
     Builder::new()
-        .attempt_write("w1", increment(1), acknowledge(3, false))
+        .attempt_write("w1", increment_account(1), build_receipt(3, false))
         .assert_violation("lost write");
     start_with_increment()
-        .attempt_write("w1", increment(1), acknowledge(4, true))
+        .attempt_write("w1", increment_account(1), build_receipt(4, true))
         .assert_violation("lost write");
     start_with_increment().append_log("w1").assert_violation("duplicate");
     start_with_increment()
-        .attempt_write("w1", increment(1), acknowledge(3, false))
+        .attempt_write("w1", increment_account(1), build_receipt(3, false))
         .assert_violation("two receipts");
-    for answer in [refuse(429, "throttled"), refuse(503, "unavailable"), Answer::NotSent] {
+    for answer in
+        [build_refusal(429, "throttled"), build_refusal(503, "unavailable"), Answer::NotSent]
+    {
         Builder::new()
-            .attempt_write("w1", increment(1), answer)
+            .attempt_write("w1", increment_account(1), answer)
             .append_log("w1")
             .assert_violation("refused write");
     }
@@ -197,10 +200,10 @@ fn lost_duplicated_and_refused_writes_are_detected() {
 #[test]
 fn refused_attempt_that_a_resend_reveals_is_detected() {
     Builder::new()
-        .attempt_write("w1", increment(1), refuse(503, "unavailable"))
+        .attempt_write("w1", increment_account(1), build_refusal(503, "unavailable"))
         .append_log("w1")
-        .commit_write("w2", increment(2))
-        .attempt_write("w1", increment(1), acknowledge(3, true))
+        .commit_write("w2", increment_account(2))
+        .attempt_write("w1", increment_account(1), build_receipt(3, true))
         .assert_violation("real-time order");
 }
 
@@ -210,19 +213,19 @@ fn wrong_write_id_answers_are_detected() {
     start_with_increment().ask_status("w1", Some(2)).assert_violation("wrong status");
     Builder::new()
         .ask_status("w1", None)
-        .commit_write("w1", increment(1))
+        .commit_write("w1", increment_account(1))
         .assert_violation("wrong status");
     start_with_increment()
-        .attempt_write("w1", increment(2), acknowledge(3, true))
+        .attempt_write("w1", increment_account(2), build_receipt(3, true))
         .assert_violation("reused ID");
     start_with_increment()
-        .attempt_write("w1", increment(1), refuse(422, "write_id_reused"))
+        .attempt_write("w1", increment_account(1), build_refusal(422, "write_id_reused"))
         .assert_violation("false reuse");
     start_with_increment()
-        .attempt_write("w1", increment(1), refuse(409, "conflict"))
+        .attempt_write("w1", increment_account(1), build_refusal(409, "conflict"))
         .assert_violation("missed replay");
     Builder::new()
-        .attempt_write("w1", increment(1), refuse(409, "write_id_fenced"))
+        .attempt_write("w1", increment_account(1), build_refusal(409, "write_id_fenced"))
         .assert_violation("false fence");
 }
 
@@ -252,8 +255,9 @@ fn commits_that_break_a_guard_or_a_constraint_are_detected() {
 
 #[test]
 fn conflict_needs_a_concurrent_version_that_justifies_it() {
-    let refuse_insert =
-        |builder: Builder| builder.attempt_write("w9", insert_item(), refuse(409, "conflict"));
+    let refuse_insert = |builder: Builder| {
+        builder.attempt_write("w9", insert_item(), build_refusal(409, "conflict"))
+    };
     let start_with_deletion =
         || Builder::new().commit_write("w1", insert_item()).commit_write("w2", delete_item(false));
     refuse_insert(start_with_deletion()).overlap_previous().assert_valid();
@@ -271,16 +275,16 @@ fn wrong_reads_are_detected() {
     start_with_increment().read_value(Some(2), 3, 1001).assert_violation("wrong version");
     Builder::new()
         .read_value(None, 3, 1001)
-        .commit_write("w1", increment(1))
+        .commit_write("w1", increment_account(1))
         .assert_violation("unknown version");
     Builder::new()
-        .attempt_read(None, false, refuse(404, "not_found"))
+        .attempt_read(None, false, build_refusal(404, "not_found"))
         .assert_violation("false absence");
-    let page = respond(200, json!({"commits": [{"version": 3, "write_id": "w7"}]}));
+    let page = build_response(200, json!({"commits": [{"version": 3, "write_id": "w7"}]}));
     start_with_increment().record_event(Operation::Log, page).assert_violation("changed log");
     // No response acknowledges `w1`, but the first read has seen it.
     let unacknowledged =
-        Builder::new().attempt_write("w1", increment(1), lose_response()).append_log("w1");
+        Builder::new().attempt_write("w1", increment_account(1), build_timeout()).append_log("w1");
     unacknowledged
         .read_value(None, 3, 1001)
         .read_value(None, 2, 1000)
@@ -288,9 +292,25 @@ fn wrong_reads_are_detected() {
 }
 
 #[test]
+fn rows_out_of_key_order_are_detected() {
+    let scan_items = |ids: [&str; 2]| {
+        let insert = |id| json!({"op": "insert", "table": "Item_t", "row": {"id": id}});
+        let requests = vec![json!({"op": "scan", "table": "Item_t"})];
+        let body = json!({"version": 3, "results": [{"rows": ids.map(|id| json!({"id": id}))}]});
+        Builder::new().commit_write("w1", build_commit(json!(["i", "j"].map(insert)))).record_event(
+            Operation::Read { version: None, is_pinned: false, requests },
+            build_response(200, body),
+        )
+    };
+    scan_items(["i", "j"]).assert_valid();
+    scan_items(["j", "i"]).assert_violation("wrong order");
+    scan_items(["i", "i"]).assert_violation("wrong rows");
+}
+
+#[test]
 fn only_unpinned_versions_expire_and_only_after_their_retention() {
     let read_expired_after_10_s = |version, retention_s, is_pinned| {
-        let answer = refuse(410, "version_expired");
+        let answer = build_refusal(410, "version_expired");
         let mut builder = start_with_increment().attempt_read(Some(version), is_pinned, answer);
         builder.history.events.last_mut().unwrap().end_us = 10_000_000;
         builder.history.retention_s = retention_s;
@@ -306,10 +326,12 @@ fn only_unpinned_versions_expire_and_only_after_their_retention() {
 #[test]
 fn wrong_status_codes_are_detected() {
     Builder::new()
-        .attempt_write("w1", increment(1), refuse(500, "internal"))
+        .attempt_write("w1", increment_account(1), build_refusal(500, "internal"))
         .assert_violation("unexpected status");
     let answer = Answer::Response { status: 429, has_retry_after: false, body: Value::Null };
-    Builder::new().attempt_write("w1", increment(1), answer).assert_violation("no Retry-After");
+    Builder::new()
+        .attempt_write("w1", increment_account(1), answer)
+        .assert_violation("no Retry-After");
 }
 
 #[test]
@@ -318,12 +340,12 @@ fn wrong_forks_and_merges_are_detected() {
         Builder::new()
             .select_branch("fork")
             .commit_write("w1", fork_main())
-            .commit_write("w2", increment(5))
+            .commit_write("w2", increment_account(5))
     };
     let merge = |builder: Builder| builder.select_branch("main").commit_write("w9", merge_fork());
     merge(start_with_fork()).read_value(None, 3, 1005).assert_valid();
     merge(start_with_fork()).read_value(None, 3, 1000).assert_violation("wrong rows");
-    merge(start_with_fork().select_branch("main").commit_write("w3", increment(1)))
+    merge(start_with_fork().select_branch("main").commit_write("w3", increment_account(1)))
         .assert_violation("invalid commit");
     let recreate =
         || start_with_fork().commit_write("w3", Effect::Delete).commit_write("w4", fork_main());
@@ -331,7 +353,7 @@ fn wrong_forks_and_merges_are_detected() {
     recreate().read_value(None, 4, 1005).assert_violation("wrong rows");
     start_with_fork()
         .commit_write("w3", Effect::Delete)
-        .commit_write("w4", increment(1))
+        .commit_write("w4", increment_account(1))
         .assert_violation("invalid commit");
     let future_fork = Effect::Fork { source: "main".to_owned(), source_version: 9 };
     Builder::new()

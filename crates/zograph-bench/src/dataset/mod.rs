@@ -16,8 +16,8 @@ pub(crate) use self::keys::mix_bits;
 pub(crate) use self::rows::{JsonRow, Key};
 
 /// Small tables keep this many rows at any scale, so that every write finds distinct keys.
-const MINIMUM_NODE_COUNT: u64 = 64;
-const MAXIMUM_DEGREE: f64 = 6000.0;
+const MIN_NODE_COUNT: u64 = 64;
+const MAX_DEGREE: f64 = 6000.0;
 /// The share of edges with a Zipf target. It gives the top 1% of symbols about 32% of references.
 const POPULAR_TARGET_SHARE: f64 = 0.42;
 /// A prime above every row count, so multiplying by it permutes the indexes of any table.
@@ -66,7 +66,7 @@ impl Dataset {
         ensure!(scale > 0.0 && scale <= 10.0, "scale {scale} must be above 0 and at most 10");
         let mut dataset = Self { seed, scale, tables: Vec::new() };
         for (name, shape, full_count) in tables::NODE_TABLES {
-            let row_count = ((full_count as f64 * scale) as u64).max(MINIMUM_NODE_COUNT);
+            let row_count = ((full_count as f64 * scale) as u64).max(MIN_NODE_COUNT);
             let kind = TableKind::Node { shape, popularity: Zipf::new(row_count as f64, 1.0)? };
             dataset.tables.push(Table { name, row_count, kind });
         }
@@ -149,7 +149,7 @@ impl Dataset {
             let sigma = 1.3;
             degree *= (sigma * random.sample::<f64, _>(StandardNormal) - sigma * sigma / 2.0).exp();
         }
-        (degree.min(MAXIMUM_DEGREE) + random.random::<f64>()) as usize
+        (degree.min(MAX_DEGREE) + random.random::<f64>()) as usize
     }
 
     /// Returns the initial rows of `group` in key order.

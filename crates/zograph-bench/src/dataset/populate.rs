@@ -20,7 +20,7 @@ use crate::workload::{Change, Workload};
 const ROWS_PER_COMMIT: usize = 2000;
 const COMMIT_CONCURRENCY: usize = 8;
 const ROWS_PER_PART: u64 = 1_000_000;
-const MAXIMUM_PART_COUNT: u64 = 16;
+const MAX_PART_COUNT: u64 = 16;
 
 /// The row that records the scale and seed of a completely populated database.
 const MARKER_TABLE: &str = "Repository";
@@ -82,7 +82,7 @@ fn list_initial_inputs(workload: &Arc<Workload>) -> Vec<LoadInput> {
     let mut inputs = Vec::new();
     for table in dataset.list_tables() {
         let part_count =
-            (dataset.get_table(table).row_count / ROWS_PER_PART).clamp(1, MAXIMUM_PART_COUNT);
+            (dataset.get_table(table).row_count / ROWS_PER_PART).clamp(1, MAX_PART_COUNT);
         for part in 0..part_count {
             let ranks = (part..dataset.count_groups(table).into()).step_by(part_count as usize);
             let workload = workload.clone();

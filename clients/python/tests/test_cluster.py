@@ -40,7 +40,7 @@ def test_each_increment_takes_effect_once(client):
     assert all(log[receipt.write_id] == receipt.version for receipt in receipts)
 
 
-def test_only_the_winner_of_a_race_sees_a_version(client):
+def test_only_one_concurrent_insert_of_a_key_succeeds(client):
     def insert_file(index):
         try:
             client.commit([mutations.insert_row("File", {"path": str(index // 4), "size": index})])
@@ -49,9 +49,11 @@ def test_only_the_winner_of_a_race_sees_a_version(client):
         return index
 
     with ThreadPoolExecutor(16) as executor:
-        winners = [index for index in executor.map(insert_file, range(120)) if index is not None]
-    assert len(winners) == 30
-    assert sorted(row["size"] for row in client.iterate_rows("File")) == winners
+        inserted_sizes = [
+            index for index in executor.map(insert_file, range(120)) if index is not None
+        ]
+    assert len(inserted_sizes) == 30
+    assert sorted(row["size"] for row in client.iterate_rows("File")) == inserted_sizes
 
 
 def test_writes_continue_while_servers_are_killed(create_client):
@@ -60,13 +62,13 @@ def test_writes_continue_while_servers_are_killed(create_client):
         clients = [create_client(cluster.server_urls) for _ in range(8)]
         clients[0].commit([upsert_file("a", 0)])
 
-        def increment(index):
+        def increment_size(index):
             if index in (40, 80):
                 os.kill(cluster.server_pids[index // 80], signal.SIGKILL)
             return clients[index % 8].commit([INCREMENT]).version
 
         with ThreadPoolExecutor(8) as executor:
-            assert len(set(executor.map(increment, range(120)))) == 120
+            assert len(set(executor.map(increment_size, range(120)))) == 120
         assert get_size(clients[0], "a") == 120
 
 

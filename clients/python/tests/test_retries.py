@@ -112,7 +112,7 @@ def test_refused_connection_is_a_definite_failure(create_client, closed_url):
         create_client(closed_url, retry_timeout_s=0).commit([])
 
 
-def test_failed_server_is_left(create_client, closed_url):
+def test_client_switches_from_a_failed_server(create_client, closed_url):
     with ScriptedServer(UNAVAILABLE) as failed, ScriptedServer(RECEIPT) as healthy:
         client = create_client([closed_url, failed.url, healthy.url + "/prefix/"])
         for _ in range(5):

@@ -30,14 +30,12 @@ _ROW_GROUP_LENGTH = 65_536
 
 
 def _map_scalars(parse: Callable[[Any], Any], values: Sequence[Any]) -> list[Any]:
-    return [
-        _map_scalars(parse, value)
-        if type(value) is list
-        else value
-        if value is None
-        else parse(value)
-        for value in values
-    ]
+    def map_value(value: Any) -> Any:
+        if type(value) is list:
+            return _map_scalars(parse, value)
+        return None if value is None else parse(value)
+
+    return list(map(map_value, values))
 
 
 def _build_array(values: Sequence[Any], type_name: str) -> pa.Array:

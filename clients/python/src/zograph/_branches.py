@@ -5,7 +5,7 @@ from typing import Any, Unpack
 
 from msgspec import Struct
 
-from ._graph import Operations
+from ._operations import Operations
 from ._session import build_request, generate_write_id
 from .models import (
     BranchInfo,

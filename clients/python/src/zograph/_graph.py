@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Any, Unpack
 from msgspec import Struct
 
 from . import errors
-from ._session import Session
+from ._operations import Operations
 from .models import CommitInfo, QueryResult, ReadResult, Receipt, Row, TableInfo, WriteStatus
 from .mutations import Mutation, Record
 from .options import BranchOptions, SnapshotOptions, VersionOptions, WriteOptions
@@ -32,20 +32,6 @@ class _Version(Struct):
 
 class _TableList(Struct):
     tables: list[TableInfo]
-
-
-class Operations:
-    """The state that all groups of methods share."""
-
-    def __init__(self, session: Session, branch: str) -> None:
-        self._session = session
-        self.branch = branch
-
-    def _build_fields(self, options: Mapping[str, Any], **fields: Any) -> dict[str, Any]:
-        fields.update(options)
-        if fields.get("branch") is None:
-            fields["branch"] = self.branch
-        return fields
 
 
 def _get_column_types(tables: Iterable[TableInfo], name: str) -> dict[str, str]:

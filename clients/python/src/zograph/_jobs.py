@@ -7,7 +7,7 @@ from urllib.parse import quote
 from msgspec import Struct
 
 from . import errors
-from ._graph import Operations
+from ._operations import Operations
 from ._session import Request
 from .models import JobInfo
 from .options import BranchOptions

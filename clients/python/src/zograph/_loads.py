@@ -108,16 +108,15 @@ class LoadOperations(JobOperations):
         file_options: FileOptions,
         fields: dict[str, Any],
     ) -> LoadResult:
-        has_own_id = fields.get("write_id") is None
-        branch, write_id = (
-            fields["branch"],
-            generate_write_id() if has_own_id else fields["write_id"],
-        )
+        branch, is_id_generated = fields["branch"], fields.get("write_id") is None
+        write_id = generate_write_id() if is_id_generated else fields["write_id"]
         identity = {"branch": branch, "write_id": write_id}
         deletion = build_request("DELETE", "/v1/uploads", identity)
+        # An upload has the same query string, because its body is the part.
+        upload_path = deletion.path
         try:
             inputs = [
-                await self._upload_source(deletion.path, table, source, file_options)
+                await self._upload_source(upload_path, table, source, file_options)
                 for table, source in sources
             ]
             request = build_request("POST", "/v1/loads", {**fields, **identity, "inputs": inputs})
@@ -125,7 +124,7 @@ class LoadOperations(JobOperations):
             result = await self._session.run_write(run_attempt, branch, write_id, LoadResult)
         except Exception as error:
             # Another process may be loading the same parts under the caller's write ID.
-            if has_own_id and not isinstance(error, errors.OutcomeUnknownError):
+            if is_id_generated and not isinstance(error, errors.OutcomeUnknownError):
                 await self._delete_parts(deletion)
             raise
         if result.replayed:

@@ -21,7 +21,7 @@ _MIN_BACKOFF_S = 0.02
 _MAX_BACKOFF_S = 2.0
 # If no server has ever accepted a connection, a wrong URL is more likely than a restart.
 _FIRST_CONNECTION_TIMEOUT_S = 2.0
-# Independent of `random.seed`, which would make processes retry in step.
+# Independent of `random.seed`, which would make processes retry at the same times.
 _RANDOM = random.SystemRandom()
 
 
@@ -244,7 +244,7 @@ class Session:
                 raise
             last_error = error
 
-        # A refusal says nothing of an earlier attempt, which may still be on its way.
+        # A refusal says nothing of an earlier attempt, which may still be in flight.
         identity = {"branch": branch, "write_id": write_id}
         try:
             status_request = build_request("POST", "/v1/write-status", identity)

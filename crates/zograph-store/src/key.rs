@@ -7,7 +7,7 @@ const MAX_KEY_BYTES: usize = 768;
 /// The file name limit of common file systems.
 const MAX_SEGMENT_BYTES: usize = 255;
 
-fn is_valid_segment(segment: &str) -> bool {
+pub(crate) fn is_valid_segment(segment: &str) -> bool {
     (1..=MAX_SEGMENT_BYTES).contains(&segment.len())
         && !matches!(segment, "." | "..")
         && segment.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"._=-".contains(&byte))

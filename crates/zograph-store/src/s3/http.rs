@@ -13,6 +13,7 @@ use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
 };
 
+use crate::key::is_valid_segment;
 use crate::{Result, StoreError};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -125,6 +126,7 @@ impl HttpService for SingleRequestClient {
             let message = "the response is not a complete ListBucketResult";
             return Err(HttpError::new_boxed(HttpErrorKind::Decode, message.into()));
         }
+        let body = if is_listing { remove_foreign_objects(&text).into() } else { body };
         Ok(HttpResponse::from_parts(parts, body.into()))
     }
 }
@@ -140,4 +142,23 @@ fn is_complete_listing(document: &str) -> bool {
     let has_token = find_element(document, "NextContinuationToken").is_some_and(|t| !t.is_empty());
     document.trim_end().ends_with("</ListBucketResult>")
         && (has_token || find_element(document, "IsTruncated") != Some("true"))
+}
+
+/// Removes the objects that no store can have written. `object_store` fails a whole listing for a
+/// key with an empty segment, a `.` or a control character, and strips the `/` of a directory marker.
+fn remove_foreign_objects(document: &str) -> String {
+    let mut remainder = document;
+    let mut output = String::with_capacity(document.len());
+    while let Some((before, rest)) = remainder.split_once("<Contents>")
+        && let Some((object, after)) = rest.split_once("</Contents>")
+    {
+        output.push_str(before);
+        // XML escapes no character of a valid key. An entry without a key is left to the parser.
+        let key = object.split_once("<Key>").and_then(|(_, rest)| rest.split_once("</Key>"));
+        if key.is_none_or(|(key, _)| key.split('/').all(is_valid_segment)) {
+            output.extend(["<Contents>", object, "</Contents>"]);
+        }
+        remainder = after;
+    }
+    output + remainder
 }

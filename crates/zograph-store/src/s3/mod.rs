@@ -210,15 +210,13 @@ impl Backend for S3Backend {
             for metadata in &response.result.objects {
                 let Some(object) = self.convert_listed_object(metadata, prefix) else { continue };
                 let previous_key = objects.last().map(|last| last.key.as_str()).or(start_after);
-                if previous_key < Some(&object.key) {
-                    objects.push(object);
-                } else if object.size > 0 {
-                    // An empty object may be a directory marker, whose trailing `/` was stripped.
+                if previous_key >= Some(&object.key) {
                     return Err(StoreError::configuration(format!(
                         "the store does not list keys in order: {} follows {previous_key:?}",
                         object.key
                     )));
                 }
+                objects.push(object);
             }
             options.page_token = response.page_token.filter(|token| !token.is_empty());
             let is_truncated = options.page_token.is_some() || objects.len() > limit;

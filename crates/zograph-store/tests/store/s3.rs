@@ -171,8 +171,20 @@ async fn an_incomplete_listing_is_an_error() {
 #[tokio::test]
 async fn a_listing_skips_empty_pages_and_foreign_keys() {
     let trailer = "<IsTruncated>true</IsTruncated><NextContinuationToken>t</NextContinuationToken>";
-    let first = format_listing(&["db/data/", "db/data/a b"], trailer);
-    let server = MockServer::start([first, format_listing(&["db/data/b"], trailer)]).await;
+    let foreign_keys = [
+        "db/data/",
+        "db/data/&#x1;",
+        "db/data/&lt;Contents&gt;",
+        "db/data/../a",
+        "db/data/./a",
+        "db/data//a",
+        "db/data/a\t",
+        "db/data/a b",
+        "db/data/a/",
+    ];
+    let first = format_listing(&foreign_keys, trailer);
+    let second = format_listing(&["db/data/a//", "db/data/b", "db/data/b/"], trailer);
+    let server = MockServer::start([first, second]).await;
     let page = server.create_backend().list_page("data/", None, 10).await.unwrap();
     assert_eq!(Vec::from_iter(page.objects.iter().map(|object| &object.key)), ["data/b"]);
     assert!(page.is_truncated);

@@ -35,8 +35,12 @@ A handler can reach the database only through the caller's `authorize_*` methods
 unchecked for filtered listings. A test sends a token without rights to every operation in the OpenAPI document.
 
 That was not enough. A review found that a cursor names the branch that it continues in, and has an unkeyed checksum,
-so a log page could list a branch other than the request's; `ancestors=true` did the same openly. The log route now
-checks the branch of every commit that it returns.
+so a log page could list a branch other than the request's; `ancestors=true` did the same openly. Checking the branch
+of every returned commit in the route stopped that, but a forged cursor still gave 403 for a branch that exists and 404
+for one that does not. A merge conflict also showed the value in a base of a third branch, and a failed merge job showed
+the source's values to any reader of the target. The database handle now carries the caller's read right, and each
+operation consults it before it opens a branch that the request did not name. Refusing a merge whose base is unreadable
+was the alternative; it would stop a token for `agent/*` from merging two forks of `main`.
 
 ## Peers
 

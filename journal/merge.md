@@ -30,6 +30,11 @@ The first version had 512 lookups in flight, but neighboring keys share a block,
 same request. The two changes were measured only together. No concurrent commit
 failed, the slowest took 310 ms, and every increment was there afterwards.
 
+A merge that drops a column has no rows to send for it, so a value written to that column meanwhile was dropped without
+a conflict. Planning again after any commit to the table would starve. The committer instead reads the rows written
+since the plan at both versions, and asks for a new plan only if that column differs. It can read the older version only
+until its next checkpoint, so the merging process makes the same check first, just before it submits.
+
 ## Finding what changed
 
 | Option | Outcome |

@@ -52,7 +52,8 @@ pub use node::{BranchInfo, Node, NodeOptions, PublishOptions};
 pub use peer::{Transport, TransportError};
 pub use reader::Commit;
 pub use request::{
-    Evaluator, MAX_RESULT_BYTES, MAX_WRITE_ID_BYTES, Receipt, Write, validate_write_id,
+    Evaluator, MAX_RESULT_BYTES, MAX_WRITE_ID_BYTES, Receipt, Write, compute_digest,
+    generate_write_id, validate_write_id,
 };
 pub use retention::{DEFAULT_RETENTION, Retention};
 pub use state::{Snapshot, Transaction};

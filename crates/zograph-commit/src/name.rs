@@ -6,7 +6,7 @@ use std::fmt::Write as _;
 use zograph_table::OwnerId;
 
 use crate::format::Epoch;
-use crate::{Error, ErrorCode, Result};
+use crate::{Error, ErrorCode, Result, compute_digest};
 
 /// The branch that every database has.
 pub const MAIN_BRANCH: &str = "main";
@@ -42,7 +42,7 @@ impl BranchName {
             );
             return Err(Error::new(ErrorCode::LimitExceeded, message));
         }
-        Ok(Self { text: text.to_owned(), head_key, owner: OwnerId(hash_text(text)) })
+        Ok(Self { text: text.to_owned(), head_key, owner: OwnerId(compute_digest(text)) })
     }
 
     /// Escapes upper case too, so that names stay distinct on case-insensitive file systems.
@@ -110,11 +110,4 @@ impl fmt::Display for BranchName {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str(&self.text)
     }
-}
-
-/// A collision-resistant digest of fixed size.
-pub(crate) fn hash_text(text: &str) -> [u8; 16] {
-    let mut digest = [0; 16];
-    blake3::Hasher::new().update(text.as_bytes()).finalize_xof().fill(&mut digest);
-    digest
 }

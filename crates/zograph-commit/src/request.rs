@@ -113,6 +113,17 @@ impl AttemptId {
     }
 }
 
+/// Returns the first 16 bytes of the BLAKE3 hash. Object keys and the write-ID index store it.
+pub fn compute_digest(bytes: impl AsRef<[u8]>) -> [u8; 16] {
+    let hash = blake3::hash(bytes.as_ref());
+    std::array::from_fn(|index| hash.as_bytes()[index])
+}
+
+/// Returns a random write ID of 128 bits.
+pub fn generate_write_id(runtime: &Runtime) -> String {
+    format!("{:032x}", generate_u128(runtime))
+}
+
 pub(crate) fn generate_u128(runtime: &Runtime) -> u128 {
     u128::from(runtime.generate_u64()) << 64 | u128::from(runtime.generate_u64())
 }
@@ -146,7 +157,11 @@ impl Request {
             self,
             Self::Pin(_)
                 | Self::Maintenance(_)
-                | Self::Job(JobOperation::Close { .. } | JobOperation::AbortIfOverdue(_))
+                | Self::Job(
+                    JobOperation::Close { .. }
+                        | JobOperation::AbortIfOverdue(_)
+                        | JobOperation::DeleteStatuses(_)
+                )
         )
     }
 

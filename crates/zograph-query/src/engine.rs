@@ -90,6 +90,12 @@ impl Statement {
         self.syntax.is_write()
     }
 
+    /// Returns whether the statement creates a table.
+    pub fn is_table_creation(&self) -> bool {
+        let Body::Schema(statement) = &self.syntax.body else { return false };
+        matches!(statement.change, SchemaChange::CreateTable(_))
+    }
+
     /// Returns the index of a `CREATE INDEX` statement.
     pub fn get_new_index(&self) -> Option<&IndexDefinition> {
         let Body::Schema(statement) = &self.syntax.body else { return None };

@@ -15,7 +15,11 @@ pub struct Database {
     node: Node,
     author: Option<Arc<str>>,
     pub(crate) job_wait_timeout: Option<Duration>,
+    pub(crate) read_filter: Option<Arc<ReadFilter>>,
 }
+
+/// Returns whether a branch, given by name, may be read.
+type ReadFilter = dyn Fn(&str) -> bool + Send + Sync;
 
 impl Database {
     /// Opens the database at `s3://bucket/prefix` or in a directory, and creates it if needed.
@@ -39,7 +43,7 @@ impl Database {
 
     /// Like [`Self::new`], on a node whose evaluator is [`PayloadEvaluator`].
     pub fn from_node(node: Node) -> Self {
-        Self { node, author: None, job_wait_timeout: None }
+        Self { node, author: None, job_wait_timeout: None, read_filter: None }
     }
 
     /// Returns a handle whose writes name `author` in the log.
@@ -53,6 +57,21 @@ impl Database {
     #[must_use]
     pub fn with_job_wait_timeout(self, timeout: Duration) -> Self {
         Self { job_wait_timeout: Some(timeout), ..self }
+    }
+
+    /// Returns a handle whose listings, logs, row histories and merge conflicts show nothing of
+    /// the branches for which `is_readable` is false. The caller must still check the branches that
+    /// a request names.
+    #[must_use]
+    pub fn with_read_filter(
+        self,
+        is_readable: impl Fn(&str) -> bool + Send + Sync + 'static,
+    ) -> Self {
+        Self { read_filter: Some(Arc::new(is_readable)), ..self }
+    }
+
+    pub(crate) fn is_readable(&self, branch: &str) -> bool {
+        self.read_filter.as_ref().is_none_or(|is_readable| is_readable(branch))
     }
 
     /// Returns the author of this handle's writes.

@@ -106,6 +106,13 @@ impl Database {
         while commits.len() < limit
             && let Some(Revision { branch, version }) = next.take()
         {
+            // Anyone can compute a cursor, so the answer must not depend on whether `branch` exists.
+            if !self.is_readable(&branch) {
+                let message = format!(
+                    "the log continues in branch {branch:.256}, which needs the read right"
+                );
+                return Err(Error::new(ErrorCode::Forbidden, message));
+            }
             let handle = self.get_branch(&branch)?;
             for entry in
                 handle.read_log(Some(version.saturating_add(1)), limit - commits.len()).await?

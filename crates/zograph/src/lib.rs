@@ -41,7 +41,7 @@ mod write;
 pub use api::*;
 pub use database::Database;
 pub use payload::PayloadEvaluator;
-pub use zograph_commit::{Error, ErrorCode, NodeOptions, Result};
+pub use zograph_commit::{Error, ErrorCode, NodeOptions, Result, generate_write_id};
 pub use zograph_graph::{
     ColumnDefinition, ColumnType, IndexState, Mutation, Precondition, Record, ScalarType,
     TableDefinition, TableKind, Value,

@@ -1,7 +1,10 @@
 //! Commits, and the path that every kind of write takes to the committer.
 
 use bytes::Bytes;
-use zograph_commit::{BranchName, Error, ErrorCode, JobId, Result, Write, validate_write_id};
+use zograph_commit::{
+    BranchName, Error, ErrorCode, JobId, Result, Write, compute_digest, generate_write_id,
+    validate_write_id,
+};
 use zograph_graph::MutationBatch;
 
 use crate::{
@@ -16,7 +19,7 @@ pub(crate) struct WriteOptions {
     /// Generated if absent.
     pub(crate) write_id: Option<String>,
     pub(crate) message: Option<String>,
-    /// Identifies the client's request, `message` aside; see [`compute_digest`].
+    /// The digest of the client's request, `message` aside, starting with its [`PayloadKind`].
     pub(crate) digest: [u8; 16],
     pub(crate) job: Option<JobId>,
     pub(crate) creates_branch: bool,
@@ -33,12 +36,6 @@ impl WriteOptions {
         BranchName::new(&self.branch)?;
         validate_write_id(self.get_write_id())
     }
-}
-
-/// Hashes the canonical encoding of a request, which must start with its [`PayloadKind`].
-pub(crate) fn compute_digest(request: &[u8]) -> [u8; 16] {
-    let hash = blake3::hash(request);
-    std::array::from_fn(|index| hash.as_bytes()[index])
 }
 
 impl CommitRequest {
@@ -74,8 +71,7 @@ impl Database {
 
     /// Returns a random write ID of 128 bits.
     pub fn generate_write_id(&self) -> String {
-        let runtime = self.store().runtime();
-        format!("{:016x}{:016x}", runtime.generate_u64(), runtime.generate_u64())
+        generate_write_id(self.store().runtime())
     }
 
     /// Commits `payload`, and returns the receipt and the evaluator's result.

@@ -1,19 +1,21 @@
 //! Delivers one request to a server or to the router in this process.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use axum::body::Body;
 use axum::http::{Request, Response};
 use reqwest::{Certificate, Url};
-use zograph_server::Service;
+
+use super::local::{IfMissing, LocalService};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Clone)]
 pub(super) enum Backend {
     Remote { http: reqwest::Client, base_url: String },
-    InProcess(Service),
+    InProcess(Arc<LocalService>),
 }
 
 impl Backend {
@@ -38,19 +40,23 @@ impl Backend {
         })
     }
 
-    /// Returns the response's head and its unread body.
+    /// Returns the response's head and its unread body. The outer error is that of opening the
+    /// store, and the inner that of the connection.
     pub(super) async fn deliver_request(
         &self,
         request: Request<Body>,
-    ) -> reqwest::Result<Response<Body>> {
+    ) -> zograph::Result<reqwest::Result<Response<Body>>> {
         match self {
-            Self::InProcess(service) => Ok(service.answer_request(request, None).await),
+            Self::InProcess(local) => {
+                let service = local.open_service(IfMissing::Fail).await?;
+                Ok(Ok(service.answer_request(request, None).await))
+            }
             Self::Remote { http, base_url } => {
                 let (parts, body) = request.into_parts();
                 let request = http.request(parts.method, format!("{base_url}{}", parts.uri));
                 let body = reqwest::Body::wrap_stream(body.into_data_stream());
-                let response = request.headers(parts.headers).body(body).send().await?;
-                Ok(Response::from(response).map(Body::new))
+                let response = request.headers(parts.headers).body(body).send().await;
+                Ok(response.map(|response| Response::from(response).map(Body::new)))
             }
         }
     }

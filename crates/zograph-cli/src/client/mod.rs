@@ -1,20 +1,27 @@
 //! A client of the HTTP API that works against a server or, with no server, in this process.
 
 mod backend;
+mod local;
 mod retry;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
 use axum::body::Body;
 use axum::http::{HeaderValue, Method, Response};
 use bytes::Bytes;
+use futures::FutureExt;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use zograph::{Database, Error, ErrorCode, Result, WriteStatus, WriteStatusRequest};
+use zograph::{
+    Database, Error, ErrorCode, Result, Runtime, WriteStatus, WriteStatusRequest, generate_write_id,
+};
 use zograph_server::Service;
 
 use self::backend::Backend;
+pub use self::local::IfMissing;
+use self::local::LocalService;
 
 /// Sends requests, and resends them while they are throttled or their replies are lost.
 #[derive(Clone)]
@@ -33,11 +40,6 @@ struct EncodedRequest {
 
 fn build_invalid_request(error: impl std::fmt::Display) -> Error {
     Error::new(ErrorCode::InvalidRequest, format!("cannot encode the request: {error}"))
-}
-
-/// Returns a write ID of 128 random bits.
-pub fn generate_write_id() -> String {
-    format!("{:032x}", rand::random::<u128>())
 }
 
 /// Returns `path` with the non-null fields of `parameters` as its query string.
@@ -71,9 +73,13 @@ impl Client {
         Backend::create_remote(url, trusted_pem).map(Self::new)
     }
 
-    /// Returns a client that calls `service` directly.
-    pub fn from_service(service: Service) -> Self {
-        Self::new(Backend::InProcess(service))
+    /// Returns a client that calls a service in this process, which `open` provides on first use.
+    pub fn from_opener<F>(open: impl Fn(IfMissing) -> F + Send + Sync + 'static) -> Self
+    where
+        F: Future<Output = Result<Service>> + Send + 'static,
+    {
+        let service = LocalService::new(Box::new(move |if_missing| open(if_missing).boxed()));
+        Self::new(Backend::InProcess(Arc::new(service)))
     }
 
     /// Sends `token` with every request.
@@ -90,19 +96,23 @@ impl Client {
         Self { retry_timeout, ..self }
     }
 
-    /// Returns the database if this process has opened it, for work that no request's size or
-    /// timeout suits, such as a load from local files.
-    pub fn get_local_database(&self) -> Option<&Database> {
-        match &self.backend {
-            Backend::InProcess(service) => Some(service.get_database()),
-            Backend::Remote { .. } => None,
-        }
+    /// Returns whether this process opens the store itself.
+    pub fn is_local(&self) -> bool {
+        matches!(self.backend, Backend::InProcess(_))
+    }
+
+    /// Opens the database unless a server has it. A request does so with [`IfMissing::Fail`].
+    pub async fn open_local_database(&self, if_missing: IfMissing) -> Result<Option<&Database>> {
+        let Backend::InProcess(local) = &self.backend else { return Ok(None) };
+        Ok(Some(local.open_service(if_missing).await?.get_database()))
     }
 
     /// Hands over any committer role that this process holds.
     pub async fn close(&self) {
-        if let Some(database) = self.get_local_database() {
-            database.close().await;
+        if let Backend::InProcess(local) = &self.backend
+            && let Some(service) = local.get_opened_service()
+        {
+            service.get_database().close().await;
         }
     }
 
@@ -163,7 +173,8 @@ impl Client {
             fields.as_object_mut().ok_or_else(|| build_invalid_request("not an object"))?;
         let get_text = |name| object.get(name).and_then(|value| value.as_str()).map(str::to_owned);
         let branch = get_text("branch").unwrap_or_else(zograph::get_main_branch);
-        let write_id = get_text("write_id").unwrap_or_else(generate_write_id);
+        let write_id =
+            get_text("write_id").unwrap_or_else(|| generate_write_id(&Runtime::system()));
         if object.get("write_id").is_none_or(|value| value.is_null()) {
             object.insert("write_id".to_owned(), write_id.clone().into());
         }

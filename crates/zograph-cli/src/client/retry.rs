@@ -82,8 +82,13 @@ impl Client {
         if let Some(authorization) = &self.authorization {
             request = request.header(header::AUTHORIZATION, authorization);
         }
-        match self.backend.deliver_request(request.body(body).map_err(build_invalid_request)?).await
-        {
+        let request = request.body(body).map_err(build_invalid_request)?;
+        let delivered = self.backend.deliver_request(request).await;
+        match delivered.map_err(|error| Failure {
+            is_connected: false,
+            is_uncertain: false,
+            ..error.into()
+        })? {
             Ok(response) if response.status().is_success() => Ok(response),
             Ok(response) => Err(read_failure(response).await),
             Err(error) if error.is_connect() => {

@@ -10,6 +10,7 @@ use zograph::branches::{
 };
 
 use super::{BranchArgument, Client, Output, Result, Subcommand, WriteArguments};
+use crate::client::IfMissing;
 use crate::output::{escape_controls, format_table};
 
 const PAGE_LENGTH: usize = 1_000;
@@ -108,6 +109,12 @@ async fn run_branch_command(command: BranchCommand, client: &Client, output: Out
                 write_id,
                 message,
             };
+            if request.source == zograph::MAIN_BRANCH
+                && request.source_version.is_none()
+                && request.source_tag.is_none()
+            {
+                client.open_local_database(IfMissing::Create).await?;
+            }
             output.print_receipt(&client.send_write(Method::POST, PATH, &request).await?)
         }
         BranchCommand::Delete { name: branch, expected_version, write } => {
@@ -147,7 +154,7 @@ async fn run_tag_command(command: TagCommand, client: &Client, output: Output) -
     };
     match command {
         TagCommand::Create { tag, branch, version } => {
-            let write_id = Some(crate::client::generate_write_id());
+            let write_id = Some(zograph::generate_write_id(&zograph::Runtime::system()));
             let request = CreateTagRequest { branch: branch.branch, tag, version, write_id };
             print_tag("created", client.post_json(PATH, &request).await?)
         }

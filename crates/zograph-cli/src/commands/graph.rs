@@ -7,11 +7,13 @@ use anyhow::Context;
 use axum::http::Method;
 use serde::de::DeserializeOwned;
 use zograph::{
-    CommitRequest, Error, ErrorCode, LogRequest, LogResponse, ReadRequest, ReadResponse,
-    ReadResult, TableInfo, TablesRequest, TablesResponse, WriteStatus, WriteStatusRequest,
+    CommitRequest, Error, ErrorCode, LogRequest, LogResponse, MAIN_BRANCH, Mutation, ReadRequest,
+    ReadResponse, ReadResult, TableInfo, TablesRequest, TablesResponse, WriteStatus,
+    WriteStatusRequest,
 };
 
 use super::{BranchArgument, Client, Output, Result, Subcommand, WriteArguments};
+use crate::client::IfMissing;
 use crate::output::format_table;
 
 const LOG_PAGE_SIZE: usize = 1_000;
@@ -98,6 +100,11 @@ pub(super) async fn run_command(command: Command, client: &Client, output: Outpu
             request.write_id = write.write_id.or(request.write_id);
             request.message = write.message.or(request.message);
             request.expected_version = expected_version.or(request.expected_version);
+            if request.branch == MAIN_BRANCH
+                && matches!(request.mutations.first(), Some(Mutation::CreateTable { .. }))
+            {
+                client.open_local_database(IfMissing::Create).await?;
+            }
             output.print_receipt(&client.send_write(Method::POST, "/v1/commit", &request).await?)
         }
         Command::Status { write_id, branch, cancel } => {

@@ -71,24 +71,6 @@ enum ClientCommand {
 }
 
 impl ClientCommand {
-    /// Returns whether the command can be the first on an empty store. Any other would, on a
-    /// mistyped `--store`, report success for an empty database.
-    fn creates_database(&self) -> bool {
-        match self {
-            Self::Query(query::Command::Query { read_only, version, tag, time, .. }) => {
-                !read_only && version.is_none() && tag.is_none() && time.is_none()
-            }
-            Self::Mcp(arguments) => !arguments.read_only,
-            Self::Graph(graph::Command::Commit { .. })
-            | Self::Load(load::Command::Load(_))
-            | Self::Branches(branches::Command::Branch(branches::BranchCommand::Create {
-                ..
-            }))
-            | Self::Token(token::Command::Create { .. }) => true,
-            _ => false,
-        }
-    }
-
     async fn run_command(self, client: &Client, output: Output) -> Result<()> {
         match self {
             Self::Query(command) => query::run_command(command, client, output).await,
@@ -168,7 +150,7 @@ impl Invocation {
             Command::Emulator(arguments) => zograph_emulator::run(arguments).await,
             Command::Client(command) => {
                 let target = self.target.unwrap_or_default();
-                let client = target.open_client(command.creates_database()).await?;
+                let client = target.create_client()?;
                 let result = command.run_command(&client, output).await;
                 client.close().await;
                 result

@@ -8,11 +8,14 @@ use std::path::PathBuf;
 use anyhow::{Context, ensure};
 use axum::http::Method;
 use serde_json::Value as Json;
-use zograph::query::{QueryRequest, QueryResponse, is_write_statement, split_statements};
+use zograph::query::{
+    QueryRequest, QueryResponse, is_table_creation, is_write_statement, split_statements,
+};
 use zograph::{ErrorCode, Runtime};
 
 use super::maintenance::jobs::{print_progress, require_success, wait_for_job};
 use super::{BranchArgument, Client, Output, Result, Subcommand, WriteArguments};
+use crate::client::IfMissing;
 use crate::output::{escape_controls, format_table};
 
 #[derive(Subcommand)]
@@ -121,7 +124,8 @@ async fn run_statement(
     client: &Client,
     output: Output,
 ) -> Result<()> {
-    let write_id = template.write_id.clone().unwrap_or_else(crate::client::generate_write_id);
+    let write_id =
+        template.write_id.clone().unwrap_or_else(|| zograph::generate_write_id(&Runtime::system()));
     let request =
         QueryRequest { query: text.to_owned(), write_id: Some(write_id), ..template.clone() };
     let response = match is_write_statement(text, &Runtime::system()).await {
@@ -134,6 +138,12 @@ async fn run_statement(
 
 /// Sends a write. If a job builds its index, waits for the job and then fetches the result.
 async fn send_write_query(request: &QueryRequest, client: &Client) -> Result<QueryResponse> {
+    if request.branch == zograph::MAIN_BRANCH
+        && !request.read_only
+        && is_table_creation(&request.query, &Runtime::system()).await?
+    {
+        client.open_local_database(IfMissing::Create).await?;
+    }
     let send_request = || client.send_write(Method::POST, "/v1/query", request);
     let error = match send_request().await {
         Err(error) if error.code == ErrorCode::WriteInProgress => error,

@@ -11,12 +11,12 @@ use zograph::{Error, ErrorCode};
 use zograph_server::{Service, ServiceOptions};
 use zograph_store::{Runtime, Store, StoreOptions};
 
-use crate::client::Client;
+use crate::client::{Client, IfMissing};
 
 const DEFAULT_STORE_URL: &str = "./zograph-data";
 
 // The options of a process that opens the store. A doc comment would replace the command's help.
-#[derive(Args, Default)]
+#[derive(Args, Clone, Default)]
 pub(super) struct StoreArguments {
     /// s3://BUCKET/PREFIX, with settings from the AWS_* variables, or a directory [default: ./zograph-data]
     #[arg(long, env = "ZOGRAPH_STORE", global = true, value_name = "URL")]
@@ -37,10 +37,10 @@ impl StoreArguments {
         self.store.as_deref().unwrap_or(DEFAULT_STORE_URL)
     }
 
-    pub(super) async fn open_store(&self) -> Result<Store> {
+    pub(super) async fn open_store(&self) -> Result<Store, Error> {
         let options = StoreOptions { instance_credentials: self.instance_credentials };
         let store = Store::open(self.get_store_url(), &options, Runtime::system()).await;
-        Ok(store.map_err(Error::from)?)
+        Ok(store?)
     }
 
     pub(super) fn build_service_options(&self) -> ServiceOptions {
@@ -51,11 +51,10 @@ impl StoreArguments {
         options
     }
 
-    /// Opens the database. Unless `creates_database` is set, a store without one is `not_found`.
-    async fn open_service(&self, creates_database: bool) -> Result<Service> {
+    async fn open_service(self, if_missing: IfMissing) -> Result<Service, Error> {
         let (url, options) = (self.get_store_url(), self.build_service_options());
-        if creates_database {
-            return Ok(Service::open(self.open_store().await?, options).await?);
+        if if_missing == IfMissing::Create {
+            return Service::open(self.open_store().await?, options).await;
         }
         // Opening the store would create its directory.
         let path = url.strip_prefix("file://").unwrap_or(url);
@@ -68,9 +67,9 @@ impl StoreArguments {
         service.ok_or_else(|| {
             let message = format!(
                 "there is no database at {url}; check --store or pass --server. \
-                 `zograph serve`, `commit`, `load` and `query` create one"
+                 `zograph serve` creates one, and so does creating a table"
             );
-            Error::new(ErrorCode::NotFound, message).into()
+            Error::new(ErrorCode::NotFound, message)
         })
     }
 }
@@ -120,9 +119,8 @@ impl TargetArguments {
         Ok(arguments)
     }
 
-    /// Connects to the server or opens the store, which must have a database unless
-    /// `creates_database` is set.
-    pub(super) async fn open_client(&self, creates_database: bool) -> Result<Client> {
+    /// Returns a client of the server or the store. It sends nothing.
+    pub(super) fn create_client(&self) -> Result<Client> {
         let client = match &self.server {
             Some(url) => {
                 let read_file = |path: &PathBuf| {
@@ -131,7 +129,8 @@ impl TargetArguments {
                 Client::connect(url, self.tls_ca.as_ref().map(read_file).transpose()?.as_deref())?
             }
             None => {
-                Client::from_service(self.store_arguments.open_service(creates_database).await?)
+                let arguments = self.store_arguments.clone();
+                Client::from_opener(move |if_missing| arguments.clone().open_service(if_missing))
             }
         };
         let client = client.with_retry_timeout(Duration::from_secs(self.retry_timeout_s.into()));

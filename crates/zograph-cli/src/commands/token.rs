@@ -6,6 +6,7 @@ use zograph_server::{
 };
 
 use super::{Client, Output, Result, Subcommand};
+use crate::client::IfMissing;
 use crate::output::format_table;
 
 const PATH: &str = "/v1/tokens";
@@ -40,6 +41,8 @@ pub(super) async fn run_command(command: Command, client: &Client, output: Outpu
     match command {
         Command::Create { name, read, write, admin } => {
             let request = CreateTokenRequest { name, grants: Grants { read, write, admin } };
+            // The first token must exist before the first server starts.
+            client.open_local_database(IfMissing::Create).await?;
             let token: CreatedToken = client.post_json(PATH, &request).await?;
             output.print_value(&token, |token| token.secret.clone())
         }

@@ -18,7 +18,7 @@ use zograph_server::ErrorResponse;
 
 use self::tools::TOOLS;
 use self::truncation::truncate_output;
-use crate::client::Client;
+use crate::client::{Client, IfMissing};
 
 const INSTRUCTIONS: &str = "A versioned graph database. Call `schema` first. To change data safely, \
     call `create_branch`, write to that branch, check it with `diff`, then `merge` it. After the \
@@ -29,7 +29,7 @@ const INSTRUCTIONS: &str = "A versioned graph database. Call `schema` first. To 
 pub(crate) struct McpArguments {
     /// Offer only the tools that cannot write
     #[arg(long, env = "ZOGRAPH_MCP_READ_ONLY", value_parser = BoolishValueParser::new())]
-    pub(crate) read_only: bool,
+    read_only: bool,
     /// Truncate a tool's result to this size
     #[arg(long, env = "ZOGRAPH_MCP_MAX_OUTPUT_BYTES", value_name = "BYTES", default_value_t = 48_000,
         value_parser = clap::value_parser!(u32).range(1_000..))]
@@ -44,6 +44,8 @@ struct Handler {
 
 /// Serves until the MCP client closes stdin.
 pub(crate) async fn run_server(arguments: McpArguments, client: &Client) -> Result<()> {
+    let if_missing = if arguments.read_only { IfMissing::Fail } else { IfMissing::Create };
+    client.open_local_database(if_missing).await?;
     let document = serde_json::to_value(zograph_server::get_openapi_document())?;
     let offered = TOOLS.iter().filter(|tool| !(arguments.read_only && tool.is_write));
     let handler = Handler {

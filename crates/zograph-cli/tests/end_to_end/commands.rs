@@ -89,6 +89,20 @@ async fn commands_that_need_a_database_refuse_a_mistyped_store() {
             "branch list",
             "token list",
             "query --read-only",
+            "query RETURN(1)",
+            "query CREATE(:File{path:'a'})",
+            "commit",
+            "load File=-",
+            "branch create b --source missing",
+            "branch delete b",
+            "tag list",
+            "merge b",
+            "revert 2",
+            "changes",
+            "pin list",
+            "job list",
+            "token revoke t",
+            "mcp --read-only",
         ] {
             let mut command = cluster.create_command();
             command.args(arguments.split(' ')).args(["--store", url]);
@@ -97,6 +111,15 @@ async fn commands_that_need_a_database_refuse_a_mistyped_store() {
         }
     }
     assert!(!missing_path.exists());
+
+    let create_table = "CREATE NODE TABLE File(path STRING PRIMARY KEY); MATCH (f:File) RETURN f";
+    for (command, input) in
+        [("query", create_table), ("commit", &build_counter_table().to_string())]
+    {
+        let path = directory.path().join(command);
+        let arguments = [command, "--store", path.to_str().unwrap()];
+        run_command(&mut create_command(&arguments), input).await.into_text();
+    }
 }
 
 #[tokio::test]

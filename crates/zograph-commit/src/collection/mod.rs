@@ -8,6 +8,7 @@
 
 mod expiry;
 mod holders;
+mod job_statuses;
 mod listing;
 mod roots;
 mod sweep;

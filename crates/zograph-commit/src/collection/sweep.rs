@@ -95,6 +95,7 @@ impl Collector {
     pub(super) async fn sweep_branch(&self, branch: &Branch) -> Result<()> {
         // First, so that the sweep also finds the duplicate intents of these requests.
         self.delete_segments(branch).await?;
+        self.delete_job_statuses(branch).await?;
         let roots = self.read_roots(branch).await?;
         let marks = Marks::collect(&roots).await?;
         futures::try_join!(

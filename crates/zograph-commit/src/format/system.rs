@@ -17,7 +17,7 @@ pub const LOG_TREE: TreeId = TreeId(2);
 pub const SEGMENT_TREE: TreeId = TreeId(3);
 /// Holds each [`Pin`] by ID, and an index by version.
 pub const PIN_TREE: TreeId = TreeId(4);
-/// Holds the final status of every job.
+/// Holds the final status of each job, until the collector deletes it.
 pub const JOB_TREE: TreeId = TreeId(5);
 /// Holds the retention period, if the branch name has its own.
 pub const SETTING_TREE: TreeId = TreeId(6);

@@ -7,8 +7,7 @@ use super::{JobRequest, JobState, JobStatus};
 use crate::format::{
     Edit, JOB_TREE, JobId, JobProgress, OpenJob, WRITE_ID_TREE, WriteRecord, encode_row,
 };
-use crate::name::hash_text;
-use crate::{Branch, Counter, Error, ErrorCode, Result, Transaction};
+use crate::{Branch, Counter, Error, ErrorCode, Result, Transaction, compute_digest};
 
 /// The share of the head that open jobs may take, and what each may grow by as it reports progress.
 const MAX_JOB_BYTES: usize = 14 * 1024;
@@ -32,6 +31,8 @@ pub(crate) enum JobOperation {
         state: JobState,
     },
     AbortIfOverdue(JobId),
+    /// Deletes rows of [`JOB_TREE`] by key. A job is never opened again once its `Open` is answered.
+    DeleteStatuses(Vec<Bytes>),
 }
 
 impl JobOperation {
@@ -57,6 +58,9 @@ impl JobOperation {
                 transaction.edits.push(Edit::RenewJob { id: *id, deadline_ms, progress });
             }
             Self::Close { id, state } => close_job(transaction, *id, state.clone()),
+            Self::DeleteStatuses(keys) => {
+                keys.iter().for_each(|key| transaction.delete(JOB_TREE, key.clone()));
+            }
             Self::AbortIfOverdue(id) => {
                 transaction.watch_position();
                 let job = transaction.snapshot().control().find_job(*id);
@@ -98,7 +102,7 @@ async fn open_job(
     let job = OpenJob {
         id,
         kind: request.kind.clone(),
-        write_id_hash: request.write_id.as_deref().map(hash_text),
+        write_id_hash: request.write_id.as_deref().map(compute_digest),
         position: 0,
         file_sequence: file_sequence.max(control.bounds.min_file_sequence),
         claim: request.claim.clone(),
@@ -155,7 +159,7 @@ pub(crate) fn free_write_id(
     now_ms: u64,
 ) -> Result<()> {
     let jobs = &transaction.snapshot().control().jobs;
-    let hash = (!jobs.is_empty()).then(|| hash_text(write_id));
+    let hash = (!jobs.is_empty()).then(|| compute_digest(write_id));
     match jobs.iter().find(|job| job.write_id_hash == hash).cloned() {
         None => Ok(()),
         Some(job) if cancel => {

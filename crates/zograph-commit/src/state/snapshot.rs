@@ -140,7 +140,7 @@ impl Snapshot {
     }
 
     /// The same layers read at `version`, if they can answer for it.
-    pub(crate) fn rewind(&self, version: u64) -> Option<Self> {
+    pub fn rewind(&self, version: u64) -> Option<Self> {
         (self.layout.min_version..=self.version()).contains(&version).then(|| {
             let mut snapshot = self.clone();
             snapshot.state.version = version;

@@ -74,10 +74,13 @@ impl Caller {
         Ok(database)
     }
 
-    /// Returns the database with no check, for a listing or a lookup that finds its branch first.
-    /// The handler must then filter by `has_right`, or call `authorize_branch`, before it answers.
-    pub(crate) fn get_unchecked_database(&self) -> &Database {
-        &self.0.state.database
+    /// Returns the database with the caller as author and its read right as the read filter. It
+    /// checks no branch that a request names, so only a listing may use it directly.
+    pub(crate) fn get_filtered_database(&self) -> Database {
+        let database = &self.0.state.database;
+        let Some(principal) = self.0.principal.clone() else { return database.clone() };
+        let database = database.with_author(principal.name.clone());
+        database.with_read_filter(move |branch| principal.has_right(Right::Read, Some(branch)))
     }
 
     /// Returns whether the caller has `right` on `branch`.
@@ -86,16 +89,11 @@ impl Caller {
     }
 
     fn authorize_scope(&self, right: Right, branch: Option<&str>) -> Result<Database> {
-        let database = self.get_unchecked_database();
-        let database = match &self.0.principal {
-            Some(principal) => {
-                principal.check_right(right, branch)?;
-                database.with_author(principal.name.clone())
-            }
-            None => database.clone(),
-        };
+        if let Some(principal) = &self.0.principal {
+            principal.check_right(right, branch)?;
+        }
         self.0.may_have_effect.fetch_or(right > Right::Read, Ordering::Relaxed);
-        Ok(database)
+        Ok(self.get_filtered_database())
     }
 
     pub(crate) fn get_state(&self) -> &Arc<State> {

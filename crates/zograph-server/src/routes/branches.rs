@@ -71,8 +71,7 @@ async fn list_branches(
     caller: Caller,
     Query(request): Query<ListBranchesRequest>,
 ) -> JsonResult<ListBranchesResponse> {
-    let is_listed = |name: &str| caller.has_right(Right::Read, name);
-    Ok(Json(caller.get_unchecked_database().list_matching_branches(request, is_listed).await?))
+    Ok(Json(caller.get_filtered_database().list_branches(request).await?))
 }
 
 /// Delete a branch. The parameters may also be a JSON body.
@@ -186,6 +185,5 @@ async fn get_row_history(
     Json(request): Json<RowHistoryRequest>,
 ) -> JsonResult<RowHistoryResponse> {
     let database = caller.authorize_branch(Right::Read, &request.branch)?;
-    let is_readable = |branch: &str| caller.has_right(Right::Read, branch);
-    Ok(Json(database.get_restricted_row_history(request, is_readable).await?))
+    Ok(Json(database.get_row_history(request).await?))
 }

@@ -5,7 +5,7 @@ use reqwest::Method;
 use serde::Serialize;
 use serde_json::{Value, json};
 use zograph::branches::DiffRequest;
-use zograph_commit::format::encode_row;
+use zograph_commit::format::{JOB_TREE, JobId, encode_row};
 
 use crate::access::{create_token, start_open_and_protected_servers};
 use crate::support::{Reply, TestServer, build_file_table, send_request};
@@ -32,9 +32,7 @@ impl Fixture {
         for (branch, size) in [("own", OWN_SIZE), ("secret", SECRET_SIZE)] {
             open.post_json("/v1/branches", json!({"branch": branch})).await.into_success();
             for size in [size, size * 10, size * 100] {
-                let mutations = ["a", "b", "c"].map(|path| {
-                    json!({"op": "upsert", "table": "File", "row": {"path": path, "size": size}})
-                });
+                let mutations = build_upserts(["a", "b", "c"].map(String::from), size);
                 let body =
                     json!({"branch": branch, "message": size.to_string(), "mutations": mutations});
                 open.post_json("/v1/commit", body).await.into_success();
@@ -53,6 +51,12 @@ impl Fixture {
         };
         send_request(if uses_token { request.bearer_auth(&self.token) } else { request }).await
     }
+}
+
+fn build_upserts(paths: impl IntoIterator<Item = String>, size: i64) -> Value {
+    let build_upsert =
+        |path| json!({"op": "upsert", "table": "File", "row": {"path": path, "size": size}});
+    paths.into_iter().map(build_upsert).collect()
 }
 
 fn has_secret(body: &Value) -> bool {
@@ -129,14 +133,70 @@ async fn forged_cursors_return_nothing_of_another_branch() {
 }
 
 #[tokio::test]
+async fn forged_log_cursor_does_not_reveal_whether_a_branch_exists() {
+    let fixture = Fixture::start().await;
+    for (branch, version) in [("secret", 2_u64), ("secret", 0), ("absent", 2), ("", 2)] {
+        let position = [&encode_row(&(branch, version))[..], &[0; CHECKSUM_BYTES]].concat();
+        let cursor = forge_cursor(&BASE64_URL_SAFE_NO_PAD.encode(position), &("log", "own", false));
+        let path = format!("/v1/log?branch=own&cursor={cursor}");
+        fixture.send(true, &path, &Value::Null).await.assert_error(403, "forbidden", branch);
+    }
+}
+
+#[tokio::test]
+async fn conflict_hides_a_base_of_an_unreadable_branch() {
+    let fixture = Fixture::start().await;
+    for (branch, size) in [("own/1", 1), ("own/2", 2)] {
+        let fork = json!({"branch": branch, "source": "secret"});
+        fixture.send(false, "/v1/branches", &fork).await.into_success();
+        let commit = json!({"branch": branch, "mutations": build_upserts(["a".into()], size)});
+        fixture.send(false, "/v1/commit", &commit).await.into_success();
+    }
+    let merge = json!({"branch": "own/1", "source": "own/2"});
+    let details = fixture.send(false, "/v1/merge", &merge).await.body["error"]["details"].take();
+    assert_eq!(details["conflicts"][0]["base"], SECRET_SIZE * 100);
+
+    let reply = fixture.send(true, "/v1/merge", &merge).await;
+    reply.assert_error(409, "conflict", "size");
+    let details = &reply.body["error"]["details"];
+    assert!(!has_secret(&reply.body) && details["is_base_hidden"] == true, "{reply:?}");
+    assert_eq!(details["conflicts"][0]["source"], 2);
+}
+
+#[tokio::test]
+async fn failed_merge_job_shows_its_conflicts_only_to_readers_of_the_source() {
+    let fixture = Fixture::start().await;
+    let upserts = build_upserts((0..6_000).map(|index| format!("f{index}")), 1);
+    for branch in ["own", "secret"] {
+        let commit = json!({"branch": branch, "mutations": upserts});
+        fixture.send(false, "/v1/commit", &commit).await.into_success();
+    }
+    let merge = json!({"branch": "own", "source": "secret"});
+    assert!(has_secret(&fixture.send(false, "/v1/merge", &merge).await.body));
+
+    // The job has ended too soon for `GET /v1/jobs`, which shows its ID to any reader of `own`.
+    let database = zograph::Database::new(fixture.open.store.clone(), Default::default());
+    let branch = database.node().get_branch("own").unwrap();
+    let (_, snapshot) = branch.read_state().await.unwrap();
+    let mut jobs = snapshot.scan(JOB_TREE, Default::default(), Default::default());
+    let key = jobs.next().await.unwrap().unwrap().key;
+    let id = JobId(u128::from_be_bytes(key[..].try_into().unwrap()));
+    let path = format!("/v1/jobs/{}", id.to_text(branch.name()));
+
+    let job = fixture.send(false, &path, &Value::Null).await.into_success();
+    assert!(has_secret(&job) && job["error"]["message"].to_string().contains("size"), "{job}");
+    let job = fixture.send(true, &path, &Value::Null).await.into_success();
+    assert!(!has_secret(&job) && !job.to_string().contains("path"), "{job}");
+    assert_eq!(job["error"]["code"], "conflict");
+}
+
+#[tokio::test]
 async fn sources_queries_and_merge_bases_need_the_read_right() {
     let fixture = Fixture::start().await;
     // Both branches contain a version of `secret`, their merge base, but none of its values.
     for branch in ["own/1", "own/2"] {
         fixture.send(false, "/v1/branches", &json!({"branch": branch})).await.into_success();
-        let mutations = ["a", "b", "c"].map(|path| {
-            json!({"op": "upsert", "table": "File", "row": {"path": path, "size": OWN_SIZE * 100}})
-        });
+        let mutations = build_upserts(["a", "b", "c"].map(String::from), OWN_SIZE * 100);
         let commit = json!({"branch": branch, "mutations": mutations});
         fixture.send(false, "/v1/commit", &commit).await.into_success();
         let merge = json!({"branch": branch, "source": "secret", "on_conflict": "target"});

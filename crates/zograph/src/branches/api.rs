@@ -258,7 +258,7 @@ pub struct MergeConflict {
     pub key: Option<Record>,
     /// The column or index, if the conflict is about one.
     pub property: Option<String>,
-    /// The value in the merge base.
+    /// The value in the merge base; null if the details have `is_base_hidden`.
     pub base: serde_json::Value,
     /// The value in the source.
     pub source: serde_json::Value,

@@ -175,20 +175,11 @@ impl Database {
         Ok(self.submit_payload(&options, &Payload::Delete { expected_version }).await?.0)
     }
 
-    /// Returns a page of the branches that exist.
+    /// Returns a page of the branches that exist. Neither the page nor its cursor reveals a name
+    /// that this handle may not read.
     pub async fn list_branches(
         &self,
         request: ListBranchesRequest,
-    ) -> Result<ListBranchesResponse> {
-        self.list_matching_branches(request, |_| true).await
-    }
-
-    /// Like [`Self::list_branches`], but neither the page nor its cursor reveals a name for which
-    /// `is_listed` is false.
-    pub async fn list_matching_branches(
-        &self,
-        request: ListBranchesRequest,
-        is_listed: impl Fn(&str) -> bool,
     ) -> Result<ListBranchesResponse> {
         let limit = resolve_page_length(request.limit, DEFAULT_LIST_PAGE_LENGTH)?
             .min(MAX_BRANCH_PAGE_LENGTH);
@@ -197,7 +188,7 @@ impl Database {
         while branches.len() <= limit {
             let page = self.node().list_branches(after.as_deref(), page_length).await?;
             after = page.get(page_length - 1).map(|last| last.name.clone());
-            let listed = page.into_iter().filter(|branch| is_listed(&branch.name));
+            let listed = page.into_iter().filter(|branch| self.is_readable(&branch.name));
             branches.extend(
                 listed.map(|branch| BranchInfo { name: branch.name, version: branch.version }),
             );

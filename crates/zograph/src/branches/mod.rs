@@ -22,12 +22,12 @@ mod tags;
 pub use api::*;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use zograph_commit::{Error, ErrorCode, Result, Transaction, format::decode_row};
+use zograph_commit::{Error, ErrorCode, Result, Transaction, compute_digest, format::decode_row};
 
 use crate::{
     Database, WriteResponse,
     payload::{PayloadKind, decode_payload},
-    write::{WriteOptions, compute_digest},
+    write::WriteOptions,
 };
 
 /// The keys that a diff or a merge looks up concurrently.

@@ -21,26 +21,13 @@ use crate::{
 type HistoryPosition = (TableId, Bytes, Revision);
 
 impl Database {
-    /// Returns a page of the commits that changed one row, newest first.
+    /// Returns a page of the commits that changed one row, newest first. It is truncated at the
+    /// first ancestor branch that this handle may not read, even one that a cursor names.
     pub async fn get_row_history(&self, request: RowHistoryRequest) -> Result<RowHistoryResponse> {
-        self.get_restricted_row_history(request, |_| true).await
+        self.retry_after_missing_file(|| self.read_history_page(&request)).await
     }
 
-    /// Like [`Self::get_row_history`], but the history is truncated at the first ancestor branch
-    /// for which `is_readable` is false, even one that a cursor names.
-    pub async fn get_restricted_row_history(
-        &self,
-        request: RowHistoryRequest,
-        is_readable: impl Fn(&str) -> bool,
-    ) -> Result<RowHistoryResponse> {
-        self.retry_after_missing_file(|| self.read_history_page(&request, &is_readable)).await
-    }
-
-    async fn read_history_page(
-        &self,
-        request: &RowHistoryRequest,
-        is_readable: impl Fn(&str) -> bool,
-    ) -> Result<RowHistoryResponse> {
+    async fn read_history_page(&self, request: &RowHistoryRequest) -> Result<RowHistoryResponse> {
         let mut response =
             RowHistoryResponse { changes: Vec::new(), is_truncated: true, next_cursor: None };
         let mut budget =
@@ -49,7 +36,9 @@ impl Database {
             ("row history", &request.branch, &request.table, request.key.to_json().to_string());
         let (table, key, mut state) =
             match decode_cursor::<HistoryPosition>(&scope, request.cursor.as_deref())? {
-                Some((_, _, revision)) if !is_readable(&revision.branch) => return Ok(response),
+                Some((_, _, revision)) if !self.is_readable(&revision.branch) => {
+                    return Ok(response);
+                }
                 Some((table, key, revision)) => (table, key, self.open_revision(&revision).await?),
                 None => {
                     let state = self.open_state(&request.branch, request.version).await?;
@@ -57,7 +46,7 @@ impl Database {
                     (table.id, table.convert_key(request.key.clone())?, state)
                 }
             };
-        while is_readable(&state.revision.branch) {
+        while self.is_readable(&state.revision.branch) {
             if budget.is_exhausted() {
                 let next_cursor = Some(encode_cursor(&scope, &(table, key, state.revision)));
                 return Ok(RowHistoryResponse { is_truncated: false, next_cursor, ..response });

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use serde::Serialize;
 use tokio::time::{Instant, sleep};
-use zograph_commit::{Error, ErrorCode, Job, JobProgress, JobRequest, JobStart, Result};
+use zograph_commit::{
+    Error, ErrorCode, Job, JobProgress, JobRequest, JobStart, Result, compute_digest,
+};
 use zograph_formats::{Input, InputDigest, ReadOptions};
 use zograph_graph::Schema;
 
@@ -20,7 +22,7 @@ use super::{
 };
 use crate::Database;
 use crate::payload::PayloadKind;
-use crate::write::{WriteOptions, compute_digest};
+use crate::write::WriteOptions;
 
 /// The most inputs of one load.
 const MAX_INPUT_COUNT: usize = 100_000;

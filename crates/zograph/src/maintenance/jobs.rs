@@ -93,10 +93,13 @@ impl Database {
     pub async fn get_job(&self, job_id: &str) -> Result<JobInfo> {
         let (name, id) = JobId::parse_text(job_id)?;
         let branch = self.get_branch(name.as_str())?;
-        let status = branch.get_job(id).await.map_err(|error| match error.code {
+        let mut status = branch.get_job(id).await.map_err(|error| match error.code {
             ErrorCode::NotFound => Error::new(error.code, format!("job {job_id} does not exist")),
             _ => error,
         })?;
+        if let zograph_commit::JobState::Failed(error) = status.state {
+            status.state = zograph_commit::JobState::Failed(self.filter_conflicts(error));
+        }
         describe_job(&branch, id, status).await
     }
 

@@ -13,14 +13,14 @@ pub use api::{QueryRequest, QueryResponse};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use serde_json::Value as Json;
-use zograph_commit::{Error, ErrorCode, Result, Snapshot, Transaction};
+use zograph_commit::{Error, ErrorCode, Result, Snapshot, Transaction, compute_digest};
 use zograph_graph::{Graph, check_expected_version};
 pub use zograph_query::split_statements;
 use zograph_query::{Engine, EngineOptions, Limits, QueryOutput, Statement};
 
 use crate::history::CommitDetails;
 use crate::payload::{PayloadKind, decode_payload};
-use crate::write::{WriteOptions, compute_digest};
+use crate::write::WriteOptions;
 use crate::{CommitKind, Database, Runtime, WriteResponse};
 
 /// A result with more rows is converted to JSON on a blocking thread.
@@ -57,6 +57,11 @@ fn encode_result(result: &StoredResult) -> Result<Bytes> {
 /// Returns whether the statement `text` writes, or its syntax error.
 pub async fn is_write_statement(text: &str, runtime: &Runtime) -> Result<bool> {
     Ok(ENGINE.prepare(text, runtime).await?.is_write())
+}
+
+/// Returns whether the statement `text` creates a table, or its syntax error.
+pub async fn is_table_creation(text: &str, runtime: &Runtime) -> Result<bool> {
+    Ok(ENGINE.prepare(text, runtime).await?.is_table_creation())
 }
 
 impl Database {

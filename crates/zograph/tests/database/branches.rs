@@ -129,7 +129,7 @@ async fn one_write_id_commits_once_for_every_kind_of_write() {
 #[tokio::test(start_paused = true)]
 async fn fork_requests_do_not_depend_on_table_or_branch_counts() {
     let mut request_counts = Vec::new();
-    for (table_count, branch_count) in [(2, 2), (70, 2), (2, 150)] {
+    for (table_count, branch_count) in [(2, 2), (70, 2), (2, 1_500)] {
         let harness = Harness::create(4).await;
         let mut mutations = vec![upsert_file("a", 1)];
         for table in (2..table_count).map(|index| format!("T{index}")) {
@@ -243,8 +243,8 @@ async fn row_history_cursor_does_not_open_an_unreadable_ancestor() {
     let mut request = json!({"branch": "b", "table": "File", "key": {"path": "a"}, "limit": 1});
     let page = harness.database.get_row_history(parse(request.clone())).await.unwrap();
     request["cursor"] = page.next_cursor.unwrap().into();
-    let restricted =
-        harness.database.get_restricted_row_history(parse(request), |branch| branch == "b");
+    let database = harness.database.with_read_filter(|branch| branch == "b");
+    let restricted = database.get_row_history(parse(request));
     assert_eq!(
         to_json(restricted.await.unwrap()),
         json!({"changes": [], "is_truncated": true, "next_cursor": null})

@@ -144,6 +144,13 @@ async fn incompatible_schema_changes_are_conflicts() {
         ),
         (json!([rename_size("x")]), json!([rename_size("y")]), Conflict, "different definitions"),
         (json!([drop_size()]), json!([upsert_file("a", 2)]), Conflict, "dropped on one side"),
+        (json!([drop_size()]), json!([upsert_file("c", 2)]), Conflict, "dropped on one side"),
+        (
+            json!([drop_size(), add_column("size", "string")]),
+            json!([upsert_file("c", 2)]),
+            Conflict,
+            "dropped on one side",
+        ),
         (json!([drop_size()]), json!([rename_size("x")]), Conflict, "dropped on one side"),
         (
             json!([drop_imports]),
@@ -202,6 +209,23 @@ async fn overruled_and_reverted_drops_bring_the_values_back() {
     harness.commit("work", json!([upsert_import("a", "b")])).await;
     let creation = parse(json!({"branch": "work", "version": 1}));
     assert_error(harness.database.revert_commit(creation).await, InvalidRequest, "creation");
+}
+
+#[tokio::test(start_paused = true)]
+async fn inserted_row_keeps_a_column_only_if_it_has_a_value() {
+    let insert_without_size = upsert("File", json!({"path": "c", "owner": "x"}));
+    let harness = diverge(json!([drop_size()]), json!([insert_without_size])).await;
+    harness.merge("work", "main", "fail").await.unwrap();
+    assert_eq!(harness.get_file("main", "c").await, json!({"path": "c", "owner": "x"}));
+
+    let harness = diverge(json!([upsert_file("c", 2)]), json!([drop_size()])).await;
+    harness.merge("work", "main", "target").await.unwrap();
+    assert_eq!(harness.get_file("main", "c").await["size"], 2);
+
+    let version = harness.commit("main", json!([add_column("x", "int64")])).await;
+    harness.commit("main", json!([upsert("File", json!({"path": "d", "x": 1}))])).await;
+    let revert = harness.database.revert_commit(parse(json!({"version": version}))).await;
+    assert_error(revert, Conflict, "dropped on one side");
 }
 
 #[tokio::test(start_paused = true)]
@@ -272,6 +296,38 @@ async fn merge_lands_among_commits_to_its_own_rows() {
             rows.values().filter(|row| row["owner"].is_string()).count(),
             versions.len().min(row_count) + versions.len()
         );
+    }
+}
+
+/// Every other commit writes the column `owner` of a row that has a size, which is no conflict.
+#[tokio::test(start_paused = true)]
+async fn write_to_what_a_running_merge_drops_is_refused_or_a_conflict() {
+    let drop_imports = json!({"op": "drop_table", "table": "Imports"});
+    for (on_work, on_main, padding) in [
+        (drop_size(), update_file("b", json!({"size": 2})), 0),
+        (drop_size(), update_file("b", json!({"size": null})), 0),
+        (drop_size(), upsert_file("c", 2), 0),
+        (drop_size(), upsert_file("c", 2), 5_100),
+        (drop_imports, upsert_import("a", "b"), 0),
+    ] {
+        // The write comes later each time, until the merge precedes it.
+        for write_index in (0..).step_by(if padding == 0 { 7 } else { 23 }) {
+            let harness = Harness::create_in(create_delayed_store(4)).await;
+            harness.commit("main", json!([upsert_file("a", 1), upsert_file("b", 1)])).await;
+            harness.fork("work", "main").await;
+            harness.commit("work", upsert_files("w", padding, 1)).await;
+            harness.commit("work", json!([on_work])).await;
+            let write = |index: usize| match index == write_index {
+                true => json!([on_main]),
+                false => json!([update_file("a", json!({"owner": format!("o{index}")}))]),
+            };
+            let (merged, versions) = merge_while_writing(&harness, write).await;
+            if versions.get(write_index).is_none_or(Result::is_err) {
+                assert!(merged.unwrap() > 10, "no commit landed during the merge");
+                break;
+            }
+            assert_error(merged, Conflict, "dropped on one side");
+        }
     }
 }
 

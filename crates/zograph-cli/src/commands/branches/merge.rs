@@ -66,8 +66,9 @@ pub(in crate::commands) struct MergeArguments {
 }
 
 pub(super) async fn run_command(command: Command, client: &Client, output: Output) -> Result<()> {
-    let choose_write_id =
-        |given: Option<String>| given.or_else(|| Some(crate::client::generate_write_id()));
+    let choose_write_id = |given: Option<String>| {
+        given.or_else(|| Some(zograph::generate_write_id(&zograph::Runtime::system())))
+    };
     let result = match command {
         Command::Merge { source, source_version, arguments } => {
             let MergeArguments { branch, on_conflict, dry_run, write } = arguments;

@@ -20,6 +20,7 @@ use zograph_store::Runtime;
 
 use super::arguments::parse_format;
 use crate::client::Client;
+use crate::client::IfMissing;
 use crate::commands::BranchArgument;
 use crate::output::{Output, escape_controls, format_table};
 
@@ -144,7 +145,7 @@ pub(super) async fn run_export(
         let options = WriteOptions { format, escape_formulas };
         let request =
             ExportRequest { branch: branch.clone(), version, table: name.to_owned(), options };
-        let summary = match client.get_local_database() {
+        let summary = match client.open_local_database(IfMissing::Fail).await? {
             Some(database) => database.export_table(request, file).await?,
             None => export_through_server(client, schema.get_table(name)?, request, file).await?,
         };

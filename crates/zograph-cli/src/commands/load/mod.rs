@@ -8,12 +8,13 @@ mod upload;
 use std::sync::Arc;
 
 use zograph::WriteResponse;
-use zograph::load::{LoadProgress, LoadResponse};
+use zograph::load::{LoadContent, LoadProgress, LoadResponse};
 
 use self::arguments::LoadArguments;
 use self::export::ExportArguments;
 use self::progress::show_progress;
 use super::{Client, Output, Result, Subcommand};
+use crate::client::IfMissing;
 use crate::output::{format_table, print_line};
 
 #[derive(Subcommand)]
@@ -39,8 +40,11 @@ async fn run_load(arguments: LoadArguments, client: &Client, output: Output) -> 
     let is_quiet = arguments.quiet || output.is_json;
     let request = arguments.into_request()?;
     let progress: Arc<LoadProgress> = request.progress.clone();
+    // Only a code index brings its own tables.
+    let is_scip = matches!(request.content, LoadContent::Scip(..));
+    let if_missing = if is_scip { IfMissing::Create } else { IfMissing::Fail };
     let load = async {
-        match client.get_local_database() {
+        match client.open_local_database(if_missing).await? {
             Some(database) => Ok(database.load(request).await?),
             None => upload::load_through_server(client, request).await,
         }

@@ -35,8 +35,10 @@ pub(super) async fn load_through_server(
     request: LoadRequest,
 ) -> Result<LoadResponse> {
     let LoadRequest { branch, write_id, message, content, progress, .. } = request;
-    let upload =
-        UploadId { branch, write_id: write_id.unwrap_or_else(crate::client::generate_write_id) };
+    let upload = UploadId {
+        branch,
+        write_id: write_id.unwrap_or_else(|| zograph::generate_write_id(&Runtime::system())),
+    };
     let (files, options, scip) = match content {
         LoadContent::Tables(inputs, options) => {
             (inputs.into_iter().map(|(table, input)| (Some(table), input)).collect(), options, None)

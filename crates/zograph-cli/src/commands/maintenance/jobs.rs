@@ -53,7 +53,7 @@ impl WaitArgument {
         path: &str,
         request: &impl Serialize,
     ) -> Result<Option<T>> {
-        if self.no_wait && client.get_local_database().is_some() {
+        if self.no_wait && client.is_local() {
             let message = "--no-wait needs --server: with --store, the job runs in this process";
             return Err(Error::new(ErrorCode::InvalidRequest, message).into());
         }

@@ -16,6 +16,7 @@ use zograph::{Error, ErrorCode};
 use self::jobs::WaitArgument;
 pub(super) use self::jobs::{require_success, wait_for_job};
 use super::{BranchArgument, Client, Output, Result, Subcommand};
+use crate::client::IfMissing;
 use crate::output::escape_controls;
 
 const DURATION_UNITS: [(char, u64); 4] = [('d', 86_400), ('h', 3_600), ('m', 60), ('s', 1)];
@@ -100,7 +101,7 @@ pub(super) async fn run_command(command: Command, client: &Client, output: Outpu
             drop_tombstones,
             wait,
         } => {
-            let local_core_count = client.get_local_database().map(|_| {
+            let local_core_count = client.is_local().then(|| {
                 available_parallelism().map_or(1, NonZero::get).min(MAX_COMPACTION_PARALLELISM)
             });
             let parallelism = parallelism.or(local_core_count);
@@ -116,7 +117,7 @@ pub(super) async fn run_command(command: Command, client: &Client, output: Outpu
         }
         Command::Verify { branch: BranchArgument { branch }, all_branches, wait } => {
             let request = VerifyRequest { branch, all_branches };
-            let result = match client.get_local_database() {
+            let result = match client.open_local_database(IfMissing::Fail).await? {
                 // A job needs a working branch, which is what is in question.
                 Some(database) => Some(database.verify(request).await?),
                 None => wait.run_job(client, output, "/v1/verify", &request).await?,

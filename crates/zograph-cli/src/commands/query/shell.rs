@@ -103,7 +103,7 @@ impl Shell<'_> {
 
     async fn run_statements(&self, statements: &[&str]) -> Result<()> {
         for statement in statements {
-            let write_id = crate::client::generate_write_id();
+            let write_id = zograph::generate_write_id(&zograph::Runtime::system());
             let template =
                 QueryRequest { write_id: Some(write_id.clone()), ..self.template.clone() };
             let start_time = Instant::now();

@@ -90,7 +90,8 @@ impl MergePlan {
         mut self,
         transaction: &mut Transaction,
     ) -> Result<Bytes> {
-        let mut lineage = self.check_target(transaction).await?;
+        let checked = transaction.snapshot().rewind(self.checked_version);
+        let mut lineage = self.check_target(transaction, checked.as_ref()).await?;
         for update in &self.ancestor_updates {
             if !update.apply(transaction, &mut lineage).await? {
                 return Err(describe_stale_plan("another merge changed the merge base"));
@@ -114,8 +115,13 @@ impl MergePlan {
         Ok(outcome.encode())
     }
 
-    /// Checks what the plan assumes about the target, and returns its lineage.
-    pub(super) async fn check_target(&self, transaction: &Transaction) -> Result<Lineage> {
+    /// Checks what the plan assumes about the target, and returns its lineage. `checked` is the
+    /// snapshot of `checked_version`, if available.
+    pub(super) async fn check_target(
+        &self,
+        transaction: &Transaction,
+        checked: Option<&Snapshot>,
+    ) -> Result<Lineage> {
         let (lineage, schema) =
             futures::try_join!(Lineage::read(transaction), Schema::read(transaction))?;
         if lineage.created_version != self.created_version {
@@ -124,18 +130,7 @@ impl MergePlan {
         if schema != self.target_schema {
             return Err(describe_stale_plan("the target's schema changed"));
         }
-        // A change to a table that the merge drops is a conflict, unless the source wins those.
-        for table in schema.list_tables().iter().filter(|_| self.on_conflict != OnConflict::Source)
-        {
-            if self.schema.find_table_by_id(table.id).is_none() {
-                transaction.watch_tree(table.get_primary_tree());
-                if transaction.snapshot().get_tree_version(table.get_primary_tree())
-                    > self.checked_version
-                {
-                    return Err(describe_stale_plan(&format!("table {:?} changed", table.name)));
-                }
-            }
-        }
+        self.check_drops(transaction, checked).await?;
         Ok(lineage)
     }
 

@@ -1,22 +1,18 @@
 //! The row changes of one side of a merge, which are applied onto the other side.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zograph_commit::Result;
 use zograph_graph::{
-    IndexState, Row, Schema, TableId, TableSchema, run_concurrently, run_sorted_lookups,
+    IndexState, Schema, TableId, TableSchema, run_concurrently, run_sorted_lookups,
 };
 
 use super::{
     base::Base,
     conflicts::{Conflicts, Sides},
     rows::{BaseValue, RowMerger},
-    schema::DroppedItem,
 };
 use crate::{
     Database,
@@ -185,60 +181,12 @@ impl MergeStates {
         let tables = schema.list_tables().iter().filter_map(plan_table).collect();
         Ok(SideChanges { base: &self.base, applied, kept, paths, tables })
     }
-
-    /// Returns those of `items` whose rows or values were changed by the side that still has them.
-    pub(super) async fn find_modified_items(
-        &self,
-        database: &Database,
-        items: Vec<(DroppedItem, bool)>,
-    ) -> Result<BTreeSet<DroppedItem>> {
-        let mut modified = BTreeSet::new();
-        for ((id, column), is_dropped_in_source) in items {
-            let kept_side = if is_dropped_in_source { KeptSide::Source } else { KeptSide::Target };
-            let side = self.open_changes(database, &Schema::default(), kept_side).await?;
-            let (base, table) = (
-                self.base.get_schema().get_table_by_id(id)?,
-                side.applied.schema.get_table_by_id(id)?,
-            );
-            let tables = Sides { base: Some(Arc::clone(base)), source: None, target: None };
-            let merger = RowMerger { tables, result: Arc::clone(table) };
-            let plan = TablePlan { merger, kept_side, is_rewrite: false, changes: BTreeMap::new() };
-            let position = column.and_then(|column| table.find_column_by_id(column));
-            let is_modification = |old: Option<Row>, new: Option<Row>| match position {
-                Some(position) => {
-                    old.zip(new).is_some_and(|(old, new)| old[position] != new[position])
-                }
-                None => old != new,
-            };
-            let mut keys = side.scan_keys(&plan);
-            'pages: while let Some(changes) =
-                side.read_page(&plan, &mut keys, PAGE_KEY_COUNT).await?
-            {
-                for (key, change) in changes {
-                    let convert = |table, value: &Option<Bytes>| {
-                        plan.merger.convert_row(Some(table), &key, value.as_deref())
-                    };
-                    let is_modified = match &change.base {
-                        BaseValue::Known(old) => {
-                            is_modification(convert(base, old)?, convert(table, &change.value)?)
-                        }
-                        BaseValue::Ambiguous => true,
-                    };
-                    if is_modified {
-                        modified.insert((id, column));
-                        break 'pages;
-                    }
-                }
-            }
-        }
-        Ok(modified)
-    }
 }
 
 /// The changes of the applied side since the base.
 pub(super) struct SideChanges<'a> {
     base: &'a Base,
-    applied: &'a State,
+    pub(super) applied: &'a State,
     pub(super) kept: &'a State,
     paths: Vec<ChangePath>,
     /// The tables of the result that the applied side has.

@@ -4,7 +4,7 @@
 use std::{collections::BTreeMap, mem, sync::Arc};
 
 use bytes::Bytes;
-use zograph_commit::{Job, Result, Snapshot, Transaction, format::encode_row};
+use zograph_commit::{Branch, Job, Result, Snapshot, Transaction, format::encode_row};
 use zograph_graph::{Graph, run_sorted_lookups};
 use zograph_table::{
     FileNamer, KeyRange, Layer, Memtable, Run, ScanOptions, TableStore, TombstonePolicy, TreeId,
@@ -15,12 +15,9 @@ use super::{
     changes::{Change, SideChanges},
     conflicts::Conflicts,
 };
-use crate::{
-    Database,
-    branches::{
-        PAGE_KEY_COUNT,
-        lineage::{DIVERGENCE_TREE, encode_divergence_key},
-    },
+use crate::branches::{
+    PAGE_KEY_COUNT,
+    lineage::{DIVERGENCE_TREE, encode_divergence_key},
 };
 
 /// The size at which buffered rows are sorted and written.
@@ -164,19 +161,23 @@ impl MergePlan {
         conflicts.check()
     }
 
-    /// Revalidates the commits that `branch` has taken since `checked_version`, until few remain.
-    pub(super) async fn catch_up(&mut self, database: &Database, branch: &str) -> Result<()> {
-        for _ in 0..MAX_CATCH_UP_COUNT {
-            let mut transaction =
-                Transaction::read_only(database.get_branch(branch)?.get_snapshot(None).await?);
-            self.check_target(&transaction).await?;
+    /// Revalidates the commits that `branch` has taken since `checked`, the snapshot of
+    /// `checked_version`, until few remain.
+    pub(super) async fn catch_up(&mut self, branch: &Branch, mut checked: Snapshot) -> Result<()> {
+        for round in 0..MAX_CATCH_UP_COUNT {
+            let mut transaction = Transaction::read_only(branch.get_snapshot(None).await?);
+            self.check_target(&transaction, Some(&checked)).await?;
             let rows = self.list_concurrent_rows(&transaction).await?;
-            if rows.iter().map(|(_, keys)| keys.len()).sum::<usize>() <= MAX_UNCHECKED_ROW_COUNT {
+            // The committer can check drops only against a version after its last checkpoint.
+            let must_advance = round == 0 && !self.list_guarded_drops().is_empty();
+            let row_count: usize = rows.iter().map(|(_, keys)| keys.len()).sum();
+            if row_count <= MAX_UNCHECKED_ROW_COUNT && !must_advance {
                 break;
             }
             self.add_concurrent_changes(transaction.snapshot(), &rows).await?;
             self.apply_changes(&mut transaction, &rows).await?;
-            self.checked_version = transaction.snapshot().version();
+            checked = transaction.snapshot().clone();
+            self.checked_version = checked.version();
         }
         Ok(())
     }

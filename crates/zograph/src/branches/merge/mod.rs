@@ -7,9 +7,11 @@ mod apply;
 mod base;
 mod changes;
 mod conflicts;
+mod drops;
 mod job;
 mod rows;
 mod schema;
+mod visibility;
 
 use std::{
     collections::BTreeSet,
@@ -26,7 +28,8 @@ use self::{
     base::Base,
     changes::{KeptSide, MergeStates, SideChanges, TablePlan},
     conflicts::Conflicts,
-    schema::{SchemaMerger, list_dropped_items},
+    schema::SchemaMerger,
+    visibility::MergedBranches,
 };
 use super::{
     MergeRequest, MergeResponse, OnConflict, PAGE_KEY_COUNT, Payload, RevertRequest,
@@ -68,6 +71,8 @@ struct Merge {
     job_id: Arc<OnceLock<String>>,
     /// The pin of the current attempt.
     pin: Option<SourcePin>,
+    /// The branches that the current attempt reads.
+    branches: MergedBranches,
 }
 
 impl Database {
@@ -117,8 +122,8 @@ impl Merge {
         is_dry_run: bool,
         options: WriteOptions,
     ) -> Self {
-        let (database, job_id) = (database.clone(), Arc::default());
-        Self { database, source, on_conflict, is_dry_run, options, job: None, job_id, pin: None }
+        let (database, (job, job_id, pin, branches)) = (database.clone(), Default::default());
+        Self { database, source, on_conflict, is_dry_run, options, job, job_id, pin, branches }
     }
 
     /// Runs the merge, in the background once the database's `job_wait_timeout` has passed.
@@ -169,6 +174,7 @@ impl Merge {
             Some(job) => job.explain_failure(result).await,
             None => result,
         };
+        let result = result.map_err(|error| self.branches.restrict_conflicts(error));
         let result = result.map(|(write, MergeOutcome { tables, resolved_count })| MergeResponse {
             write,
             dry_run: self.is_dry_run,
@@ -183,7 +189,7 @@ impl Merge {
             }
             _ => {}
         }
-        result
+        result.map_err(|error| self.database.filter_conflicts(error))
     }
 
     async fn attempt(&mut self, may_adopt: bool) -> Result<(WriteResponse, MergeOutcome)> {
@@ -219,6 +225,7 @@ impl Merge {
     async fn plan(&mut self, may_adopt: bool) -> Result<(MergePlan, zograph_commit::Snapshot)> {
         let database = &self.database.clone();
         let (states, mut plan) = self.open_states().await?;
+        self.branches = MergedBranches::from_states(&states);
         plan.schema = Arc::new(self.merge_schemas(&states, &mut plan.outcome).await?);
         plan.outcome.tables = list_redefined_tables([&plan.target_schema, &plan.schema]);
         let mut side = states.open_changes(database, &plan.schema, KeptSide::Target).await?;
@@ -254,10 +261,12 @@ impl Merge {
                     error = job.wait_for_abort() => return Err(error),
                     result = plan.write_runs(&side, job) => result?,
                 }
-                if !is_adopting && !self.is_dry_run {
-                    plan.catch_up(database, &self.options.branch).await?;
-                }
             }
+        }
+        let needs_catch_up = plan.runs.is_some() || !plan.list_guarded_drops().is_empty();
+        if needs_catch_up && !is_adopting && !self.is_dry_run {
+            let target = database.get_branch(&self.options.branch)?;
+            plan.catch_up(&target, states.target.snapshot.clone()).await?;
         }
         if let Some(snapshot) = pinned_snapshot.filter(|_| is_adopting) {
             let namer = database.get_branch(&self.options.branch)?.create_namer().await?;
@@ -344,8 +353,7 @@ impl Merge {
             return Err(Error::new(ErrorCode::Conflict, message)
                 .with_details(serde_json::json!({ "conflicts": [] })));
         }
-        let modified_items =
-            &states.find_modified_items(&self.database, list_dropped_items(schemas)).await?;
+        let modified_items = &states.find_modified_items(&self.database).await?;
         let conflicts = &mut Conflicts::new(self.on_conflict);
         let schema = SchemaMerger { schemas, modified_items, conflicts }.merge();
         conflicts.check()?;

@@ -9,32 +9,11 @@ use zograph_graph::{
     limits::{MAX_COLUMN_COUNT, MAX_INDEX_COUNT, MAX_TABLE_COUNT},
 };
 
-use super::conflicts::{Conflicts, Sides};
+use super::{
+    conflicts::{Conflicts, Sides},
+    drops::DroppedItem,
+};
 use crate::branches::{ConflictKind, MergeConflict};
-
-/// A table, or one of its columns, that exactly one side dropped.
-pub(super) type DroppedItem = (TableId, Option<ColumnId>);
-
-/// Lists what exactly one side dropped, and whether that side is the source.
-pub(super) fn list_dropped_items(schemas: Sides<&Schema>) -> Vec<(DroppedItem, bool)> {
-    let mut items = Vec::new();
-    for table in schemas.base.list_tables() {
-        match [schemas.source, schemas.target].map(|schema| schema.find_table_by_id(table.id)) {
-            [Some(source), Some(target)] => {
-                for column in table.get_value_columns() {
-                    let is_dropped =
-                        |table: &TableSchema| table.find_column_by_id(column.id).is_none();
-                    if is_dropped(source) != is_dropped(target) {
-                        items.push(((table.id, Some(column.id)), is_dropped(source)));
-                    }
-                }
-            }
-            [None, None] => {}
-            [source, _] => items.push(((table.id, None), source.is_none())),
-        }
-    }
-    items
-}
 
 /// Lists the distinct IDs in the order of the target, or of the source if only it changed them.
 fn list_ids<T: Copy + Ord>(ids: Sides<Vec<T>>) -> Vec<T> {

@@ -277,3 +277,35 @@ async fn requests_of_a_collection_do_not_grow_with_the_retained_checkpoints() {
     let (few, many) = (count_gets(10).await, count_gets(400).await);
     assert!(many < few + 100, "{few} gets for 10 checkpoints, {many} for 400");
 }
+
+#[tokio::test(start_paused = true)]
+async fn statuses_of_ended_jobs_expire_except_the_latest() {
+    let (cluster, process) = Cluster::create(21).await;
+    let mut job_ids = Vec::new();
+    for _ in 0..130 {
+        let request = zograph_commit::JobRequest::new("test");
+        let job = process.get_branch("main").open_maintenance_job(request).await.unwrap();
+        job.succeed(Default::default()).await.unwrap();
+        job_ids.push(job.format_id());
+    }
+    let list_known_indexes = async || {
+        let (process, mut indexes) = (cluster.start_process(), Vec::new());
+        for (index, job_id) in job_ids.iter().enumerate() {
+            match process.database.get_job(job_id).await {
+                Ok(_) => indexes.push(index),
+                Err(error) => assert_eq!(error.code, zograph::ErrorCode::NotFound),
+            }
+        }
+        indexes
+    };
+    process.get_branch("main").checkpoint().await.unwrap();
+    cluster.advance_time(DAY).await;
+    process.collect_all().await;
+    assert_eq!(list_known_indexes().await.len(), 130);
+
+    cluster.advance_time(EIGHT_DAYS).await;
+    process.collect_all().await;
+    // The first collection is one of the latest 100 jobs.
+    assert_eq!(list_known_indexes().await, Vec::from_iter(31..130));
+    cluster.assert_undamaged().await;
+}

@@ -1,0 +1,148 @@
+//! Finds values that one side wrote to a table or column that the other side dropped.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use zograph_commit::{Result, Snapshot, Transaction};
+use zograph_graph::{ColumnId, Direction, Row, Schema, TableId, TableSchema, run_sorted_lookups};
+use zograph_table::KeyRange;
+
+use super::{
+    apply::{MergePlan, describe_stale_plan},
+    changes::{KeptSide, MergeStates, TablePlan},
+    conflicts::Sides,
+    rows::{BaseValue, RowMerger},
+};
+use crate::{
+    Database,
+    branches::{OnConflict, PAGE_KEY_COUNT, candidates::KeyScanner},
+};
+
+/// A table, or one of its columns, that exactly one side dropped.
+pub(super) type DroppedItem = (TableId, Option<ColumnId>);
+
+/// Lists the tables and columns of `old` that `new` lacks.
+fn list_dropped_items(old: &Schema, new: &Schema) -> BTreeSet<DroppedItem> {
+    let mut items = BTreeSet::new();
+    for table in old.list_tables() {
+        let Some(new_table) = new.find_table_by_id(table.id) else {
+            items.insert((table.id, None));
+            continue;
+        };
+        let columns = table.get_value_columns().iter().map(|column| column.id);
+        let dropped = columns.filter(|id| new_table.find_column_by_id(*id).is_none());
+        items.extend(dropped.map(|id| (table.id, Some(id))));
+    }
+    items
+}
+
+/// Returns whether dropping `column`, or else `table`, would lose the change from `old` to `new`.
+fn is_lost_change(
+    table: &TableSchema,
+    column: Option<ColumnId>,
+    [old, new]: [Option<Row>; 2],
+) -> bool {
+    let Some(position) = column.and_then(|id| table.find_column_by_id(id)) else {
+        return old != new;
+    };
+    // An inserted row that omits the column has its default.
+    let old_value = old.as_ref().map_or(&table.columns[position].default, |row| &row[position]);
+    new.is_some_and(|row| row[position] != *old_value)
+}
+
+impl MergeStates {
+    /// Returns the items that one side dropped and whose rows or values the other side changed.
+    pub(super) async fn find_modified_items(
+        &self,
+        database: &Database,
+    ) -> Result<BTreeSet<DroppedItem>> {
+        let (schemas, mut modified) = (self.get_schemas(), BTreeSet::new());
+        for dropping_side in [KeptSide::Source, KeptSide::Target] {
+            let [writing, dropping] = dropping_side.arrange([schemas.source, schemas.target]);
+            let common_drops = list_dropped_items(schemas.base, writing);
+            for item in &list_dropped_items(schemas.base, dropping) - &common_drops {
+                if writing.find_table_by_id(item.0).is_some()
+                    && self.is_item_modified(database, item, dropping_side).await?
+                {
+                    modified.insert(item);
+                }
+            }
+        }
+        Ok(modified)
+    }
+
+    async fn is_item_modified(
+        &self,
+        database: &Database,
+        (id, column): DroppedItem,
+        kept_side: KeptSide,
+    ) -> Result<bool> {
+        let side = self.open_changes(database, &Schema::default(), kept_side).await?;
+        let base = self.base.get_schema().get_table_by_id(id)?;
+        let table = side.applied.schema.get_table_by_id(id)?;
+        let tables = Sides { base: Some(Arc::clone(base)), source: None, target: None };
+        let merger = RowMerger { tables, result: Arc::clone(table) };
+        let plan = TablePlan { merger, kept_side, is_rewrite: false, changes: BTreeMap::new() };
+        let mut keys = side.scan_keys(&plan);
+        while let Some(changes) = side.read_page(&plan, &mut keys, PAGE_KEY_COUNT).await? {
+            for (key, change) in changes {
+                let BaseValue::Known(old) = &change.base else { return Ok(true) };
+                let old = plan.merger.convert_row(Some(base), &key, old.as_deref())?;
+                let new = plan.merger.convert_row(Some(table), &key, change.value.as_deref())?;
+                if is_lost_change(table, column, [old, new]) {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+}
+
+impl MergePlan {
+    /// Lists what the merge drops from the target, unless the source wins a conflict about it.
+    pub(super) fn list_guarded_drops(&self) -> BTreeSet<DroppedItem> {
+        match self.on_conflict {
+            OnConflict::Source => BTreeSet::new(),
+            _ => list_dropped_items(&self.target_schema, &self.schema),
+        }
+    }
+
+    /// Fails as a stale plan if a commit after `checked_version` has changed what the merge drops;
+    /// the next plan finds the conflict. `checked` is the snapshot of that version, if available.
+    pub(super) async fn check_drops(
+        &self,
+        transaction: &Transaction,
+        checked: Option<&Snapshot>,
+    ) -> Result<()> {
+        let latest = transaction.snapshot();
+        for (id, column) in self.list_guarded_drops() {
+            let table = self.target_schema.get_table_by_id(id)?;
+            let tree = table.get_primary_tree();
+            let create_error = || describe_stale_plan(&format!("table {:?} changed", table.name));
+            transaction.watch_tree(tree);
+            let mut keys = KeyScanner::default();
+            keys.add_changes(latest, tree, &KeyRange::all(), self.checked_version)
+                .ok_or_else(create_error)?;
+            while let Some(page) = keys.read_page(PAGE_KEY_COUNT).await? {
+                let (checked, keys) = (checked.ok_or_else(create_error)?, &page.keys);
+                let check_row = |index: usize| async move {
+                    let old = read_row(checked, table, &keys[index]).await?;
+                    let new = read_row(latest, table, &keys[index]).await?;
+                    match is_lost_change(table, column, [old, new]) {
+                        true => Err(create_error()),
+                        false => Ok(()),
+                    }
+                };
+                run_sorted_lookups(keys.len(), check_row).await?;
+            }
+        }
+        Ok(())
+    }
+}
+
+async fn read_row(snapshot: &Snapshot, table: &TableSchema, key: &[u8]) -> Result<Option<Row>> {
+    let value = snapshot.get(table.get_primary_tree(), key).await?.and_then(|cell| cell.value);
+    value.map(|value| table.decode_row(Direction::Outgoing, key, &value)).transpose()
+}

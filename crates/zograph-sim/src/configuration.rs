@@ -112,6 +112,7 @@ fn generate_workload_options(random: &Random) -> WorkloadOptions {
         actions.push((Fork, 8));
         actions.extend(choose_subset(random, &[(Delete, 4), (Restore, 3), (Revert, 3)]));
         actions.push((Merge, random.choose_item(&[0, 10, 10, 40])));
+        actions.push((CrossMerge, random.choose_item(&[0, 0, 20])));
     }
     let [main, fork, second_fork] = BRANCHES;
     let pairs = [

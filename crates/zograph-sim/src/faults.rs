@@ -66,7 +66,7 @@ struct StoreRule {
 struct Trigger {
     skipped_write_count: u64,
     is_crash: bool,
-    victim: oneshot::Sender<ProcessId>,
+    target_process: oneshot::Sender<ProcessId>,
 }
 
 #[derive(Default)]
@@ -141,7 +141,7 @@ impl FaultInjector {
         self.cluster.store.set_interceptor(move |request| {
             let (random, mut faults) = (simulator.random(), store_faults.lock());
             if let Some(trigger) = faults.take_trigger(request) {
-                let _ = trigger.victim.send(request.process);
+                let _ = trigger.target_process.send(request.process);
                 if trigger.is_crash {
                     simulator.crash_process(request.process);
                 } else {
@@ -177,10 +177,13 @@ impl FaultInjector {
             Episode::Crash => self.crash_process(server.process).await,
             Episode::Pause => self.pause_process(server.process).await,
             Episode::CrashAtWrite | Episode::PauseAtWrite => {
-                let (victim, receiver) = oneshot::channel();
+                let (target_process, receiver) = oneshot::channel();
                 let is_crash = episode == Episode::CrashAtWrite;
-                let trigger =
-                    Trigger { skipped_write_count: random.sample_range(0..=8), is_crash, victim };
+                let trigger = Trigger {
+                    skipped_write_count: random.sample_range(0..=8),
+                    is_crash,
+                    target_process,
+                };
                 if !*self.is_healed.borrow() {
                     self.store_faults.lock().triggers.push(trigger);
                     match receiver.await {

@@ -63,6 +63,11 @@ impl Client {
                 let server = session.cluster.choose_server();
                 session.run_query(&server, branch, version, session.generate_query()).await;
             }
+            Action::CrossMerge => {
+                for (branch, change) in session.generate_cross_merges() {
+                    self.perform_write(branch, change).await;
+                }
+            }
             Action::Pin => session.create_pin().await,
             Action::Compact | Action::Collect => {
                 let job = async move {

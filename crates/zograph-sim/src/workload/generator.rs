@@ -29,6 +29,8 @@ pub enum Action {
     Restore,
     Revert,
     Merge,
+    /// Merges two branches into each other at once, so that their next merge has two bases.
+    CrossMerge,
     Load,
     Pin,
     Compact,
@@ -91,8 +93,7 @@ impl Session {
     pub(super) fn generate_write(&self, action: Action) -> (&'static str, Change) {
         let random = self.random();
         let [main, fork, second_fork] = BRANCHES;
-        let on_conflict =
-            random.choose_item(&[OnConflict::Fail, OnConflict::Source, OnConflict::Target]);
+        let on_conflict = self.choose_conflict_resolution();
         match action {
             // A source version must be published before the call, or its absence proves nothing.
             Action::Fork | Action::Merge if self.cluster.store.get_version(fork) == 0 => {
@@ -165,6 +166,23 @@ impl Session {
                 (branch, self.generate_commit(branch))
             }
         }
+    }
+
+    /// Returns the merges of the latest versions of two branches into each other.
+    pub(super) fn generate_cross_merges(&self) -> Vec<(&'static str, Change)> {
+        let (first, second) = self.random().choose_item(&self.options.merge_pairs);
+        let generate_merge = |(branch, source)| match self.cluster.store.get_version(source) {
+            0 => self.generate_write(Action::Fork),
+            version => (
+                branch,
+                Change::Merge { source, version, on_conflict: self.choose_conflict_resolution() },
+            ),
+        };
+        [(first, second), (second, first)].map(generate_merge).into()
+    }
+
+    fn choose_conflict_resolution(&self) -> OnConflict {
+        self.random().choose_item(&[OnConflict::Fail, OnConflict::Source, OnConflict::Target])
     }
 
     pub(super) fn generate_commit(&self, branch: &str) -> Change {

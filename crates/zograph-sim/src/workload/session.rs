@@ -7,7 +7,10 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 use zograph::query::{QueryRequest, QueryResponse};
-use zograph::{Database, MAIN_BRANCH, ReadOperation, ReadRequest, Result, WriteStatusRequest};
+use zograph::{
+    Database, Error, ErrorCode, MAIN_BRANCH, ReadOperation, ReadRequest, ReadResponse, Result,
+    WriteStatusRequest,
+};
 
 use super::rows::RowReader;
 use super::{Call, Change, Moment, Query, Request, Response, WorkloadOptions};
@@ -160,7 +163,8 @@ impl Session {
                 reader.operations.iter().map(|(_, operation)| operation.clone()).collect();
             let request =
                 ReadRequest { branch: branch.into(), version, requests, ..Default::default() };
-            let response = server.call(|database| async move { database.read(request).await });
+            let uses_json = self.random().sample_bool(0.75);
+            let response = server.call(|database| send_read(database, request, uses_json));
             let response = match response.await.ok()? {
                 Ok(response) => response,
                 Err(error) => return Some(Err(error)),
@@ -225,4 +229,18 @@ impl Session {
         call.outcome = outcome.clone().map(|outcome| (end, outcome));
         outcome
     }
+}
+
+/// With `uses_json`, takes the path of the HTTP server, which may forward the read.
+async fn send_read(
+    database: Database,
+    request: ReadRequest,
+    uses_json: bool,
+) -> Result<ReadResponse> {
+    if !uses_json {
+        return database.read(request).await;
+    }
+    serde_json::from_slice(&database.read_json(request).await?).map_err(|error| {
+        Error::new(ErrorCode::Damaged, format!("cannot decode the response: {error}"))
+    })
 }

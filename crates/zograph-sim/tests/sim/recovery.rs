@@ -105,7 +105,7 @@ fn a_single_write_recovers_a_branch_without_other_traffic() {
     }
 }
 
-/// Crashes the committer when it sends the swap for one durable intent. Returns the survivor.
+/// Crashes the committer when it sends the swap for one durable intent. Returns the other's index.
 async fn crash_before_swap(session: &Session) -> usize {
     let committer = find_committer(session).await;
     let (server, simulator) =
@@ -124,8 +124,8 @@ async fn crash_before_swap(session: &Session) -> usize {
     (committer + 1) % 2
 }
 
-async fn check_interrupted_write(session: &Session, survivor: usize, expected: WriteStatus) {
-    let (server, start) = (session.cluster.get_server(survivor), Instant::now());
+async fn check_interrupted_write(session: &Session, other_index: usize, expected: WriteStatus) {
+    let (server, start) = (session.cluster.get_server(other_index), Instant::now());
     let status = session.get_status(&server, MAIN_BRANCH, "interrupted", false).await;
     assert_eq!(status, Some(Ok(Response::Status(expected))));
     assert!(start.elapsed() <= MAX_DELAY);
@@ -134,8 +134,8 @@ async fn check_interrupted_write(session: &Session, survivor: usize, expected: W
 #[test]
 fn a_takeover_finishes_a_recent_intent() {
     run_scenario(4, create_options(2), |session| async move {
-        let survivor = crash_before_swap(&session).await;
-        check_interrupted_write(&session, survivor, WriteStatus::Committed { version: 4 }).await;
+        let other_index = crash_before_swap(&session).await;
+        check_interrupted_write(&session, other_index, WriteStatus::Committed { version: 4 }).await;
         assert!(session.cluster.sum_counter(Counter::IntentsFinished) > 0);
     });
 }
@@ -143,9 +143,9 @@ fn a_takeover_finishes_a_recent_intent() {
 #[test]
 fn a_takeover_undoes_an_intent_past_its_deadline() {
     run_scenario(4, create_options(2), |session| async move {
-        let survivor = crash_before_swap(&session).await;
+        let other_index = crash_before_swap(&session).await;
         sleep(Duration::from_secs(30)).await;
-        check_interrupted_write(&session, survivor, WriteStatus::NotCommitted).await;
+        check_interrupted_write(&session, other_index, WriteStatus::NotCommitted).await;
         assert!(session.cluster.sum_counter(Counter::IntentsUndone) > 0);
     });
 }
@@ -153,8 +153,8 @@ fn a_takeover_undoes_an_intent_past_its_deadline() {
 #[test]
 fn an_intent_that_vanishes_during_recovery_is_no_error() {
     run_scenario(4, create_options(2), |session| async move {
-        let survivor = crash_before_swap(&session).await;
-        let server = session.cluster.get_server(survivor);
+        let other_index = crash_before_swap(&session).await;
+        let server = session.cluster.get_server(other_index);
         let next_number = session
             .cluster
             .store
@@ -170,7 +170,7 @@ fn an_intent_that_vanishes_during_recovery_is_no_error() {
             .await
             .unwrap()
             .unwrap();
-        check_interrupted_write(&session, survivor, WriteStatus::NotCommitted).await;
+        check_interrupted_write(&session, other_index, WriteStatus::NotCommitted).await;
     });
 }
 

@@ -71,11 +71,11 @@ async fn hold_write(session: &Arc<Session>, operation: StoreOperation) -> usize 
 fn not_committed_stays_true_after_the_delayed_requests_land() {
     for operation in [StoreOperation::Put, StoreOperation::Swap] {
         run_scenario(4, create_options(2), move |session| async move {
-            let survivor = hold_write(&session, operation).await;
-            assert_eq!(get_status(&session, survivor, "held").await, WriteStatus::NotCommitted);
+            let other_index = hold_write(&session, operation).await;
+            assert_eq!(get_status(&session, other_index, "held").await, WriteStatus::NotCommitted);
             session.cluster.store.release_requests();
             sleep(Duration::from_secs(5)).await;
-            assert_eq!(get_status(&session, survivor, "held").await, WriteStatus::NotCommitted);
+            assert_eq!(get_status(&session, other_index, "held").await, WriteStatus::NotCommitted);
         });
     }
 }
@@ -83,7 +83,7 @@ fn not_committed_stays_true_after_the_delayed_requests_land() {
 #[test]
 fn a_swap_that_lands_minutes_after_its_timeout_is_a_commit() {
     run_scenario(4, create_options(2), |session| async move {
-        let survivor = hold_write(&session, StoreOperation::Swap).await;
+        let other_index = hold_write(&session, StoreOperation::Swap).await;
         let version = session.cluster.store.get_version(MAIN_BRANCH) + 1;
         sleep(Duration::from_secs(300)).await;
         session.cluster.store.release_requests();
@@ -91,7 +91,7 @@ fn a_swap_that_lands_minutes_after_its_timeout_is_a_commit() {
         // Of the racing swaps, one that only advanced the sequence may land first.
         let is_published = session.cluster.store.get_version(MAIN_BRANCH) == version;
         let outcome =
-            commit_increment(&session, &session.cluster.get_server(survivor), "held").await;
+            commit_increment(&session, &session.cluster.get_server(other_index), "held").await;
         assert_eq!(outcome, Some(Ok(Response::Written { version, replayed: is_published })));
     });
 }

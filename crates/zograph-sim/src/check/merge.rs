@@ -6,7 +6,7 @@ use zograph::ErrorCode::{self, Conflict};
 use zograph::branches::OnConflict;
 
 use super::tables::{ColumnId, Key, Row, TableSchema, TableState, Tables};
-use crate::workload::Table;
+use crate::workload::{ADDED_COLUMN_DEFAULT, Table};
 
 /// The result of a merge with its unresolved conflicts. Several merge bases are merged into one.
 #[derive(Clone, Default)]
@@ -88,7 +88,7 @@ impl Merged {
                 };
                 for id in base.schema.columns.keys().filter(is_dropped) {
                     let is_changed = |(key, row): (&Key, &Row)| {
-                        base.rows.get(key).is_some_and(|old| old[id] != row[id])
+                        row[id] != base.rows.get(key).map_or(ADDED_COLUMN_DEFAULT, |old| old[id])
                     };
                     if has_conflict || kept.rows.iter().any(is_changed) {
                         items.insert((table, Some(*id)));

@@ -119,8 +119,8 @@ impl Timelines {
         outcomes
     }
 
-    /// A merge looks for changed values of the columns that it drops while it plans, which is at
-    /// any of `versions`.
+    /// A change to what the other side has dropped is a conflict. It also counts if the merge saw it
+    /// while it planned, at any of `versions`, and a later commit has undone it.
     fn list_merges(
         &self,
         base: &Merged,
@@ -136,10 +136,8 @@ impl Timelines {
             versions.filter_map(|version| self.get_state(target.incarnation.0, version));
         for planned in planned_states.filter(|state| state.tables.has_equal_schema(&target.tables))
         {
-            let mut items = base.list_modified_items([&source.tables, &planned.tables]);
-            items.retain(|(_, column)| column.is_some());
-            items.extend(modified_items.iter().filter(|(_, column)| column.is_none()));
-            alternatives.insert(items);
+            let items = base.list_modified_items([&source.tables, &planned.tables]);
+            alternatives.insert(&items | &modified_items);
         }
         alternatives.remove(&modified_items);
         let merge = |modified_items| {

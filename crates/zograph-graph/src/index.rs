@@ -3,8 +3,6 @@
 //! An entry's key is the indexed values followed by the row's primary key; its value is empty.
 //! Each indexed value starts with a marker byte, so that null sorts first.
 
-use std::ops::Bound;
-
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -12,7 +10,7 @@ use zograph_commit::Result;
 use zograph_table::{KeyRange, TreeId};
 
 use crate::{
-    ColumnId, ColumnSchema, TableSchema, Value, encode_key_value, get_prefix_end,
+    ColumnId, ColumnSchema, TableSchema, Value, encode_key_value,
     key::{encode_unterminated, measure_key_value},
 };
 
@@ -59,30 +57,6 @@ impl IndexSchema {
     /// In this and the other range functions, values must have their columns' types.
     pub fn get_equal_range(&self, equal: &[Value]) -> KeyRange {
         KeyRange::with_prefix(&encode_values(equal))
-    }
-
-    /// Returns the entries whose leading columns equal `equal`, and whose next column is non-null
-    /// and between the bounds. NaN sorts above infinity.
-    pub fn get_bounded_range(
-        &self,
-        equal: &[Value],
-        lower: Bound<&Value>,
-        upper: Bound<&Value>,
-    ) -> KeyRange {
-        let non_null = [encode_values(equal), vec![VALUE_MARKER]].concat();
-        let encode = |value| Bytes::from(encode_values(equal.iter().chain([value])));
-        // The marker byte is below 0xff, so every prefix here has an end.
-        let start = match lower {
-            Bound::Included(value) => encode(value),
-            Bound::Excluded(value) => get_prefix_end(&encode(value)).unwrap_or_default(),
-            Bound::Unbounded => Bytes::copy_from_slice(&non_null),
-        };
-        let end = match upper {
-            Bound::Included(value) => get_prefix_end(&encode(value)),
-            Bound::Excluded(value) => Some(encode(value)),
-            Bound::Unbounded => get_prefix_end(&non_null),
-        };
-        KeyRange { end: end.map(|end| end.max(start.clone())), start }
     }
 
     /// Returns the entries whose leading columns equal `equal`, and whose next column, a string,

@@ -36,6 +36,7 @@ mod page;
 mod payload;
 pub mod query;
 mod read;
+mod tables;
 mod write;
 
 pub use api::*;

@@ -1,6 +1,6 @@
 //! Properties of the key, row and index encodings.
 
-use std::{cmp::Ordering, ops::Bound};
+use std::cmp::Ordering;
 
 use proptest::{collection::vec, prelude::*, test_runner::RngSeed};
 use serde_json::{from_value, json};
@@ -136,7 +136,7 @@ proptest! {
 
     #[test]
     fn index_ranges_hold_exactly_the_matching_rows(
-        row in generate_row(), lower in generate_text(), upper in generate_text()
+        row in generate_row(), prefix in generate_text()
     ) {
         let table = create_edge_table();
         let positions = ["bool", "value string"].map(|name| table.find_column(name).unwrap());
@@ -147,15 +147,9 @@ proptest! {
         prop_assert_eq!(table.extract_primary_key(&index, &entry)?, key);
 
         let (equal, text) = (&row[positions[0]..=positions[0]], row[positions[1]].as_str());
-        let is_match = |predicate: &dyn Fn(&str) -> bool| text.is_some_and(predicate);
-        let (lower_value, upper_value) = (Value::from(&*lower), Value::from(&*upper));
         prop_assert!(index.get_equal_range(equal).contains(&entry));
-        let range = index.get_prefix_range(equal, &lower);
-        prop_assert_eq!(range.contains(&entry), is_match(&|text| text.starts_with(&lower)));
-        let range = index.get_bounded_range(equal, Bound::Excluded(&lower_value), Bound::Included(&upper_value));
-        prop_assert_eq!(range.contains(&entry), is_match(&|text| &*lower < text && text <= &*upper));
-        let range = index.get_bounded_range(equal, Bound::Unbounded, Bound::Excluded(&upper_value));
-        prop_assert_eq!(range.contains(&entry), is_match(&|text| text < &*upper));
+        let range = index.get_prefix_range(equal, &prefix);
+        prop_assert_eq!(range.contains(&entry), text.is_some_and(|text| text.starts_with(&prefix)));
     }
 }
 

@@ -116,13 +116,6 @@ impl Memtable {
             .any(|entry| range.contains(&entry.key))
     }
 
-    /// For each key written in `after_version + 1 ..= max_version`, its newest entry in that
-    /// interval, sorted by key.
-    pub fn list_changes(&self, after_version: u64, max_version: u64) -> Vec<Entry> {
-        let entries = self.sort_entries(&KeyRange::all(), Some(after_version), max_version);
-        entries.into_iter().cloned().collect()
-    }
-
     /// The version of the last insert, or 0 if there was none.
     pub fn get_last_version(&self) -> u64 {
         let last_position = self.record_count.load(Acquire).checked_sub(1);
@@ -155,7 +148,8 @@ impl Memtable {
         self.get_entry_count() == 0
     }
 
-    /// [`list_changes`](Self::list_changes) for one key range, without cloning.
+    /// For each key of `range` written in `after_version + 1 ..= max_version`, its newest entry in
+    /// that interval, sorted by key.
     pub(crate) fn sort_entries(
         &self,
         range: &KeyRange,

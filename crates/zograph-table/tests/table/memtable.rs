@@ -27,7 +27,10 @@ proptest! {
             prop_assert_eq!(memtable.get(key, max_version), expected);
         }
         let changes = newest.into_values().filter(|entry| entry.version > after_version).cloned();
-        prop_assert_eq!(memtable.list_changes(after_version, max_version), changes.collect::<Vec<_>>());
+        let options = ScanOptions { changed_after: Some(after_version), include_tombstones: true, ..Default::default() };
+        let tables = Fixture::new(create_small_options()).open_tables(0);
+        let mut scanner = tables.scan(&[Layer::Memory(memtable.clone())], KeyRange::all(), max_version, options);
+        prop_assert_eq!(block_on(scanner.next_page(usize::MAX)).unwrap(), changes.collect::<Vec<_>>());
         let has_change = entries.iter().any(|it| it.version > after_version && range.contains(&it.key));
         prop_assert_eq!(memtable.has_change_in(&range, after_version), has_change);
         prop_assert_eq!(memtable.get_last_version_at(max_version), visible().map(|it| it.version).max());

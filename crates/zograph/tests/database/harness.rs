@@ -155,8 +155,15 @@ impl Harness {
         Ok(self.database.merge_branch(request).await?.write.version)
     }
 
-    pub(crate) async fn read(&self, request: Json) -> Result<Json> {
-        self.database.read(parse(request)).await.map(to_json)
+    /// Also checks that both forms of the response are equal, byte for byte.
+    pub(crate) async fn read(&self, mut request: Json) -> Result<Json> {
+        let response = self.database.read(parse(request.clone())).await?;
+        if request["tag"].is_null() && request["time"].is_null() {
+            request["version"] = response.version.into();
+        }
+        let json = self.database.read_json(parse(request)).await?;
+        assert_eq!(json, serde_json::to_string(&response).unwrap());
+        Ok(to_json(response))
     }
 
     /// Returns the row of `path`, or null.

@@ -10,4 +10,5 @@ mod load;
 mod maintenance;
 mod merges;
 mod queries;
+mod reads;
 mod schema_merges;

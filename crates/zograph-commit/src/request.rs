@@ -104,7 +104,7 @@ pub(crate) enum Reply {
 
 impl AttemptId {
     pub(crate) fn generate(runtime: &Runtime) -> Self {
-        Self(generate_u128(runtime))
+        Self(runtime.generate_u128())
     }
 
     /// Enough bits to tell apart the few hundred replies in a head.
@@ -121,11 +121,7 @@ pub fn compute_digest(bytes: impl AsRef<[u8]>) -> [u8; 16] {
 
 /// Returns a random write ID of 128 bits.
 pub fn generate_write_id(runtime: &Runtime) -> String {
-    format!("{:032x}", generate_u128(runtime))
-}
-
-pub(crate) fn generate_u128(runtime: &Runtime) -> u128 {
-    u128::from(runtime.generate_u64()) << 64 | u128::from(runtime.generate_u64())
+    format!("{:032x}", runtime.generate_u128())
 }
 
 impl Request {

@@ -122,6 +122,11 @@ impl Runtime {
         self.host.generate_u64()
     }
 
+    /// Returns a random number with enough bits to serve as a unique ID.
+    pub fn generate_u128(&self) -> u128 {
+        u128::from(self.generate_u64()) << 64 | u128::from(self.generate_u64())
+    }
+
     /// Runs `future` in the background until it completes or the returned [`Task`] is dropped.
     pub fn spawn<F>(&self, future: F) -> Task<F::Output>
     where

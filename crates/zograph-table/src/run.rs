@@ -110,7 +110,7 @@ impl Run {
         entries: &[ManifestEntry],
         manifest: ManifestLocation,
     ) -> Self {
-        let id = u128::from(runtime.generate_u64()) << 64 | u128::from(runtime.generate_u64());
+        let id = runtime.generate_u128();
         let copy_prefix = |key: &Bytes| Bytes::copy_from_slice(truncate_key(key));
         Self(Arc::new(RunDescriptor {
             id: RunId(id.to_be_bytes()),

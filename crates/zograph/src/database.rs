@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use zograph_commit::{Branch, Node, NodeOptions, Result};
+use zograph_graph::Schema;
 use zograph_store::{Runtime, Store, StoreOptions};
 
 use crate::PayloadEvaluator;
@@ -97,5 +98,15 @@ impl Database {
 
     pub(crate) fn get_branch(&self, name: &str) -> Result<Branch> {
         self.node.get_branch(name)
+    }
+
+    /// Reads the schema of `version` of `branch`, or of its latest version.
+    pub(crate) async fn read_schema(
+        &self,
+        branch: &str,
+        version: Option<u64>,
+    ) -> Result<Arc<Schema>> {
+        let read_schema = |snapshot| async move { Schema::read_snapshot(&snapshot).await };
+        self.get_branch(branch)?.read(version, read_schema).await
     }
 }

@@ -14,7 +14,7 @@ use zograph_table::{FileNamer, Layer, Run, TreeId};
 use super::{JobOperation, JobRequest, JobStart, JobState, JobStatus};
 use crate::committer::{MaintenanceOperation, RewriteWriter};
 use crate::format::{JOB_TREE, JobId, JobProgress, OpenJob, Rewrite, decode_row};
-use crate::request::{MAX_RESULT_BYTES, Request, check_length, generate_u128, validate_write_id};
+use crate::request::{MAX_RESULT_BYTES, Request, check_length, validate_write_id};
 use crate::state::compute_order;
 use crate::{Branch, Error, ErrorCode, Result, Snapshot};
 
@@ -154,7 +154,7 @@ impl Branch {
     pub async fn open_job(&self, request: JobRequest) -> Result<JobStart> {
         check_length("the job's kind", request.kind.len(), MAX_LABEL_BYTES)?;
         request.write_id.as_deref().map(validate_write_id).transpose()?;
-        let (id, timeout) = (JobId(generate_u128(self.runtime())), request.timeout);
+        let (id, timeout) = (JobId(self.runtime().generate_u128()), request.timeout);
         let file_sequence = self.create_namer().await?.sequence;
         let receipt =
             self.submit(Request::Job(JobOperation::Open { id, request, file_sequence })).await?;

@@ -96,8 +96,8 @@ async fn open_job(
     if !control.is_live && !request.creates_branch {
         return Err(branch.create_not_found_error());
     }
-    for rival in control.jobs.iter().filter(|job| job.claim.overlaps(&request.claim)) {
-        displace_job(branch, transaction, rival, now_ms, "has claimed the same tables")?;
+    for overlapping_job in control.jobs.iter().filter(|job| job.claim.overlaps(&request.claim)) {
+        displace_job(branch, transaction, overlapping_job, now_ms, "has claimed the same tables")?;
     }
     let job = OpenJob {
         id,

@@ -39,11 +39,12 @@ impl Database {
         let mut chains = [vec![old.clone()], vec![new.clone()]];
         let mut is_open = [true; 2];
         for side in [1, 0].into_iter().cycle().take(2 * MAX_ORIGIN_DEPTH) {
-            let meeting = chains[0].iter().enumerate().find_map(|(old_depth, state)| {
-                let is_same = |other: &State| other.get_segment() == state.get_segment();
-                Some([old_depth, chains[1].iter().position(is_same)?])
-            });
-            if let Some(depths) = meeting {
+            let common_segment_depths =
+                chains[0].iter().enumerate().find_map(|(old_depth, state)| {
+                    let is_same = |other: &State| other.get_segment() == state.get_segment();
+                    Some([old_depth, chains[1].iter().position(is_same)?])
+                });
+            if let Some(depths) = common_segment_depths {
                 chains.iter_mut().zip(depths).for_each(|(chain, depth)| chain.truncate(depth + 1));
                 break;
             }

@@ -3,11 +3,7 @@
 use zograph_commit::{Error, ErrorCode, Pin, PinHolder, Result, validate_write_id};
 
 use super::{CreateTagRequest, DeleteTagRequest, ListTagsRequest, ListTagsResponse, TagInfo};
-use crate::{
-    Database,
-    cursor::{decode_cursor, encode_cursor},
-    limits::{DEFAULT_LIST_PAGE_LENGTH, resolve_page_length},
-};
+use crate::Database;
 
 const PIN_ID_PREFIX: &str = "tag/";
 
@@ -60,20 +56,10 @@ impl Database {
 
     /// Returns a page of a branch's tags. A deleted branch keeps its tags.
     pub async fn list_tags(&self, request: ListTagsRequest) -> Result<ListTagsResponse> {
-        let limit = resolve_page_length(request.limit, DEFAULT_LIST_PAGE_LENGTH)?;
-        let scope = ("tags", &request.branch);
-        let after = decode_cursor::<String>(&scope, request.cursor.as_deref())?;
-        let after = after.as_deref();
-        let branch = self.get_branch(&request.branch)?;
-        let list = branch.read_system_trees(|snapshot| async move {
-            snapshot.list_pins(PIN_ID_PREFIX, after, limit + 1).await
-        });
-        let pins = list.await?;
-        let next_cursor = (pins.len() > limit).then(|| encode_cursor(&scope, &pins[limit - 1].id));
-        Ok(ListTagsResponse {
-            tags: pins.iter().take(limit).map(describe_tag).collect(),
-            next_cursor,
-        })
+        let ListTagsRequest { branch, limit, cursor } = request;
+        let page = self.list_pin_page("tags", PIN_ID_PREFIX, &branch, limit, cursor.as_deref());
+        let (pins, next_cursor) = page.await?;
+        Ok(ListTagsResponse { tags: pins.iter().map(describe_tag).collect(), next_cursor })
     }
 
     /// Returns the version that a request selects by `version` or by `tag`; `None` is the latest.
@@ -93,10 +79,7 @@ impl Database {
     }
 
     async fn get_tag_pin(&self, branch: &str, tag: &str) -> Result<Pin> {
-        let (id, handle) = (&format_pin_id(tag)?, self.get_branch(branch)?);
-        let pin =
-            handle.read_system_trees(|snapshot| async move { snapshot.get_pin(id).await }).await?;
-        pin.ok_or_else(|| {
+        self.find_pin(branch, &format_pin_id(tag)?).await?.ok_or_else(|| {
             Error::new(ErrorCode::NotFound, format!("branch {branch:?} has no tag {tag:?}"))
         })
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::Serialize;
 use zograph_commit::{Branch, Error, ErrorCode, Result, Snapshot};
 use zograph_formats::{TableWriter, WriteOptions, create_table_writer};
-use zograph_graph::{Direction, Row, Schema, TableSchema};
+use zograph_graph::{Direction, Row, TableSchema};
 use zograph_table::{Entry, KeyRange, ScanOptions, Scanner, TreeId};
 
 use crate::Database;
@@ -154,8 +154,7 @@ impl Database {
         output: impl Write + Send + 'static,
     ) -> Result<ExportSummary> {
         let (branch, version) = (self.get_branch(&request.branch)?, request.version);
-        let read_schema = |snapshot| async move { Schema::read_snapshot(&snapshot).await };
-        let schema = branch.read(Some(version), read_schema).await?;
+        let schema = self.read_schema(&request.branch, Some(version)).await?;
         let table = schema.get_table(&request.table)?.clone();
         let tree = table.get_primary_tree();
         let mut scan =

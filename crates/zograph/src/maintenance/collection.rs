@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use zograph_commit::{CollectionOptions, Collector, PinPolicy, Result};
-use zograph_graph::Schema;
 
 use super::jobs::encode_result;
 use super::{CollectRequest, CollectResponse, StartedJob};
@@ -32,8 +31,7 @@ impl Database {
         let CollectRequest { branch: name, table, all_branches, dry_run } = request;
         let (database, branch) = (self.clone(), self.get_branch(&name)?);
         if let Some(table) = table {
-            let read_schema = |snapshot| async move { Schema::read_snapshot(&snapshot).await };
-            branch.read(None, read_schema).await?.get_table(&table)?;
+            self.read_schema(&name, None).await?.get_table(&table)?;
         }
         let options = CollectionOptions { dry_run, ..CollectionOptions::default() };
         let collector =

@@ -4,7 +4,6 @@ use std::num::NonZero;
 use std::thread::available_parallelism;
 
 use zograph_commit::{Claim, CompactionOptions, CompactionReport, Error, ErrorCode, Result};
-use zograph_graph::Schema;
 
 use super::jobs::encode_result;
 use super::{CompactRequest, CompactResponse, StartedJob};
@@ -65,8 +64,7 @@ impl Database {
         let (branch, parallelism) = (self.get_branch(&branch)?, resolve_parallelism(parallelism)?);
         let mut claim = Claim::All;
         if let Some(table) = table {
-            let read_schema = |snapshot| async move { Schema::read_snapshot(&snapshot).await };
-            let schema = branch.read(None, read_schema).await?;
+            let schema = self.read_schema(branch.name().as_str(), None).await?;
             claim = Claim::Trees(schema.get_table(&table)?.list_trees());
         }
         let options = CompactionOptions {

@@ -1,6 +1,6 @@
 //! Pins that clients hold. Tags and the pins of forks have other ID prefixes.
 
-use zograph_commit::{Branch, DEFAULT_RETENTION, Error, ErrorCode, Pin, PinHolder, Result};
+use zograph_commit::{DEFAULT_RETENTION, Error, ErrorCode, Pin, PinHolder, Result, Snapshot};
 
 use super::retention::parse_retention;
 use super::{
@@ -22,16 +22,6 @@ fn describe_pin(pin: &Pin) -> PinInfo {
     }
 }
 
-async fn get_pin(branch: &Branch, pin_id: &str) -> Result<Pin> {
-    let id = &format!("{PIN_ID_PREFIX}{pin_id}");
-    let pin =
-        branch.read_system_trees(|snapshot| async move { snapshot.get_pin(id).await }).await?;
-    pin.ok_or_else(|| {
-        let message = format!("branch {:?} has no pin {pin_id:.64}", branch.name().as_str());
-        Error::new(ErrorCode::NotFound, message)
-    })
-}
-
 impl Database {
     /// Keeps a version readable until the returned time, even if its branch is deleted.
     pub async fn create_pin(&self, request: CreatePinRequest) -> Result<PinInfo> {
@@ -46,14 +36,14 @@ impl Database {
     pub async fn renew_pin(&self, request: RenewPinRequest) -> Result<PinInfo> {
         let retention = parse_retention(request.retention_s)?.unwrap_or(DEFAULT_RETENTION);
         let branch = self.get_branch(&request.branch)?;
-        let pin = get_pin(&branch, &request.pin_id).await?;
+        let pin = self.get_user_pin(&request.branch, &request.pin_id).await?;
         Ok(describe_pin(&branch.renew_pin(&pin, retention).await?))
     }
 
     /// Removes a pin and returns it. Its version then expires like any other.
     pub async fn release_pin(&self, request: ReleasePinRequest) -> Result<PinInfo> {
         let branch = self.get_branch(&request.branch)?;
-        let pin = get_pin(&branch, &request.pin_id).await?;
+        let pin = self.get_user_pin(&request.branch, &request.pin_id).await?;
         if branch.release_pin(&pin).await? {
             return Ok(describe_pin(&pin));
         }
@@ -63,18 +53,44 @@ impl Database {
 
     /// Returns a page of the pins of a branch, which may be deleted.
     pub async fn list_pins(&self, request: ListPinsRequest) -> Result<ListPinsResponse> {
-        let limit = resolve_page_length(request.limit, DEFAULT_LIST_PAGE_LENGTH)?;
-        let scope = ("pins", &request.branch);
-        let after = decode_cursor::<String>(&scope, request.cursor.as_deref())?;
-        let (branch, after) = (self.get_branch(&request.branch)?, after.as_deref());
-        let list = branch.read_system_trees(|snapshot| async move {
-            snapshot.list_pins(PIN_ID_PREFIX, after, limit + 1).await
-        });
-        let pins = list.await?;
+        let ListPinsRequest { branch, limit, cursor } = request;
+        let page = self.list_pin_page("pins", PIN_ID_PREFIX, &branch, limit, cursor.as_deref());
+        let (pins, next_cursor) = page.await?;
+        Ok(ListPinsResponse { pins: pins.iter().map(describe_pin).collect(), next_cursor })
+    }
+
+    /// Returns a page of the pins whose IDs start with `id_prefix`, and the cursor of the next.
+    /// A cursor is valid only for the same `listing_name`.
+    pub(crate) async fn list_pin_page(
+        &self,
+        listing_name: &str,
+        id_prefix: &str,
+        branch: &str,
+        limit: Option<usize>,
+        cursor: Option<&str>,
+    ) -> Result<(Vec<Pin>, Option<String>)> {
+        let limit = resolve_page_length(limit, DEFAULT_LIST_PAGE_LENGTH)?;
+        let scope = (listing_name, branch);
+        let after = decode_cursor::<String>(&scope, cursor)?;
+        let after = after.as_deref();
+        let list_pins = |snapshot: Snapshot| async move {
+            snapshot.list_pins(id_prefix, after, limit + 1).await
+        };
+        let mut pins = self.get_branch(branch)?.read_system_trees(list_pins).await?;
         let next_cursor = (pins.len() > limit).then(|| encode_cursor(&scope, &pins[limit - 1].id));
-        Ok(ListPinsResponse {
-            pins: pins.iter().take(limit).map(describe_pin).collect(),
-            next_cursor,
+        pins.truncate(limit);
+        Ok((pins, next_cursor))
+    }
+
+    /// Returns the pin with the full ID `id`, also on a deleted branch.
+    pub(crate) async fn find_pin(&self, branch: &str, id: &str) -> Result<Option<Pin>> {
+        let get_pin = |snapshot: Snapshot| async move { snapshot.get_pin(id).await };
+        self.get_branch(branch)?.read_system_trees(get_pin).await
+    }
+
+    async fn get_user_pin(&self, branch: &str, pin_id: &str) -> Result<Pin> {
+        self.find_pin(branch, &format!("{PIN_ID_PREFIX}{pin_id}")).await?.ok_or_else(|| {
+            Error::new(ErrorCode::NotFound, format!("branch {branch:?} has no pin {pin_id:.64}"))
         })
     }
 }

@@ -58,7 +58,7 @@ fn throughput_stays_level_under_overload_and_the_excess_is_throttled() {
 }
 
 #[test]
-fn a_tiny_queue_starves_no_server_on_a_store_that_takes_one_swap_per_second() {
+fn a_tiny_queue_commits_several_writes_per_throttled_swap_and_starves_no_server() {
     let node = NodeOptions { max_pending_requests: 1, ..NodeOptions::default() };
     let profile = Profile::OneWritePerSecond;
     let options = ClusterOptions { store_only_count: 1, profile, node, ..create_options(2) };
@@ -73,7 +73,12 @@ fn a_tiny_queue_starves_no_server_on_a_store_that_takes_one_swap_per_second() {
                 sleep(Duration::from_millis(200)).await;
             }
         };
-        futures::join!(load, timeout(Duration::from_secs(2 + 15), remote_write)).1.unwrap();
+        let (samples, outcome) =
+            futures::join!(load, timeout(Duration::from_secs(2 + 15), remote_write));
+        outcome.unwrap();
+        // One queue per swap would be 20 commits.
+        let commit_count = samples.iter().filter(|sample| sample.error_code.is_none()).count();
+        assert!(commit_count > 40, "{commit_count} of 200 writes committed");
     });
 }
 

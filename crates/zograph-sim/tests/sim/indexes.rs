@@ -1,9 +1,10 @@
-//! Jobs that build an index while the table changes, or that crash.
+//! Jobs that write an index while the table changes, or that crash.
 
 use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::sleep;
+use zograph::load::LoadMode;
 use zograph::{ErrorCode, MAIN_BRANCH};
 use zograph_sim::environment::Simulator;
 use zograph_sim::workload::{Change, Query, Response, Session, Statement, Step, Table};
@@ -16,13 +17,13 @@ const ROW_COUNT: i64 = 10_100;
 const CREATE_INDEX: Change =
     Change::Statement(Statement::CreateIndex { table: Table::Filler, column: "label" });
 
-async fn commit_change(session: &Session, change: Change) {
-    let (server, write_id) = (session.cluster.get_server(0), session.generate_number().to_string());
-    session.write(&server, MAIN_BRANCH, &write_id, &change, None).await.unwrap().unwrap();
-}
-
 async fn fill_table(session: &Session, label: i64) {
-    commit_change(session, create_commit([Step::Fill { row_count: ROW_COUNT, label }])).await;
+    commit_change(
+        session,
+        MAIN_BRANCH,
+        create_commit([Step::Fill { row_count: ROW_COUNT, label }]),
+    )
+    .await;
 }
 
 /// The checks at the end of the scenario compare the answers with the model.
@@ -43,7 +44,7 @@ fn an_index_that_is_built_during_writes_is_exact() {
             // Few rows are written after the build, which would repair their entries.
             let (id, label) = (-1 - index % 8 - index / 32 * 8, (index % 5 > 0).then_some(index));
             let step = Step::WriteRow { table: Table::Filler, id, label };
-            commit_change(session, create_commit([step])).await;
+            commit_change(session, MAIN_BRANCH, create_commit([step])).await;
         };
         // More changes than the publishing commit handles, so the job needs another round.
         let refill = async {
@@ -91,7 +92,26 @@ fn an_index_build_that_crashes_at_any_step_leaves_all_or_nothing_and_can_be_rese
             }
             query_index(&session).await;
             let drop_index = Statement::DropIndex { table: Table::Filler, column: "label" };
-            commit_change(&session, Change::Statement(drop_index)).await;
+            commit_change(&session, MAIN_BRANCH, Change::Statement(drop_index)).await;
         }
+    });
+}
+
+#[test]
+fn a_load_that_races_commits_to_its_rows_keeps_the_index_exact() {
+    run_scenario(4, create_options(2), |session| async move {
+        let (session, table, column) = (&session, Table::Account, "label");
+        let creation = Change::Statement(Statement::CreateIndex { table, column });
+        commit_change(session, MAIN_BRANCH, creation).await;
+        let write_row = |label: i64| async move {
+            sleep(Duration::from_millis(30) * label as u32).await;
+            let change = create_commit([Step::UpsertAccount { id: 1 + label % 2, label }]);
+            commit_change(session, MAIN_BRANCH, change).await;
+        };
+        let load = Change::Load { mode: LoadMode::Upsert, ids: [1, 2], link: (1, 2), label: 1000 };
+        futures::join!(commit_change(session, MAIN_BRANCH, load), join_all((0..50).map(write_row)));
+        let (server, query) =
+            (session.cluster.get_server(1), Query::Select { table, column, min: 0 });
+        session.run_query(&server, MAIN_BRANCH, None, query).await.unwrap().unwrap();
     });
 }

@@ -5,6 +5,7 @@
 mod commits;
 mod indexes;
 mod maintenance;
+mod merges;
 mod model_check;
 mod recovery;
 mod scenario;

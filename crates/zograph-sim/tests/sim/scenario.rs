@@ -54,6 +54,12 @@ pub(crate) fn create_commit(steps: impl IntoIterator<Item = Step>) -> Change {
     Change::Commit { guard: None, steps: steps.into_iter().collect() }
 }
 
+/// Requires that `change` commits through server 0.
+pub(crate) async fn commit_change(session: &Session, branch: &'static str, change: Change) {
+    let (server, write_id) = (session.cluster.get_server(0), session.generate_number().to_string());
+    session.write(&server, branch, &write_id, &change, None).await.unwrap().unwrap();
+}
+
 /// Increments one account, so that a repeated commit is visible.
 pub(crate) async fn commit_increment(
     session: &Session,

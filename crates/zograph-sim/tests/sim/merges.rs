@@ -1,0 +1,77 @@
+//! Merges of a branch that has dropped a column with one that writes to it. The checks at the end
+//! of each scenario compare the outcome and the rows with the model.
+
+use std::time::Duration;
+
+use tokio::time::sleep;
+use zograph::ErrorCode;
+use zograph::branches::OnConflict;
+use zograph_sim::workload::{BRANCHES, Change, Session, Statement, Step, Table};
+
+use crate::scenario::*;
+
+const MAIN: &str = BRANCHES[0];
+const FORK: &str = BRANCHES[1];
+const COLUMN: &str = "score";
+
+fn create_assignment(id: i64, value: i64) -> Change {
+    create_commit([Step::SetValue { id, column: COLUMN, value }])
+}
+
+/// Forks two accounts that have values in the column, and then drops it on `branch`.
+async fn fork_and_drop_column(session: &Session, branch: &'static str) {
+    let (table, column) = (Table::Account, COLUMN);
+    let increments = [1, 2].map(|id| Step::IncrementBalance { id, amount: 1 });
+    for (branch, change) in [
+        (MAIN, Change::Statement(Statement::AddColumn { table, column })),
+        (MAIN, create_commit(increments.clone())),
+        (MAIN, create_assignment(1, 10)),
+        (MAIN, create_assignment(2, 20)),
+        (FORK, Change::Fork { source: MAIN, version: 6 }),
+        (branch, Change::Statement(Statement::DropColumn { table, column })),
+        // The stored rows of this side no longer have the values.
+        (branch, create_commit(increments)),
+    ] {
+        commit_change(session, branch, change).await;
+    }
+}
+
+/// Merges the fork into `main` through server 1, and returns the error.
+async fn merge_fork(session: &Session, on_conflict: OnConflict) -> Option<ErrorCode> {
+    let (server, version) =
+        (session.cluster.get_server(1), session.cluster.store.get_version(FORK));
+    let merge = Change::Merge { source: FORK, version, on_conflict };
+    get_error_code(session.write(&server, MAIN, "merge", &merge, None).await)
+}
+
+#[test]
+fn a_dropped_column_conflicts_with_its_changed_values_and_returns_if_they_win() {
+    for [dropping, writing] in [[MAIN, FORK], [FORK, MAIN]] {
+        for on_conflict in [OnConflict::Fail, OnConflict::Source, OnConflict::Target] {
+            run_scenario(1, create_options(2), move |session| async move {
+                fork_and_drop_column(&session, dropping).await;
+                commit_change(&session, writing, create_assignment(1, 11)).await;
+                let expected = (on_conflict == OnConflict::Fail).then_some(ErrorCode::Conflict);
+                assert_eq!(merge_fork(&session, on_conflict).await, expected);
+            });
+        }
+    }
+}
+
+#[test]
+fn a_merge_that_drops_a_column_and_a_concurrent_write_to_it_never_both_commit() {
+    for delay_ms in (0..600).step_by(50) {
+        run_scenario(1, create_options(2), move |session| async move {
+            fork_and_drop_column(&session, FORK).await;
+            let write = async {
+                sleep(Duration::from_millis(delay_ms)).await;
+                let (server, change) = (session.cluster.get_server(0), create_assignment(1, 11));
+                get_error_code(session.write(&server, MAIN, "write", &change, None).await)
+            };
+            let errors = futures::join!(merge_fork(&session, OnConflict::Fail), write);
+            let expected =
+                [(Some(ErrorCode::Conflict), None), (None, Some(ErrorCode::InvalidRequest))];
+            assert!(expected.contains(&errors), "after {delay_ms} ms: {errors:?}");
+        });
+    }
+}

@@ -18,7 +18,7 @@ enum LogFormat {
 #[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Process options")]
 pub(crate) struct ProcessArguments {
-    /// Worker threads [default: the number of cores]
+    /// Worker threads; a server has as many again for commits [default: the number of cores]
     #[arg(long, env = "ZOGRAPH_THREADS", global = true, value_name = "COUNT")]
     threads: Option<NonZeroUsize>,
     /// Log filter; `info,zograph::request=debug` logs every write [default: info for serve, else warn]

@@ -13,7 +13,7 @@ use crate::format::{
     Bounds, LOG_TREE, LogEntry, StoredHead, WRITE_ID_TREE, WriteRecord, decode_row,
 };
 use crate::node::Context;
-use crate::reader::{HeadTracker, View};
+use crate::reader::{Forwarder, HeadTracker, View};
 use crate::request::{Request, validate_write_id};
 use crate::routing::{Link, RoleSlot, Shedder};
 use crate::{BranchName, Counter, Error, ErrorCode, Receipt, Result, Snapshot, Write};
@@ -32,6 +32,7 @@ pub(crate) struct BranchState {
     pub(crate) name: BranchName,
     pub(crate) heads: HeadTracker,
     pub(crate) view: View,
+    pub(crate) forwarder: Forwarder,
     /// Held while an earlier version is reconstructed, so that concurrent readers share the work.
     pub(crate) history_lock: tokio::sync::Mutex<()>,
     pub(crate) role: RoleSlot,
@@ -51,6 +52,7 @@ impl Branch {
             name,
             heads: HeadTracker::default(),
             view: View::default(),
+            forwarder: Forwarder::default(),
             history_lock: tokio::sync::Mutex::default(),
             role: RoleSlot::default(),
             link: Link::default(),

@@ -48,7 +48,7 @@ pub use format::{
 };
 pub use jobs::{COLLECTION_JOB_KIND, Job, JobRequest, JobStart, JobState, JobStatus};
 pub use name::{BranchName, MAIN_BRANCH};
-pub use node::{BranchInfo, Node, NodeOptions, PublishOptions};
+pub use node::{BranchInfo, Node, NodeOptions, PublishOptions, ThreadPools};
 pub use peer::{Transport, TransportError};
 pub use reader::Commit;
 pub use request::{

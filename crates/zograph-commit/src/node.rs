@@ -9,12 +9,12 @@ use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use tokio::time::Instant;
-use zograph_store::Store;
+use zograph_store::{Runtime, Store};
 use zograph_table::TableStore;
 
 use crate::format::StoredHead;
 use crate::name::HEAD_PREFIX;
-use crate::reader::HistoryCache;
+use crate::reader::{HistoryCache, ReadQuota};
 use crate::statistics::Counters;
 use crate::{Branch, BranchName, Evaluator, NodeStatistics, Result, Transport, peer};
 
@@ -41,6 +41,20 @@ pub struct NodeOptions {
     pub max_pending_requests: usize,
     /// Trades store requests against commit latency.
     pub publishing: PublishOptions,
+    /// Whether a process that rarely reads a busy branch sends its reads to the committer instead
+    /// of following the log. `journal/read-forwarding.md` has the gains and the costs.
+    pub forwards_reads: bool,
+    /// Where committers and forwarded reads run. Without it, they use the runtime of the store.
+    pub thread_pools: Option<ThreadPools>,
+}
+
+/// Keeps a flood of requests, or a slow one, from delaying the commits of every other process.
+#[derive(Clone)]
+pub struct ThreadPools {
+    /// Runs the committers of this process.
+    pub commits: Runtime,
+    /// Runs the reads that other processes forward.
+    pub reads: Runtime,
 }
 
 /// How a committer spends store requests to cut latency. The defaults give the lowest latency;
@@ -77,6 +91,8 @@ impl Default for NodeOptions {
             checkpoint_intent_count: 128,
             max_pending_requests: 24_576,
             publishing: PublishOptions::default(),
+            forwards_reads: true,
+            thread_pools: None,
         }
     }
 }
@@ -89,6 +105,8 @@ pub(crate) struct Context {
     pub(crate) options: NodeOptions,
     pub(crate) counters: Counters,
     pub(crate) history: HistoryCache,
+    pub(crate) pools: ThreadPools,
+    pub(crate) read_quota: ReadQuota,
     /// Identifies this process.
     pub(crate) nonce: u64,
     pub(crate) is_shut_down: AtomicBool,
@@ -131,7 +149,11 @@ impl Node {
         options: NodeOptions,
     ) -> Self {
         let store = tables.store().clone();
+        let shared_pools =
+            || ThreadPools { commits: store.runtime().clone(), reads: store.runtime().clone() };
         let context = Context {
+            pools: options.thread_pools.clone().unwrap_or_else(shared_pools),
+            read_quota: ReadQuota::default(),
             nonce: store.runtime().generate_u64(),
             store,
             tables,

@@ -1,4 +1,6 @@
-//! Messages between processes. They only make things faster: safety never depends on them.
+//! Messages between processes. They only make things faster: no commit depends on them.
+//!
+//! Releases that run side by side exchange them, so variants are only appended.
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -6,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use zograph_store::{ETag, decode_object, encode_object};
 
 use crate::format::{EncodedBatch, Epoch, Head, Role};
+use crate::reader::ReadAnswer;
 use crate::request::{Attempt, Reply};
 use crate::{Branch, Result};
 
@@ -55,6 +58,11 @@ pub(crate) enum PeerRequest {
         bytes: Bytes,
         etag: ETag,
     },
+    /// Asks for the evaluator's answer on `version`, or on a state confirmed after this arrives.
+    Read {
+        version: Option<u64>,
+        payload: Bytes,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -69,6 +77,11 @@ pub(crate) enum PeerResponse {
     Batches(Vec<EncodedBatch>),
     NotCommitter,
     Failed,
+    Read {
+        answer: ReadAnswer,
+        /// The committer's latest position, from which the caller learns the rate of the log.
+        position: u64,
+    },
 }
 
 impl Branch {
@@ -118,7 +131,7 @@ async fn answer_request(
     };
     Ok(match request {
         PeerRequest::Submit(attempt) => {
-            committer.record_remote_request();
+            committer.record_network_request();
             match committer.submit(attempt).await {
                 Reply::NotCommitter => PeerResponse::NotCommitter,
                 reply => PeerResponse::Reply { reply, generation: committer.get_generation() },
@@ -131,11 +144,20 @@ async fn answer_request(
             PeerResponse::Head(newer.map(|stored| (stored.bytes.clone(), stored.etag.clone())))
         }
         PeerRequest::ReadBatches { after_position, last_position } => {
-            PeerResponse::Batches(committer.list_batches(after_position, last_position))
+            let batches =
+                committer.recent_batches.lock().list_batches(after_position, last_position);
+            PeerResponse::Batches(batches)
         }
         PeerRequest::Announce { bytes, etag } => {
             branch.observe_head_object(bytes, etag)?;
             PeerResponse::Acknowledged
+        }
+        PeerRequest::Read { version, payload } => {
+            let read = branch.clone().answer_forwarded_read(version, payload);
+            let answer = branch.0.context.pools.reads.spawn(read).await;
+            let position =
+                branch.0.heads.get_latest().map_or(0, |stored| stored.head.state.position);
+            PeerResponse::Read { answer, position }
         }
     })
 }

@@ -11,7 +11,7 @@ use crate::committer::MaintenanceOperation;
 use crate::format::{Epoch, JobId};
 use crate::jobs::JobOperation;
 use crate::pins::PinOperation;
-use crate::{Error, ErrorCode, Result, Transaction};
+use crate::{Error, ErrorCode, Result, Snapshot, Transaction};
 
 /// The limit on the length of a write ID.
 pub const MAX_WRITE_ID_BYTES: usize = 256;
@@ -31,6 +31,12 @@ pub trait Evaluator: Send + Sync {
     /// It may be called several times for one request, and cancelled at any await, so it must
     /// have no other effect.
     async fn evaluate(&self, payload: &Bytes, transaction: &mut Transaction) -> Result<Bytes>;
+
+    /// Answers the `payload` of [`Branch::forward_read`](crate::Branch::forward_read) from
+    /// `snapshot`. `None` leaves the read to its sender, for example because it is expensive.
+    async fn answer_read(&self, _payload: Bytes, _snapshot: Snapshot) -> Result<Option<Bytes>> {
+        Ok(None)
+    }
 }
 
 /// A request that takes one version if it is accepted.

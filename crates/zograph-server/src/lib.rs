@@ -7,6 +7,7 @@
 #![allow(clippy::disallowed_methods)]
 
 mod access;
+mod commit_pool;
 mod http;
 mod metrics;
 mod peer;

@@ -10,6 +10,7 @@ use tokio::net::{TcpListener, TcpSocket};
 use tokio::time::{sleep, timeout};
 use zograph_store::Store;
 
+use crate::commit_pool::CommitPool;
 use crate::http::connection::Frontend;
 use crate::peer::PeerAcceptor;
 use crate::service::{AnonymousAccess, Service, ServiceOptions};
@@ -93,6 +94,7 @@ pub struct Server {
     address: SocketAddr,
     frontend: Arc<Frontend>,
     options: ServerOptions,
+    commit_pool: CommitPool,
 }
 
 fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
@@ -109,7 +111,9 @@ impl Server {
             io::Error::new(error.kind(), format!("cannot listen on {}: {error}", options.listen))
         })?;
         let address = listener.local_addr()?;
+        let commit_pool = CommitPool::start()?;
         let mut service_options = options.service.clone();
+        service_options.node.thread_pools = Some(commit_pool.get_thread_pools());
         service_options.node.address = options.get_peer_address(address)?;
         service_options.anonymous_access = options.get_anonymous_access();
         let service = Service::open(store, service_options).await.map_err(io::Error::other)?;
@@ -120,14 +124,14 @@ impl Server {
             // Loaded now, so that the first forwarded write does not wait. A failure is retried then.
             let loaded_secret = secret.clone();
             tokio::spawn(async move { loaded_secret.load_secret().await.is_ok() });
-            PeerAcceptor::new(secret, move |request| {
+            PeerAcceptor::new(secret, commit_pool.get_handle(), move |request| {
                 let node = node.clone();
                 async move { node.handle_peer_request(request).await }
             })
         });
         let (connections, shutdown) = Default::default();
         let frontend = Frontend { service, peers, tls: options.tls.clone(), connections, shutdown };
-        Ok(Self { listener, address, frontend: Arc::new(frontend), options })
+        Ok(Self { listener, address, frontend: Arc::new(frontend), options, commit_pool })
     }
 
     /// Returns the bound address as an `http` or `https` URL.
@@ -144,7 +148,7 @@ impl Server {
     /// Serves until `stop_signal` completes, then answers the requests in flight and hands over
     /// the committer roles.
     pub async fn serve_until(self, stop_signal: impl Future<Output = ()>) {
-        let Self { listener, frontend, options, .. } = self;
+        let Self { listener, frontend, options, commit_pool: _commit_pool, .. } = self;
         let state = frontend.service.get_state();
         let wait_for_stop = async {
             stop_signal.await;

@@ -12,6 +12,7 @@ use futures::future::{AbortHandle, Abortable, BoxFuture};
 use parking_lot::Mutex;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{Rng, SeedableRng};
+use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
@@ -27,16 +28,23 @@ pub trait Host: Send + Sync + 'static {
     fn generate_u64(&self) -> u64;
 }
 
-struct SystemHost;
+/// Spawns on the given tokio runtime, or on that of the calling task.
+struct SystemHost(Option<Handle>);
 
 #[allow(clippy::disallowed_methods, reason = "this is the implementation behind `Runtime`")]
 impl Host for SystemHost {
     fn spawn(&self, task: BoxFuture<'static, ()>) {
-        tokio::spawn(task);
+        match &self.0 {
+            Some(handle) => handle.spawn(task),
+            None => tokio::spawn(task),
+        };
     }
 
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>) {
-        tokio::task::spawn_blocking(work);
+        match &self.0 {
+            Some(handle) => handle.spawn_blocking(work),
+            None => tokio::task::spawn_blocking(work),
+        };
     }
 
     fn read_wall_clock_ms(&self) -> u64 {
@@ -74,7 +82,7 @@ impl SeededHost {
 
 impl Host for SeededHost {
     fn spawn(&self, task: BoxFuture<'static, ()>) {
-        SystemHost.spawn(task);
+        SystemHost(None).spawn(task);
     }
 
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>) {
@@ -104,7 +112,12 @@ impl Runtime {
 
     /// Uses the caller's tokio runtime, the system clock and a cryptographic random generator.
     pub fn system() -> Self {
-        Self::new(Arc::new(SystemHost))
+        Self::new(Arc::new(SystemHost(None)))
+    }
+
+    /// Like [`system`](Self::system), but runs its tasks on the tokio runtime of `handle`.
+    pub fn from_handle(handle: Handle) -> Self {
+        Self::new(Arc::new(SystemHost(Some(handle))))
     }
 
     /// Creates a runtime on a [`SeededHost`].

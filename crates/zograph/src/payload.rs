@@ -3,9 +3,11 @@
 use async_trait::async_trait;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use zograph_commit::{Error, ErrorCode, Evaluator, Result, Transaction, format::encode_row};
+use zograph_commit::{
+    Error, ErrorCode, Evaluator, Result, Snapshot, Transaction, format::encode_row,
+};
 
-use crate::{CommitKind, branches, history::CommitDetails, load, query};
+use crate::{CommitKind, branches, history::CommitDetails, load, query, read};
 
 /// The first byte of a payload, which selects the module that evaluates the rest.
 #[derive(Clone, Copy)]
@@ -62,5 +64,9 @@ impl Evaluator for PayloadEvaluator {
                 "the committer runs a release that does not know this kind of write",
             )),
         }
+    }
+
+    async fn answer_read(&self, payload: Bytes, snapshot: Snapshot) -> Result<Option<Bytes>> {
+        read::answer_forwarded_read(&payload, snapshot).await
     }
 }

@@ -17,6 +17,9 @@ use crate::{
     page::{JsonPage, Page},
 };
 
+const MAX_FORWARDED_OPERATION_COUNT: usize = 16;
+const MAX_FORWARDED_ROW_COUNT: usize = 2_000;
+
 /// The version of a paged read, and the last key that it returned.
 type PagePosition = (u64, Bytes);
 
@@ -119,18 +122,78 @@ impl Reader<'_> {
     }
 }
 
+impl ReadRequest {
+    fn decode_positions(&self) -> Result<Vec<Option<PagePosition>>> {
+        self.requests.iter().map(|operation| operation.decode_position(&self.branch)).collect()
+    }
+
+    /// Whether the read is cheap enough to run on the branch's committer.
+    fn is_small(&self) -> bool {
+        let count_rows = |operation: &ReadOperation| match operation {
+            ReadOperation::Get { .. } => 1,
+            ReadOperation::Edges { limit, .. } | ReadOperation::Scan { limit, .. } => {
+                resolve_page_length(*limit, DEFAULT_ROW_PAGE_LENGTH).unwrap_or(0)
+            }
+        };
+        self.requests.len() <= MAX_FORWARDED_OPERATION_COUNT
+            && self.requests.iter().map(count_rows).sum::<usize>() <= MAX_FORWARDED_ROW_COUNT
+    }
+}
+
+async fn read_pages<P: Page>(
+    request: &ReadRequest,
+    positions: &[Option<PagePosition>],
+    snapshot: Snapshot,
+) -> Result<P::Response> {
+    let schema = Schema::read_snapshot(&snapshot).await?;
+    let response_bytes = AtomicUsize::new(0);
+    let reader = Reader { request, snapshot: &snapshot, schema: &schema, response_bytes };
+    let reads =
+        (0..positions.len()).map(|index| reader.read_page::<P>(index, positions[index].as_ref()));
+    P::build_response(snapshot.version(), run_concurrently(reads).await?)
+}
+
+/// Answers a request that [`Database::read_json`] has forwarded, unless it is of a later release.
+pub(crate) async fn answer_forwarded_read(
+    payload: &[u8],
+    snapshot: Snapshot,
+) -> Result<Option<Bytes>> {
+    let Ok(request) = serde_json::from_slice::<ReadRequest>(payload) else { return Ok(None) };
+    let response = read_pages::<JsonPage>(&request, &request.decode_positions()?, snapshot).await?;
+    Ok(Some(response.into()))
+}
+
 impl Database {
     /// Runs the reads of `request` on one snapshot.
     pub async fn read(&self, request: ReadRequest) -> Result<ReadResponse> {
-        self.read_pages::<ReadResult>(&request).await
+        let branch = self.get_branch(&request.branch)?;
+        let (version, positions) = self.resolve_read(&request).await?;
+        branch
+            .read(version, |snapshot| read_pages::<ReadResult>(&request, &positions, snapshot))
+            .await
     }
 
     /// Returns the JSON of what [`read`](Self::read) returns, without allocating for each row.
+    ///
+    /// A process that rarely reads a busy branch has the branch's committer answer a small request.
     pub async fn read_json(&self, request: ReadRequest) -> Result<Bytes> {
-        self.read_pages::<JsonPage>(&request).await.map(Bytes::from)
+        let branch = self.get_branch(&request.branch)?;
+        let (version, positions) = self.resolve_read(&request).await?;
+        let encode_request = || serde_json::to_vec(&request).ok().map(Bytes::from);
+        if request.is_small()
+            && let Some(response) = branch.forward_read(version, encode_request).await
+        {
+            return response;
+        }
+        let read_snapshot = |snapshot| read_pages::<JsonPage>(&request, &positions, snapshot);
+        branch.read(version, read_snapshot).await.map(Bytes::from)
     }
 
-    async fn read_pages<P: Page>(&self, request: &ReadRequest) -> Result<P::Response> {
+    /// Returns the version that `request` states, if any, and where each of its operations starts.
+    async fn resolve_read(
+        &self,
+        request: &ReadRequest,
+    ) -> Result<(Option<u64>, Vec<Option<PagePosition>>)> {
         let operation_count = request.requests.len();
         if operation_count > MAX_READ_OPERATION_COUNT {
             let message = format!(
@@ -138,7 +201,6 @@ impl Database {
             );
             return Err(Error::new(ErrorCode::LimitExceeded, message));
         }
-        let branch = self.get_branch(&request.branch)?;
         let tag = request.tag.as_deref();
         let mut version = self.resolve_version(&request.branch, request.version, tag).await?;
         if version.is_some() && request.time.is_some() {
@@ -147,33 +209,20 @@ impl Database {
                 "give only one of `version`, `tag` and `time`",
             ));
         }
-        let mut positions = Vec::with_capacity(operation_count);
-        for operation in &request.requests {
-            let position = operation.decode_position(&request.branch)?;
-            if let Some((cursor_version, _)) = position {
-                let version = *version.get_or_insert(cursor_version);
-                if version != cursor_version {
-                    let message = format!(
-                        "`cursor` reads version {cursor_version}, but the request reads version {version}"
-                    );
-                    return Err(Error::new(ErrorCode::InvalidRequest, message));
-                }
+        let positions = request.decode_positions()?;
+        for &(cursor_version, _) in positions.iter().flatten() {
+            let version = *version.get_or_insert(cursor_version);
+            if version != cursor_version {
+                let message = format!(
+                    "`cursor` reads version {cursor_version}, but the request reads version {version}"
+                );
+                return Err(Error::new(ErrorCode::InvalidRequest, message));
             }
-            positions.push(position);
         }
         // A cursor has the version that `time` selected for its first page.
         if let (None, Some(time)) = (version, &request.time) {
             version = Some(Box::pin(self.resolve_time(&request.branch, time)).await?);
         }
-        let positions = &positions;
-        let read_snapshot = |snapshot: Snapshot| async move {
-            let schema = Schema::read_snapshot(&snapshot).await?;
-            let response_bytes = AtomicUsize::new(0);
-            let reader = Reader { request, snapshot: &snapshot, schema: &schema, response_bytes };
-            let reads = (0..operation_count)
-                .map(|index| reader.read_page::<P>(index, positions[index].as_ref()));
-            P::build_response(snapshot.version(), run_concurrently(reads).await?)
-        };
-        branch.read(version, read_snapshot).await
+        Ok((version, positions))
     }
 }

@@ -49,6 +49,9 @@ pub(super) struct ServeArguments {
     #[arg(long, env = "ZOGRAPH_MAX_BUFFERED_MIB", value_name = "MIB", value_parser = value_parser!(u32).range(32..),
         default_value_t = (Limits::default().max_buffered_bytes >> 20) as u32)]
     max_buffered_mib: u32,
+    /// Answer every read here, even if this server rarely reads a busy branch
+    #[arg(long, env = "ZOGRAPH_NO_READ_FORWARDING", value_parser = BoolishValueParser::new())]
+    no_read_forwarding: bool,
     /// After SIGTERM, keep serving for this long while /readyz fails
     #[arg(long, env = "ZOGRAPH_SHUTDOWN_DELAY_S", value_name = "SECONDS", default_value_t = 0)]
     shutdown_delay_s: u32,
@@ -70,6 +73,7 @@ impl ServeArguments {
         } else if self.allow_unauthenticated {
             service.anonymous_access = AnonymousAccess::Unrestricted;
         }
+        service.node.forwards_reads = !self.no_read_forwarding;
         service.limits.max_request_count = self.max_requests as usize;
         service.limits.max_buffered_bytes = (self.max_buffered_mib as usize) << 20;
         let pem_paths = self.tls_certificate.as_ref().zip(self.tls_key.as_ref());

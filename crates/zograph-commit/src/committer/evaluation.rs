@@ -33,7 +33,7 @@ pub(super) struct Work {
     pub(super) id: AttemptId,
     pub(super) request: Arc<Request>,
     /// Whether the reply must travel through the log.
-    pub(super) is_submitted: bool,
+    pub(super) came_through_store: bool,
     /// The number of evaluations that were invalidated.
     pub(super) round: u32,
 }
@@ -53,9 +53,11 @@ pub(super) struct WorkQueue {
 
 impl Committer {
     pub(super) fn queue_work(self: &Arc<Self>, work: Work) {
+        // The caller may run on another thread pool.
+        let pool = &self.branch.0.context.pools.commits;
         // A large request keeps its worker busy, so the next one must not queue behind it.
         if !work.request.is_small() {
-            return self.branch.runtime().spawn(self.clone().evaluate_alone(work)).detach();
+            return pool.spawn(self.clone().evaluate_alone(work)).detach();
         }
         let mut queue = self.work_queue.lock();
         queue.works.push_back(work);
@@ -64,7 +66,7 @@ impl Committer {
         {
             queue.worker_count += 1;
             drop(queue);
-            self.branch.runtime().spawn(self.clone().run_worker()).detach();
+            pool.spawn(self.clone().run_worker()).detach();
         }
     }
 

@@ -12,6 +12,7 @@ use zograph_store::{ObjectInfo, StoreError, Task, decode_object};
 use super::Committer;
 use super::ledger::Admission;
 use super::sequencer::Input;
+use crate::Counter;
 use crate::request::{Attempt, AttemptId, Reply};
 
 /// A listing is billed like a put, so the inbox is listed slowly until it is used.
@@ -98,6 +99,13 @@ impl Inbox {
         if self.last_listing_success.elapsed() > LIST_FAILURE_TIMEOUT {
             self.committer.begin_release();
         }
+        if self.committer.routes.lock().detect_partition() {
+            let branch = &self.committer.branch;
+            tracing::info!(branch = %branch.name(), "peers have lost their route to this committer");
+            branch.count(Counter::Resignations);
+            branch.0.role.record_resignation();
+            self.committer.begin_release();
+        }
         if self.listing_count < MAX_CONCURRENT_LISTINGS {
             self.listing_count += 1;
             let store = self.committer.branch.store().clone();
@@ -157,7 +165,7 @@ async fn receive_submission(committer: Arc<Committer>, key: String) -> Event {
 
 fn admit_submission(committer: &Arc<Committer>, attempt: Attempt) {
     let id = attempt.id;
-    committer.record_remote_request();
+    committer.routes.lock().record_request(true);
     match committer.admit(attempt, true) {
         Admission::New(_) | Admission::Closed => {}
         Admission::Settled(reply) => echo_reply(committer, id, reply),

@@ -160,7 +160,9 @@ impl IntentPipeline {
             let StartedIntent { number, last_position, .. } = *intent;
             let batches = (self.batches.iter())
                 .filter(|batch| (position + 1..=last_position).contains(&batch.snapshot.position()))
-                .inspect(|batch| self.committer.remember_batch(batch.shared.get_encoded()))
+                .inspect(|batch| {
+                    self.committer.recent_batches.lock().push_batch(batch.shared.get_encoded())
+                })
                 .map(|batch| &batch.shared.batch);
             head.append_intent(IntentRef { epoch: head.epoch, number, last_position }, batches);
         }

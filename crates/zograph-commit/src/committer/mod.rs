@@ -18,38 +18,28 @@ mod merger;
 mod operations;
 mod publisher;
 mod queue_limit;
+mod recent_batches;
+mod routes;
 mod sequencer;
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, watch};
-use tokio::time::Instant;
 
 pub(crate) use operations::{MaintenanceOperation, RewriteWriter};
 
-use crate::format::{EncodedBatch, Epoch, StoredHead};
+use crate::format::{Epoch, StoredHead};
 use crate::observable::Observable;
 use crate::request::{Attempt, AttemptId, Reply, Request};
 use crate::{Branch, Counter, Error, ErrorCode, PublishOptions, Receipt, Result, Snapshot};
 use evaluation::{Work, WorkQueue};
 use ledger::{Admission, Ledger};
 use publisher::Ending;
+use recent_batches::RecentBatches;
+use routes::RouteMonitor;
 use sequencer::{Input, MAX_QUEUED_INPUTS};
-
-/// Durable batches are kept in memory for followers, up to these limits.
-const MAX_RECENT_BATCH_BYTES: usize = 8 << 20;
-const MAX_RECENT_BATCH_COUNT: usize = 1024;
-
-/// A follower that needs more reads it from the store. Otherwise hundreds of cold followers would
-/// fill the one network link that every commit needs.
-const MAX_SHARED_BATCH_BYTES: usize = 1 << 20;
-
-/// A branch counts as contended for this long after a request from another process.
-const CONTENTION_PERIOD: Duration = Duration::from_secs(1);
 
 pub(crate) struct Committer {
     branch: Branch,
@@ -61,8 +51,8 @@ pub(crate) struct Committer {
     speculative: watch::Sender<Option<Snapshot>>,
     /// The state at the last seal, until the checkpointer takes it.
     sealed: Mutex<Option<Snapshot>>,
-    recent_batches: Mutex<(VecDeque<EncodedBatch>, usize)>,
-    last_remote_request: Mutex<Option<Instant>>,
+    pub(crate) recent_batches: Mutex<RecentBatches>,
+    routes: Mutex<RouteMonitor>,
     unmerged_run_count: AtomicUsize,
     publisher_wakeup: Notify,
     maintenance_wakeup: Notify,
@@ -81,7 +71,7 @@ impl Committer {
             speculative: watch::Sender::new(None),
             sealed: Mutex::default(),
             recent_batches: Mutex::default(),
-            last_remote_request: Mutex::default(),
+            routes: Mutex::default(),
             unmerged_run_count: AtomicUsize::new(0),
             publisher_wakeup: Notify::new(),
             maintenance_wakeup: Notify::new(),
@@ -89,7 +79,8 @@ impl Committer {
             branch: branch.clone(),
         });
         branch.0.role.install(committer.clone());
-        branch.runtime().spawn(committer.run(stored, inputs)).detach();
+        // The tasks that it spawns inherit its thread pool.
+        branch.0.context.pools.commits.spawn(committer.run(stored, inputs)).detach();
     }
 
     async fn run(self: Arc<Self>, stored: Arc<StoredHead>, inputs: mpsc::Receiver<Input>) {
@@ -128,8 +119,8 @@ impl Committer {
         self.unmerged_run_count.load(Ordering::Relaxed)
     }
 
-    pub(crate) fn record_remote_request(&self) {
-        *self.last_remote_request.lock() = Some(Instant::now());
+    pub(crate) fn record_network_request(&self) {
+        self.routes.lock().record_request(false);
     }
 
     pub(crate) fn wake_maintenance(&self) {
@@ -154,37 +145,8 @@ impl Committer {
         reply.unwrap_or(Reply::NotCommitter)
     }
 
-    /// The durable batches that hold the given positions, or none if the first is forgotten or they
-    /// are too large.
-    pub(crate) fn list_batches(
-        &self,
-        after_position: u64,
-        last_position: u64,
-    ) -> Vec<EncodedBatch> {
-        let batches = &self.recent_batches.lock().0;
-        if batches.front().is_none_or(|first| first.previous_position > after_position) {
-            return Vec::new();
-        }
-        let start = batches.partition_point(|batch| batch.last_position <= after_position);
-        let selected =
-            batches.range(start..).take_while(|batch| batch.last_position <= last_position);
-        if selected.clone().map(|batch| batch.body.len()).sum::<usize>() > MAX_SHARED_BATCH_BYTES {
-            return Vec::new();
-        }
-        selected.cloned().collect()
-    }
-
-    fn remember_batch(&self, batch: EncodedBatch) {
-        let (batches, byte_count) = &mut *self.recent_batches.lock();
-        *byte_count += batch.body.len();
-        batches.push_back(batch);
-        while *byte_count > MAX_RECENT_BATCH_BYTES || batches.len() > MAX_RECENT_BATCH_COUNT {
-            *byte_count -= batches.pop_front().map_or(0, |batch| batch.body.len());
-        }
-    }
-
-    /// Starts the evaluation of `attempt` if it is new. `is_submitted` puts its reply in the log.
-    fn admit(self: &Arc<Self>, attempt: Attempt, is_submitted: bool) -> Admission {
+    /// Starts the evaluation of `attempt` if it is new. `came_through_store` puts its reply in the log.
+    fn admit(self: &Arc<Self>, attempt: Attempt, came_through_store: bool) -> Admission {
         if attempt.epoch != self.epoch {
             return Admission::Closed;
         }
@@ -192,7 +154,7 @@ impl Committer {
         match &admission {
             Admission::New(_) => {
                 let work =
-                    Work { id: attempt.id, request: attempt.request, is_submitted, round: 0 };
+                    Work { id: attempt.id, request: attempt.request, came_through_store, round: 0 };
                 self.queue_work(work);
             }
             Admission::Settled(Reply::Expired) => self.branch.count(Counter::ExpiredAttempts),
@@ -237,7 +199,7 @@ impl Committer {
     }
 
     fn is_contended(&self) -> bool {
-        self.last_remote_request.lock().is_some_and(|time| time.elapsed() < CONTENTION_PERIOD)
+        self.routes.lock().is_contended()
     }
 }
 

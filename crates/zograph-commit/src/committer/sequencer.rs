@@ -126,7 +126,7 @@ impl Sequencer {
             _ => {}
         }
         let reply = Reply::Decided(outcome);
-        record.reply = work.is_submitted.then(|| (work.id, reply.clone()));
+        record.reply = work.came_through_store.then(|| (work.id, reply.clone()));
         self.group.replies.push((work.id, reply));
         self.finished.push((work.request, reads));
         self.append(record);

@@ -22,6 +22,7 @@ pub(crate) struct HeadTracker {
     latest: watch::Sender<Option<Arc<StoredHead>>>,
     store_reads: Coalescer,
     committer_reads: Coalescer,
+    polls: Coalescer,
     last_read_latency: Mutex<Duration>,
 }
 
@@ -56,7 +57,7 @@ impl Branch {
     /// Returns a head at least as new as the store's at the time of this call, or `None` if the
     /// name has never been used.
     pub async fn read_head(&self) -> Result<Option<Arc<StoredHead>>> {
-        let create_read = || self.clone().fetch_head();
+        let create_read = || self.clone().fetch_head(true);
         self.0
             .heads
             .store_reads
@@ -74,6 +75,20 @@ impl Branch {
             Some(Ok(())) => Ok(self.0.heads.get_latest()),
             Some(Err(_)) | None => self.read_head().await,
         }
+    }
+
+    /// Like [`read_recent_head`](Self::read_recent_head), for a caller that repeats it while it waits
+    /// for a committer. It is not hedged, because hundreds of processes may be waiting.
+    pub(crate) async fn poll_head(&self, max_age: Duration) -> Result<Option<Arc<StoredHead>>> {
+        let polls = &self.0.heads.polls;
+        match polls.join_recent_refresh(max_age).await {
+            Some(result) => result?,
+            None => {
+                let create_read = || self.clone().fetch_head(false);
+                polls.refresh(self.runtime(), Duration::ZERO, create_read).await?;
+            }
+        }
+        Ok(self.0.heads.get_latest())
     }
 
     /// Like [`read_head`](Self::read_head), but through the committer if there is one, because
@@ -106,9 +121,9 @@ impl Branch {
         self.store().get_median_get_latency() / READS_PER_ROUND_TRIP
     }
 
-    async fn fetch_head(self) -> Result<()> {
-        let start = Instant::now();
-        let object = self.store().get(self.name().head_key()).await;
+    async fn fetch_head(self, is_hedged: bool) -> Result<()> {
+        let (store, key, start) = (self.store(), self.name().head_key(), Instant::now());
+        let object = if is_hedged { store.get(key).await } else { store.get_once(key).await };
         *self.0.heads.last_read_latency.lock() = start.elapsed();
         match object {
             Ok(object) => self.observe_head_object(object.bytes, object.etag),

@@ -81,7 +81,7 @@ impl Branch {
         .await
     }
 
-    fn find_cached_snapshot(&self, version: u64) -> Option<Snapshot> {
+    pub(super) fn find_cached_snapshot(&self, version: u64) -> Option<Snapshot> {
         let history = &self.0.context.history;
         self.0.view.rewind(version).or_else(|| history.find_snapshot(self.name().owner(), version))
     }

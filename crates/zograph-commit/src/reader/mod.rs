@@ -2,6 +2,8 @@
 
 mod coalescer;
 mod commits;
+mod forwarded;
+mod forwarder;
 mod heads;
 mod history;
 mod log;
@@ -9,6 +11,8 @@ mod view;
 
 use coalescer::Coalescer;
 pub use commits::Commit;
+pub(crate) use forwarded::{ReadAnswer, ReadQuota};
+pub(crate) use forwarder::Forwarder;
 pub(crate) use heads::HeadTracker;
 pub(crate) use history::HistoryCache;
 pub(crate) use log::{BLOCKING_BATCH_BYTES, decode_batches};

@@ -41,6 +41,11 @@ impl LinkState {
     fn is_failing(&self) -> bool {
         self.is_refused || self.is_unreachable()
     }
+
+    /// Whether a failing route is no evidence of a failed committer.
+    fn may_be_running(&self) -> bool {
+        !self.has_responded || self.has_outlived_failure
+    }
 }
 
 #[derive(Default)]
@@ -96,7 +101,12 @@ impl Link {
         self.0.lock().watcher.strong_count()
     }
 
-    pub(crate) fn is_unreachable(&self, epoch: Epoch) -> bool {
+    /// Whether the last call was refused, or none has been answered for a long time.
+    pub(crate) fn is_failing(&self, epoch: Epoch) -> bool {
+        self.lock_epoch(epoch).is_some_and(|state| state.is_failing())
+    }
+
+    pub(super) fn is_unreachable(&self, epoch: Epoch) -> bool {
         self.lock_epoch(epoch).is_some_and(|state| state.is_unreachable())
     }
 
@@ -122,14 +132,17 @@ impl Link {
         self.lock_epoch(epoch).is_some_and(|state| state.is_refused && !state.has_outlived_failure)
     }
 
+    /// Whether the committer used to answer, and has neither answered nor advanced the head since.
+    pub(super) fn has_stopped_responding(&self, epoch: Epoch) -> bool {
+        self.lock_epoch(epoch).is_some_and(|state| state.is_failing() && !state.may_be_running())
+    }
+
     /// Whether the route fails although the committer may be running.
     ///
     /// If a route stops working, the committer has probably failed, unless the head still advances.
     /// The submissions of hundreds of processes would then only delay the takeover.
     pub(super) fn needs_store_route(&self, epoch: Epoch) -> bool {
-        self.lock_epoch(epoch).is_some_and(|state| {
-            state.is_failing() && (!state.has_responded || state.has_outlived_failure)
-        })
+        self.lock_epoch(epoch).is_some_and(|state| state.is_failing() && state.may_be_running())
     }
 }
 

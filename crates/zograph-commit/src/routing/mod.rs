@@ -150,7 +150,8 @@ impl Branch {
         if let Some(stored) = &latest
             && stored.head.role == (Role::Vacant { is_contended: true })
         {
-            sleep(self.compute_stagger(stored.head.epoch, HANDOVER_WINDOW)).await;
+            let stagger = self.compute_stagger(stored.head.epoch, HANDOVER_WINDOW);
+            sleep(stagger.max(self.0.role.get_claim_delay())).await;
             latest = self.read_head().await?;
         }
         match &latest {

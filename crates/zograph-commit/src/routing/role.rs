@@ -3,7 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::timeout;
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout};
 
 use crate::Branch;
 use crate::committer::Committer;
@@ -12,6 +13,8 @@ use crate::observable::Observable;
 
 /// After this time a process exits without releasing its role, and another takes it over.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(10);
+
+const RESIGNATION_PERIOD: Duration = Duration::from_millis(800);
 
 #[derive(Default)]
 enum LocalRole {
@@ -22,7 +25,10 @@ enum LocalRole {
 }
 
 #[derive(Default)]
-pub(crate) struct RoleSlot(Observable<LocalRole>);
+pub(crate) struct RoleSlot {
+    role: Observable<LocalRole>,
+    resigned_at: Mutex<Option<Instant>>,
+}
 
 impl LocalRole {
     fn get_committer(&self) -> Option<Arc<Committer>> {
@@ -34,8 +40,18 @@ impl LocalRole {
 }
 
 impl RoleSlot {
+    pub(crate) fn record_resignation(&self) {
+        *self.resigned_at.lock() = Some(Instant::now());
+    }
+
+    /// How much longer this process leaves a vacant role to those that their peers can reach.
+    pub(super) fn get_claim_delay(&self) -> Duration {
+        let resigned_at = *self.resigned_at.lock();
+        resigned_at.map_or(Duration::ZERO, |time| RESIGNATION_PERIOD.saturating_sub(time.elapsed()))
+    }
+
     pub(crate) fn get_committer(&self) -> Option<Arc<Committer>> {
-        self.0.borrow().get_committer()
+        self.role.borrow().get_committer()
     }
 
     /// The local committer of `epoch`. It waits if this process is acquiring that epoch, because
@@ -43,13 +59,13 @@ impl RoleSlot {
     pub(crate) async fn find_committer(&self, epoch: Epoch) -> Option<Arc<Committer>> {
         let is_settled =
             |role: &LocalRole| !matches!(role, LocalRole::Acquiring(own) if *own == epoch);
-        let committer = self.0.wait_for(is_settled).await.get_committer();
+        let committer = self.role.wait_for(is_settled).await.get_committer();
         committer.filter(|committer| committer.get_epoch() == epoch)
     }
 
     /// Reserves the slot for `epoch`, unless another acquisition is in progress.
     pub(super) fn begin_acquisition(&self, epoch: Epoch) -> bool {
-        self.0.send_if_modified(|role| {
+        self.role.send_if_modified(|role| {
             let is_free = match role {
                 LocalRole::None => true,
                 LocalRole::Acquiring(_) => false,
@@ -63,16 +79,16 @@ impl RoleSlot {
     }
 
     pub(super) async fn wait_for_acquisition(&self) {
-        drop(self.0.wait_for(|role| !matches!(role, LocalRole::Acquiring(_))).await);
+        drop(self.role.wait_for(|role| !matches!(role, LocalRole::Acquiring(_))).await);
     }
 
     pub(crate) fn install(&self, committer: Arc<Committer>) {
-        self.0.send_replace(LocalRole::Committer(committer));
+        self.role.send_replace(LocalRole::Committer(committer));
     }
 
     /// Empties the slot if it belongs to `epoch`.
     pub(crate) fn clear(&self, epoch: Epoch) {
-        self.0.send_if_modified(|role| {
+        self.role.send_if_modified(|role| {
             let is_owner = match role {
                 LocalRole::None => false,
                 LocalRole::Acquiring(own) => *own == epoch,

@@ -37,7 +37,7 @@ struct Recovery {
 impl Branch {
     /// This process's delay within `window`. The density of delays grows exponentially, so that few
     /// processes act before the first one's swap is visible, whether 4 or 400 are waiting.
-    pub(super) fn compute_stagger(&self, epoch: Epoch, window: Duration) -> Duration {
+    pub(crate) fn compute_stagger(&self, epoch: Epoch, window: Duration) -> Duration {
         let hash = xxh3_64_with_seed(&epoch.nonce.to_le_bytes(), self.0.context.nonce);
         let uniform = (hash >> 11) as f64 / (1u64 << 53) as f64;
         window.mul_f64((1.0 + uniform.ln() / EXPECTED_WAITER_COUNT.ln()).max(0.0))

@@ -28,6 +28,8 @@ const PING_TIMEOUT: Duration = Duration::from_secs(2);
 const MIN_STALL_TIMEOUT: Duration = Duration::from_millis(800);
 /// The stall timeout in median put latencies, for stores slower than S3.
 const STALL_PUT_COUNT: u32 = 13;
+/// The share of the stall timeout that suffices if the committer has also stopped answering pings.
+const UNREACHABLE_STALL_FACTOR: f64 = 0.625;
 /// The median put takes at most about this many times as long as a fast get.
 const READS_PER_PUT: u32 = 4;
 
@@ -125,7 +127,7 @@ impl Shared {
         let (mut poll_timeout, mut min_read_latency) = (FIRST_POLL_TIMEOUT, MAX_POLL_TIMEOUT);
         loop {
             let mut delay = POLL_INTERVAL;
-            let read = timeout(poll_timeout, branch.read_recent_head(CHECK_INTERVAL)).await;
+            let read = timeout(poll_timeout, branch.poll_head(CHECK_INTERVAL)).await;
             poll_timeout = match read {
                 Ok(_) => FIRST_POLL_TIMEOUT,
                 Err(_) => MAX_POLL_TIMEOUT.min(poll_timeout * 2),
@@ -164,6 +166,10 @@ impl Shared {
         // A waiting process makes few puts, so their median can date from a stall that has ended.
         let max_put_latency = min_read_latency * READS_PER_PUT;
         let put_latency = self.branch.store().get_median_put_latency().min(max_put_latency);
-        MIN_STALL_TIMEOUT.max(put_latency * STALL_PUT_COUNT)
+        let stall_timeout = MIN_STALL_TIMEOUT.max(put_latency * STALL_PUT_COUNT);
+        match self.branch.0.link.has_stopped_responding(self.head.epoch) {
+            true => stall_timeout.mul_f64(UNREACHABLE_STALL_FACTOR),
+            false => stall_timeout,
+        }
     }
 }

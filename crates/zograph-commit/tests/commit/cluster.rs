@@ -12,7 +12,7 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use tokio::time::sleep;
 use zograph_commit::{
-    Branch, Counter, Error, ErrorCode, Evaluator, MAIN_BRANCH, Node, NodeOptions, Result,
+    Branch, Counter, Error, ErrorCode, Evaluator, MAIN_BRANCH, Node, NodeOptions, Result, Snapshot,
     Transaction, Transport, TransportError, Write,
 };
 use zograph_emulator::{Operation, Profile};
@@ -77,6 +77,10 @@ impl Evaluator for CounterEvaluator {
         let value = Bytes::copy_from_slice(&(count + 1).to_le_bytes());
         transaction.put(COUNTER_TREE, Bytes::copy_from_slice(key.as_bytes()), value);
         Ok(Bytes::new())
+    }
+
+    async fn answer_read(&self, key: Bytes, snapshot: Snapshot) -> Result<Option<Bytes>> {
+        Ok(snapshot.get(COUNTER_TREE, &key).await?.and_then(|cell| cell.value))
     }
 }
 

@@ -1,6 +1,7 @@
 //! The commit protocol on a paused clock. `zograph-sim` adds random faults.
 
 mod cluster;
+mod forwarding;
 mod names;
 mod protocol;
 mod transaction;

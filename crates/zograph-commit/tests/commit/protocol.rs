@@ -100,10 +100,48 @@ async fn writes_survive_a_disconnected_committer() -> Result<()> {
         };
         let nodes = usize::from(from_store && from_peers)..40;
         let (outcomes, ()) = tokio::join!(run_increments(&cluster, nodes, 200.0, 1000, 1), fault);
-        assert_consecutive(&outcomes?, 2);
+        let outcomes = outcomes?;
+        assert_consecutive(&outcomes, 2);
+        assert!(outcomes.iter().all(|(_, latency)| *latency < Duration::from_secs(3)));
         assert_eq!(read_count(&cluster.get_main(1)?, None, "k0").await?, 1000);
-        assert_eq!(cluster.sum_counter(Counter::Takeovers), u64::from(from_store));
+        // The role moves exactly once. Only a committer that reaches the store can resign.
+        let resignation_count = cluster.sum_counter(Counter::Resignations);
+        assert_eq!(cluster.sum_counter(Counter::Takeovers) + resignation_count, 1);
+        assert!(resignation_count == 0 || !from_store);
     }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn nothing_is_sent_through_the_store_to_a_failed_committer() -> Result<()> {
+    let cluster = start_cluster(40, true).await?;
+    let fault = async {
+        sleep(Duration::from_secs(3)).await;
+        cluster.disconnect(0, true, true);
+    };
+    let (outcomes, ()) = tokio::join!(run_increments(&cluster, 1..40, 200.0, 1500, 1), fault);
+    assert_consecutive(&outcomes?, 2);
+    assert_eq!(cluster.sum_counter(Counter::Takeovers), 1);
+    assert_eq!(cluster.sum_counter(Counter::SubmittedRequests), 0);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_committer_that_its_peers_cannot_reach_hands_the_role_over() -> Result<()> {
+    let cluster = start_cluster(8, true).await?;
+    let fault = async {
+        sleep(Duration::from_secs(3)).await;
+        cluster.disconnect(0, false, true);
+    };
+    let (outcomes, ()) = tokio::join!(run_increments(&cluster, 0..8, 200.0, 2000, 1), fault);
+    assert_consecutive(&outcomes?, 2);
+    assert_eq!(cluster.sum_counter(Counter::Resignations), 1);
+    assert!(cluster.get_node(0).get_statistics().committer_branches.is_empty());
+
+    // Only the requests of the disconnected node still go through the store.
+    let submitted_count = cluster.sum_counter(Counter::SubmittedRequests);
+    run_increments(&cluster, 1..8, 200.0, 200, 1).await?;
+    assert_eq!(cluster.sum_counter(Counter::SubmittedRequests), submitted_count);
     Ok(())
 }
 

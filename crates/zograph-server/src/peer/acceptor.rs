@@ -11,6 +11,7 @@ use futures::future::BoxFuture;
 use hyper::upgrade::OnUpgrade;
 use hyper_util::rt::TokioIo;
 use tokio::io::AsyncRead;
+use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
@@ -30,6 +31,8 @@ const MAX_RUNNING_BYTES: usize = 512 << 20;
 pub(crate) struct PeerAcceptor {
     secret: Arc<PeerSecret>,
     handler: Box<dyn Fn(Bytes) -> BoxFuture<'static, Bytes> + Send + Sync>,
+    /// Runs the connections and their calls.
+    runtime: Handle,
     capacity: Arc<Semaphore>,
     connections: TaskTracker,
     shutdown: CancellationToken,
@@ -38,10 +41,12 @@ pub(crate) struct PeerAcceptor {
 impl PeerAcceptor {
     pub(crate) fn new<F: Future<Output = Bytes> + Send + 'static>(
         secret: Arc<PeerSecret>,
+        runtime: Handle,
         handler: impl Fn(Bytes) -> F + Send + Sync + 'static,
     ) -> Arc<Self> {
         Arc::new(Self {
             secret,
+            runtime,
             handler: Box::new(move |request| handler(request).boxed()),
             capacity: Arc::new(Semaphore::new(MAX_RUNNING_BYTES)),
             connections: TaskTracker::new(),
@@ -59,11 +64,13 @@ impl PeerAcceptor {
         let (response, proofs) = answer_upgrade(secret, request.headers(), binding)
             .map_err(|error| Error::new(ErrorCode::InvalidRequest, error.to_string()))?;
         let upgrade = hyper::upgrade::on(&mut request);
-        self.connections.clone().spawn(async move {
-            if let Err(error) = self.serve_connection(upgrade, proofs).await {
+        let acceptor = self.clone();
+        let serve = async move {
+            if let Err(error) = acceptor.serve_connection(upgrade, proofs).await {
                 tracing::debug!(%error, "incoming peer connection ended");
             }
-        });
+        };
+        self.connections.spawn_on(serve, &self.runtime);
         Ok(response)
     }
 

@@ -33,7 +33,11 @@ impl Peer {
     ) -> Self {
         let store = Store::in_memory(Runtime::system());
         let service = Service::open(store.clone(), ServiceOptions::default()).await.unwrap();
-        let acceptor = PeerAcceptor::new(PeerSecret::new(store.clone()), handler);
+        let acceptor = PeerAcceptor::new(
+            PeerSecret::new(store.clone()),
+            tokio::runtime::Handle::current(),
+            handler,
+        );
         let (listener, address) = bind_listener().await;
         let (peers, (connections, shutdown)) = (Some(acceptor.clone()), Default::default());
         let frontend = Arc::new(Frontend { service, peers, tls, connections, shutdown });

@@ -5,6 +5,7 @@
 //! This client sends each request once and reports the exact status and S3 error code.
 
 use std::error::Error;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -12,6 +13,7 @@ use object_store::ClientOptions;
 use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
 };
+use tokio::runtime;
 
 use crate::key::is_valid_segment;
 use crate::{Result, StoreError};
@@ -20,6 +22,9 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// A put on a connection that the server is closing has an unknown outcome, so the client closes
 /// idle connections early.
 const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(15);
+/// A connection runs on the runtime that opened it. A server has one for requests and one for
+/// commits, and a swap must not wait for the threads of the first.
+const POOL_COUNT: usize = 2;
 const MAX_MESSAGE_CHARACTERS: usize = 300;
 
 /// A response with a status other than 2xx, or a batch delete whose 200 response has an error.
@@ -54,11 +59,23 @@ pub(super) struct ConnectionSettings<'a> {
 
 #[derive(Clone, Debug)]
 pub(super) struct SingleRequestClient {
-    client: reqwest::Client,
+    pools: Arc<[(OnceLock<runtime::Id>, reqwest::Client); POOL_COUNT]>,
 }
 
 impl SingleRequestClient {
     pub(super) fn new(settings: &ConnectionSettings) -> Result<Self> {
+        let create_pool = || Ok((OnceLock::new(), Self::build_client(settings)?));
+        Ok(Self { pools: Arc::new([create_pool()?, create_pool()?]) })
+    }
+
+    /// The pool of the calling task's runtime. Any further runtime shares the first pool.
+    fn select_pool(&self) -> &reqwest::Client {
+        let id = runtime::Handle::current().id();
+        let pool = self.pools.iter().find(|(owner, _)| *owner.get_or_init(|| id) == id);
+        &pool.unwrap_or(&self.pools[0]).1
+    }
+
+    fn build_client(settings: &ConnectionSettings) -> Result<reqwest::Client> {
         let mut builder = reqwest::Client::builder()
             .user_agent(concat!("zograph/", env!("CARGO_PKG_VERSION")))
             .redirect(reqwest::redirect::Policy::none())
@@ -81,10 +98,9 @@ impl SingleRequestClient {
             })?;
             builder = builder.tls_certs_only(certificates);
         }
-        let client = builder.build().map_err(|error| {
+        builder.build().map_err(|error| {
             StoreError::configuration(format!("cannot create the HTTP client: {error:?}"))
-        })?;
-        Ok(Self { client })
+        })
     }
 }
 
@@ -103,7 +119,7 @@ impl HttpService for SingleRequestClient {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let is_listing = request.uri().query().is_some_and(|query| query.contains("list-type=2"));
         let is_batch_delete = request.uri().query() == Some("delete");
-        let response = self.client.call(request).await?;
+        let response = self.select_pool().call(request).await?;
         if response.status().is_success() && !is_listing && !is_batch_delete {
             return Ok(response);
         }

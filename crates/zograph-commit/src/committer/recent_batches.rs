@@ -1,0 +1,48 @@
+//! The latest durable batches, kept in memory for the processes that follow the log.
+
+use std::collections::VecDeque;
+
+use crate::format::EncodedBatch;
+
+const MAX_BYTES: usize = 8 << 20;
+const MAX_BATCH_COUNT: usize = 1024;
+
+/// A follower that needs more reads it from the store. Otherwise hundreds of cold followers would
+/// fill the one network link that every commit needs.
+const MAX_REPLY_BYTES: usize = 1 << 20;
+
+#[derive(Default)]
+pub(crate) struct RecentBatches {
+    batches: VecDeque<EncodedBatch>,
+    byte_count: usize,
+}
+
+impl RecentBatches {
+    /// The batches that hold the given positions, or none if the first is evicted or they are too
+    /// large.
+    pub(crate) fn list_batches(
+        &self,
+        after_position: u64,
+        last_position: u64,
+    ) -> Vec<EncodedBatch> {
+        let batches = &self.batches;
+        if batches.front().is_none_or(|first| first.previous_position > after_position) {
+            return Vec::new();
+        }
+        let start = batches.partition_point(|batch| batch.last_position <= after_position);
+        let selected =
+            batches.range(start..).take_while(|batch| batch.last_position <= last_position);
+        if selected.clone().map(|batch| batch.body.len()).sum::<usize>() > MAX_REPLY_BYTES {
+            return Vec::new();
+        }
+        selected.cloned().collect()
+    }
+
+    pub(super) fn push_batch(&mut self, batch: EncodedBatch) {
+        self.byte_count += batch.body.len();
+        self.batches.push_back(batch);
+        while self.byte_count > MAX_BYTES || self.batches.len() > MAX_BATCH_COUNT {
+            self.byte_count -= self.batches.pop_front().map_or(0, |batch| batch.body.len());
+        }
+    }
+}

@@ -1,0 +1,48 @@
+//! Counts the routes by which the requests of other processes arrive.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+/// A branch counts as contended for this long after a request from another process.
+const CONTENTION_PERIOD: Duration = Duration::from_secs(1);
+
+const WINDOW: Duration = Duration::from_millis(250);
+/// The factor per window. The peak outlasts the second that senders need to turn to the store.
+const PEAK_DECAY: f64 = 0.95;
+/// Fewer requests in a window are no evidence, and cost little through the store.
+const MIN_STORE_COUNT: u32 = 8;
+
+#[derive(Default)]
+pub(super) struct RouteMonitor {
+    last_request: Option<Instant>,
+    window_start: Option<Instant>,
+    network_count: u32,
+    store_count: u32,
+    peak_network_count: f64,
+}
+
+impl RouteMonitor {
+    pub(super) fn record_request(&mut self, came_through_store: bool) {
+        self.last_request = Some(Instant::now());
+        *(if came_through_store { &mut self.store_count } else { &mut self.network_count }) += 1;
+    }
+
+    pub(super) fn is_contended(&self) -> bool {
+        self.last_request.is_some_and(|time| time.elapsed() < CONTENTION_PERIOD)
+    }
+
+    /// Whether most senders have just moved from the network to the store, so that another process
+    /// would serve them better. A committer that never had them on the network keeps the role.
+    pub(super) fn detect_partition(&mut self) -> bool {
+        if self.window_start.get_or_insert_with(Instant::now).elapsed() < WINDOW {
+            return false;
+        }
+        self.window_start = Some(Instant::now());
+        let network_count = std::mem::take(&mut self.network_count);
+        let store_count = std::mem::take(&mut self.store_count);
+        self.peak_network_count = (self.peak_network_count * PEAK_DECAY).max(network_count.into());
+        store_count >= MIN_STORE_COUNT.max(network_count * 2)
+            && self.peak_network_count >= f64::from(MIN_STORE_COUNT.max(network_count * 4))
+    }
+}

@@ -160,6 +160,24 @@ impl Client {
         self.send_with_retries(&request).await.map_err(|failure| failure.error)
     }
 
+    /// Sends a change that has no write status: one of a tag, a pin, a token or the retention. Any
+    /// error but `outcome_unknown` means that no attempt took effect.
+    pub async fn send_change<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &str,
+        parameters: &impl Serialize,
+    ) -> Result<T> {
+        let request = EncodedRequest::encode(method, path, parameters)?;
+        self.send_with_retries(&request).await.map_err(|failure| {
+            if !failure.is_uncertain {
+                return failure.error;
+            }
+            let message = format!("the request may have taken effect: {}", failure.error);
+            Error::new(ErrorCode::OutcomeUnknown, message)
+        })
+    }
+
     /// Sends a write whose `parameters` have the fields `branch` and `write_id`, and generates the
     /// ID if it is absent. Any error but `outcome_unknown` means that no attempt took effect.
     pub async fn send_write<T: DeserializeOwned>(

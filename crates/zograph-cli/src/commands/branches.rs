@@ -156,11 +156,11 @@ async fn run_tag_command(command: TagCommand, client: &Client, output: Output) -
         TagCommand::Create { tag, branch, version } => {
             let write_id = Some(zograph::generate_write_id(&zograph::Runtime::system()));
             let request = CreateTagRequest { branch: branch.branch, tag, version, write_id };
-            print_tag("created", client.post_json(PATH, &request).await?)
+            print_tag("created", client.send_change(Method::POST, PATH, &request).await?)
         }
         TagCommand::Delete { tag, branch } => {
             let request = DeleteTagRequest { branch: branch.branch, tag, expected_version: None };
-            print_tag("deleted", client.call_endpoint(Method::DELETE, PATH, &request).await?)
+            print_tag("deleted", client.send_change(Method::DELETE, PATH, &request).await?)
         }
         TagCommand::List { branch } => {
             let mut request =

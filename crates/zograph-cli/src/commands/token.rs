@@ -43,7 +43,7 @@ pub(super) async fn run_command(command: Command, client: &Client, output: Outpu
             let request = CreateTokenRequest { name, grants: Grants { read, write, admin } };
             // The first token must exist before the first server starts.
             client.open_local_database(IfMissing::Create).await?;
-            let token: CreatedToken = client.post_json(PATH, &request).await?;
+            let token: CreatedToken = client.send_change(Method::POST, PATH, &request).await?;
             output.print_value(&token, |token| token.secret.clone())
         }
         Command::List => {
@@ -59,7 +59,7 @@ pub(super) async fn run_command(command: Command, client: &Client, output: Outpu
         }
         Command::Revoke { name } => {
             let request = RevokeTokenRequest { name };
-            let token: Token = client.call_endpoint(Method::DELETE, PATH, &request).await?;
+            let token: Token = client.send_change(Method::DELETE, PATH, &request).await?;
             output.print_value(&token, |token| format!("revoked {}", token.name))
         }
     }

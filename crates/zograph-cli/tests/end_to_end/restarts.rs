@@ -11,7 +11,9 @@ use zograph_cli::client::Client;
 use zograph_cli::cluster::Signal;
 use zograph_emulator::ProxyFaults;
 
-use crate::support::{build_counter_table, build_increment, start_cluster, wait_until};
+use crate::support::{
+    build_counter_table, build_increment, create_command, run_command, start_cluster, wait_until,
+};
 
 async fn commit_mutations(client: &Client, mutations: Value) -> zograph::Result<WriteResponse> {
     client.send_write(Method::POST, "/v1/commit", &json!({"mutations": mutations})).await
@@ -102,4 +104,27 @@ async fn client_settles_lost_replies() {
     let write_id = details["write_id"].as_str().unwrap().to_owned();
     receipts.push(WriteResponse { version: 43, write_id, replayed: false });
     assert_committed_once(&client, receipts).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_refused_resend_of_a_change_without_write_id_is_an_unknown_outcome() {
+    let cluster = start_cluster(1).await;
+    let direct_client = Client::connect(cluster.get_servers()[0].get_url(), None).unwrap();
+    let _: Value = direct_client.post_json("/v1/tags", &json!({"tag": "v1"})).await.unwrap();
+    let proxy = cluster.get_proxy();
+    let mut command = create_command(&["tag", "delete", "v1", "--server", &cluster.get_url()]);
+    let restore_replies_after_deletion = async {
+        wait_until(async || {
+            let list: Value = direct_client.get_json("/v1/tags", &()).await.unwrap();
+            list["tags"] == json!([])
+        })
+        .await;
+        proxy.set_faults(ProxyFaults::default()).unwrap();
+    };
+    proxy.set_faults(ProxyFaults { drop_reply: 1.0, ..Default::default() }).unwrap();
+
+    let (outcome, ()) = tokio::join!(run_command(&mut command, ""), restore_replies_after_deletion);
+
+    outcome.assert_failure(7, "may have taken effect");
+    run_command(&mut command, "").await.assert_failure(4, "v1");
 }

@@ -6,6 +6,7 @@ mod pins;
 use std::num::NonZero;
 use std::thread::available_parallelism;
 
+use axum::http::Method;
 use zograph::maintenance::{
     BranchRequest, CollectRequest, CollectResponse, CompactRequest, CompactResponse,
     MAX_COMPACTION_PARALLELISM, RetentionInfo, SetRetentionRequest, VerifyRequest, VerifyResponse,
@@ -127,7 +128,7 @@ pub(super) async fn run_command(command: Command, client: &Client, output: Outpu
         Command::Retention { retention_s, reset, branch: BranchArgument { branch } } => {
             let retention = if reset || retention_s.is_some() {
                 let request = SetRetentionRequest { branch, retention_s };
-                client.post_json("/v1/retention", &request).await?
+                client.send_change(Method::POST, "/v1/retention", &request).await?
             } else {
                 client.get_json("/v1/retention", &BranchRequest { branch }).await?
             };

@@ -50,15 +50,21 @@ pub(super) async fn run_command(command: Command, client: &Client, output: Outpu
     match command {
         Command::Create { branch: BranchArgument { branch }, version, retention_s } => {
             let request = CreatePinRequest { branch, version, retention_s };
-            output.print_value(&client.post_json("/v1/pins", &request).await?, format_pin)
+            output.print_value(
+                &client.send_change(Method::POST, "/v1/pins", &request).await?,
+                format_pin,
+            )
         }
         Command::Renew { pin_id, branch: BranchArgument { branch }, retention_s } => {
             let request = RenewPinRequest { branch, pin_id, retention_s };
-            output.print_value(&client.post_json("/v1/pins/renew", &request).await?, format_pin)
+            output.print_value(
+                &client.send_change(Method::POST, "/v1/pins/renew", &request).await?,
+                format_pin,
+            )
         }
         Command::Release { pin_id, branch: BranchArgument { branch } } => {
             let request = ReleasePinRequest { branch, pin_id };
-            let pin: PinInfo = client.call_endpoint(Method::DELETE, "/v1/pins", &request).await?;
+            let pin: PinInfo = client.send_change(Method::DELETE, "/v1/pins", &request).await?;
             output.print_value(&pin, |pin| format!("released pin {}", pin.pin_id))
         }
         Command::List { branch: BranchArgument { branch } } => {

@@ -1,14 +1,19 @@
 //! Reads on new server processes, on a new database and after a long history.
 
+use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use futures::{StreamExt, TryStreamExt, stream};
 use hyper::Method;
 use tokio::task::JoinSet;
 
-use super::{DEFAULT_WARM_UP, add_writes, parse_rate, parse_seconds, run_under_commits, warm_up};
+use super::{
+    DEFAULT_WARM_UP, UNLIMITED_DURATION, add_writes, parse_rate, parse_seconds, run_under_commits,
+    warm_up,
+};
 use crate::api::RetryPolicy;
 use crate::http::PROXY_TIMEOUT;
 use crate::open_loop::measure;
@@ -21,9 +26,12 @@ const HISTORY_WRITER_COUNT: u64 = 8000;
 
 #[derive(Clone, Debug, clap::Args)]
 pub(crate) struct ColdStartOptions {
-    /// New server processes to measure, one after another.
-    #[arg(long = "starts", default_value_t = 20)]
+    /// New server processes to measure. Below 100, their p99 is the maximum.
+    #[arg(long = "starts", default_value_t = 400)]
     start_count: usize,
+    /// New server processes that run at the same time.
+    #[arg(long = "concurrent-starts", default_value = "4")]
+    concurrent_start_count: NonZeroUsize,
     /// Uniformly random keys to read from each process after its first answer. They are cold only
     /// if the graph is much larger than this.
     #[arg(long = "keys", default_value_t = 20)]
@@ -40,7 +48,7 @@ pub(crate) struct HistoryOptions {
     /// Small commits to add between the two measurements.
     #[arg(long = "commits", default_value_t = 1_000_000)]
     commit_count: u64,
-    /// Seconds of each measurement of commit latency.
+    /// Minimum seconds of each measurement of commit latency, which lasts until the last start.
     #[arg(long, default_value = "60", value_parser = parse_seconds)]
     duration: Duration,
     #[command(flatten)]
@@ -61,17 +69,21 @@ async fn measure_starts(
         let result = session.api.client.send(Method::POST, url, body, PROXY_TIMEOUT).await;
         result.is_ok_and(|response| session.record_read(group, allowed_versions, &response))
     };
-    let (mut first_answers, mut cold_reads) = (Vec::new(), Vec::new());
-    for _ in 0..options.start_count {
+    let measure_start = async |_| {
         let start = Instant::now();
         let server = session.cluster().start_server().await?;
-        first_answers.push(measure(start, read_cold_key(&server.url)).await);
+        let first_answer = measure(start, read_cold_key(&server.url)).await;
+        let mut cold_reads = Vec::new();
         for _ in 0..options.key_count {
             cold_reads.push(measure(Instant::now(), read_cold_key(&server.url)).await);
         }
-    }
+        anyhow::Ok((first_answer, cold_reads))
+    };
+    let starts = stream::iter(0..options.start_count).map(measure_start);
+    let (first_answers, cold_reads): (Vec<_>, Vec<_>) =
+        starts.buffer_unordered(options.concurrent_start_count.get()).try_collect().await?;
     report.add_latency(&format!("{prefix}first_answer"), &first_answers);
-    report.add_latency(&format!("{prefix}cold_read"), &cold_reads);
+    report.add_latency(&format!("{prefix}cold_read"), &cold_reads.concat());
     Ok(())
 }
 
@@ -96,16 +108,21 @@ pub(crate) async fn run_history(options: HistoryOptions) -> Result<Report> {
             );
         }
         warm_up(&session, WriteKind::Small, rate, 0.0, DEFAULT_WARM_UP).await;
-        let schedule = session.create_schedule(rate, duration);
-        let (writes, result) = tokio::join!(
-            session.run_writes(WriteKind::Small, schedule, policy),
-            measure_starts(&session, &cold_start, prefix, &mut report),
-        );
+        let schedule = session.create_schedule(rate, UNLIMITED_DURATION);
+        let stop_guard = schedule.stop.clone().drop_guard();
+        let run_starts = async {
+            let _stop_guard = stop_guard;
+            let starts = measure_starts(&session, &cold_start, prefix, &mut report);
+            tokio::join!(starts, tokio::time::sleep(duration)).0
+        };
+        let (writes, result) =
+            tokio::join!(session.run_writes(WriteKind::Small, schedule, policy), run_starts);
         result?;
         add_writes(&mut report, &format!("{prefix}commit"), &writes);
     }
-    for figure in ["commit_p50", "commit_p99", "first_answer_p50", "cold_read_p50", "cold_read_p99"]
-    {
+    let figures = ["commit", "first_answer", "cold_read"]
+        .map(|name| [format!("{name}_p50"), format!("{name}_p99")]);
+    for figure in figures.as_flattened() {
         let [old, new] = ["old", "new"].map(|age| report.get_number(&format!("{age}_{figure}_ms")));
         report.add_number(
             format!("{figure}_ratio"),

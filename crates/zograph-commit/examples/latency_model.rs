@@ -20,14 +20,16 @@ fn compute_percentile_ms(outcomes: &mut [(u64, Duration)], percent: f64) -> u128
     outcomes[((outcomes.len() - 1) as f64 * percent / 100.0) as usize].1.as_millis()
 }
 
-async fn report_latency(
-    label: &str,
+async fn start_cluster(
     profile: Profile,
     has_peers: bool,
     publishing: PublishOptions,
-) -> Result<()> {
+) -> Result<Cluster> {
     let options = NodeOptions { publishing, ..NodeOptions::default() };
-    let cluster = Cluster::start(1, profile, PROCESS_COUNT, has_peers, options).await?;
+    Cluster::start(1, profile, PROCESS_COUNT, has_peers, options).await
+}
+
+async fn report_latency(label: &str, cluster: Cluster) -> Result<()> {
     run_increments(&cluster, 0..PROCESS_COUNT, 100.0, 2000, 1000).await?;
     cluster.take_request_counts();
     let mut outcomes =
@@ -76,15 +78,25 @@ async fn main() -> Result<()> {
         ("only hedged swaps", PublishOptions { swap_hedge_delay: 1.0, ..plain }),
         ("swap hedge delay 0.6", PublishOptions { swap_hedge_delay: 0.6, ..default }),
         ("swap hedge delay 1.5", PublishOptions { swap_hedge_delay: 1.5, ..default }),
+        ("swap hedge delay 2.5", PublishOptions { swap_hedge_delay: 2.5, ..default }),
         ("intent spacing 0.2", PublishOptions { intent_spacing: 0.2, ..default }),
         ("intent spacing 0.8", PublishOptions { intent_spacing: 0.8, ..default }),
+        ("intent spacing 1.6", PublishOptions { intent_spacing: 1.6, ..default }),
     ];
-    for profile in [Profile::S3, Profile::S3Express] {
+    for profile in [Profile::S3, Profile::S3Express, Profile::OneWritePerSecond] {
         println!("{profile:?}, 100 commits/s through {PROCESS_COUNT} nodes");
         for (label, publishing) in settings {
-            report_latency(label, profile, true, publishing).await?;
+            report_latency(label, start_cluster(profile, true, publishing).await?).await?;
         }
-        report_latency("defaults, store only", profile, false, default).await?;
+        report_latency("defaults, store only", start_cluster(profile, false, default).await?)
+            .await?;
+        println!("{profile:?}, the same with a 409 for all overlapping swaps");
+        for swap_hedge_delay in [0.6, 1.0, 1.5, 2.5, 100.0] {
+            let publishing = PublishOptions { swap_hedge_delay, ..default };
+            let cluster = start_cluster(profile, true, publishing).await?;
+            cluster.fail_overlapping_swaps();
+            report_latency(&format!("swap hedge delay {swap_hedge_delay}"), cluster).await?;
+        }
     }
     println!("S3, 1,000 commits/s, committer cut off");
     report_takeover("from everything", true, true).await?;

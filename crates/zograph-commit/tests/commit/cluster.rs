@@ -10,7 +10,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use zograph_commit::{
     Branch, Counter, Error, ErrorCode, Evaluator, MAIN_BRANCH, Node, NodeOptions, Result, Snapshot,
     Transaction, Transport, TransportError, Write,
@@ -36,6 +36,18 @@ struct Shared {
     /// Nodes whose store requests, or whose messages, are silently lost.
     without_store: Mutex<BTreeSet<usize>>,
     without_peers: Mutex<BTreeSet<usize>>,
+    swaps: Mutex<SwapState>,
+}
+
+/// The conditional puts of all keys; a cluster that relies on it uses one branch.
+#[derive(Default)]
+struct SwapState {
+    /// When the limit of one write per second last admitted one.
+    last_admission: Option<Instant>,
+    fails_overlapping: bool,
+    started_count: u64,
+    /// Those that have been sent and have not reached the moment of their effect.
+    pending_count: u64,
 }
 
 /// One node's connections.
@@ -104,6 +116,7 @@ impl Cluster {
             nodes: Mutex::default(),
             without_store: Mutex::default(),
             without_peers: Mutex::default(),
+            swaps: Mutex::default(),
         });
         for index in 0..node_count {
             let connection = Arc::new(Connection { shared: shared.clone(), index });
@@ -135,6 +148,13 @@ impl Cluster {
     pub(crate) fn disconnect(&self, index: usize, from_store: bool, from_peers: bool) {
         self.0.without_store.lock().extend(from_store.then_some(index));
         self.0.without_peers.lock().extend(from_peers.then_some(index));
+    }
+
+    /// Gives a 409 to every conditional put that overlaps another before its effect: the worst
+    /// behaviour that S3's documentation allows.
+    #[allow(dead_code, reason = "only the example `latency_model` calls it")]
+    pub(crate) fn fail_overlapping_swaps(&self) {
+        self.0.swaps.lock().fails_overlapping = true;
     }
 
     pub(crate) fn sum_counter(&self, counter: Counter) -> u64 {
@@ -205,8 +225,28 @@ impl Backend for Connection {
 
     async fn put_if(&self, key: &str, bytes: Bytes, expected: Option<&ETag>) -> SwapOutcome {
         let (key, expected) = (key.to_owned(), expected.cloned());
+        let (is_throttled, has_predecessor, ordinal) = {
+            let mut swaps = self.shared.swaps.lock();
+            let is_throttled = self.shared.profile.get_parameters().key_writes_per_second.is_some()
+                && swaps.last_admission.is_some_and(|time| time.elapsed().as_secs() < 1);
+            if !is_throttled {
+                swaps.last_admission = Some(Instant::now());
+            }
+            swaps.started_count += 1;
+            swaps.pending_count += 1;
+            (is_throttled, swaps.pending_count > 1, swaps.started_count)
+        };
         self.delay(PUT, async move |shared| {
-            shared.objects.put_if(&key, bytes, expected.as_ref()).await
+            let has_conflict = {
+                let mut swaps = shared.swaps.lock();
+                swaps.pending_count -= 1;
+                swaps.fails_overlapping && (has_predecessor || swaps.started_count > ordinal)
+            };
+            match (is_throttled, has_conflict) {
+                (true, _) => SwapOutcome::Throttled,
+                (_, true) => SwapOutcome::Unknown,
+                _ => shared.objects.put_if(&key, bytes, expected.as_ref()).await,
+            }
         })
         .await
     }
@@ -263,7 +303,7 @@ pub(crate) async fn run_increments(
     key_count: usize,
 ) -> Result<Vec<(u64, Duration)>> {
     let mut random = Xoshiro256PlusPlus::seed_from_u64(cluster.runtime().generate_u64());
-    let mut send_time = tokio::time::Instant::now();
+    let mut send_time = Instant::now();
     let mut writes = Vec::new();
     for index in 0..commit_count {
         send_time += Duration::from_secs_f64(-(1.0 - random.random::<f64>()).ln() / rate_per_s);
@@ -271,7 +311,7 @@ pub(crate) async fn run_increments(
         let branch = cluster.get_main(random.random_range(nodes.clone()))?;
         let write_id = format!("{:x}", random.random::<u64>());
         let write = create_write(&write_id, &format!("add k{}", index % key_count));
-        let start = tokio::time::Instant::now();
+        let start = Instant::now();
         writes.push(cluster.runtime().spawn(async move {
             branch.write(write).await.map(|receipt| (receipt.version, start.elapsed()))
         }));

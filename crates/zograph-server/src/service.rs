@@ -8,8 +8,9 @@ use std::time::Duration;
 use axum::Router;
 use axum::extract::Request;
 use axum::response::Response;
-use zograph::Database;
-use zograph_commit::{NodeOptions, Result, Transport};
+use zograph::{Database, ReadRequest};
+use zograph_commit::format::Role;
+use zograph_commit::{MAIN_BRANCH, NodeOptions, Result, Transport};
 use zograph_store::Store;
 
 use crate::access::Authenticator;
@@ -89,17 +90,52 @@ pub struct Service {
 }
 
 impl Service {
-    /// Opens the database in `store`, and creates it if the store is empty.
+    /// Opens the database in `store`, and creates it if the store is empty. A store that ignores
+    /// put conditions is refused.
     pub async fn open(store: Store, options: ServiceOptions) -> Result<Self> {
-        let service = Self::new(store, options);
-        service.get_database().create_main().await?;
+        let (service, has_main) = Self::start(store, options).await?;
+        if !has_main {
+            service.get_database().create_main().await?;
+        }
         Ok(service)
     }
 
     /// Opens the database in `store`, or returns `None` if the store has none.
     pub async fn open_existing(store: Store, options: ServiceOptions) -> Result<Option<Self>> {
-        let service = Self::new(store, options);
-        Ok(service.get_database().has_main().await?.then_some(service))
+        let (service, has_main) = Self::start(store, options).await?;
+        Ok(has_main.then_some(service))
+    }
+
+    /// Returns the service, and whether `main` exists. The check of `store` takes two puts in
+    /// sequence, which is time enough for the gets that precede the first answer.
+    async fn start(store: Store, options: ServiceOptions) -> Result<(Self, bool)> {
+        let has_peers = !options.is_store_only;
+        let service = Self::new(store.clone(), options);
+        let (check, has_main) =
+            tokio::join!(store.check_put_conditions(), service.preload_main(has_peers));
+        check?;
+        Ok((service, has_main?))
+    }
+
+    /// Returns whether `main` exists, and starts to load what a first request on it needs: the
+    /// peer secret if a committer will answer, and otherwise the branch's state and schema.
+    async fn preload_main(&self, has_peers: bool) -> Result<bool> {
+        let stored = self.get_database().node().get_branch(MAIN_BRANCH)?.read_head().await?;
+        let Some(stored) = stored.filter(|stored| stored.head.state.control.is_live) else {
+            return Ok(false);
+        };
+        let state = self.state.clone();
+        // The first request repeats a load that fails here, and reports the error.
+        let preload = async move {
+            if has_peers && matches!(stored.head.role, Role::Held { address: Some(_), .. }) {
+                // This may create the secret, but the committer has checked the same store.
+                _ = state.peer_secret.load_secret().await;
+            } else {
+                _ = state.database.read(ReadRequest::default()).await;
+            }
+        };
+        self.get_database().store().runtime().spawn(preload).detach();
+        Ok(true)
     }
 
     fn new(store: Store, options: ServiceOptions) -> Self {

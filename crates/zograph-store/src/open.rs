@@ -19,6 +19,14 @@ impl Store {
     /// S3 settings come from the `AWS_*` environment variables. A store that ignores put conditions
     /// is refused.
     pub async fn open(url: &str, options: &StoreOptions, runtime: Runtime) -> Result<Self> {
+        let store = Self::connect(url, options, runtime).await?;
+        store.check_put_conditions().await?;
+        Ok(store)
+    }
+
+    /// Like [`Store::open`], without the check, so that the caller's first reads can overlap it.
+    /// The caller must not write before [`Store::check_put_conditions`] has succeeded.
+    pub async fn connect(url: &str, options: &StoreOptions, runtime: Runtime) -> Result<Self> {
         let backend: Arc<dyn Backend> = match url.split_once("://") {
             Some(("s3", _)) => {
                 let variables = std::env::vars_os().filter_map(|(name, value)| {
@@ -38,7 +46,7 @@ impl Store {
                 )));
             }
         };
-        Self::open_backend(backend, runtime).await
+        Ok(Self::new(backend, runtime))
     }
 
     /// Wraps `backend`, refuses it if it ignores put conditions, and samples its clock.

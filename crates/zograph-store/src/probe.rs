@@ -9,8 +9,8 @@ const PROBE_PREFIX: &str = "probes/";
 const PROBE_CONTENT: Bytes = Bytes::from_static(b"zograph probe");
 /// A well-formed tag that the probe object does not have.
 const WRONG_ETAG: &str = "\"00000000000000000000000000000001\"";
-/// A process that exits early leaves its probe behind. One start-up in this many deletes those.
-const START_UPS_PER_SWEEP: u64 = 16;
+/// A process that exits early leaves its probe behind. One probe in this many deletes those.
+const PROBES_PER_SWEEP: u64 = 32;
 const ABANDONED_AGE_MS: u64 = 3_600_000;
 
 impl Store {
@@ -27,16 +27,30 @@ impl Store {
 
     /// Fails unless the store enforces both put conditions, and samples its clock.
     ///
-    /// It takes two round trips: one put, then a get and two conditional puts at once.
-    pub(crate) async fn check_put_conditions(&self) -> Result<()> {
-        let (key, put_start) = self.put_probe().await?;
+    /// It takes two round trips: a put, then a get and a conditional put at once. After one
+    /// success it sends no request.
+    pub async fn check_put_conditions(&self) -> Result<()> {
+        self.shared.condition_check.get_or_try_init(|| self.probe_put_conditions()).await.copied()
+    }
+
+    /// Each condition has its own object: on a store that accepts one write per second and key,
+    /// each further put of an object waits for a second.
+    async fn probe_put_conditions(&self) -> Result<()> {
         let wrong_etag = ETag(WRONG_ETAG.to_owned());
+        let (absence, equality) = futures::join!(
+            self.probe_condition(None, "If-None-Match"),
+            self.probe_condition(Some(&wrong_etag), "If-Match"),
+        );
+        absence.and(equality)
+    }
+
+    async fn probe_condition(&self, etag: Option<&ETag>, header: &str) -> Result<()> {
+        let (key, put_start) = self.put_probe().await?;
         let result = futures::try_join!(
             self.sample_clock(&key, put_start),
-            self.check_rejection(&key, None, "If-None-Match"),
-            self.check_rejection(&key, Some(&wrong_etag), "If-Match"),
+            self.check_rejection(&key, etag, header),
         );
-        self.spawn_cleanup(key, self.runtime().generate_u64().is_multiple_of(START_UPS_PER_SWEEP));
+        self.spawn_cleanup(key, self.runtime().generate_u64().is_multiple_of(PROBES_PER_SWEEP));
         result.map(drop)
     }
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use tokio::sync::OnceCell;
 
 use crate::clock::StoreClock;
 use crate::key::{check_key, check_prefix};
@@ -30,6 +31,8 @@ pub(crate) struct Shared {
     pub(crate) backend: Arc<dyn Backend>,
     runtime: Runtime,
     pub(crate) clock: StoreClock,
+    /// Set once the store is known to enforce put conditions.
+    pub(crate) condition_check: OnceCell<()>,
     gets: RequestSender,
     puts: RequestSender,
     pub(crate) swaps: RequestSender,
@@ -48,6 +51,7 @@ impl Store {
         let shared = Shared {
             backend,
             clock: StoreClock::default(),
+            condition_check: OnceCell::new(),
             gets: create_sender(20, 512, is_hedged),
             puts: create_sender(50, 512, is_hedged),
             swaps: create_sender(50, 512, is_hedged),

@@ -37,9 +37,10 @@ impl StoreArguments {
         self.store.as_deref().unwrap_or(DEFAULT_STORE_URL)
     }
 
+    /// Sends no request: a [`Service`] checks the put conditions while it reads its first objects.
     pub(super) async fn open_store(&self) -> Result<Store, Error> {
         let options = StoreOptions { instance_credentials: self.instance_credentials };
-        let store = Store::open(self.get_store_url(), &options, Runtime::system()).await;
+        let store = Store::connect(self.get_store_url(), &options, Runtime::system()).await;
         Ok(store?)
     }
 

@@ -9,4 +9,5 @@ mod isolation;
 mod limits;
 mod operations;
 mod outage;
+mod start_up;
 mod support;

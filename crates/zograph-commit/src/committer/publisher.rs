@@ -27,6 +27,9 @@ const TICK_INTERVAL: Duration = Duration::from_millis(100);
 
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
 
+/// A store counts as limiting the rate of swaps for this long after it has throttled one.
+const THROTTLING_PERIOD: Duration = Duration::from_secs(2);
+
 /// Every request of the epoch has timed out by then.
 const ABANDON_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -61,6 +64,8 @@ struct Publisher {
     round: Option<SwapRound>,
     /// Since when requests have been pending without the head advancing.
     waiting_since: Option<Instant>,
+    /// When the store last throttled a swap, if that was recently.
+    throttled_at: Option<Instant>,
     /// Swaps yield the sequence that they tried to replace, and their outcome. Probes yield none.
     requests: FuturesUnordered<Task<Option<(u64, SwapOutcome)>>>,
 }
@@ -79,6 +84,7 @@ pub(super) async fn run(
         current: stored,
         round: None,
         waiting_since: None,
+        throttled_at: None,
         requests: FuturesUnordered::new(),
     };
     loop {
@@ -87,6 +93,7 @@ pub(super) async fn run(
             return Ending::Abandoned;
         }
         let deadlines = [publisher.start_swap_requests(now), publisher.pipeline.start_puts(now)];
+        publisher.update_deferred_count(now);
         let wakeup = deadlines.into_iter().flatten().fold(now + TICK_INTERVAL, Instant::min);
         let is_accepting = matches!(publisher.next.role, Role::Held { .. });
         tokio::select! {
@@ -142,6 +149,19 @@ impl Publisher {
         let deadline = round.next_swap_at.min(round.next_probe_at);
         self.round = Some(round);
         Some(deadline)
+    }
+
+    /// Tells the ledger how many records wait only for the store's rate limit.
+    fn update_deferred_count(&mut self, now: Instant) {
+        let Some(throttled_at) = self.throttled_at else { return };
+        let mut record_count = 0;
+        if now < throttled_at + THROTTLING_PERIOD {
+            self.pipeline.extend_head(&mut self.next);
+            record_count = self.next.state.position - self.current.head.state.position;
+        } else {
+            self.throttled_at = None;
+        }
+        self.committer.ledger.lock().queue_limit.set_deferred_count(record_count);
     }
 
     fn is_swap_needed(&mut self, now: Instant) -> bool {
@@ -201,8 +221,7 @@ impl Publisher {
         if matches!(outcome, SwapOutcome::Throttled) {
             // Some stores accept one write per key and second: try again soon, but not at once.
             round.next_swap_at = now + TICK_INTERVAL;
-            let record_count = self.next.state.position - self.current.head.state.position;
-            self.committer.ledger.lock().queue_limit.record_throttled_swap(record_count);
+            self.throttled_at = Some(now);
         }
     }
 

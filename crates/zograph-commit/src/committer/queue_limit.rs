@@ -40,13 +40,12 @@ impl QueueLimit {
 
     /// Some stores accept one write per key and second. If the `record_count` records that wait for
     /// it filled the queue, throughput would fall to one queue per second on an idle committer.
-    pub(super) fn record_throttled_swap(&mut self, record_count: u64) {
+    pub(super) fn set_deferred_count(&mut self, record_count: u64) {
         self.deferred_count = record_count.min(MAX_DEFERRED_COUNT) as usize;
     }
 
     pub(super) fn record_swap(&mut self, record_count: u64, put_latency: Duration) {
         self.record_count += record_count;
-        self.deferred_count = 0;
         let elapsed = self.period_start.elapsed();
         if elapsed >= MEASUREMENT_PERIOD {
             let queue_time = QUEUE_TIME.max(put_latency * QUEUE_PUT_COUNT);

@@ -28,7 +28,8 @@ pub(super) struct RowReader {
 }
 
 impl RowReader {
-    pub(super) fn new(target: i64, filler_count: i64, limit: Option<usize>) -> Self {
+    pub(super) fn new(target: i64, filler_count: i64, limit: usize) -> Self {
+        let limit = Some(limit);
         let scan_table =
             |table: &str| ReadOperation::Scan { table: table.into(), limit, cursor: None };
         let get_filler = |id: i64| ReadOperation::Get {

@@ -19,6 +19,9 @@ use crate::environment::{Cluster, Random, Server};
 /// Every commit and status call must be answered within this time.
 const RESPONSE_TIMEOUT_MS: u64 = 25_000;
 
+/// More rows than a scanned table has, and few enough for a read to be forwarded.
+const FULL_PAGE_LENGTH: usize = 500;
+
 /// The clients' shared view of a cluster.
 pub struct Session {
     pub cluster: Arc<Cluster>,
@@ -155,8 +158,8 @@ impl Session {
         version: Option<u64>,
         page_length: Option<usize>,
     ) -> Option<Result<Response>> {
-        let mut reader =
-            RowReader::new(self.generate_key(), self.options.filler_count, page_length);
+        let limit = page_length.unwrap_or(FULL_PAGE_LENGTH);
+        let mut reader = RowReader::new(self.generate_key(), self.options.filler_count, limit);
         let mut first_version = None;
         loop {
             let requests =

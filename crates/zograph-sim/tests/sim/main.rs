@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used, reason = "helpers of tests may panic too")]
 
 mod commits;
+mod forwarding;
 mod indexes;
 mod maintenance;
 mod merges;

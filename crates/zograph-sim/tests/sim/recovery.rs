@@ -105,6 +105,28 @@ fn a_single_write_recovers_a_branch_without_other_traffic() {
     }
 }
 
+#[test]
+fn a_committer_that_loses_its_peers_hands_the_role_over_within_seconds() {
+    for partition in [Partition::Silent, Partition::Refusing] {
+        run_scenario(4, create_options(8), move |session| async move {
+            let (cluster, committer) = (&session.cluster, find_committer(&session).await);
+            let cut_routes = async {
+                sleep(Duration::from_secs(1)).await;
+                for other in 0..8 {
+                    cluster.network.set_partition(other, committer, Some(partition));
+                }
+            };
+            let servers = Vec::from_iter(0..8);
+            let load = offer_load(&session, &servers, Duration::from_millis(5), 1000);
+            assert!(get_max_latency(&futures::join!(load, cut_routes).0) <= MAX_DELAY);
+            assert_ne!(cluster.find_committer(MAIN_BRANCH), Some(committer));
+            let counts = [Counter::Resignations, Counter::Takeovers]
+                .map(|counter| cluster.sum_counter(counter));
+            assert_eq!(counts, [1, 0], "{partition:?}");
+        });
+    }
+}
+
 /// Crashes the committer when it sends the swap for one durable intent. Returns the other's index.
 async fn crash_before_swap(session: &Session) -> usize {
     let committer = find_committer(session).await;

@@ -10,7 +10,7 @@ use zograph_commit::{Error, Result};
 use zograph_table::KeyRange;
 
 use crate::{
-    ColumnSchema, ColumnType, Direction, Record, ScalarType, TableSchema, Value, ValueRef,
+    ColumnSchema, ColumnType, Direction, Record, RowVisitor, ScalarType, TableSchema, Value,
     errors::{damaged, invalid_request, limit_exceeded},
     limits::MAX_KEY_VALUE_BYTES,
 };
@@ -78,37 +78,48 @@ pub(crate) fn measure_key_value(column_type: ColumnType, key: &[u8]) -> Option<u
 
 /// Decodes `encoded`, which has the length that [`measure_key_value`] returned.
 #[inline]
-pub(crate) fn decode_key_value(column_type: ColumnType, encoded: &[u8]) -> Option<ValueRef<'_>> {
+pub(crate) fn decode_key_value(
+    column_type: ColumnType,
+    encoded: &[u8],
+    visitor: &mut impl RowVisitor,
+) -> Option<()> {
     let decode_integer =
         || Some((u64::from_be_bytes(encoded.try_into().ok()?) ^ SIGN_BIT).cast_signed());
     let ColumnType::Scalar(scalar) = column_type else { return None };
-    let value = match scalar {
-        ScalarType::String => match decode_terminated(encoded)? {
-            Cow::Borrowed(bytes) => return str::from_utf8(bytes).ok().map(ValueRef::Text),
-            Cow::Owned(bytes) => Value::String(String::from_utf8(bytes).ok()?),
-        },
-        ScalarType::Bytes => Value::Bytes(decode_terminated(encoded)?.into_owned()),
-        ScalarType::Int64 => Value::Int(decode_integer()?),
-        ScalarType::Timestamp => Value::Timestamp(decode_integer()?),
-        ScalarType::Date => Value::Date(i32::from_be_bytes(encoded.try_into().ok()?) ^ i32::MIN),
-        ScalarType::Bool => Value::Bool(encoded != [0]),
+    match scalar {
+        ScalarType::String => {
+            visitor.visit_text(str::from_utf8(&decode_terminated(encoded)?).ok()?)
+        }
+        ScalarType::Bytes => visitor.visit_value(Value::Bytes(decode_terminated(encoded)?.into())),
+        ScalarType::Int64 => visitor.visit_integer(decode_integer()?),
+        ScalarType::Timestamp => visitor.visit_value(Value::Timestamp(decode_integer()?)),
+        ScalarType::Date => {
+            let days = i32::from_be_bytes(encoded.try_into().ok()?) ^ i32::MIN;
+            visitor.visit_value(Value::Date(days));
+        }
+        ScalarType::Bool => visitor.visit_value(Value::Bool(encoded != [0])),
         ScalarType::Float64 => return None,
-    };
-    Some(value.into())
+    }
+    Some(())
 }
 
 #[inline]
 fn decode_terminated(encoded: &[u8]) -> Option<Cow<'_, [u8]>> {
     let (_, body) = encoded.split_last()?;
-    if memchr::memchr(ESCAPE, body).is_none() {
-        return Some(Cow::Borrowed(body));
+    match memchr::memchr(ESCAPE, body) {
+        None => Some(Cow::Borrowed(body)),
+        Some(_) => remove_escapes(body).map(Cow::Owned),
     }
+}
+
+#[cold]
+fn remove_escapes(body: &[u8]) -> Option<Vec<u8>> {
     let mut decoded = Vec::with_capacity(body.len());
     let mut bytes = body.iter().copied();
     while let Some(byte) = bytes.next() {
         decoded.push(if byte == ESCAPE { bytes.next()?.checked_sub(1)? } else { byte });
     }
-    Some(Cow::Owned(decoded))
+    Some(decoded)
 }
 
 fn get_variable_length(value: &Value) -> Option<usize> {
@@ -212,9 +223,7 @@ impl TableSchema {
     pub fn decode_key(&self, key: &[u8]) -> Result<Vec<Value>> {
         let mut values = Vec::with_capacity(self.key_column_count);
         let result = self.split_key(Direction::Outgoing, key, |position, encoded| {
-            let value = decode_key_value(self.columns[position].column_type, encoded)?;
-            values.push(value.into_owned());
-            Some(())
+            decode_key_value(self.columns[position].column_type, encoded, &mut values)
         });
         result.map(|()| values).ok_or_else(|| self.describe_damage("key"))
     }

@@ -21,6 +21,7 @@ mod row;
 mod schema;
 mod table;
 mod value;
+mod visitor;
 
 pub use apply::check_expected_version;
 pub use column_type::{ColumnType, ScalarType};
@@ -31,7 +32,8 @@ pub use key::{encode_key_value, get_prefix_end};
 pub use mutation::{Mutation, MutationBatch, Precondition};
 pub use prefetch::evaluate_batch;
 pub use record::{Name, Record};
-pub use row::{EncodedRow, Row};
+pub use row::Row;
 pub use schema::{ColumnDefinition, Schema, TableDefinition, TableKind, check_name};
 pub use table::{ColumnId, ColumnSchema, Direction, Endpoints, TableId, TableSchema};
-pub use value::{Value, ValueRef};
+pub use value::Value;
+pub use visitor::RowVisitor;

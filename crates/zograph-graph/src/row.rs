@@ -4,45 +4,17 @@
 //! the column ID above a 4-bit wire type. Decoders skip unknown IDs and use the default of a
 //! column that has no field, so adding, dropping and renaming a column rewrite no row.
 
-use std::borrow::Cow;
-
 use bytes::Bytes;
-use smallvec::{SmallVec, smallvec};
+use smallvec::SmallVec;
 use zograph_commit::Result;
 
 use crate::{
-    ColumnId, ColumnType, Direction, Record, ScalarType, TableSchema, Value, ValueRef,
+    ColumnId, ColumnType, Direction, Record, RowVisitor, ScalarType, TableSchema, Value,
     errors::limit_exceeded, key::decode_key_value, limits::MAX_ROW_BYTES,
 };
 
 /// The values of one row, in the order of [`TableSchema::columns`].
 pub type Row = Vec<Value>;
-
-/// A stored row that is split into its columns, which are decoded on demand.
-pub struct EncodedRow<'a> {
-    table: &'a TableSchema,
-    /// The encoding of each column; `None` for one that takes its default.
-    fields: SmallVec<[Option<&'a [u8]>; 8]>,
-}
-
-impl<'a> EncodedRow<'a> {
-    /// Decodes the column at `position`.
-    #[inline]
-    pub fn decode_value(&self, position: usize) -> Result<ValueRef<'a>> {
-        let Self { table, fields } = self;
-        let column = &table.columns[position];
-        match fields[position] {
-            None => Ok(ValueRef::Value(Cow::Borrowed(&column.default))),
-            Some(field) if position < table.key_column_count => {
-                decode_key_value(column.column_type, field)
-                    .ok_or_else(|| table.describe_damage("key"))
-            }
-            Some(field) => {
-                read_value(column.column_type, field).ok_or_else(|| table.describe_damage("row"))
-            }
-        }
-    }
-}
 
 const WIRE_NULL: u32 = 0;
 const WIRE_VARINT: u32 = 1;
@@ -84,6 +56,7 @@ fn write_slice(bytes: &[u8], output: &mut Vec<u8>) {
     output.extend_from_slice(bytes);
 }
 
+#[inline]
 fn read_slice<'a>(input: &mut &'a [u8]) -> Option<&'a [u8]> {
     let length = usize::try_from(read_varint(input)?).ok()?;
     input.split_off(..length)
@@ -116,34 +89,40 @@ fn write_value(value: &Value, output: &mut Vec<u8>) {
 }
 
 #[inline]
-fn read_scalar<'a>(scalar: ScalarType, input: &mut &'a [u8]) -> Option<ValueRef<'a>> {
-    let value = match scalar {
-        ScalarType::Bool => Value::Bool(read_varint(input)? != 0),
-        ScalarType::Int64 => Value::Int(read_signed(input)?),
-        ScalarType::Timestamp => Value::Timestamp(read_signed(input)?),
-        ScalarType::Date => Value::Date(read_signed(input)?.try_into().ok()?),
+fn read_scalar(scalar: ScalarType, input: &mut &[u8], visitor: &mut impl RowVisitor) -> Option<()> {
+    match scalar {
+        ScalarType::Bool => visitor.visit_value(Value::Bool(read_varint(input)? != 0)),
+        ScalarType::Int64 => visitor.visit_integer(read_signed(input)?),
+        ScalarType::Timestamp => visitor.visit_value(Value::Timestamp(read_signed(input)?)),
+        ScalarType::Date => visitor.visit_value(Value::Date(read_signed(input)?.try_into().ok()?)),
         ScalarType::Float64 => {
-            Value::Float(f64::from_le_bytes(input.split_off(..8)?.try_into().ok()?))
+            let float = f64::from_le_bytes(input.split_off(..8)?.try_into().ok()?);
+            visitor.visit_value(Value::Float(float));
         }
-        ScalarType::String => return str::from_utf8(read_slice(input)?).ok().map(ValueRef::Text),
-        ScalarType::Bytes => Value::Bytes(read_slice(input)?.to_vec()),
-    };
-    Some(value.into())
+        ScalarType::String => visitor.visit_text(str::from_utf8(read_slice(input)?).ok()?),
+        ScalarType::Bytes => visitor.visit_value(Value::Bytes(read_slice(input)?.to_vec())),
+    }
+    Some(())
 }
 
 #[inline]
-fn read_value(column_type: ColumnType, mut body: &[u8]) -> Option<ValueRef<'_>> {
+fn read_value(
+    column_type: ColumnType,
+    mut body: &[u8],
+    visitor: &mut impl RowVisitor,
+) -> Option<()> {
     match column_type {
-        _ if body.is_empty() => Some(Value::Null.into()),
-        ColumnType::Scalar(scalar) => read_scalar(scalar, &mut body),
+        _ if body.is_empty() => visitor.visit_value(Value::Null),
+        ColumnType::Scalar(scalar) => read_scalar(scalar, &mut body, visitor)?,
         ColumnType::List(scalar) => {
             let (mut body, mut elements) = (read_slice(&mut body)?, Vec::new());
             while !body.is_empty() {
-                elements.push(read_scalar(scalar, &mut body)?.into_owned());
+                read_scalar(scalar, &mut body, &mut elements)?;
             }
-            Some(Value::List(elements).into())
+            visitor.visit_value(Value::List(elements));
         }
     }
+    Some(())
 }
 
 /// Removes one field from `input`, and returns its column ID and its bytes after the tag.
@@ -213,16 +192,18 @@ impl TableSchema {
         }
     }
 
-    /// Finds the columns of an entry of the tree with the sort order `direction`.
-    #[inline]
-    pub fn split_row<'a>(
-        &'a self,
+    /// Decodes an entry of the tree with the sort order `direction` into `visitor`.
+    pub fn visit_row(
+        &self,
         direction: Direction,
-        key: &'a [u8],
-        mut value: &'a [u8],
-    ) -> Result<EncodedRow<'a>> {
-        let mut row = EncodedRow { table: self, fields: smallvec![None; self.columns.len()] };
-        let fields = &mut row.fields[..];
+        key: &[u8],
+        mut value: &[u8],
+        visitor: &mut impl RowVisitor,
+    ) -> Result<()> {
+        // The encoding of each column; `None` for one that takes its default.
+        let mut fields: SmallVec<[Option<&[u8]>; 8]> = SmallVec::new();
+        fields.resize(self.columns.len(), None);
+        let fields = &mut fields[..];
         let store_field = |position: usize, field| {
             fields[position] = Some(field);
             Some(())
@@ -239,16 +220,25 @@ impl TableSchema {
                 next_position = position + 1;
             }
         }
-        Ok(row)
+        for (position, (column, &mut field)) in self.columns.iter().zip(fields).enumerate() {
+            let is_key = position < self.key_column_count;
+            let result = visitor.visit_column(position, field, |visitor| match field {
+                Some(field) if is_key => decode_key_value(column.column_type, field, visitor),
+                Some(field) => read_value(column.column_type, field, visitor),
+                None => {
+                    visitor.visit_value(column.default.clone());
+                    Some(())
+                }
+            });
+            result.ok_or_else(|| self.describe_damage(if is_key { "key" } else { "row" }))?;
+        }
+        Ok(())
     }
 
     /// Decodes an entry of the tree with the sort order `direction`.
     pub fn decode_row(&self, direction: Direction, key: &[u8], value: &[u8]) -> Result<Row> {
-        let encoded = self.split_row(direction, key, value)?;
         let mut row = Vec::with_capacity(self.columns.len());
-        for position in 0..self.columns.len() {
-            row.push(encoded.decode_value(position)?.into_owned());
-        }
+        self.visit_row(direction, key, value, &mut row)?;
         Ok(row)
     }
 
@@ -261,8 +251,9 @@ impl TableSchema {
         while !value.is_empty() {
             let (id, body) = read_field(&mut value).ok_or_else(|| self.describe_damage("row"))?;
             if id == column.id {
-                let decoded = read_value(column.column_type, body).map(ValueRef::into_owned);
-                return decoded.ok_or_else(|| self.describe_damage("row"));
+                let mut decoded = Value::Null;
+                let result = read_value(column.column_type, body, &mut decoded);
+                return result.map(|()| decoded).ok_or_else(|| self.describe_damage("row"));
             }
         }
         Ok(column.default.clone())

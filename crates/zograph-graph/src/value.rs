@@ -39,33 +39,6 @@ pub enum Value {
     List(Vec<Value>),
 }
 
-/// A decoded value that allocates only if it cannot borrow from its encoded row or its schema.
-#[derive(Clone, Debug)]
-pub enum ValueRef<'a> {
-    /// A [`Value::String`].
-    Text(&'a str),
-    /// Any value, strings included.
-    Value(Cow<'a, Value>),
-}
-
-impl ValueRef<'_> {
-    /// Copies what is borrowed.
-    #[inline]
-    pub fn into_owned(self) -> Value {
-        match self {
-            Self::Text(text) => Value::String(text.to_owned()),
-            Self::Value(value) => value.into_owned(),
-        }
-    }
-}
-
-impl From<Value> for ValueRef<'_> {
-    #[inline]
-    fn from(value: Value) -> Self {
-        Self::Value(Cow::Owned(value))
-    }
-}
-
 /// The form of [`Value`] in binary formats. Stored schemas and payload digests depend on the
 /// variant order.
 #[derive(Serialize, Deserialize)]

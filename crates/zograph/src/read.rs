@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bytes::Bytes;
 use zograph_commit::{Error, ErrorCode, Result, Snapshot};
-use zograph_graph::{Direction, Schema, TableSchema, run_concurrently};
+use zograph_graph::{Direction, Schema, run_concurrently};
 use zograph_table::{KeyRange, ScanOptions};
 
 use crate::{
@@ -56,9 +56,9 @@ impl Reader<'_> {
                 let table = self.schema.get_table(table)?;
                 let key = table.convert_key(key.clone())?;
                 let cell = self.snapshot.get(table.get_primary_tree(), &key).await?;
-                let mut page = P::new(table, version, index)?;
+                let mut page = P::new(table, version, index);
                 if let Some(value) = cell.and_then(|cell| cell.value) {
-                    self.push_row(&mut page, table, Direction::Outgoing, &key, &value)?;
+                    self.count_bytes(page.push_row(table, Direction::Outgoing, &key, &value)?)?;
                 }
                 return page.finish(None);
             }
@@ -80,9 +80,9 @@ impl Reader<'_> {
         let mut scanner = self.snapshot.scan(table.get_tree(direction), range, options);
         // Equal shares keep the page boundaries independent of the order in which reads complete.
         let max_page_bytes = MAX_RESPONSE_BYTES / self.request.requests.len();
-        let (mut page, mut row_count, mut page_bytes) = (P::new(table, version, index)?, 0, 0);
+        let (mut page, mut row_count, mut page_bytes) = (P::new(table, version, index), 0, 0);
         let last_key = scanner.visit_entries(|key, value| {
-            match self.push_row(&mut page, table, direction, key, value.unwrap_or_default()) {
+            match page.push_row(table, direction, key, value.unwrap_or_default()) {
                 Ok(row_bytes) => (row_count, page_bytes) = (row_count + 1, page_bytes + row_bytes),
                 Err(error) => return ControlFlow::Break(Err(error)),
             }
@@ -91,7 +91,9 @@ impl Reader<'_> {
             }
             ControlFlow::Continue(())
         });
-        if let Some(last_key) = last_key.await?.transpose()?
+        let last_key = last_key.await?.transpose()?;
+        self.count_bytes(page_bytes)?;
+        if let Some(last_key) = last_key
             && scanner.visit_entries(|_, _| ControlFlow::Break(())).await?.is_some()
         {
             let scope = operation.get_cursor_scope(&self.request.branch);
@@ -100,25 +102,17 @@ impl Reader<'_> {
         page.finish(None)
     }
 
-    /// Appends a row to `page` and returns its size. Every operation may pass its share by one
-    /// row, so the total has a limit of its own.
-    fn push_row(
-        &self,
-        page: &mut impl Page,
-        table: &TableSchema,
-        direction: Direction,
-        key: &[u8],
-        value: &[u8],
-    ) -> Result<usize> {
-        let row_bytes = page.push_row(table, &table.split_row(direction, key, value)?)?;
-        if self.response_bytes.fetch_add(row_bytes, Ordering::Relaxed) > 2 * MAX_RESPONSE_BYTES {
+    /// Counts the size of a page. Every operation may pass its share by one row, so the total has
+    /// a limit of its own.
+    fn count_bytes(&self, page_bytes: usize) -> Result<()> {
+        if self.response_bytes.fetch_add(page_bytes, Ordering::Relaxed) > 2 * MAX_RESPONSE_BYTES {
             let message = format!(
                 "the rows of the response exceed {} bytes; send fewer `requests`",
                 2 * MAX_RESPONSE_BYTES
             );
             return Err(Error::new(ErrorCode::LimitExceeded, message));
         }
-        Ok(row_bytes)
+        Ok(())
     }
 }
 

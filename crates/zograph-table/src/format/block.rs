@@ -61,10 +61,12 @@ impl Block {
         self.value_bitmap.clear();
     }
 
+    #[inline]
     pub(crate) fn get_value(&self, index: usize) -> Option<&[u8]> {
         is_bit_set(&self.value_bitmap, index).then(|| self.values.get(index))
     }
 
+    #[inline]
     pub(crate) fn get_version(&self, index: usize) -> u64 {
         self.versions[index.min(self.versions.len() - 1)]
     }

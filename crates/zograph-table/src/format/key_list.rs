@@ -20,6 +20,7 @@ impl ByteList {
         self.ends.push(self.bytes.len() as u32);
     }
 
+    #[inline]
     pub(super) fn get(&self, index: usize) -> &[u8] {
         let start = index.checked_sub(1).map_or(0, |previous| self.ends[previous]);
         &self.bytes[start as usize..self.ends[index] as usize]
@@ -101,6 +102,7 @@ impl KeyList {
     }
 
     /// Turns the key at `index - 1` in `key` into the key at `index`.
+    #[inline]
     pub(crate) fn advance_key(&self, index: usize, key: &mut Vec<u8>) {
         key.truncate(self.prefix_lengths[index].into());
         key.extend_from_slice(self.suffixes.get(index));

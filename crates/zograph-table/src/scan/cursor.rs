@@ -74,6 +74,7 @@ impl Cursor {
         }
     }
 
+    #[inline]
     pub(super) fn get_key(&self) -> &[u8] {
         match self {
             Self::Memory(cursor) => &cursor.batch[cursor.index].key,
@@ -81,6 +82,7 @@ impl Cursor {
         }
     }
 
+    #[inline]
     pub(super) fn get_row(&self) -> RowRef<'_> {
         match self {
             Self::Memory(cursor) => cursor.batch[cursor.index].as_row(),

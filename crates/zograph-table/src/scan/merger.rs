@@ -26,10 +26,22 @@ impl Merger {
 
     /// The current row; the same one until [`consume_row`](Self::consume_row) is called. Every
     /// cursor that has to advance is polled, so their reads overlap.
+    #[inline]
     pub(crate) fn poll_row(
         &mut self,
         context: &mut Context<'_>,
     ) -> Poll<Result<Option<RowRef<'_>>>> {
+        self.advance_cursors(context);
+        let Self { cursors, positioned, advancing, error } = self;
+        match error {
+            Some(error) => Poll::Ready(Err(error.clone())),
+            None if !advancing.is_empty() => Poll::Pending,
+            None => Poll::Ready(Ok(positioned.last().map(|&index| cursors[index].get_row()))),
+        }
+    }
+
+    /// Separate from `poll_row`, which is inlined so that its large result stays in registers.
+    fn advance_cursors(&mut self, context: &mut Context<'_>) {
         let Self { cursors, positioned, advancing, error } = self;
         advancing.retain(|&index| {
             match cursors[index].poll_advance(context) {
@@ -40,11 +52,6 @@ impl Merger {
             }
             false
         });
-        match error {
-            Some(error) => Poll::Ready(Err(error.clone())),
-            None if !advancing.is_empty() => Poll::Pending,
-            None => Poll::Ready(Ok(positioned.last().map(|&index| cursors[index].get_row()))),
-        }
     }
 
     /// Moves past the current row and the rows that it hides. Reads nothing, so that a scan that

@@ -1,0 +1,194 @@
+//! Writes the JSON of a [`ReadResponse`](crate::ReadResponse) from encoded rows, with no
+//! allocation per row. See `journal/read-path.md`.
+
+use std::ops::Range;
+
+use zograph_commit::{Error, ErrorCode, Result};
+use zograph_graph::{Direction, RowVisitor, TableSchema, Value};
+
+use super::{FIELD_BYTES, Page, estimate_value_bytes};
+
+const INITIAL_CAPACITY: usize = 512;
+/// Up to this capacity the buffer grows eightfold, so that a page of 100 rows is moved only twice.
+const FAST_GROWTH_CAPACITY: usize = 32 << 10;
+
+/// A part of the response. The first page also has the start of the response, so that the rows of
+/// a read with one operation are never copied.
+pub(crate) struct JsonPage {
+    json: Vec<u8>,
+    /// For each column, the text that precedes its value: `{"first":` or `,"other":`.
+    labels: Vec<Vec<u8>>,
+    /// For an edge table, the previous row's `from` and `to`. A page usually repeats one of them.
+    endpoints: Vec<WrittenValue>,
+    /// The estimated size of the rows so far; 0 only if there is none.
+    estimated_bytes: usize,
+    error: Option<serde_json::Error>,
+}
+
+#[derive(Clone, Default)]
+struct WrittenValue {
+    encoded: Vec<u8>,
+    json_range: Range<usize>,
+    estimated_bytes: usize,
+}
+
+fn write_integer(integer: impl itoa::Integer, output: &mut Vec<u8>) {
+    output.extend_from_slice(itoa::Buffer::new().format(integer).as_bytes());
+}
+
+fn write_response_start(version: u64, output: &mut Vec<u8>) {
+    output.extend_from_slice(br#"{"version":"#);
+    write_integer(version, output);
+    output.extend_from_slice(br#","results":["#);
+}
+
+/// Returns whether JSON escapes any byte of `text`.
+#[inline]
+fn needs_escapes(text: &[u8]) -> bool {
+    let is_special = |byte: u8| (byte < b' ') | (byte == b'"') | (byte == b'\\');
+    // The fold has no early exit, so it vectorizes. The last chunk overlaps the one before it.
+    let has_special = |chunk: &[u8; 16]| chunk.iter().fold(false, |any, &it| any | is_special(it));
+    match text.last_chunk() {
+        Some(last) => has_special(last) || text.as_chunks().0.iter().any(has_special),
+        None => text.iter().copied().any(is_special),
+    }
+}
+
+/// serde_json examines a string byte by byte, so it writes only those that have escapes.
+#[inline]
+fn write_string(text: &str, output: &mut Vec<u8>) -> serde_json::Result<()> {
+    if needs_escapes(text.as_bytes()) {
+        return serde_json::to_writer(output, text);
+    }
+    output.push(b'"');
+    output.extend_from_slice(text.as_bytes());
+    output.push(b'"');
+    Ok(())
+}
+
+impl JsonPage {
+    /// Keeps an error for `finish`, since a visitor cannot return one.
+    #[inline]
+    fn keep_error(&mut self, result: serde_json::Result<()>) {
+        if let Err(error) = result {
+            self.error = Some(error);
+        }
+    }
+}
+
+impl RowVisitor for JsonPage {
+    fn visit_value(&mut self, value: Value) {
+        self.estimated_bytes += estimate_value_bytes(&value);
+        let result = serde_json::to_writer(&mut self.json, &value);
+        self.keep_error(result);
+    }
+
+    #[inline]
+    fn visit_text(&mut self, text: &str) {
+        self.estimated_bytes += FIELD_BYTES + text.len();
+        let result = write_string(text, &mut self.json);
+        self.keep_error(result);
+    }
+
+    #[inline]
+    fn visit_integer(&mut self, integer: i64) {
+        self.estimated_bytes += FIELD_BYTES;
+        write_integer(integer, &mut self.json);
+    }
+
+    #[inline]
+    fn visit_column(
+        &mut self,
+        position: usize,
+        encoded: Option<&[u8]>,
+        decode: impl FnOnce(&mut Self) -> Option<()>,
+    ) -> Option<()> {
+        self.json.extend_from_slice(&self.labels[position]);
+        // The encoding of a key column is never empty, so the first row matches nothing.
+        if let Some(previous) = self.endpoints.get(position)
+            && encoded == Some(&previous.encoded)
+        {
+            self.json.extend_from_within(previous.json_range.clone());
+            self.estimated_bytes += previous.estimated_bytes;
+            return Some(());
+        }
+        let (json_start, previous_bytes) = (self.json.len(), self.estimated_bytes);
+        decode(self)?;
+        if let Some(written) = self.endpoints.get_mut(position) {
+            encoded?.clone_into(&mut written.encoded);
+            written.json_range = json_start..self.json.len();
+            written.estimated_bytes = self.estimated_bytes - previous_bytes;
+        }
+        Some(())
+    }
+}
+
+impl Page for JsonPage {
+    type Response = Vec<u8>;
+
+    fn new(table: &TableSchema, version: u64, operation_index: usize) -> Self {
+        let mut page = Self {
+            json: Vec::with_capacity(INITIAL_CAPACITY),
+            labels: Vec::with_capacity(table.columns.len()),
+            endpoints: vec![WrittenValue::default(); if table.is_edge() { 2 } else { 0 }],
+            estimated_bytes: 0,
+            error: None,
+        };
+        match operation_index {
+            0 => write_response_start(version, &mut page.json),
+            _ => page.json.push(b','),
+        }
+        page.json.extend_from_slice(br#"{"rows":["#);
+        for column in &table.columns {
+            let mut label = Vec::with_capacity(column.name.len() + 4);
+            label.push(if page.labels.is_empty() { b'{' } else { b',' });
+            page.keep_error(write_string(&column.name, &mut label));
+            label.push(b':');
+            page.labels.push(label);
+        }
+        page
+    }
+
+    fn push_row(
+        &mut self,
+        table: &TableSchema,
+        direction: Direction,
+        key: &[u8],
+        value: &[u8],
+    ) -> Result<usize> {
+        let (previous_bytes, capacity) = (self.estimated_bytes, self.json.capacity());
+        if previous_bytes > 0 {
+            if capacity < FAST_GROWTH_CAPACITY && self.json.len() > capacity / 2 {
+                self.json.reserve_exact((8 * capacity).min(FAST_GROWTH_CAPACITY) - self.json.len());
+            }
+            self.json.push(b',');
+        }
+        table.visit_row(direction, key, value, self)?;
+        self.json.push(b'}');
+        Ok(self.estimated_bytes - previous_bytes)
+    }
+
+    fn finish(mut self, next_cursor: Option<String>) -> Result<Self> {
+        self.json.extend_from_slice(br#"],"next_cursor":"#);
+        let result = serde_json::to_writer(&mut self.json, &next_cursor);
+        self.json.push(b'}');
+        match self.error.take().or(result.err()) {
+            None => Ok(Self { labels: Vec::new(), endpoints: Vec::new(), ..self }),
+            Some(error) => {
+                let message = format!("cannot encode the response: {error}");
+                Err(Error::new(ErrorCode::Unavailable, message))
+            }
+        }
+    }
+
+    fn build_response(version: u64, pages: Vec<Self>) -> Result<Vec<u8>> {
+        let mut parts = pages.into_iter().map(|page| page.json);
+        let mut json = parts.next().unwrap_or_default();
+        if json.is_empty() {
+            write_response_start(version, &mut json);
+        }
+        parts.for_each(|part| json.extend(part));
+        json.extend_from_slice(b"]}");
+        Ok(json)
+    }
+}

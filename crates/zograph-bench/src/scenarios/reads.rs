@@ -1,12 +1,20 @@
 //! Open-loop reads with warm caches.
 
-use std::time::Duration;
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use bytes::Bytes;
+use hyper::Method;
+use parking_lot::RwLock;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{parse_rate, parse_seconds, run_under_commits};
 use crate::api::RetryPolicy;
+use crate::dataset::Group;
 use crate::meter::Meter;
+use crate::open_loop::{Sample, Schedule, run_open_loop};
 use crate::report::Report;
 use crate::session::{ReadKind, Session, SessionOptions};
 use crate::workload::WriteKind;
@@ -31,18 +39,117 @@ pub(crate) struct ReadsOptions {
     /// Concurrent small commits per second.
     #[arg(long, default_value = "100", value_parser = parse_rate)]
     commit_rate: f64,
+    /// Use HTTP/1.1 at any rate. By default, high rates use HTTP/2.
+    #[arg(long)]
+    http1: bool,
+    /// Give each server thread a core that the generator does not use (Linux only).
+    #[arg(long, requires = "server_threads")]
+    isolate_servers: bool,
     #[command(flatten)]
     session: SessionOptions,
 }
 
+/// Reads one version. Parsing a page costs the generator several times what serving it costs the
+/// server, so a response that has the hash of a recorded response to the same request is not parsed.
+struct VersionReader {
+    session: Arc<Session>,
+    kind: ReadKind,
+    version: u64,
+    /// The request for each group, and the hash of its recorded response.
+    recorded: RwLock<HashMap<Group, (Bytes, u64)>>,
+}
+
+impl VersionReader {
+    /// Returns whether the read succeeded, and when its response arrived.
+    async fn read_group(self: Arc<Self>, seed: u64) -> (bool, Instant) {
+        let Self { session, kind, version, recorded } = &*self;
+        let group = session.choose_group(*kind, false, seed);
+        let (body, expected_hash) = match recorded.read().get(&group) {
+            Some((body, hash)) => (body.clone(), Some(*hash)),
+            None => (session.encode_read(group, Some(*version)), None),
+        };
+        let request =
+            session.api.send(Method::POST, "/v1/read", body.clone(), RetryPolicy::default());
+        let (result, completed) = (request.await.result, Instant::now());
+        let Ok(response) = result else { return (false, completed) };
+        let hash = xxh3_64(&response.body);
+        if response.is_success() && expected_hash == Some(hash) {
+            return (true, completed);
+        }
+        let is_success = session.record_read(group, *version..=*version, &response);
+        if is_success {
+            recorded.write().insert(group, (body, hash));
+        }
+        (is_success, completed)
+    }
+
+    async fn run_reads(self: Arc<Self>, schedule: Schedule) -> Vec<Sample<bool>> {
+        let samples = run_open_loop(schedule, move |seed| self.clone().read_group(seed)).await;
+        let end_at_response =
+            |Sample { scheduled, lag, result: (result, completed), .. }: Sample<(
+                bool,
+                Instant,
+            )>| { Sample { scheduled, lag, latency: completed - scheduled, result } };
+        samples.into_iter().map(end_at_response).collect()
+    }
+}
+
+/// Gives each server `thread_count` of the allowed cores, and this process the rest. Otherwise the
+/// scheduler often wakes a server on the core of the generator thread that sent the request.
+#[cfg(target_os = "linux")]
+fn isolate_servers(session: &Session, thread_count: usize) -> Result<()> {
+    use rustix::thread::{CpuSet, Pid, sched_getaffinity, sched_setaffinity};
+
+    let allowed = sched_getaffinity(None)?;
+    let mut cores: Vec<_> = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect();
+    let pin_process = |process_id: u32, cores: &[usize]| {
+        let mut set = CpuSet::new();
+        cores.iter().for_each(|&core| set.set(core));
+        for thread in std::fs::read_dir(format!("/proc/{process_id}/task"))? {
+            let thread_id = Pid::from_raw(thread?.file_name().to_string_lossy().parse()?);
+            match sched_setaffinity(thread_id, &set) {
+                // The thread has exited since the listing.
+                Err(rustix::io::Errno::SRCH) => {}
+                result => result?,
+            }
+        }
+        Ok(())
+    };
+    for server in session.cluster().read_server_usage() {
+        let message = "--isolate-servers needs more cores than server threads";
+        anyhow::ensure!(cores.len() > thread_count, message);
+        pin_process(server.process_id, &cores.split_off(cores.len() - thread_count))?;
+    }
+    pin_process(std::process::id(), &cores)
+}
+
+#[cfg(not(target_os = "linux"))]
+fn isolate_servers(_: &Session, _: usize) -> Result<()> {
+    anyhow::bail!("--isolate-servers requires Linux")
+}
+
 pub(crate) async fn run_reads(options: ReadsOptions) -> Result<Report> {
-    let session = Session::start(&options.session, &[], options.rate + options.commit_rate).await?;
+    let peak_rate = if options.http1 { 0.0 } else { options.rate + options.commit_rate };
+    let session = Session::start(&options.session, &[], peak_rate).await?;
+    if let Some(count) = options.session.cluster.server_threads.filter(|_| options.isolate_servers)
+    {
+        isolate_servers(&session, count)?;
+    }
     run_under_commits(&session, WriteKind::Small, options.commit_rate, async |report| {
-        let version =
-            if options.stated_version { Some(session.read_latest_version().await?) } else { None };
-        let read_for = |duration| {
+        let mut reader = None;
+        if options.stated_version {
+            let (kind, version) = (options.kind, session.read_latest_version().await?);
+            let (session, recorded) = (session.clone(), RwLock::default());
+            reader = Some(Arc::new(VersionReader { session, kind, version, recorded }));
+        }
+        let read_for = async |duration| {
             let schedule = session.create_schedule(options.rate, duration);
-            session.run_reads(options.kind, version, schedule, RetryPolicy::default())
+            match &reader {
+                Some(reader) => reader.clone().run_reads(schedule).await,
+                None => {
+                    session.run_reads(options.kind, None, schedule, RetryPolicy::default()).await
+                }
+            }
         };
         read_for(options.warm_up).await;
         let meter = Meter::start(session.cluster()).await;

@@ -10,7 +10,7 @@ use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use zograph_store::{Runtime, Store};
-use zograph_table::TableStore;
+use zograph_table::{DiskCache, TableOptions, TableStore};
 
 use crate::format::StoredHead;
 use crate::name::HEAD_PREFIX;
@@ -35,6 +35,11 @@ pub struct NodeOptions {
     pub transport: Option<Arc<dyn Transport>>,
     /// The capacity of the block cache.
     pub cache_bytes: u64,
+    /// Keeps the blocks read on local disk too; four times the cache's size saved 77% of the store
+    /// requests of Zipf reads. Off by default, because it needs a disk, and a server that reads
+    /// little never fills it. Turn it on if one server makes many reads of data that exceeds its
+    /// memory. See `journal/block-cache.md`.
+    pub disk_cache: Option<DiskCache>,
     /// A checkpoint is taken after this many intents, which a new reader would have to fetch.
     pub checkpoint_intent_count: usize,
     /// The number of requests that this process queues as the committer of one branch.
@@ -88,6 +93,7 @@ impl Default for NodeOptions {
             address: None,
             transport: None,
             cache_bytes: 256 << 20,
+            disk_cache: None,
             checkpoint_intent_count: 128,
             max_pending_requests: 24_576,
             publishing: PublishOptions::default(),
@@ -138,7 +144,9 @@ pub struct Node {
 impl Node {
     /// Creates a node. It makes no request until a branch is used.
     pub fn new(store: Store, evaluator: Arc<dyn Evaluator>, options: NodeOptions) -> Self {
-        let tables = TableStore::new(store.clone(), options.cache_bytes);
+        let (cache_bytes, disk_cache) = (options.cache_bytes, options.disk_cache.clone());
+        let tables =
+            TableStore::with_disk_cache(store, cache_bytes, TableOptions::default(), disk_cache);
         Self::with_tables(tables, evaluator, options)
     }
 

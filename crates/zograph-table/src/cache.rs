@@ -22,7 +22,7 @@ use serde::Serialize;
 use zograph_store::StoreError;
 
 use crate::entry::RowRef;
-use crate::format::{Block, BloomFilter, Extent, FragmentIndex};
+use crate::format::{Block, BloomFilter, Extent, FileSlice, FragmentIndex};
 use crate::run::Manifest;
 use crate::{Cell, FileId, Result, RunId};
 
@@ -36,7 +36,7 @@ const MAX_CACHED_ROW_BYTES: usize = 4096;
 pub struct CacheStatistics {
     /// Rows and blocks that were served from memory.
     pub hit_count: u64,
-    /// Blocks, filters, indexes and manifests that were loaded from the store.
+    /// Blocks, filters, indexes and manifests that were loaded from disk or the store.
     pub miss_count: u64,
     pub entry_count: u64,
     pub used_bytes: u64,
@@ -95,6 +95,12 @@ impl Weighter<ExtentKey, Item> for MemoryWeighter {
     }
 }
 
+impl Weighter<ExtentKey, Bytes> for MemoryWeighter {
+    fn weight(&self, _: &ExtentKey, content: &Bytes) -> u64 {
+        (content.len() + ROW_OVERHEAD_BYTES) as u64
+    }
+}
+
 impl Weighter<RowKey, CachedRow> for MemoryWeighter {
     fn weight(&self, _: &RowKey, row: &CachedRow) -> u64 {
         (row.key.len() + row.cell.value.as_ref().map_or(0, Bytes::len) + ROW_OVERHEAD_BYTES) as u64
@@ -126,9 +132,10 @@ where
     }
 }
 
-/// Decoded extents and single rows, each with a fixed share of one memory budget.
+/// Decoded extents, compressed blocks and single rows, each with a fixed share of one memory budget.
 pub(crate) struct Cache {
     extents: BoundedMap<ExtentKey, Item>,
+    compressed_blocks: BoundedMap<ExtentKey, Bytes>,
     rows: BoundedMap<RowKey, CachedRow>,
     flights: Mutex<HashMap<ExtentKey, Flight>>,
     hit_count: AtomicU64,
@@ -140,9 +147,10 @@ fn downcast_item<T: Cacheable>(item: Item) -> Option<Arc<T>> {
 }
 
 impl Cache {
-    pub(crate) fn new(extent_bytes: u64, row_bytes: u64) -> Self {
+    pub(crate) fn new(extent_bytes: u64, compressed_bytes: u64, row_bytes: u64) -> Self {
         Self {
             extents: create_map(extent_bytes, 16 << 10),
+            compressed_blocks: create_map(compressed_bytes, 16 << 10),
             rows: create_map(row_bytes, 384),
             flights: Mutex::default(),
             hit_count: AtomicU64::new(0),
@@ -196,6 +204,27 @@ impl Cache {
         }
     }
 
+    /// Returns a slice with all of the ascending `extents`, if they are cached in compressed form.
+    pub(crate) fn get_compressed(&self, file: FileId, extents: &[Extent]) -> Option<FileSlice> {
+        let (offset, mut bytes) = (extents.first()?.offset, Vec::new());
+        for extent in extents {
+            let content = self.compressed_blocks.get(&(file, extent.offset))?;
+            bytes.resize(extent.offset.checked_sub(offset)? as usize, 0);
+            bytes.extend_from_slice(&content);
+        }
+        Some(FileSlice { file, offset, bytes: bytes.into() })
+    }
+
+    /// Copies the intact `extents` out of `slice`, so that they do not pin its buffer.
+    pub(crate) fn insert_compressed(&self, slice: &FileSlice, extents: &[Extent]) {
+        for extent in extents.iter().filter(|it| it.length < self.compressed_blocks.capacity()) {
+            if let Ok(content) = slice.verify_extent(extent) {
+                let content = Bytes::copy_from_slice(content);
+                self.compressed_blocks.insert((slice.file, extent.offset), content);
+            }
+        }
+    }
+
     pub(crate) fn get_row(&self, run: RunId, key: &[u8], hash: u64) -> Option<Cell> {
         let row = self.rows.get(&(run, hash)).filter(|row| row.key == key)?;
         self.count_hit();
@@ -227,9 +256,14 @@ impl Cache {
         CacheStatistics {
             hit_count: self.hit_count.load(Relaxed),
             miss_count: self.miss_count.load(Relaxed),
-            entry_count: (self.extents.len() + self.rows.len()) as u64,
-            used_bytes: self.extents.weight() + self.rows.weight(),
-            capacity_bytes: self.extents.capacity() + self.rows.capacity(),
+            entry_count: (self.extents.len() + self.compressed_blocks.len() + self.rows.len())
+                as u64,
+            used_bytes: self.extents.weight()
+                + self.compressed_blocks.weight()
+                + self.rows.weight(),
+            capacity_bytes: self.extents.capacity()
+                + self.compressed_blocks.capacity()
+                + self.rows.capacity(),
         }
     }
 }

@@ -7,6 +7,7 @@
 //! bounded cache. Nothing here knows about branches, schemas or graphs.
 
 mod cache;
+mod disk_cache;
 mod entry;
 mod file_id;
 mod flush;
@@ -21,6 +22,7 @@ mod verify;
 mod writer;
 
 pub use cache::CacheStatistics;
+pub use disk_cache::DiskCache;
 pub use entry::{Cell, Entry, KeyRange, Layer, TreeId};
 pub use file_id::{FileId, FileKind, FileNamer, OwnerId};
 pub use memtable::Memtable;

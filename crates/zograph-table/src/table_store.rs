@@ -8,7 +8,7 @@ use zograph_store::{Runtime, Store, decode_object};
 use crate::cache::{Cache, CacheFill, Cacheable, Load, Promise};
 use crate::format::{Block, BlockHandle, BloomFilter, Extent, FileSlice, Fragment, FragmentIndex};
 use crate::run::{Manifest, ManifestLocation};
-use crate::{CacheStatistics, FileId, Result, Run};
+use crate::{CacheStatistics, DiskCache, FileId, Result, Run};
 
 /// Decoding this much takes about 0.3 ms; more moves to a blocking thread.
 const MAX_INLINE_DECODE_BYTES: u64 = 256 << 10;
@@ -31,6 +31,8 @@ pub struct TableOptions {
     pub whole_read_bytes: u64,
     /// The percentage of the cache that holds single rows found by point lookups.
     pub row_cache_percent: u8,
+    /// The percentage of the cache that holds blocks in their stored form.
+    pub compressed_cache_percent: u8,
 }
 
 impl Default for TableOptions {
@@ -43,6 +45,7 @@ impl Default for TableOptions {
             fragment_bytes: 64 << 20,
             whole_read_bytes: 128 << 10,
             row_cache_percent: 25,
+            compressed_cache_percent: 0,
         }
     }
 }
@@ -50,6 +53,7 @@ impl Default for TableOptions {
 pub(crate) struct TableStoreState {
     store: Store,
     pub cache: Arc<Cache>,
+    disk_cache: Option<DiskCache>,
     pub options: TableOptions,
 }
 
@@ -65,9 +69,23 @@ impl TableStore {
 
     /// Like [`new`](Self::new), with explicit size limits.
     pub fn with_options(store: Store, cache_bytes: u64, options: TableOptions) -> Self {
-        let row_bytes = cache_bytes / 100 * u64::from(options.row_cache_percent.min(100));
-        let cache = Arc::new(Cache::new(cache_bytes - row_bytes, row_bytes));
-        Self(Arc::new(TableStoreState { store, cache, options }))
+        Self::with_disk_cache(store, cache_bytes, options, None)
+    }
+
+    /// Like [`with_options`](Self::with_options), and keeps the blocks read in `disk_cache` too.
+    pub fn with_disk_cache(
+        store: Store,
+        cache_bytes: u64,
+        options: TableOptions,
+        disk_cache: Option<DiskCache>,
+    ) -> Self {
+        let compute_share = |percent: u8| cache_bytes / 100 * u64::from(percent.min(100));
+        let row_bytes = compute_share(options.row_cache_percent);
+        let compressed_bytes =
+            compute_share(options.compressed_cache_percent).min(cache_bytes - row_bytes);
+        let decoded_bytes = cache_bytes - row_bytes - compressed_bytes;
+        let cache = Arc::new(Cache::new(decoded_bytes, compressed_bytes, row_bytes));
+        Self(Arc::new(TableStoreState { store, cache, disk_cache, options }))
     }
 
     /// The underlying object store.
@@ -178,13 +196,40 @@ impl TableStore {
         claim
     }
 
+    /// Returns `range` of `file` with the stored form of its `blocks`, from the nearest tier that
+    /// has them all.
+    async fn read_blocks(
+        &self,
+        file: FileId,
+        range: Range<u64>,
+        blocks: Vec<Extent>,
+    ) -> Result<FileSlice> {
+        let TableStoreState { cache, disk_cache, .. } = &*self.0;
+        if let Some(slice) = cache.get_compressed(file, &blocks) {
+            return Ok(slice);
+        }
+        if let Some(disk_cache) = disk_cache
+            && let Some(slice) = disk_cache.read_extents(self.runtime(), file, &blocks).await
+        {
+            cache.insert_compressed(&slice, &blocks);
+            return Ok(slice);
+        }
+        let slice = self.read_slice(file, range).await?;
+        cache.insert_compressed(&slice, &blocks);
+        if let Some(disk_cache) = disk_cache {
+            disk_cache.write_extents(self.runtime(), slice.clone(), blocks);
+        }
+        Ok(slice)
+    }
+
     /// Completes the promises for ascending blocks of `file` with one request, in a detached task.
     pub(crate) fn fetch_blocks(&self, file: FileId, blocks: Vec<(BlockHandle, Promise)>) {
         let Some(((first, _), (last, _))) = blocks.first().zip(blocks.last()) else { return };
         let range = first.extent.offset..last.extent.get_range().end;
         let tables = self.clone();
         let task = async move {
-            let slice = tables.read_slice(file, range).await;
+            let extents = blocks.iter().map(|(handle, _)| handle.extent).collect();
+            let slice = tables.read_blocks(file, range, extents).await;
             let memory_bytes: u64 = blocks.iter().map(|(it, _)| u64::from(it.memory_bytes)).sum();
             let decode = move || {
                 for (handle, promise) in blocks {

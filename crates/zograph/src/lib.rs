@@ -48,3 +48,4 @@ pub use zograph_graph::{
     TableDefinition, TableKind, Value,
 };
 pub use zograph_store::{Runtime, Store, StoreOptions};
+pub use zograph_table::DiskCache;

@@ -5,7 +5,7 @@ use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::builder::BoolishValueParser;
 use clap::{Args, value_parser};
 use rustix::process::{Resource, getrlimit};
@@ -52,6 +52,13 @@ pub(super) struct ServeArguments {
     /// Answer every read here, even if this server rarely reads a busy branch
     #[arg(long, env = "ZOGRAPH_NO_READ_FORWARDING", value_parser = BoolishValueParser::new())]
     no_read_forwarding: bool,
+    /// Also cache table blocks in an unnamed file in this directory, which must be on a local disk
+    #[arg(long, env = "ZOGRAPH_DISK_CACHE_DIR", value_name = "DIRECTORY")]
+    disk_cache_dir: Option<PathBuf>,
+    /// Size of that file
+    #[arg(long, env = "ZOGRAPH_DISK_CACHE_MIB", value_name = "MIB", value_parser = value_parser!(u32).range(1..),
+        requires = "disk_cache_dir", default_value_t = 4096)]
+    disk_cache_mib: u32,
     /// After SIGTERM, keep serving for this long while /readyz fails
     #[arg(long, env = "ZOGRAPH_SHUTDOWN_DELAY_S", value_name = "SECONDS", default_value_t = 0)]
     shutdown_delay_s: u32,
@@ -74,6 +81,13 @@ impl ServeArguments {
             service.anonymous_access = AnonymousAccess::Unrestricted;
         }
         service.node.forwards_reads = !self.no_read_forwarding;
+        if let Some(directory) = &self.disk_cache_dir {
+            let disk_cache =
+                zograph::DiskCache::create(directory, u64::from(self.disk_cache_mib) << 20);
+            let describe =
+                || format!("cannot create a file in --disk-cache-dir {}", directory.display());
+            service.node.disk_cache = Some(disk_cache.with_context(describe)?);
+        }
         service.limits.max_request_count = self.max_requests as usize;
         service.limits.max_buffered_bytes = (self.max_buffered_mib as usize) << 20;
         let pem_paths = self.tls_certificate.as_ref().zip(self.tls_key.as_ref());

@@ -2,6 +2,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod damage;
+mod disk_cache;
 mod fixture;
 mod memtable;
 mod model;

@@ -75,10 +75,13 @@ async fn main() -> Result<()> {
         ("none of the three", plain),
         ("only repeated batches", PublishOptions { repeats_batches: true, ..plain }),
         ("only probes", PublishOptions { probes_head: true, ..plain }),
-        ("only hedged swaps", PublishOptions { swap_hedge_delay: 1.0, ..plain }),
-        ("swap hedge delay 0.6", PublishOptions { swap_hedge_delay: 0.6, ..default }),
+        (
+            "only hedged swaps",
+            PublishOptions { swap_hedge_delay: default.swap_hedge_delay, ..plain },
+        ),
+        ("swap hedge delay 0.3", PublishOptions { swap_hedge_delay: 0.3, ..default }),
+        ("swap hedge delay 1", PublishOptions { swap_hedge_delay: 1.0, ..default }),
         ("swap hedge delay 1.5", PublishOptions { swap_hedge_delay: 1.5, ..default }),
-        ("swap hedge delay 2.5", PublishOptions { swap_hedge_delay: 2.5, ..default }),
         ("intent spacing 0.2", PublishOptions { intent_spacing: 0.2, ..default }),
         ("intent spacing 0.8", PublishOptions { intent_spacing: 0.8, ..default }),
         ("intent spacing 1.6", PublishOptions { intent_spacing: 1.6, ..default }),
@@ -91,7 +94,7 @@ async fn main() -> Result<()> {
         report_latency("defaults, store only", start_cluster(profile, false, default).await?)
             .await?;
         println!("{profile:?}, the same with a 409 for all overlapping swaps");
-        for swap_hedge_delay in [0.6, 1.0, 1.5, 2.5, 100.0] {
+        for swap_hedge_delay in [default.swap_hedge_delay, 100.0] {
             let publishing = PublishOptions { swap_hedge_delay, ..default };
             let cluster = start_cluster(profile, true, publishing).await?;
             cluster.fail_overlapping_swaps();

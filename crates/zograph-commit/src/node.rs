@@ -81,7 +81,7 @@ impl Default for PublishOptions {
         Self {
             intent_spacing: 0.4,
             repeats_batches: true,
-            swap_hedge_delay: 1.0,
+            swap_hedge_delay: 0.6,
             probes_head: true,
         }
     }

@@ -30,6 +30,10 @@ const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
 /// A store counts as limiting the rate of swaps for this long after it has throttled one.
 const THROTTLING_PERIOD: Duration = Duration::from_secs(2);
 
+/// Swaps are not hedged for this long after two of one round have had an unknown outcome. A store
+/// may give a 409 to all overlapping swaps, and hedging then raises the p99 instead of cutting it.
+const HEDGING_SUSPENSION: Duration = Duration::from_secs(60);
+
 /// Every request of the epoch has timed out by then.
 const ABANDON_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -50,7 +54,10 @@ pub(super) enum Ending {
 struct SwapRound {
     start: Instant,
     swap_count: u32,
+    unknown_count: u32,
     next_swap_at: Instant,
+    /// When the next swap is due if all earlier ones have failed.
+    retry_at: Instant,
     next_probe_at: Instant,
 }
 
@@ -62,6 +69,7 @@ struct Publisher {
     /// `current` plus the durable prefix of the log.
     next: Head,
     round: Option<SwapRound>,
+    hedging_resumes_at: Instant,
     /// Since when requests have been pending without the head advancing.
     waiting_since: Option<Instant>,
     /// When the store last throttled a swap, if that was recently.
@@ -83,6 +91,7 @@ pub(super) async fn run(
         next: stored.head.clone(),
         current: stored,
         round: None,
+        hedging_resumes_at: Instant::now(),
         waiting_since: None,
         throttled_at: None,
         requests: FuturesUnordered::new(),
@@ -127,8 +136,14 @@ impl Publisher {
         if self.round.is_none() && self.is_swap_needed(now) {
             let next_probe_at =
                 now + if options.probes_head { put_latency * 2 / 5 } else { MAX_RETRY_DELAY };
-            self.round =
-                Some(SwapRound { start: now, swap_count: 0, next_swap_at: now, next_probe_at });
+            self.round = Some(SwapRound {
+                start: now,
+                swap_count: 0,
+                unknown_count: 0,
+                next_swap_at: now,
+                retry_at: now,
+                next_probe_at,
+            });
         }
         let mut round = self.round.take()?;
         if now >= round.next_swap_at {
@@ -137,7 +152,9 @@ impl Publisher {
             }
             round.swap_count += 1;
             let hedge_delay = put_latency.mul_f64(options.swap_hedge_delay) * round.swap_count;
-            round.next_swap_at = now + hedge_delay.min(MAX_RETRY_DELAY);
+            round.retry_at = now + hedge_delay.min(MAX_RETRY_DELAY);
+            let is_hedging = now >= self.hedging_resumes_at;
+            round.next_swap_at = if is_hedging { round.retry_at } else { now + MAX_RETRY_DELAY };
             self.start_swap();
         }
         if now >= round.next_probe_at {
@@ -218,6 +235,15 @@ impl Publisher {
         self.committer.branch.count(Counter::UnknownSwaps);
         let now = Instant::now();
         round.next_probe_at = now;
+        if matches!(outcome, SwapOutcome::Unknown) {
+            round.unknown_count += 1;
+            if round.unknown_count > 1 {
+                self.hedging_resumes_at = now + HEDGING_SUSPENSION;
+            }
+            if round.unknown_count == round.swap_count {
+                round.next_swap_at = round.retry_at;
+            }
+        }
         if matches!(outcome, SwapOutcome::Throttled) {
             // Some stores accept one write per key and second: try again soon, but not at once.
             round.next_swap_at = now + TICK_INTERVAL;

@@ -42,12 +42,31 @@ struct Shared {
 /// The conditional puts of all keys; a cluster that relies on it uses one branch.
 #[derive(Default)]
 struct SwapState {
-    /// When the limit of one write per second last admitted one.
     last_admission: Option<Instant>,
     fails_overlapping: bool,
-    started_count: u64,
-    /// Those that have been sent and have not reached the moment of their effect.
-    pending_count: u64,
+    admitted_count: u64,
+    /// Whether each swap that has not reached the moment of its effect has overlapped another.
+    pending: BTreeMap<u64, bool>,
+}
+
+impl SwapState {
+    /// Returns the swap's ordinal, or `None` if `profile` throttles it.
+    fn admit_swap(&mut self, profile: Profile) -> Option<u64> {
+        let is_recent = self.last_admission.is_some_and(|time| time.elapsed().as_secs() < 1);
+        if is_recent && profile.get_parameters().key_writes_per_second.is_some() {
+            return None;
+        }
+        self.last_admission = Some(Instant::now());
+        self.admitted_count += 1;
+        self.pending.values_mut().for_each(|has_overlapped| *has_overlapped = true);
+        self.pending.insert(self.admitted_count, !self.pending.is_empty());
+        Some(self.admitted_count)
+    }
+
+    /// Returns whether the swap gets a 409.
+    fn finish_swap(&mut self, ordinal: u64) -> bool {
+        self.pending.remove(&ordinal) == Some(true) && self.fails_overlapping
+    }
 }
 
 /// One node's connections.
@@ -151,8 +170,7 @@ impl Cluster {
     }
 
     /// Gives a 409 to every conditional put that overlaps another before its effect: the worst
-    /// behaviour that S3's documentation allows.
-    #[allow(dead_code, reason = "only the example `latency_model` calls it")]
+    /// reading of S3's `ConditionalRequestConflict`.
     pub(crate) fn fail_overlapping_swaps(&self) {
         self.0.swaps.lock().fails_overlapping = true;
     }
@@ -225,28 +243,13 @@ impl Backend for Connection {
 
     async fn put_if(&self, key: &str, bytes: Bytes, expected: Option<&ETag>) -> SwapOutcome {
         let (key, expected) = (key.to_owned(), expected.cloned());
-        let (is_throttled, has_predecessor, ordinal) = {
-            let mut swaps = self.shared.swaps.lock();
-            let is_throttled = self.shared.profile.get_parameters().key_writes_per_second.is_some()
-                && swaps.last_admission.is_some_and(|time| time.elapsed().as_secs() < 1);
-            if !is_throttled {
-                swaps.last_admission = Some(Instant::now());
-            }
-            swaps.started_count += 1;
-            swaps.pending_count += 1;
-            (is_throttled, swaps.pending_count > 1, swaps.started_count)
-        };
+        let admission = self.shared.swaps.lock().admit_swap(self.shared.profile);
         self.delay(PUT, async move |shared| {
-            let has_conflict = {
-                let mut swaps = shared.swaps.lock();
-                swaps.pending_count -= 1;
-                swaps.fails_overlapping && (has_predecessor || swaps.started_count > ordinal)
-            };
-            match (is_throttled, has_conflict) {
-                (true, _) => SwapOutcome::Throttled,
-                (_, true) => SwapOutcome::Unknown,
-                _ => shared.objects.put_if(&key, bytes, expected.as_ref()).await,
+            let Some(ordinal) = admission else { return SwapOutcome::Throttled };
+            if shared.swaps.lock().finish_swap(ordinal) {
+                return SwapOutcome::Unknown;
             }
+            shared.objects.put_if(&key, bytes, expected.as_ref()).await
         })
         .await
     }

@@ -190,3 +190,19 @@ async fn a_throttled_write_has_no_effect() -> Result<()> {
     assert_eq!(read_count(&branch, None, "k").await?, accepted_count);
     Ok(())
 }
+
+#[tokio::test(start_paused = true)]
+async fn hedging_stops_on_a_store_that_fails_overlapping_swaps() -> Result<()> {
+    for fails_overlapping in [false, true] {
+        let cluster = start_cluster(4, true).await?;
+        if fails_overlapping {
+            cluster.fail_overlapping_swaps();
+        }
+        assert_consecutive(&run_increments(&cluster, 0..4, 100.0, 2000, 10).await?, 2);
+        // About 400 rounds of swaps, more than half of which outlast the hedge delay.
+        let hedge_count = cluster.sum_counter(Counter::HedgedSwaps);
+        let expected_range = if fails_overlapping { 1..20 } else { 200..600 };
+        assert!(expected_range.contains(&hedge_count), "{hedge_count} hedged swaps");
+    }
+    Ok(())
+}

@@ -37,6 +37,7 @@ pub(crate) struct BranchState {
     pub(crate) history_lock: tokio::sync::Mutex<()>,
     pub(crate) role: RoleSlot,
     pub(crate) link: Link,
+    pub(crate) is_following: std::sync::atomic::AtomicBool,
     pub(crate) shedder: Shedder,
 }
 
@@ -56,6 +57,7 @@ impl Branch {
             history_lock: tokio::sync::Mutex::default(),
             role: RoleSlot::default(),
             link: Link::default(),
+            is_following: false.into(),
             shedder: Shedder::default(),
         }))
     }
@@ -83,7 +85,8 @@ impl Branch {
         write.validate()?;
         // A job that sends its write again is the same request, and its commit is no replay.
         let nonce = write.job.map_or_else(|| self.runtime().generate_u64(), |job| job.0 as u64);
-        self.submit(Request::Write { write, nonce }).await
+        let evaluation = Box::pin(self.evaluate_at_receiver(&write, nonce)).await;
+        self.submit(Request::Write { write, nonce, evaluation }).await
     }
 
     /// Returns the version committed under `write_id`, or makes sure that there will never be one.

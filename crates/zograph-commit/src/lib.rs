@@ -23,6 +23,7 @@ mod collection;
 mod committer;
 mod compaction;
 mod error;
+mod experiment;
 pub mod format;
 mod jobs;
 mod name;

@@ -7,6 +7,7 @@ use zograph_table::{KeyRange, TreeId};
 use super::Snapshot;
 use crate::format::{LogState, is_system_tree};
 
+#[derive(serde::Serialize, serde::Deserialize)]
 enum Dependency {
     /// `key` indexes `ReadSet::keys`. With `existed`, only the key's existence matters.
     Key {
@@ -18,7 +19,7 @@ enum Dependency {
 }
 
 /// The reads of one evaluation.
-#[derive(Default)]
+#[derive(Default, serde::Serialize, serde::Deserialize)]
 pub(crate) struct ReadSet {
     dependencies: Vec<(TreeId, Dependency)>,
     /// All keys in one buffer, which saves an allocation per read.

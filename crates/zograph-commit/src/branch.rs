@@ -37,7 +37,6 @@ pub(crate) struct BranchState {
     pub(crate) history_lock: tokio::sync::Mutex<()>,
     pub(crate) role: RoleSlot,
     pub(crate) link: Link,
-    pub(crate) is_following: std::sync::atomic::AtomicBool,
     pub(crate) shedder: Shedder,
 }
 
@@ -57,7 +56,6 @@ impl Branch {
             history_lock: tokio::sync::Mutex::default(),
             role: RoleSlot::default(),
             link: Link::default(),
-            is_following: false.into(),
             shedder: Shedder::default(),
         }))
     }
@@ -85,8 +83,7 @@ impl Branch {
         write.validate()?;
         // A job that sends its write again is the same request, and its commit is no replay.
         let nonce = write.job.map_or_else(|| self.runtime().generate_u64(), |job| job.0 as u64);
-        let evaluation = Box::pin(self.evaluate_at_receiver(&write, nonce)).await;
-        self.submit(Request::Write { write, nonce, evaluation }).await
+        self.submit(Request::Write { write, nonce }).await
     }
 
     /// Returns the version committed under `write_id`, or makes sure that there will never be one.

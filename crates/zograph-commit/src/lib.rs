@@ -23,7 +23,6 @@ mod collection;
 mod committer;
 mod compaction;
 mod error;
-mod experiment;
 pub mod format;
 mod jobs;
 mod name;

@@ -12,7 +12,6 @@ use tokio::time::Instant;
 use zograph_store::{Runtime, Store};
 use zograph_table::{DiskCache, TableOptions, TableStore};
 
-use crate::experiment::read_setting;
 use crate::format::StoredHead;
 use crate::name::HEAD_PREFIX;
 use crate::reader::{HistoryCache, ReadQuota};
@@ -80,10 +79,10 @@ pub struct PublishOptions {
 impl Default for PublishOptions {
     fn default() -> Self {
         Self {
-            intent_spacing: read_setting("INTENT_SPACING", 0.4),
-            repeats_batches: read_setting("REPEATS_BATCHES", true),
-            swap_hedge_delay: read_setting("SWAP_HEDGE_DELAY", 0.6),
-            probes_head: read_setting("PROBES_HEAD", true),
+            intent_spacing: 0.4,
+            repeats_batches: true,
+            swap_hedge_delay: 0.6,
+            probes_head: true,
         }
     }
 }
@@ -95,7 +94,7 @@ impl Default for NodeOptions {
             transport: None,
             cache_bytes: 256 << 20,
             disk_cache: None,
-            checkpoint_intent_count: read_setting("CHECKPOINT_INTENTS", 128),
+            checkpoint_intent_count: 128,
             max_pending_requests: 24_576,
             publishing: PublishOptions::default(),
             forwards_reads: true,

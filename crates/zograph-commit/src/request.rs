@@ -72,7 +72,6 @@ pub(crate) enum Request {
     Write {
         write: Write,
         nonce: u64,
-        evaluation: Option<Bytes>,
     },
     /// Answers with the committed version, or fences the ID and answers with version 0.
     Status {

@@ -151,18 +151,7 @@ impl RequestSender {
         request: impl Future<Output = Result<T>>,
     ) -> Result<Result<T>> {
         self.statistics.lock().request_count += 1;
-        let start = Instant::now();
         let result = run_with_timeout(key, byte_count, request).await;
-        static TRACE_START: std::sync::LazyLock<Option<Instant>> = std::sync::LazyLock::new(|| {
-            std::env::var_os("EXPERIMENT_TRACE").map(|_| Instant::now())
-        });
-        if TRACE_START.is_some() {
-            let now_us = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros();
-            eprintln!(
-                "REQUEST {} {now_us} {byte_count} {key}",
-                now_us - start.elapsed().as_micros()
-            );
-        }
         match &result {
             Ok(_) | Err(StoreError::NotFound { .. }) => {
                 self.success_count.fetch_add(1, Ordering::Relaxed);

@@ -13,14 +13,14 @@ use crate::request::{MAX_RESULT_BYTES, Request, check_length};
 use crate::{Branch, Error, ErrorCode, Receipt, Result, Transaction, Write};
 
 /// Leaves the effects of `request` in `transaction`. The sequencer sets a new commit's version.
-pub(crate) async fn decide_request(
+pub(super) async fn decide_request(
     branch: &Branch,
     request: &Request,
     transaction: &mut Transaction,
 ) -> Result<Receipt> {
     let now_ms = branch.store().estimate_clock_ms();
     let result = match request {
-        Request::Write { write, nonce, .. } => {
+        Request::Write { write, nonce } => {
             return decide_write(branch, write, *nonce, transaction, now_ms).await;
         }
         Request::Status { write_id, cancel } => {

@@ -88,15 +88,6 @@ impl Committer {
         snapshot: Snapshot,
         time_limit: Duration,
     ) -> BoxFuture<'static, Evaluation> {
-        if let Request::Write { evaluation: Some(bytes), .. } = &*work.request
-            && work.round == 0
-            && let Some((base, receipt, record, reads)) =
-                crate::experiment::decode_evaluation(bytes)
-            && base.position <= snapshot.position()
-        {
-            let evaluation = Evaluation { base, outcome: Ok(receipt), record, reads };
-            return Box::pin(std::future::ready(evaluation));
-        }
         Box::pin(evaluate_request(self.clone(), work.request.clone(), snapshot, time_limit))
     }
 

@@ -24,6 +24,8 @@ const TICK_INTERVAL: Duration = Duration::from_millis(100);
 /// The role is kept this long after the last request. Longer than a job's heartbeat interval.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(3);
 
+const CHECKPOINT_BYTES: u64 = 96 << 20;
+
 /// A committer leaves at most this much log behind, which bounds the cost of opening a quiet branch.
 const IDLE_TAIL_INTENTS: usize = 16;
 const IDLE_TAIL_BYTES: u64 = 1 << 20;
@@ -110,7 +112,7 @@ impl Maintenance {
         let intent_limit = self.committer.branch.0.context.options.checkpoint_intent_count;
         let (intent_limit, byte_limit) = match is_leaving {
             true => (intent_limit.min(IDLE_TAIL_INTENTS), IDLE_TAIL_BYTES),
-            false => (intent_limit, *crate::experiment::CHECKPOINT_MIB << 20),
+            false => (intent_limit, CHECKPOINT_BYTES),
         };
         let control = published.snapshot.control();
         // A checkpoint's own records never justify the next one.

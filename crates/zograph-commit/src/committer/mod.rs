@@ -28,7 +28,6 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, watch};
 
-pub(crate) use decision::decide_request;
 pub(crate) use operations::{MaintenanceOperation, RewriteWriter};
 
 use crate::format::{Epoch, StoredHead};

@@ -93,10 +93,8 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_stalled_branch_refuses_writes_until_it_answers() {
-        let (shedder, request) = (
-            Shedder::default(),
-            Request::Write { write: Write::default(), nonce: 0, evaluation: None },
-        );
+        let (shedder, request) =
+            (Shedder::default(), Request::Write { write: Write::default(), nonce: 0 });
         let mut permits: Vec<_> = (0..8).map(|_| shedder.admit(&request, 0).unwrap()).collect();
         tokio::time::advance(CONGESTION_DELAY * 2).await;
         assert!(shedder.admit(&request, 0).is_err());

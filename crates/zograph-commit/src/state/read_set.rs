@@ -7,7 +7,6 @@ use zograph_table::{KeyRange, TreeId};
 use super::Snapshot;
 use crate::format::{LogState, is_system_tree};
 
-#[derive(serde::Serialize, serde::Deserialize)]
 enum Dependency {
     /// `key` indexes `ReadSet::keys`. With `existed`, only the key's existence matters.
     Key {
@@ -19,7 +18,7 @@ enum Dependency {
 }
 
 /// The reads of one evaluation.
-#[derive(Default, serde::Serialize, serde::Deserialize)]
+#[derive(Default)]
 pub(crate) struct ReadSet {
     dependencies: Vec<(TreeId, Dependency)>,
     /// All keys in one buffer, which saves an allocation per read.

@@ -9,12 +9,15 @@ use zograph_table::{KeyRange, TreeId};
 use crate::{
     ColumnDefinition, ColumnType, Direction, Graph, IndexSchema, IndexState, Schema,
     TableDefinition, TableSchema,
-    errors::{conflict, invalid_request, limit_exceeded, truncate_text},
+    errors::{
+        create_conflict_error, create_invalid_request_error, create_limit_exceeded_error,
+        truncate_text,
+    },
     limits::{MAX_INDEX_COUNT, MAX_KEY_COLUMN_COUNT},
     schema::{check_name, derive_id},
 };
 
-fn describe_violation(message: String) -> Error {
+fn create_violation_error(message: String) -> Error {
     Error::new(ErrorCode::ConstraintViolation, message)
 }
 
@@ -50,7 +53,7 @@ impl Graph<'_> {
     pub fn drop_table(&mut self, name: &str) -> Result<()> {
         let table = Arc::clone(self.schema.get_table(name)?);
         if let Some((edge_table, _)) = self.schema.list_incident_tables(table.id).first() {
-            return Err(describe_violation(format!(
+            return Err(create_violation_error(format!(
                 "table {name:?} cannot be dropped: edge table {:?} refers to it",
                 edge_table.name
             )));
@@ -78,7 +81,7 @@ impl Graph<'_> {
         if !column.nullable && column.default.is_null() {
             let rows = self.transaction.scan(table.get_primary_tree(), KeyRange::all(), 1).await?;
             if !rows.is_empty() {
-                return Err(describe_violation(format!(
+                return Err(create_violation_error(format!(
                     "table {table_name:?} has rows, so column {:?} needs `nullable` or a `default`",
                     column.name
                 )));
@@ -97,7 +100,7 @@ impl Graph<'_> {
             return Err(table.reject_value(&column, "a key column cannot be dropped"));
         }
         if let Some(index) = table.indexes.iter().find(|index| index.columns.contains(&column.id)) {
-            let error = describe_violation(format!("drop its index {:?} first", index.name));
+            let error = create_violation_error(format!("drop its index {:?} first", index.name));
             return Err(table.name_column(&column, error));
         }
         table.dropped_column_ids.push(column.id);
@@ -135,11 +138,11 @@ impl Graph<'_> {
         let indexes = || self.schema.list_tables().iter().flat_map(|table| &table.indexes);
         if indexes().count() >= MAX_INDEX_COUNT {
             let message = format!("index {name:?} exceeds the limit of {MAX_INDEX_COUNT} indexes");
-            return Err(limit_exceeded(message));
+            return Err(create_limit_exceeded_error(message));
         }
         if !(1..=MAX_KEY_COLUMN_COUNT).contains(&column_names.len()) {
             let message = format!("index {name:?} needs 1 to {MAX_KEY_COLUMN_COUNT} columns");
-            return Err(invalid_request(message));
+            return Err(create_invalid_request_error(message));
         }
         let (mut columns, mut description) = (Vec::new(), table.id.0.to_string());
         for column_name in column_names {
@@ -152,7 +155,7 @@ impl Graph<'_> {
         }
         let is_duplicate = |index: &&IndexSchema| index.name == name || index.columns == columns;
         if let Some(index) = table.indexes.iter().find(is_duplicate) {
-            return Err(conflict(format!(
+            return Err(create_conflict_error(format!(
                 "table {table_name:?} already has index {:?} with this name or these columns",
                 index.name
             )));

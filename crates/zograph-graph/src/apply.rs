@@ -8,7 +8,7 @@ use zograph_commit::{Error, ErrorCode, Result, Transaction};
 use crate::{
     Graph, Mutation, MutationBatch, Precondition, Record, Schema, TableSchema, Value,
     describe_row_error,
-    errors::{add_context, conflict, invalid_request},
+    errors::{add_context, create_conflict_error, create_invalid_request_error},
 };
 
 /// Fails with `conflict` if `expected_version` is given and the branch is at another version.
@@ -22,7 +22,8 @@ pub fn check_expected_version(
         version => {
             let message =
                 format!("the branch is at version {version}, not expected_version {expected}");
-            Err(conflict(message).with_details(serde_json::json!({ "version": version })))
+            Err(create_conflict_error(message)
+                .with_details(serde_json::json!({ "version": version })))
         }
     }
 }
@@ -68,7 +69,7 @@ impl Graph<'_> {
                 .then(|| if expected { "does not exist" } else { "already exists" }.to_owned()),
             _ => {
                 let message = "give exactly one of `unchanged_since`, `equals` and `exists`";
-                return Err(invalid_request(message));
+                return Err(create_invalid_request_error(message));
             }
         };
         match failure {
@@ -176,7 +177,7 @@ impl Graph<'_> {
         for (change_position, (position, mut value)) in changes.into_iter().enumerate() {
             if change_position >= set_count {
                 let sum = add_numbers(&row[position], value);
-                value = sum.ok_or_else(|| describe_overflow(table, &key, position))?;
+                value = sum.ok_or_else(|| create_overflow_error(table, &key, position))?;
             }
             row[position] = value;
         }
@@ -249,7 +250,7 @@ fn add_numbers(current: &Value, increment: Value) -> Option<Value> {
     }
 }
 
-fn describe_overflow(table: &TableSchema, key: &[u8], position: usize) -> Error {
+fn create_overflow_error(table: &TableSchema, key: &[u8], position: usize) -> Error {
     let column = &table.columns[position];
     let reason = format!("would overflow {} in column {:?}", column.column_type, column.name);
     describe_row_error(ErrorCode::ConstraintViolation, table, key, &reason)

@@ -9,7 +9,7 @@ use zograph_commit::{CATALOG_TREE, Result, Snapshot, Transaction};
 
 use crate::{
     Schema, TableId, TableSchema,
-    errors::{damaged, limit_exceeded},
+    errors::{create_damaged_error, create_limit_exceeded_error},
     limits::MAX_SCHEMA_BYTES,
 };
 
@@ -50,19 +50,19 @@ impl Schema {
 
     fn decode(stored: Option<Bytes>) -> Result<Arc<Self>> {
         let Some(stored) = stored else { return Ok(Arc::default()) };
-        let describe_damage = || damaged("the stored schema cannot be decoded");
-        let (hash, body) = stored.split_first_chunk().ok_or_else(describe_damage)?;
+        let create_damage_error = || create_damaged_error("the stored schema cannot be decoded");
+        let (hash, body) = stored.split_first_chunk().ok_or_else(create_damage_error)?;
         let hash = u128::from_le_bytes(*hash);
         if let Some((schema, _)) = CACHE.get(&hash) {
             return Ok(schema);
         }
-        let schema: Arc<Self> = postcard::from_bytes(body).map_err(|_| describe_damage())?;
+        let schema: Arc<Self> = postcard::from_bytes(body).map_err(|_| create_damage_error())?;
         let has_key = |table: &Arc<TableSchema>| {
             (1 + usize::from(table.is_edge())..=table.columns.len())
                 .contains(&table.key_column_count)
         };
         if !schema.list_tables().iter().all(has_key) {
-            return Err(describe_damage());
+            return Err(create_damage_error());
         }
         CACHE.insert(hash, (Arc::clone(&schema), stored.len() as u64));
         Ok(schema)
@@ -70,11 +70,12 @@ impl Schema {
 
     /// Stores this schema in place of `previous`.
     pub(crate) fn write(&self, previous: &Self, transaction: &mut Transaction) -> Result<()> {
-        let body = postcard::to_vec(self)
-            .map_err(|error| damaged(format!("the schema cannot be encoded: {error}")))?;
+        let body = postcard::to_vec(self).map_err(|error| {
+            create_damaged_error(format!("the schema cannot be encoded: {error}"))
+        })?;
         if body.len() > MAX_SCHEMA_BYTES {
             let message = format!("the encoded schema exceeds {MAX_SCHEMA_BYTES} bytes");
-            return Err(limit_exceeded(message));
+            return Err(create_limit_exceeded_error(message));
         }
         let stored = [&xxh3_128(&body).to_le_bytes(), body.as_slice()].concat();
         transaction.put(CATALOG_TREE, Bytes::from_static(SCHEMA_KEY), stored.into());

@@ -9,7 +9,7 @@ use zograph_commit::{Error, Result};
 
 use crate::{
     Value,
-    errors::{invalid_request, truncate_text},
+    errors::{create_invalid_request_error, truncate_text},
     value::{SECONDS_PER_DAY, convert_exactly},
 };
 
@@ -76,7 +76,7 @@ impl ScalarType {
             (Self::Bytes | Self::Date | Self::Timestamp, Value::String(text)) => self.parse(text),
             _ => None,
         };
-        converted.ok_or_else(|| self.describe_mismatch(&value))
+        converted.ok_or_else(|| self.create_mismatch_error(&value))
     }
 
     fn parse(self, text: &str) -> Option<Value> {
@@ -92,7 +92,7 @@ impl ScalarType {
         }
     }
 
-    fn describe_mismatch(self, found: &Value) -> Error {
+    fn create_mismatch_error(self, found: &Value) -> Error {
         let hint = match (self, found) {
             (Self::Float64, Value::Int(_)) => " (the conversion would round the integer)",
             (Self::Bytes, _) => " (standard base64)",
@@ -101,7 +101,7 @@ impl ScalarType {
             _ => "",
         };
         let found = truncate_text(&found.to_json().to_string());
-        invalid_request(format!("expected {}{hint}, found {found}", self.get_name()))
+        create_invalid_request_error(format!("expected {}{hint}, found {found}", self.get_name()))
     }
 }
 
@@ -176,7 +176,7 @@ impl ColumnType {
             }
             (Self::List(_), value) => {
                 let found = truncate_text(&value.to_json().to_string());
-                Err(invalid_request(format!("expected {self}, found {found}")))
+                Err(create_invalid_request_error(format!("expected {self}, found {found}")))
             }
         }
     }
@@ -185,7 +185,7 @@ impl ColumnType {
     pub fn parse_text(self, text: &str) -> Result<Value> {
         match self {
             Self::Scalar(scalar) => {
-                scalar.parse(text).ok_or_else(|| scalar.describe_mismatch(&text.into()))
+                scalar.parse(text).ok_or_else(|| scalar.create_mismatch_error(&text.into()))
             }
             Self::List(_) => match serde_json::from_str(text) {
                 Ok(list @ Value::List(_)) => self.convert(list),
@@ -220,7 +220,7 @@ impl FromStr for ColumnType {
         match ScalarType::ALL.into_iter().find(|scalar| scalar.get_name() == name) {
             Some(scalar) if element.is_some() => Ok(Self::List(scalar)),
             Some(scalar) => Ok(Self::Scalar(scalar)),
-            None => Err(invalid_request(format!(
+            None => Err(create_invalid_request_error(format!(
                 "unknown type {:?}; expected {}, or list<TYPE> of one of those",
                 truncate_text(text),
                 ScalarType::ALL.map(ScalarType::get_name).join(", ")

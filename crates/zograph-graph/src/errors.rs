@@ -2,19 +2,19 @@
 
 use zograph_commit::{Error, ErrorCode};
 
-pub(crate) fn invalid_request(message: impl Into<String>) -> Error {
+pub(crate) fn create_invalid_request_error(message: impl Into<String>) -> Error {
     Error::new(ErrorCode::InvalidRequest, message)
 }
 
-pub(crate) fn limit_exceeded(message: impl Into<String>) -> Error {
+pub(crate) fn create_limit_exceeded_error(message: impl Into<String>) -> Error {
     Error::new(ErrorCode::LimitExceeded, message)
 }
 
-pub(crate) fn conflict(message: impl Into<String>) -> Error {
+pub(crate) fn create_conflict_error(message: impl Into<String>) -> Error {
     Error::new(ErrorCode::Conflict, message)
 }
 
-pub(crate) fn damaged(message: impl Into<String>) -> Error {
+pub(crate) fn create_damaged_error(message: impl Into<String>) -> Error {
     Error::new(ErrorCode::Damaged, message)
 }
 

@@ -7,8 +7,8 @@ use zograph_commit::{Error, ErrorCode, Result, Transaction};
 use zograph_table::KeyRange;
 
 use crate::{
-    Direction, IndexSchema, Row, Schema, TableId, TableSchema, Value, errors::limit_exceeded,
-    limits::MAX_CHANGED_ROW_COUNT, run_concurrently,
+    Direction, IndexSchema, Row, Schema, TableId, TableSchema, Value,
+    errors::create_limit_exceeded_error, limits::MAX_CHANGED_ROW_COUNT, run_concurrently,
 };
 
 /// A transaction seen as tables. Reads see the transaction's own writes, and may run concurrently.
@@ -178,7 +178,7 @@ impl<'a> Graph<'a> {
         let range = KeyRange::with_prefix(prefix);
         let mut edges = self.transaction.scan(table.get_tree(direction), range, limit + 1).await?;
         if edges.len() > limit {
-            return Err(describe_row_limit(table));
+            return Err(create_row_limit_error(table));
         }
         if direction == Direction::Incoming {
             for (key, _) in &mut edges {
@@ -220,7 +220,7 @@ impl<'a> Graph<'a> {
         value: Option<Bytes>,
     ) -> Result<()> {
         if self.changed_row_count == MAX_CHANGED_ROW_COUNT {
-            return Err(describe_row_limit(table));
+            return Err(create_row_limit_error(table));
         }
         self.changed_row_count += 1;
         self.record_table_change(&table.name);
@@ -292,8 +292,8 @@ impl TableSchema {
     }
 }
 
-fn describe_row_limit(table: &TableSchema) -> Error {
-    limit_exceeded(format!(
+fn create_row_limit_error(table: &TableSchema) -> Error {
+    create_limit_exceeded_error(format!(
         "the commit exceeds {MAX_CHANGED_ROW_COUNT} changed rows at table {:?}; split it, or use a load",
         table.name
     ))

@@ -78,7 +78,8 @@ impl TableSchema {
     }
 
     fn get_indexed_column(&self, id: ColumnId) -> Result<(usize, &ColumnSchema)> {
-        let position = self.find_column_by_id(id).ok_or_else(|| self.describe_damage("index"))?;
+        let position =
+            self.find_column_by_id(id).ok_or_else(|| self.create_damage_error("index"))?;
         Ok((position, &self.columns[position]))
     }
 
@@ -112,7 +113,7 @@ impl TableSchema {
                 Some((_, remainder)) => measure_key_value(column_type, remainder),
                 None => None,
             };
-            offset += 1 + length.ok_or_else(|| self.describe_damage("index entry"))?;
+            offset += 1 + length.ok_or_else(|| self.create_damage_error("index entry"))?;
         }
         Ok(index_key.slice(offset..))
     }

@@ -11,7 +11,7 @@ use zograph_table::KeyRange;
 
 use crate::{
     ColumnSchema, ColumnType, Direction, Record, RowVisitor, ScalarType, TableSchema, Value,
-    errors::{damaged, invalid_request, limit_exceeded},
+    errors::{create_damaged_error, create_invalid_request_error, create_limit_exceeded_error},
     limits::MAX_KEY_VALUE_BYTES,
 };
 
@@ -156,7 +156,7 @@ impl TableSchema {
                 let message = format!(
                     "a key or indexed value has {length} bytes; the limit is {MAX_KEY_VALUE_BYTES}"
                 );
-                Err(self.name_column(column, limit_exceeded(message)))
+                Err(self.name_column(column, create_limit_exceeded_error(message)))
             }
             _ => Ok(()),
         }
@@ -184,7 +184,10 @@ impl TableSchema {
         to: Option<Value>,
     ) -> Result<(Direction, Bytes)> {
         if !self.is_edge() {
-            return Err(invalid_request(format!("table {:?} is not an edge table", self.name)));
+            return Err(create_invalid_request_error(format!(
+                "table {:?} is not an edge table",
+                self.name
+            )));
         }
         let direction = if from.is_some() { Direction::Outgoing } else { Direction::Incoming };
         let mut prefix = Vec::new();
@@ -196,7 +199,10 @@ impl TableSchema {
             }
         }
         if prefix.is_empty() {
-            return Err(invalid_request(format!("table {:?}: give `from` or `to`", self.name)));
+            return Err(create_invalid_request_error(format!(
+                "table {:?}: give `from` or `to`",
+                self.name
+            )));
         }
         Ok((direction, prefix.into()))
     }
@@ -225,7 +231,7 @@ impl TableSchema {
         let result = self.split_key(Direction::Outgoing, key, |position, encoded| {
             decode_key_value(self.columns[position].column_type, encoded, &mut values)
         });
-        result.map(|()| values).ok_or_else(|| self.describe_damage("key"))
+        result.map(|()| values).ok_or_else(|| self.create_damage_error("key"))
     }
 
     /// Decodes a primary key to its column names and values, for responses and error messages.
@@ -244,7 +250,7 @@ impl TableSchema {
         };
         match (take_node_key(first_position), take_node_key(1 - first_position)) {
             (Some(origin), Some(neighbor)) => Ok([origin, neighbor, remainder]),
-            _ => Err(self.describe_damage("key")),
+            _ => Err(self.create_damage_error("key")),
         }
     }
 
@@ -255,7 +261,10 @@ impl TableSchema {
     }
 
     #[cold]
-    pub(crate) fn describe_damage(&self, part: &str) -> Error {
-        damaged(format!("a stored {part} of table {:?} does not match the schema", self.name))
+    pub(crate) fn create_damage_error(&self, part: &str) -> Error {
+        create_damaged_error(format!(
+            "a stored {part} of table {:?} does not match the schema",
+            self.name
+        ))
     }
 }

@@ -6,7 +6,7 @@ use zograph_commit::Result;
 
 use crate::{
     ColumnDefinition, Record, TableDefinition, Value,
-    errors::{invalid_request, limit_exceeded},
+    errors::{create_invalid_request_error, create_limit_exceeded_error},
     limits::MAX_MUTATION_COUNT,
 };
 
@@ -107,7 +107,7 @@ impl MutationBatch {
     pub fn encode(mut self, output: &mut Vec<u8>) -> Result<()> {
         let count = self.mutations.len() + self.preconditions.len();
         if count > MAX_MUTATION_COUNT {
-            return Err(limit_exceeded(format!(
+            return Err(create_limit_exceeded_error(format!(
                 "the commit has {count} mutations and preconditions; the limit is {MAX_MUTATION_COUNT}"
             )));
         }
@@ -118,15 +118,16 @@ impl MutationBatch {
         self.mutations.iter_mut().for_each(Mutation::sort_fields);
         let mutations = self.mutations.into_iter().map(EncodedMutation).collect();
         let encoded: EncodedBatch = (self.expected_version, self.preconditions, mutations);
-        postcard::to_extend(&encoded, output)
-            .map_err(|error| invalid_request(format!("cannot encode the mutations: {error}")))
+        postcard::to_extend(&encoded, output).map_err(|error| {
+            create_invalid_request_error(format!("cannot encode the mutations: {error}"))
+        })
     }
 
     /// Decodes what [`Self::encode`] appended.
     pub fn decode(bytes: &[u8]) -> Result<Self> {
         let (expected_version, preconditions, mutations): EncodedBatch =
             postcard::from_bytes(bytes).map_err(|error| {
-                invalid_request(format!("cannot decode the mutations: {error}"))
+                create_invalid_request_error(format!("cannot decode the mutations: {error}"))
             })?;
         let mutations = mutations.into_iter().map(|mutation| mutation.0).collect();
         Ok(Self { expected_version, preconditions, mutations })

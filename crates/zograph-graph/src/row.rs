@@ -10,7 +10,7 @@ use zograph_commit::Result;
 
 use crate::{
     ColumnId, ColumnType, Direction, Record, RowVisitor, ScalarType, TableSchema, Value,
-    errors::limit_exceeded, key::decode_key_value, limits::MAX_ROW_BYTES,
+    errors::create_limit_exceeded_error, key::decode_key_value, limits::MAX_ROW_BYTES,
 };
 
 /// The values of one row, in the order of [`TableSchema::columns`].
@@ -184,7 +184,7 @@ impl TableSchema {
             }
         }
         match output.len() - start {
-            length if length > MAX_ROW_BYTES => Err(limit_exceeded(format!(
+            length if length > MAX_ROW_BYTES => Err(create_limit_exceeded_error(format!(
                 "a row of table {:?} has {length} bytes; the limit is {MAX_ROW_BYTES}",
                 self.name
             ))),
@@ -208,11 +208,13 @@ impl TableSchema {
             fields[position] = Some(field);
             Some(())
         };
-        self.split_key(direction, key, store_field).ok_or_else(|| self.describe_damage("key"))?;
+        self.split_key(direction, key, store_field)
+            .ok_or_else(|| self.create_damage_error("key"))?;
         // Fields are nearly always in column order, so the search starts after the last match.
         let mut next_position = self.key_column_count;
         while !value.is_empty() {
-            let (id, body) = read_field(&mut value).ok_or_else(|| self.describe_damage("row"))?;
+            let (id, body) =
+                read_field(&mut value).ok_or_else(|| self.create_damage_error("row"))?;
             let mut positions =
                 (next_position..self.columns.len()).chain(self.key_column_count..next_position);
             if let Some(position) = positions.find(|&position| self.columns[position].id == id) {
@@ -230,7 +232,7 @@ impl TableSchema {
                     Some(())
                 }
             });
-            result.ok_or_else(|| self.describe_damage(if is_key { "key" } else { "row" }))?;
+            result.ok_or_else(|| self.create_damage_error(if is_key { "key" } else { "row" }))?;
         }
         Ok(())
     }
@@ -249,11 +251,12 @@ impl TableSchema {
         }
         let column = &self.columns[position];
         while !value.is_empty() {
-            let (id, body) = read_field(&mut value).ok_or_else(|| self.describe_damage("row"))?;
+            let (id, body) =
+                read_field(&mut value).ok_or_else(|| self.create_damage_error("row"))?;
             if id == column.id {
                 let mut decoded = Value::Null;
                 let result = read_value(column.column_type, body, &mut decoded);
-                return result.map(|()| decoded).ok_or_else(|| self.describe_damage("row"));
+                return result.map(|()| decoded).ok_or_else(|| self.create_damage_error("row"));
             }
         }
         Ok(column.default.clone())

@@ -9,7 +9,10 @@ use zograph_commit::{Error, ErrorCode, Result};
 
 use crate::{
     ColumnType, Direction, Endpoints, ScalarType, TableId, TableSchema, Value,
-    errors::{conflict, invalid_request, limit_exceeded, truncate_text},
+    errors::{
+        create_conflict_error, create_invalid_request_error, create_limit_exceeded_error,
+        truncate_text,
+    },
     limits::{MAX_KEY_COLUMN_COUNT, MAX_NAME_BYTES, MAX_TABLE_COUNT},
 };
 
@@ -155,9 +158,10 @@ impl Schema {
         self.check_new_table_name(name)?;
         if self.tables.len() >= MAX_TABLE_COUNT {
             let message = format!("table {name:?} exceeds the limit of {MAX_TABLE_COUNT} tables");
-            return Err(limit_exceeded(message));
+            return Err(create_limit_exceeded_error(message));
         }
-        let reject = |reason: String| invalid_request(format!("table {name:?}: {reason}"));
+        let reject =
+            |reason: String| create_invalid_request_error(format!("table {name:?}: {reason}"));
         let (endpoints, mut key_columns, key_names) = self.resolve_kind(definition)?;
         for key_name in key_names {
             let key_name = truncate_text(key_name);
@@ -211,11 +215,11 @@ impl Schema {
             (TableKind::Node, Some(key), None, None) if key_columns.is_empty() => {
                 Ok((None, Vec::new(), std::slice::from_ref(key)))
             }
-            (TableKind::Node, ..) => Err(invalid_request(format!(
+            (TableKind::Node, ..) => Err(create_invalid_request_error(format!(
                 "node table {table:?} needs `primary_key`, and no `from`, `to` or `key_columns`"
             ))),
             (TableKind::Edge, ..) if key_columns.len() > MAX_KEY_COLUMN_COUNT => {
-                Err(limit_exceeded(format!(
+                Err(create_limit_exceeded_error(format!(
                     "table {table:?} exceeds {MAX_KEY_COLUMN_COUNT} key_columns"
                 )))
             }
@@ -224,7 +228,7 @@ impl Schema {
                 let mut columns = Vec::new();
                 for (column_name, node) in [("from", from), ("to", to)] {
                     if node.is_edge() {
-                        return Err(invalid_request(format!(
+                        return Err(create_invalid_request_error(format!(
                             "`{column_name}` of table {table:?} is {:?}, which is not a node table",
                             node.name
                         )));
@@ -234,7 +238,7 @@ impl Schema {
                 }
                 Ok((Some(Endpoints { from: from.id, to: to.id }), columns, key_columns))
             }
-            (TableKind::Edge, ..) => Err(invalid_request(format!(
+            (TableKind::Edge, ..) => Err(create_invalid_request_error(format!(
                 "edge table {table:?} needs `from` and `to`, and no `primary_key`"
             ))),
         }
@@ -263,7 +267,7 @@ impl Schema {
     pub(crate) fn check_new_table_name(&self, name: &str) -> Result<()> {
         check_name("table", name)?;
         match self.find_table(name) {
-            Some(_) => Err(conflict(format!("table {name:?} already exists"))),
+            Some(_) => Err(create_conflict_error(format!("table {name:?} already exists"))),
             None => Ok(()),
         }
     }
@@ -297,10 +301,12 @@ pub(crate) fn derive_id<T>(description: &str, accept: impl Fn(u64) -> Option<T>)
 pub fn check_name(object_kind: &str, name: &str) -> Result<()> {
     if name.len() > MAX_NAME_BYTES {
         let name = truncate_text(name);
-        Err(limit_exceeded(format!("{object_kind} name {name:?} exceeds {MAX_NAME_BYTES} bytes")))
+        Err(create_limit_exceeded_error(format!(
+            "{object_kind} name {name:?} exceeds {MAX_NAME_BYTES} bytes"
+        )))
     } else if name.is_empty() || name.chars().any(char::is_control) {
         let reason = "is empty or contains a control character";
-        Err(invalid_request(format!("{object_kind} name {name:?} {reason}")))
+        Err(create_invalid_request_error(format!("{object_kind} name {name:?} {reason}")))
     } else {
         Ok(())
     }

@@ -8,7 +8,10 @@ use zograph_table::TreeId;
 
 use crate::{
     ColumnDefinition, ColumnType, IndexSchema, Name, Value,
-    errors::{add_context, conflict, invalid_request, limit_exceeded, truncate_text},
+    errors::{
+        add_context, create_conflict_error, create_invalid_request_error,
+        create_limit_exceeded_error, truncate_text,
+    },
     limits::MAX_COLUMN_COUNT,
     schema::{check_name, derive_id},
 };
@@ -141,7 +144,7 @@ impl TableSchema {
     pub fn get_column_position(&self, name: &str) -> Result<usize> {
         self.find_column(name).ok_or_else(|| {
             let name = truncate_text(name);
-            invalid_request(format!("table {:?} has no column {name:?}", self.name))
+            create_invalid_request_error(format!("table {:?} has no column {name:?}", self.name))
         })
     }
 
@@ -165,15 +168,16 @@ impl TableSchema {
     }
 
     pub(crate) fn reject_value(&self, column: &ColumnSchema, reason: impl fmt::Display) -> Error {
-        self.name_column(column, invalid_request(reason.to_string()))
+        self.name_column(column, create_invalid_request_error(reason.to_string()))
     }
 
     pub(crate) fn check_new_column_name(&self, name: &str) -> Result<()> {
         check_name("column", name)?;
         match self.find_column(name) {
-            Some(_) => {
-                Err(conflict(format!("table {:?} already has a column {name:?}", self.name)))
-            }
+            Some(_) => Err(create_conflict_error(format!(
+                "table {:?} already has a column {name:?}",
+                self.name
+            ))),
             None => Ok(()),
         }
     }
@@ -183,7 +187,7 @@ impl TableSchema {
         self.check_new_column_name(&definition.name)?;
         if self.columns.len() >= MAX_COLUMN_COUNT {
             let message = format!("table {:?} exceeds {MAX_COLUMN_COUNT} columns", self.name);
-            return Err(limit_exceeded(message));
+            return Err(create_limit_exceeded_error(message));
         }
         let description = format!("{}:{}", definition.column_type, definition.name);
         let id = derive_id(&description, |hash| {

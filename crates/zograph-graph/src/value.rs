@@ -7,7 +7,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use utoipa::openapi::{ObjectBuilder, RefOr, schema::SchemaType};
 use zograph_commit::Result;
 
-use crate::errors::invalid_request;
+use crate::errors::create_invalid_request_error;
 
 pub(crate) const SECONDS_PER_DAY: i64 = 86_400;
 
@@ -94,7 +94,7 @@ impl Value {
     /// Converts parsed JSON without a column type. Objects, nested arrays and integers that no
     /// value holds exactly are errors.
     pub fn from_json(json: &serde_json::Value) -> Result<Self> {
-        Self::deserialize(json).map_err(|error| invalid_request(error.to_string()))
+        Self::deserialize(json).map_err(|error| create_invalid_request_error(error.to_string()))
     }
 
     /// Returns the JSON form.

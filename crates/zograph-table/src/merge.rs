@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::entry::RowRef;
-use crate::format::describe_write_failure;
+use crate::format::create_write_error;
 use crate::run::{ManifestEntry, ManifestLocation};
 use crate::scan::{Cursor, Merger, ReadPolicy};
 use crate::{FileNamer, KeyRange, Result, Run, RunWriter, TableStore};
@@ -207,7 +207,7 @@ impl TableStore {
         }
         let entries = self.list_entries(&runs).await?;
         if entries.windows(2).any(|pair| pair[0].last_key >= pair[1].first_key) {
-            return Err(describe_write_failure("the runs to concatenate overlap or descend"));
+            return Err(create_write_error("the runs to concatenate overlap or descend"));
         }
         self.write_manifest(namer, entries).await
     }

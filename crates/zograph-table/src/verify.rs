@@ -3,7 +3,7 @@
 use zograph_store::decode_object;
 
 use crate::format::{
-    Block, BloomFilter, Extent, FileSlice, Fragment, FragmentIndex, describe_damage, hash_key,
+    Block, BloomFilter, Extent, FileSlice, Fragment, FragmentIndex, create_damage_error, hash_key,
 };
 use crate::run::{Manifest, ManifestLocation};
 use crate::{FileId, Result, Run, TableStore};
@@ -43,7 +43,7 @@ impl TableStore {
         let bytes = self.store().get(&file.to_key()).await?.bytes;
         if bytes.len() as u64 != extent.length {
             let reason = format!("the size is {} bytes, expected {}", bytes.len(), extent.length);
-            return Err(describe_damage(file, reason));
+            return Err(create_damage_error(file, reason));
         }
         Ok(FileSlice { file, offset: 0, bytes })
     }
@@ -51,7 +51,7 @@ impl TableStore {
 
 fn verify_fragment(slice: &FileSlice, fragment: &Fragment) -> Result<()> {
     let require = |condition: bool, reason: &str| {
-        if condition { Ok(()) } else { Err(describe_damage(fragment.file, reason)) }
+        if condition { Ok(()) } else { Err(create_damage_error(fragment.file, reason)) }
     };
     slice.verify_extent(&fragment.file_extent)?;
     let index = FragmentIndex::decode(slice, &fragment.index_extent)?;

@@ -6,7 +6,7 @@ use zograph_store::{Task, encode_object};
 
 use crate::cache::CacheFill;
 use crate::entry::RowRef;
-use crate::format::{Extent, FinishedFile, FragmentFileBuilder, describe_write_failure};
+use crate::format::{Extent, FinishedFile, FragmentFileBuilder, create_write_error};
 use crate::run::{Manifest, ManifestEntry, ManifestLocation};
 use crate::{FileKind, FileNamer, Result, Run, TableStore};
 
@@ -51,7 +51,7 @@ impl RunWriter {
         let builder = match &mut self.builder {
             Some(builder) => builder,
             None if self.fragments.last().is_some_and(|last| row.key <= &last.last_key[..]) => {
-                return Err(describe_write_failure("keys are not strictly ascending"));
+                return Err(create_write_error("keys are not strictly ascending"));
             }
             None => {
                 let cache_fill_bytes = std::mem::take(&mut self.cache_fill_bytes);

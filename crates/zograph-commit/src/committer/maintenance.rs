@@ -185,7 +185,7 @@ impl Maintenance {
                 if let Err(error) = result.as_ref()
                     && error.code != ErrorCode::Conflict
                 {
-                    tracing::warn!(branch = %self.committer.branch.name(), %error, "merge failed");
+                    tracing::warn!(branch = %self.committer.branch.name(), %error, "run merge failed");
                     self.next_merge_at = Instant::now() + MERGE_FAILURE_DELAY;
                 }
             }

@@ -5,7 +5,7 @@
 //! ```
 //!
 //! Every outcome, refusals and replays included, waits for the swap that publishes its record. A
-//! deposed committer therefore never answers from a state that did not become history.
+//! replaced committer therefore never answers from a state that did not become history.
 
 mod checkpointer;
 mod decision;

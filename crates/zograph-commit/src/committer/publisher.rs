@@ -45,7 +45,7 @@ const MAX_MEMTABLE_BYTES: u64 = 640 << 20;
 pub(super) enum Ending {
     /// Every record is published and the role is vacant.
     Released,
-    Deposed,
+    Replaced,
     /// The store has not applied a swap for a long time.
     Abandoned,
 }
@@ -256,7 +256,7 @@ impl Publisher {
             return None;
         }
         if stored.head.epoch != self.committer.epoch {
-            return Some(Ending::Deposed);
+            return Some(Ending::Replaced);
         }
         let previous = std::mem::replace(&mut self.current, stored.clone());
         let head = &stored.head;

@@ -49,7 +49,7 @@ async fn start_forwarding(session: &Arc<Session>) {
 }
 
 #[test]
-fn a_deposed_committer_never_answers_a_forwarded_read_with_a_stale_version() {
+fn a_replaced_committer_never_answers_a_forwarded_read_with_a_stale_version() {
     for failure in [Failure::Pause, Failure::LostWrites, Failure::StoreCutoff] {
         run_scenario(8, create_options(3), move |session| async move {
             start_forwarding(&session).await;

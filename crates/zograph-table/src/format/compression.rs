@@ -4,7 +4,7 @@ use std::cell::RefCell;
 
 use zstd::zstd_safe::{self, CCtx, DCtx};
 
-use super::describe_write_failure;
+use super::create_write_error;
 use crate::Result;
 
 const COMPRESSION_LEVEL: i32 = 1;
@@ -22,7 +22,7 @@ pub(super) fn compress(content: &[u8]) -> Result<Vec<u8>> {
     let mut frame = Vec::with_capacity(zstd_safe::compress_bound(content.len()));
     COMPRESSOR
         .with_borrow_mut(|context| context.compress(&mut frame, content, COMPRESSION_LEVEL))
-        .map_err(|code| describe_write_failure(zstd_safe::get_error_name(code)))?;
+        .map_err(|code| create_write_error(zstd_safe::get_error_name(code)))?;
     Ok(frame)
 }
 

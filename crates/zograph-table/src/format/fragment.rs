@@ -10,8 +10,8 @@ use super::compression::{compress, decompress};
 use super::key_list::compare_keys;
 use super::parquet_file::ParquetFile;
 use super::{
-    Block, BlockHandle, BloomFilter, Extent, FileSlice, KeyList, describe_damage,
-    describe_write_failure, hash_key,
+    Block, BlockHandle, BloomFilter, Extent, FileSlice, KeyList, create_damage_error,
+    create_write_error, hash_key,
 };
 use crate::cache::CacheFill;
 use crate::entry::RowRef;
@@ -81,7 +81,7 @@ impl FragmentIndex {
             .and_then(|encoded| KeyList::decode(&encoded, blocks.len()));
         let (block_keys, filter_keys) = block_keys
             .zip(KeyList::decode(&stored.filter_keys, filters.len()))
-            .ok_or_else(|| describe_damage(slice.file, "the keys of an index are malformed"))?;
+            .ok_or_else(|| create_damage_error(slice.file, "the keys of an index are malformed"))?;
         Ok(Self { first_key, block_keys, blocks, filter_keys, filters })
     }
 
@@ -122,7 +122,7 @@ impl FragmentFileBuilder {
         Ok(Self {
             file,
             options,
-            parquet: ParquetFile::new().map_err(describe_write_failure)?,
+            parquet: ParquetFile::new().map_err(create_write_error)?,
             fragments: Vec::new(),
             cache_fill: CacheFill::new(file, cache_fill_bytes),
             index: FragmentIndex::default(),
@@ -139,13 +139,13 @@ impl FragmentFileBuilder {
         let row_bytes = row.key.len() + row.value.map_or(0, <[u8]>::len);
         if row_bytes > MAX_ROW_BYTES {
             let reason = format!("a row has {row_bytes} bytes; the limit is {MAX_ROW_BYTES}");
-            return Err(describe_write_failure(reason));
+            return Err(create_write_error(reason));
         }
         let (shared_length, order) = compare_keys(&self.last_key, row.key);
         if self.row_count == 0 {
             self.index.first_key = Bytes::copy_from_slice(row.key);
         } else if order.is_ge() {
-            return Err(describe_write_failure("keys are not strictly ascending"));
+            return Err(create_write_error("keys are not strictly ascending"));
         }
         // A large row gets a block of its own, so that its neighbors are read without it.
         if row_bytes >= self.options.block_bytes {
@@ -175,7 +175,7 @@ impl FragmentFileBuilder {
 
     fn finish_block(&mut self) -> Result<()> {
         if self.block.keys.len() > 0 {
-            let handle = self.parquet.write_block(&self.block).map_err(describe_write_failure)?;
+            let handle = self.parquet.write_block(&self.block).map_err(create_write_error)?;
             if self.cache_fill.reserve(self.block.get_byte_count()) {
                 self.cache_fill.add(&handle.extent, self.block.clone());
             }
@@ -229,13 +229,13 @@ impl FragmentFileBuilder {
     }
 
     fn write_extent(&mut self, content: &[u8]) -> Result<Extent> {
-        self.parquet.write_extent(content).map_err(describe_write_failure)
+        self.parquet.write_extent(content).map_err(create_write_error)
     }
 
     pub(crate) fn finish(mut self) -> Result<FinishedFile> {
         self.finish_fragment()?;
         let Self { file, mut fragments, cache_fill, .. } = self;
-        let bytes = Bytes::from(self.parquet.finish().map_err(describe_write_failure)?);
+        let bytes = Bytes::from(self.parquet.finish().map_err(create_write_error)?);
         let file_extent = Extent::new(0, &bytes);
         fragments.iter_mut().for_each(|entry| entry.fragment.file_extent = file_extent);
         Ok(FinishedFile { file, bytes, fragments, cache_fill })

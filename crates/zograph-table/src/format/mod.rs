@@ -68,7 +68,7 @@ impl FileSlice {
         });
         content.filter(|content| xxh3_64(content) == extent.checksum).ok_or_else(|| {
             let range = extent.get_range();
-            describe_damage(self.file, format!("bytes {range:?} do not match their checksum"))
+            create_damage_error(self.file, format!("bytes {range:?} do not match their checksum"))
         })
     }
 
@@ -79,16 +79,16 @@ impl FileSlice {
         decode: impl FnOnce(&[u8]) -> Option<T>,
     ) -> Result<T> {
         decode(self.verify_extent(extent)?).ok_or_else(|| {
-            describe_damage(self.file, format!("bytes {:?} are malformed", extent.get_range()))
+            create_damage_error(self.file, format!("bytes {:?} are malformed", extent.get_range()))
         })
     }
 }
 
-pub(crate) fn describe_damage(file: FileId, reason: impl Into<String>) -> StoreError {
+pub(crate) fn create_damage_error(file: FileId, reason: impl Into<String>) -> StoreError {
     StoreError::Damaged { key: file.to_key(), reason: reason.into() }
 }
 
 /// The error for input that a writer cannot store, or a failure of an encoding library.
-pub(crate) fn describe_write_failure(reason: impl std::fmt::Display) -> StoreError {
+pub(crate) fn create_write_error(reason: impl std::fmt::Display) -> StoreError {
     StoreError::Configuration { message: format!("cannot write a run: {reason}") }
 }

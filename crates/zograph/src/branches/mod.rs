@@ -91,7 +91,7 @@ impl Database {
             branch: branch.to_owned(),
             write_id: write_id.or_else(|| Some(self.generate_write_id())),
             message,
-            digest: compute_digest(&PayloadKind::Branches.encode_payload(request)),
+            digest: compute_digest(PayloadKind::Branches.encode_payload(request)),
             ..WriteOptions::default()
         }
     }

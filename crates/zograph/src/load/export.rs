@@ -44,7 +44,7 @@ pub struct TableExporter {
     row_count: u64,
 }
 
-fn describe_write_failure(table: &str, error: io::Error) -> Error {
+fn create_write_error(table: &str, error: io::Error) -> Error {
     Error::new(
         ErrorCode::Unavailable,
         format!("cannot write the export of table {table:?}: {error}"),
@@ -59,22 +59,20 @@ impl TableExporter {
         output: impl Write + Send + 'static,
     ) -> Result<Self> {
         let writer = create_table_writer(table.clone(), options, output);
-        let writer = writer.map_err(|error| describe_write_failure(&table.name, error))?;
+        let writer = writer.map_err(|error| create_write_error(&table.name, error))?;
         Ok(Self { table, writer, row_count: 0 })
     }
 
     /// Appends `rows`, whose values must have the types of the table's columns. Blocks.
     pub fn write_rows(&mut self, rows: &[Row]) -> Result<()> {
         self.row_count += rows.len() as u64;
-        self.writer
-            .write_rows(rows)
-            .map_err(|error| describe_write_failure(&self.table.name, error))
+        self.writer.write_rows(rows).map_err(|error| create_write_error(&self.table.name, error))
     }
 
     /// Completes the file. Blocks.
     pub fn finish(self) -> Result<ExportSummary> {
         let (table, formula_count) = (self.table.name.clone(), self.writer.get_formula_count());
-        self.writer.finish().map_err(|error| describe_write_failure(&table, error))?;
+        self.writer.finish().map_err(|error| create_write_error(&table, error))?;
         Ok(ExportSummary { table, row_count: self.row_count, formula_count })
     }
 

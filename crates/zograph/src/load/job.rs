@@ -75,7 +75,7 @@ impl LoadIdentity {
     }
 
     pub(super) fn compute_digest(&self, input_digests: &[InputDigest]) -> [u8; 16] {
-        compute_digest(&PayloadKind::Load.encode_payload(&(self, input_digests)))
+        compute_digest(PayloadKind::Load.encode_payload(&(self, input_digests)))
     }
 }
 

@@ -142,13 +142,13 @@ async fn run_job(
             }
             // An attempt whose reply was lost may have started a job.
             Err(error) if matches!(error.code, ErrorCode::Unavailable | ErrorCode::Throttled) => {
-                return Err(describe_unknown_outcome(request, &error));
+                return Err(create_unknown_outcome_error(request, &error));
             }
             Err(error) => return Err(error),
         };
         job_count += 1;
         let failure = follow_job(client, &job_id, progress).await;
-        match failure.map_err(|error| describe_unknown_outcome(request, &error))? {
+        match failure.map_err(|error| create_unknown_outcome_error(request, &error))? {
             Some(error) if error.code != ErrorCode::Unavailable || job_count >= MAX_JOB_COUNT => {
                 return Err(error);
             }
@@ -157,7 +157,7 @@ async fn run_job(
     }
 }
 
-fn describe_unknown_outcome(request: &UploadedLoadRequest, cause: &Error) -> Error {
+fn create_unknown_outcome_error(request: &UploadedLoadRequest, cause: &Error) -> Error {
     let UploadedLoadRequest { branch, write_id, .. } = request;
     let message = format!("the outcome of load {write_id} on branch {branch} is unknown: {cause}");
     Error::new(ErrorCode::OutcomeUnknown, message)

@@ -76,7 +76,7 @@ pub(super) type ConcurrentRows = Vec<(TableId, Vec<Bytes>)>;
 const STALE_MARKER: &str = "is_stale_plan";
 
 /// Creates the error after which the client plans again.
-pub(super) fn describe_stale_plan(cause: &str) -> Error {
+pub(super) fn create_stale_plan_error(cause: &str) -> Error {
     Error::new(ErrorCode::Conflict, format!("{cause} during the merge; send it again"))
         .with_details(serde_json::json!({ STALE_MARKER: true }))
 }
@@ -94,13 +94,13 @@ impl MergePlan {
         let mut lineage = self.check_target(transaction, checked.as_ref()).await?;
         for update in &self.ancestor_updates {
             if !update.apply(transaction, &mut lineage).await? {
-                return Err(describe_stale_plan("another merge changed the merge base"));
+                return Err(create_stale_plan_error("another merge changed the merge base"));
             }
         }
         let mut concurrent_rows = Vec::new();
         if let Some(adoption) = self.adoption.take() {
             if transaction.read_version() != self.checked_version {
-                return Err(describe_stale_plan("the target changed"));
+                return Err(create_stale_plan_error("the target changed"));
             }
             lineage.origin = Some(adoption.install(transaction, |_, _| false)?);
             self.record_divergence(transaction);
@@ -125,10 +125,10 @@ impl MergePlan {
         let (lineage, schema) =
             futures::try_join!(Lineage::read(transaction), Schema::read(transaction))?;
         if lineage.created_version != self.created_version {
-            return Err(describe_stale_plan("the target was created again"));
+            return Err(create_stale_plan_error("the target was created again"));
         }
         if schema != self.target_schema {
-            return Err(describe_stale_plan("the target's schema changed"));
+            return Err(create_stale_plan_error("the target's schema changed"));
         }
         self.check_drops(transaction, checked).await?;
         Ok(lineage)
@@ -177,7 +177,7 @@ impl MergePlan {
             scanner
                 .add_changes(transaction.snapshot(), tree, &KeyRange::all(), self.checked_version)
                 .ok_or_else(|| {
-                    describe_stale_plan(&format!("table {:?} was replaced", table.name))
+                    create_stale_plan_error(&format!("table {:?} was replaced", table.name))
                 })?;
             while let Some(page) = scanner.read_page(PAGE_KEY_COUNT).await? {
                 keys.extend(page.keys);

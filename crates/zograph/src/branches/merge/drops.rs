@@ -10,7 +10,7 @@ use zograph_graph::{ColumnId, Direction, Row, Schema, TableId, TableSchema, run_
 use zograph_table::KeyRange;
 
 use super::{
-    apply::{MergePlan, describe_stale_plan},
+    apply::{MergePlan, create_stale_plan_error},
     changes::{KeptSide, MergeStates, TablePlan},
     conflicts::Sides,
     rows::{BaseValue, RowMerger},
@@ -120,7 +120,8 @@ impl MergePlan {
         for (id, column) in self.list_guarded_drops() {
             let table = self.target_schema.get_table_by_id(id)?;
             let tree = table.get_primary_tree();
-            let create_error = || describe_stale_plan(&format!("table {:?} changed", table.name));
+            let create_error =
+                || create_stale_plan_error(&format!("table {:?} changed", table.name));
             transaction.watch_tree(tree);
             let mut keys = KeyScanner::default();
             keys.add_changes(latest, tree, &KeyRange::all(), self.checked_version)

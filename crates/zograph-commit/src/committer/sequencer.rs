@@ -68,7 +68,15 @@ pub(super) async fn run(
 ) {
     let snapshot = match committer.branch.take_state(stored).await {
         Ok(snapshot) => snapshot,
-        Err(error) => {
+        Err(mut error) => {
+            // After a takeover, the collector may delete the files that this epoch starts from.
+            if error.code == ErrorCode::Damaged {
+                match committer.branch.read_head().await {
+                    Ok(Some(latest)) if !latest.head.is_held_by(committer.epoch) => return,
+                    Ok(_) => {}
+                    Err(read_error) => error = read_error,
+                }
+            }
             tracing::warn!(branch = %committer.branch.name(), %error, "cannot load the branch");
             committer.ledger.lock().refuse_all(&error);
             return committer.begin_release();

@@ -124,18 +124,10 @@ pub(super) struct AncestorUpdate {
 }
 
 impl AncestorUpdate {
-    /// Applies the update, or returns false if another merge has raised the element meanwhile.
-    pub(super) async fn apply(
-        &self,
-        transaction: &mut Transaction,
-        lineage: &mut Lineage,
-    ) -> Result<bool> {
+    /// Returns whether another merge has raised the element since the merge base was computed.
+    pub(super) async fn is_stale(&self, transaction: &Transaction) -> Result<bool> {
         let stored = transaction.get(LINEAGE_TREE, &self.incarnation.encode_key()).await?;
-        if stored.map(|stored| decode_stored("ancestor", &stored)).transpose()? != self.expected {
-            return Ok(false);
-        }
-        self.write(transaction, lineage);
-        Ok(true)
+        Ok(stored.map(|stored| decode_stored("ancestor", &stored)).transpose()? != self.expected)
     }
 
     /// Applies the update without checking `expected`.

@@ -93,9 +93,7 @@ impl MergePlan {
         let checked = transaction.snapshot().rewind(self.checked_version);
         let mut lineage = self.check_target(transaction, checked.as_ref()).await?;
         for update in &self.ancestor_updates {
-            if !update.apply(transaction, &mut lineage).await? {
-                return Err(create_stale_plan_error("another merge changed the merge base"));
-            }
+            update.write(transaction, &mut lineage);
         }
         let mut concurrent_rows = Vec::new();
         if let Some(adoption) = self.adoption.take() {
@@ -129,6 +127,11 @@ impl MergePlan {
         }
         if schema != self.target_schema {
             return Err(create_stale_plan_error("the target's schema changed"));
+        }
+        for update in &self.ancestor_updates {
+            if update.is_stale(transaction).await? {
+                return Err(create_stale_plan_error("another merge changed the merge base"));
+            }
         }
         self.check_drops(transaction, checked).await?;
         Ok(lineage)

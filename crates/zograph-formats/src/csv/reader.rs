@@ -12,6 +12,8 @@ use crate::input::{Chunk, ChunkReader, RowSink};
 use crate::location::{invalid_request, quote_excerpt};
 use crate::text::{TextChunk, TextReader};
 
+const BYTE_ORDER_MARK: char = '\u{feff}';
+
 /// What the header determines.
 struct Layout {
     target: Target,
@@ -131,8 +133,21 @@ impl Layout {
         if fields.iter().all(is_blank) {
             return Ok(false);
         }
-        if self.header.as_deref() == Some(record.trim_end_matches('\r')) {
+        // Concatenated files repeat the byte-order mark too.
+        let line = record.trim_start_matches(BYTE_ORDER_MARK).trim_end_matches('\r');
+        if self.header.as_deref() == Some(line) {
             return Err(invalid_request("the line repeats the header; remove it"));
+        }
+        // In any other record, a line that ends differently gives a wrong number of fields.
+        let has_line_break =
+            |field: &Field<'_>| !field.is_quoted && field.text.contains(['\r', '\n']);
+        if (self.dialect.terminator == b'\r' || fields.len() == 1)
+            && fields.iter().any(has_line_break)
+        {
+            return Err(invalid_request(format!(
+                "the line ends differently from the first line, in {}; use one kind of line ending",
+                quote_excerpt(record)
+            )));
         }
         let expected_count = self.positions.len();
         if fields.len() != expected_count {

@@ -55,7 +55,7 @@ fn saved_forms_give_the_same_rows() {
 #[test]
 fn malformed_files_name_the_line_and_the_cause() {
     let compressed = zstd::encode_all(&b"path\na\nb\nc\n"[..], 1).unwrap();
-    let cases: [(&[u8], &[&str]); 17] = [
+    let cases: [(&[u8], &[&str]); 20] = [
         (b"", &["no header"]),
         (b"Report\npath\na\n", &["line 1", "--skip-lines"]),
         (b"path,sise\n", &["line 1", "\"sise\"", "--ignore-unknown-columns"]),
@@ -70,6 +70,9 @@ fn malformed_files_name_the_line_and_the_cause() {
         (b"path,note\na,\"x\nb,y\n", &["line 2", "no closing quote"]),
         (b"path,note\na,\"x\\\"y\"\n", &["line 2", "doubled"]),
         (b"path,note\na,x\npath,note\n", &["line 3", "repeats the header"]),
+        (b"\xef\xbb\xbfpath\na\n\xef\xbb\xbfpath\n", &["line 3", "repeats the header"]),
+        (b"path,note\ra,x\r\nb,y\r\n", &["line 3", "line ending"]),
+        (b"path\na\rb\r", &["line 2", "line ending"]),
         (b"path\na\n\xe9\n", &["line 3", "--encoding"]),
         (b"PK\x03\x04....", &["workbook"]),
         (&compressed[..compressed.len() - 2], &["input: "]),

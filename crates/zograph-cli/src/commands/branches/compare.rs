@@ -57,7 +57,7 @@ pub(in crate::commands) enum Command {
         /// The table
         table: String,
         /// The key columns, as a JSON object
-        #[arg(value_parser = |text: &str| serde_json::from_str::<Record>(text))]
+        #[arg(value_parser = parse_key)]
         key: Record,
         #[command(flatten)]
         branch: BranchArgument,
@@ -65,6 +65,11 @@ pub(in crate::commands) enum Command {
         #[arg(long)]
         version: Option<u64>,
     },
+}
+
+fn parse_key(text: &str) -> Result<Record, String> {
+    serde_json::from_str(text)
+        .map_err(|error| format!(r#"expected a JSON object such as '{{"path": "a.py"}}': {error}"#))
 }
 
 pub(super) async fn run_command(command: Command, client: &Client, output: Output) -> Result<()> {

@@ -119,10 +119,10 @@ pub(super) async fn run_command(command: Command, client: &Client, output: Outpu
         }
         Ok(response) => output.print_receipt(&response.write),
         Err(error) => {
-            let conflicts =
-                from_value::<Vec<MergeConflict>>(error.get_details()["conflicts"].take());
+            let mut details = error.get_details();
+            let conflicts = from_value::<Vec<MergeConflict>>(details["conflicts"].take());
             if let (false, Ok(conflicts)) = (output.is_json, conflicts) {
-                print_line(&format_conflicts(&conflicts))?;
+                print_line(&format_conflicts(&conflicts, details["is_base_hidden"] == true))?;
             }
             Err(error.into())
         }
@@ -171,10 +171,11 @@ async fn send_merge(client: &Client, path: &str, request: Json) -> Result<MergeR
     }
 }
 
-fn format_conflicts(conflicts: &[MergeConflict]) -> String {
+fn format_conflicts(conflicts: &[MergeConflict], is_base_hidden: bool) -> String {
     let rows = conflicts.iter().map(|conflict| {
         let MergeConflict { base, source, target, message, .. } = conflict;
-        vec![base.to_string(), source.to_string(), target.to_string(), message.clone()]
+        let base = if is_base_hidden { "(hidden)".to_owned() } else { base.to_string() };
+        vec![base, source.to_string(), target.to_string(), message.clone()]
     });
     format_table(&["BASE", "SOURCE", "TARGET", "CONFLICT"], rows)
 }

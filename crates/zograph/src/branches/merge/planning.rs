@@ -1,0 +1,220 @@
+//! Finds the merge base, merges the schemas, and chooses how the rows are merged.
+
+use std::{collections::BTreeSet, future::ready, sync::Arc};
+
+use zograph_commit::{Error, ErrorCode, Result, Snapshot};
+use zograph_graph::Schema;
+
+use super::{
+    Merge, MergeSource,
+    apply::{MergeOutcome, MergePlan},
+    base::Base,
+    changes::{KeptSide, MergeStates, SideChanges, TablePlan},
+    conflicts::Conflicts,
+    schema::SchemaMerger,
+    visibility::MergedBranches,
+};
+use crate::{
+    CommitKind, MAIN_BRANCH,
+    branches::{OnConflict, PAGE_KEY_COUNT, adoption::Adoption},
+    history::Revision,
+};
+
+/// A merge with more changed rows or bytes than these is a job.
+const MAX_INLINE_ROW_COUNT: usize = 5_000;
+const MAX_INLINE_BYTES: usize = 4 << 20;
+/// Up to this many source changes are copied even if the target has fewer, because adopting the
+/// source's files makes every row count as changed for `unchanged_since`.
+const MIN_ADOPTED_ROW_COUNT: usize = 1_000;
+
+impl Merge {
+    /// Returns the plan, and the snapshot of the side whose files it keeps.
+    pub(super) async fn create_plan(&mut self, may_adopt: bool) -> Result<(MergePlan, Snapshot)> {
+        let database = &self.database.clone();
+        let (states, mut plan) = self.open_states().await?;
+        self.branches = MergedBranches::from_states(&states);
+        plan.schema = Arc::new(self.merge_schemas(&states, &mut plan.outcome).await?);
+        plan.outcome.tables = list_redefined_tables([&plan.target_schema, &plan.schema]);
+        let mut side = states.open_changes(database, &plan.schema, KeptSide::Target).await?;
+        let mut is_adopting = false;
+        // The files of `main` stay its own, and a revert has no other side to take files from.
+        if may_adopt && plan.kind == CommitKind::Merge && self.options.branch != MAIN_BRANCH {
+            let target_side = states.open_changes(database, &plan.schema, KeptSide::Source).await?;
+            if has_fewer_changes(&target_side, &side).await? {
+                plan.outcome.tables.extend(side.list_changed_tables().await?);
+                (side, is_adopting) = (target_side, true);
+            }
+        }
+        // The pin protects the adopted files, and the base of the next merge.
+        let pin_source = async {
+            let Revision { branch, version } = &plan.source;
+            match !self.is_dry_run && (is_adopting || !plan.ancestor_updates.is_empty()) {
+                true => database
+                    .pin_source(branch, Some(*version), &self.options, ready)
+                    .await
+                    .map(Some),
+                false => Ok(None),
+            }
+        };
+        let (pin, tables) = futures::join!(pin_source, collect_changes(&side));
+        let (pin, pinned_snapshot) = pin?.unzip();
+        self.pin = pin;
+        match tables? {
+            Some(tables) => plan.tables = tables,
+            None => {
+                let job = self.open_job().await?;
+                tokio::select! {
+                    biased;
+                    error = job.wait_for_abort() => return Err(error),
+                    result = plan.write_runs(&side, job) => result?,
+                }
+            }
+        }
+        let needs_catch_up = plan.runs.is_some() || !plan.list_guarded_drops().is_empty();
+        if needs_catch_up && !is_adopting && !self.is_dry_run {
+            let target = database.get_branch(&self.options.branch)?;
+            plan.catch_up(&target, states.target.snapshot.clone()).await?;
+        }
+        if let Some(snapshot) = pinned_snapshot.filter(|_| is_adopting) {
+            let namer = database.get_branch(&self.options.branch)?.create_namer().await?;
+            let (mut adoption, _) =
+                Adoption::prepare(&plan.source.branch, snapshot, &namer, false).await?;
+            adoption.retain_tables(&plan.schema);
+            plan.adoption = Some(adoption);
+        }
+        Ok((plan, side.kept.snapshot.clone()))
+    }
+
+    /// Opens the three states, and returns them with a plan that changes nothing yet.
+    async fn open_states(&self) -> Result<(MergeStates, MergePlan)> {
+        let (database, branch) = (&self.database, &self.options.branch);
+        let open_target = database.open_state(branch, None);
+        let (states, kind, source, ancestor_updates) = match &self.source {
+            MergeSource::Branch { name, version } => {
+                let (target, source) =
+                    futures::try_join!(open_target, database.open_state(name, *version))?;
+                let (known, merged) =
+                    futures::try_join!(target.read_ancestry(), source.read_ancestry())?;
+                let base =
+                    database.open_base(known.intersect(&merged), 0).await?.ok_or_else(|| {
+                        let message =
+                            format!("branches {branch:?} and {name:?} have no common ancestor");
+                        Error::new(ErrorCode::Damaged, message)
+                    })?;
+                let revision = source.revision.clone();
+                (
+                    MergeStates { base, source, target },
+                    CommitKind::Merge,
+                    revision,
+                    known.list_updates(&merged),
+                )
+            }
+            MergeSource::Revert(version) => {
+                let (target, base) =
+                    futures::try_join!(open_target, database.open_state(branch, Some(*version)))?;
+                if *version <= target.lineage.created_version {
+                    let message = format!(
+                        "version {version} is not a commit after the creation of branch {branch:?}"
+                    );
+                    return Err(Error::new(ErrorCode::InvalidRequest, message));
+                }
+                let (source, revision) =
+                    (database.open_state(branch, Some(version - 1)).await?, base.revision.clone());
+                (
+                    MergeStates { base: Base::State(base), source, target },
+                    CommitKind::Revert,
+                    revision,
+                    Vec::new(),
+                )
+            }
+        };
+        let plan = MergePlan {
+            kind,
+            source,
+            on_conflict: self.on_conflict,
+            checked_version: states.target.revision.version,
+            created_version: states.target.lineage.created_version,
+            target_schema: Arc::clone(&states.target.schema),
+            schema: Arc::clone(&states.target.schema),
+            ancestor_updates,
+            adoption: None,
+            tables: Vec::new(),
+            runs: None,
+            outcome: MergeOutcome::default(),
+        };
+        Ok((states, plan))
+    }
+
+    async fn merge_schemas(
+        &self,
+        states: &MergeStates,
+        outcome: &mut MergeOutcome,
+    ) -> Result<Schema> {
+        let schemas = states.get_schemas();
+        if states.base.has_schema_conflict()
+            && schemas.source != schemas.target
+            && self.on_conflict == OnConflict::Fail
+        {
+            let message = "the branches have several merge bases, whose schemas conflict; make the \
+                           schemas equal, or give `on_conflict`";
+            return Err(Error::new(ErrorCode::Conflict, message)
+                .with_details(serde_json::json!({ "conflicts": [] })));
+        }
+        let modified_items = &states.find_modified_items(&self.database).await?;
+        let conflicts = &mut Conflicts::new(self.on_conflict);
+        let schema = SchemaMerger { schemas, modified_items, conflicts }.merge();
+        conflicts.check()?;
+        outcome.resolved_count = conflicts.resolved_count;
+        Ok(schema)
+    }
+}
+
+/// Lists the names of the tables that only one of `schemas` has as they are.
+fn list_redefined_tables(schemas: [&Schema; 2]) -> Vec<String> {
+    let names = schemas.iter().flat_map(|schema| schema.list_tables()).map(|table| &table.name);
+    let names: BTreeSet<_> =
+        names.filter(|name| schemas[0].find_table(name) != schemas[1].find_table(name)).collect();
+    names.into_iter().cloned().collect()
+}
+
+/// Returns whether `target` has clearly fewer changes than `source`, at the cost of the smaller.
+async fn has_fewer_changes(target: &SideChanges<'_>, source: &SideChanges<'_>) -> Result<bool> {
+    let mut limit = MIN_ADOPTED_ROW_COUNT;
+    loop {
+        if source.has_at_most(limit).await? {
+            return Ok(false);
+        } else if target.has_at_most(limit).await? {
+            return Ok(true);
+        }
+        limit = limit.saturating_mul(4);
+    }
+}
+
+/// Returns the tables with their changes, or `None` if those are too many for a payload.
+async fn collect_changes(side: &SideChanges<'_>) -> Result<Option<Vec<TablePlan>>> {
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+    let (row_count, byte_count) = (&AtomicUsize::new(0), &AtomicUsize::new(0));
+    let is_too_large = || {
+        row_count.load(Relaxed) > MAX_INLINE_ROW_COUNT
+            || byte_count.load(Relaxed) > MAX_INLINE_BYTES
+    };
+    let collect_table = |position: usize| async move {
+        let mut plan = side.tables[position].clone();
+        let mut keys = side.scan_keys(&plan);
+        while !is_too_large()
+            && let Some(changes) = side.read_page(&plan, &mut keys, PAGE_KEY_COUNT).await?
+        {
+            row_count.fetch_add(changes.len(), Relaxed);
+            byte_count.fetch_add(
+                changes.iter().map(|(key, change)| key.len() + change.count_bytes()).sum(),
+                Relaxed,
+            );
+            plan.changes.extend(changes);
+        }
+        Ok(plan)
+    };
+    let mut tables =
+        zograph_graph::run_concurrently((0..side.tables.len()).map(collect_table)).await?;
+    tables.retain(|plan| plan.is_rewrite || !plan.changes.is_empty());
+    Ok((!is_too_large()).then_some(tables))
+}

@@ -49,6 +49,39 @@ Shrinking the chunks with `--memory-mib 256` instead gained nothing (44.4 and 40
 costs what the cache gains. It also left the peak at 835 to 885 MiB, which showed that fragments under
 construction, not sort buffers, held most memory. Ranges are now sized from the memory limit.
 
+## Memory
+
+`--memory-mib` sized the sort buffers, but bounded little else. Peak resident MiB with 32 threads, one run each, on the
+inputs of `zograph-bench import --scale 0.01` (9.6 M rows), two of its files (1.9 M rows), and 200,000 random rows of 4 KB:
+
+| Version | Limit | 1.9 M rows | 9.6 M rows | 4 KB rows |
+|---|--:|--:|--:|--:|
+| Before | 1,024 | 873 | 1,283 | 944 |
+| Before | 128 | 544 | | 791 |
+| Before, with `MIMALLOC_PURGE_DELAY=0` | 1,024 | 374 | 588 | 569 |
+| Every buffer bounded in bytes | 256 | 251 | 382 | 317 |
+| The same, large blocks released at once | 256 | | 160 | 158 |
+| **The same, with reused buffers** | 256 | 156 | 218 | 198 |
+
+There were two causes. Ranges were sized in rows, with a floor of 65,536, so wide rows or many threads passed any limit;
+so did each index's sort buffer and the existing rows that a batch looked up. All are now shares of one budget, which
+also caps the threads. A range ends its fragment at a size, and gives its place to the next range while that uploads.
+
+The other half was the allocator, which keeps freed blocks for 4 s while other threads take new ones:
+
+| Option, on the 9.6 M rows at 256 MiB | Peak MiB | System CPU s |
+|---|--:|--:|
+| Default | 347 | 2.3 |
+| `page_full_retain=0`; `page_reclaim_on_free=1` | 351; 398 | 2.2 |
+| `purge_delay=10` | 297 | 2.6 |
+| `purge_delay=0` | 153 | 8.4 |
+| Blocks of 1 MiB or more released at once | 160 | 9.2 |
+| **From 512 KiB, with text chunks and sort buffers reused** | 218 | 4.4 |
+
+I also suspected mimalloc's 4 MiB pages and rebuilt without them; they were off already. Only `zograph load` changes the
+allocator's setting, since a committer allocates intents of that size all the time. A server gives a load 128 MiB
+instead of 192. With two loads and a full cache it peaked at 684 MiB, against 1,009 before.
+
 ## What is left
 
 The profile is now flat: the sort 14%, `memmove` 13%, LZ4 8%, reading segments 7%, key comparisons and the
@@ -61,6 +94,9 @@ CPU on 16 cores bounds the load at about 4.8 M rows/s, and the best run here rea
 The `csv` crate does not say whether a field was quoted, so null and the empty string could not both survive
 an export, and it accepts a missing closing quote by reading the rest of the file into one field. The own
 tokenizer is 150 lines on `memchr`, takes about 4% of a load, and is tested against that crate's writer.
+
+Two misreads needed a table of only strings: a header that `cat` repeats after a byte-order mark became a row, and in a
+file whose first line ends with a carriage return alone, a later line feed became part of a key. Both are now refused.
 
 Of 133 variants of a CSV and a JSON Lines sample as people and spreadsheets save them, none crashed. Three
 gave another result without a message. A totals row is a valid row, and a no-break space is valid text. A

@@ -1,6 +1,7 @@
 //! Splits a text stream at record boundaries, and counts its lines.
 
 use std::io::Read;
+use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 
 use encoding_rs::{Encoding, UTF_8};
 use encoding_rs_io::DecodeReaderBytesBuilder;
@@ -13,12 +14,22 @@ use crate::location::{Locator, invalid_request, quote_excerpt};
 /// The longest record. It holds the largest row even if JSON escapes every byte of it.
 const MAX_RECORD_BYTES: usize = 8 << 20;
 const MIN_READ_BYTES: usize = 8 << 10;
+/// The buffers of parsed chunks that a reader keeps, to save the page faults of new ones.
+const MAX_SPARE_BUFFER_COUNT: usize = 2;
 
 /// Whole records.
 pub(crate) struct TextChunk {
     bytes: Vec<u8>,
     pub(crate) first_line_number: u64,
     pub(crate) terminator: u8,
+    spare_sender: SyncSender<Vec<u8>>,
+}
+
+impl Drop for TextChunk {
+    fn drop(&mut self) {
+        // The buffer is freed if the reader has enough of them or has ended.
+        _ = self.spare_sender.try_send(std::mem::take(&mut self.bytes));
+    }
 }
 
 impl TextChunk {
@@ -44,6 +55,7 @@ pub(crate) struct TextReader {
     /// The start of the unread bytes in `buffer`.
     offset: usize,
     is_at_end: bool,
+    spare_buffers: (SyncSender<Vec<u8>>, Receiver<Vec<u8>>),
     /// The number of the line at `offset`.
     pub(crate) line_number: u64,
     /// A line feed, unless the first line ends with a carriage return alone.
@@ -71,6 +83,7 @@ impl TextReader {
             buffer: Vec::new(),
             offset: 0,
             is_at_end: false,
+            spare_buffers: sync_channel(MAX_SPARE_BUFFER_COUNT),
             line_number: 1,
             terminator: b'\n',
         };
@@ -115,12 +128,16 @@ impl TextReader {
         if length == 0 {
             return Ok(None);
         }
-        let remainder = self.buffer.split_off(self.offset + length);
+        let mut remainder = self.spare_buffers.1.try_recv().unwrap_or_default();
+        remainder.clear();
+        remainder.extend_from_slice(&self.buffer[self.offset + length..]);
         let mut bytes = std::mem::replace(&mut self.buffer, remainder);
+        bytes.truncate(self.offset + length);
         bytes.drain(..std::mem::take(&mut self.offset));
         let first_line_number = self.line_number;
         self.line_number += memchr::memchr_iter(self.terminator, &bytes).count() as u64;
-        Ok(Some(TextChunk { bytes, first_line_number, terminator: self.terminator }))
+        let (terminator, spare_sender) = (self.terminator, self.spare_buffers.0.clone());
+        Ok(Some(TextChunk { bytes, first_line_number, terminator, spare_sender }))
     }
 
     /// Returns a length of the unread bytes that `find_boundary` accepts, or all at the end.

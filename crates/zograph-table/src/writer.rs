@@ -73,6 +73,11 @@ impl RunWriter {
         Ok(())
     }
 
+    /// Returns the encoded size of the fragment that is being built.
+    pub fn get_buffered_bytes(&self) -> usize {
+        self.builder.as_ref().map_or(0, |builder| builder.get_length() as usize)
+    }
+
     /// Whether more fragments are in memory than [`wait_for_uploads`](Self::wait_for_uploads)
     /// would leave there.
     pub fn has_upload_backlog(&self) -> bool {

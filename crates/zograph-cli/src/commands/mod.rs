@@ -149,7 +149,11 @@ impl Invocation {
             Command::Serve(arguments) => serve::run_server(arguments).await,
             Command::Emulator(arguments) => zograph_emulator::run(arguments).await,
             Command::Client(command) => {
-                let target = self.target.unwrap_or_default();
+                let mut target = self.target.unwrap_or_default();
+                if let ClientCommand::Load(load::Command::Load(arguments)) = &*command {
+                    crate::process::release_large_blocks_immediately();
+                    target.set_default_cache_mib(arguments.get_cache_mib());
+                }
                 let client = target.create_client()?;
                 let result = command.run_command(&client, output).await;
                 client.close().await;

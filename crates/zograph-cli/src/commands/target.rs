@@ -120,6 +120,10 @@ impl TargetArguments {
         Ok(arguments)
     }
 
+    pub(super) fn set_default_cache_mib(&mut self, cache_mib: u32) {
+        self.store_arguments.cache_mib.get_or_insert(cache_mib);
+    }
+
     /// Returns a client of the server or the store. It sends nothing.
     pub(super) fn create_client(&self) -> Result<Client> {
         let client = match &self.server {

@@ -102,3 +102,46 @@ async fn a_load_through_servers_survives_lost_replies_and_a_stopped_server() {
     run("load --write-id w ../Node=-", NODES).await.assert_failure(2, "\"w\"");
     run("load Edge=-", "from,to\nx,x\n").await.assert_failure(3, "stdin, line 2");
 }
+
+/// Runs `command` to its successful end, and returns the peak of its resident memory.
+#[cfg(target_os = "linux")]
+async fn measure_peak_mib(command: &mut tokio::process::Command) -> u64 {
+    let mut child = command.stdout(std::process::Stdio::null()).spawn().unwrap();
+    let (path, mut peak_kib) = (format!("/proc/{}/status", child.id().unwrap()), 0);
+    while child.try_wait().unwrap().is_none() {
+        let status = fs::read_to_string(&path).unwrap_or_default();
+        if let Some((_, rest)) = status.split_once("VmHWM:") {
+            peak_kib = rest.split_whitespace().next().unwrap().parse().unwrap();
+        }
+        tokio::time::sleep(std::time::Duration::from_millis(5)).await;
+    }
+    assert!(child.wait().await.unwrap().success() && peak_kib > 0);
+    peak_kib >> 10
+}
+
+/// The rows are larger than the limit and do not compress. The second load reads them all again.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn load_stays_within_its_memory_limit() {
+    use rand::distr::{Alphanumeric, SampleString};
+    use rand::{SeedableRng, rngs::StdRng};
+
+    let directory = tempfile::tempdir().unwrap();
+    let text = Alphanumeric.sample_string(&mut StdRng::seed_from_u64(1), 2 << 20);
+    let (mut nodes, mut edges) = ("id,body\n".to_owned(), "from,to\n".to_owned());
+    for id in 0..50_000 {
+        nodes += &format!("{id},{}\n", &text[id % 500 * 4_000..][..4_000]);
+        edges += &format!("{id},{id}\n");
+    }
+    fs::write(directory.path().join("Node"), nodes).unwrap();
+    fs::write(directory.path().join("Edge"), edges).unwrap();
+    let schema = "CREATE NODE TABLE Node(id INT64 PRIMARY KEY, body STRING);
+        CREATE REL TABLE Edge(FROM Node TO Node)";
+    run_in(directory.path(), ["--store", "store"], "query", schema).await.into_text();
+    for input in ["Node=Node", "Edge=Edge"] {
+        let options = ["--store", "store", "--memory-mib", "160", "--load-threads", "32"];
+        let mut command = create_command(&["load", "--quiet", input]);
+        let peak_mib = measure_peak_mib(command.args(options).current_dir(&directory)).await;
+        assert!(peak_mib <= 160, "{input} took {peak_mib} MiB");
+    }
+}

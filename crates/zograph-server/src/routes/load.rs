@@ -17,8 +17,7 @@ use crate::http::extract::read_body;
 
 /// A server runs this many loads at once, in this much memory each.
 const MAX_LOAD_COUNT: usize = 2;
-const LOAD_MEMORY_BYTES: usize = 192 << 20;
-const MAX_LOAD_THREAD_COUNT: usize = 8;
+const LOAD_MEMORY_BYTES: usize = 128 << 20;
 
 static LOAD_PERMITS: LazyLock<Arc<Semaphore>> =
     LazyLock::new(|| Semaphore::new(MAX_LOAD_COUNT).into());
@@ -91,7 +90,7 @@ async fn start_load(
     // The other half of the threads remains for commits and reads.
     let server_thread_count = tokio::runtime::Handle::current().metrics().num_workers();
     let resources = LoadResources {
-        thread_count: (server_thread_count / 2).clamp(1, MAX_LOAD_THREAD_COUNT),
+        thread_count: server_thread_count / 2,
         memory_bytes: LOAD_MEMORY_BYTES,
         ..LoadResources::default()
     };

@@ -167,6 +167,11 @@ impl FragmentFileBuilder {
         Ok(())
     }
 
+    /// Returns the size of the file so far.
+    pub(crate) fn get_length(&self) -> u64 {
+        self.parquet.get_length()
+    }
+
     /// Whether the open fragment has reached the row limit, or the file the size limit.
     pub(crate) fn is_full(&self) -> bool {
         self.row_count >= self.options.fragment_rows

@@ -14,7 +14,7 @@ use zograph_commit::{ErrorCode, Result};
 use zograph_graph::{Direction, TableId, TableSchema, describe_row_error};
 use zograph_table::{Run, RunWriter, TreeId};
 
-use super::context::{LoadContext, SegmentSet, Sorter, describe_spill_failure};
+use super::context::{LoadContext, SegmentSet, Sorter, create_spill_error};
 use super::ingest::TableInput;
 use super::merge::{RangeWorker, write_record, write_run};
 use super::plan::{LoadPlan, TableMode, TablePlan, encode_default_node, visit_index_changes};
@@ -180,7 +180,10 @@ struct IndexSorters(Vec<Sorter>);
 
 impl IndexSorters {
     fn new(output: &TableOutput) -> Self {
-        Self(output.index_entries.iter().map(Sorter::new).collect())
+        let TableOutput { context, index_entries, .. } = output;
+        let create_sorter =
+            |set| Sorter::new(set, context.budget.index_buffer_bytes / index_entries.len());
+        Self(index_entries.iter().map(create_sorter).collect())
     }
 
     fn add_change(
@@ -228,7 +231,7 @@ impl EndpointCollector {
         let [key, ..] = table.split_edge_key(direction, edge.key)?;
         self.writer
             .push(Record { key, value: None, origin: edge.origin })
-            .map_err(describe_spill_failure)
+            .map_err(create_spill_error)
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -9,16 +10,17 @@ use tokio::sync::Semaphore;
 use zograph_commit::{Error, ErrorCode, Result, Snapshot};
 use zograph_formats::Locator;
 use zograph_graph::Schema;
-use zograph_store::Runtime;
-use zograph_table::FileNamer;
+use zograph_store::{Runtime, Task};
+use zograph_table::{FileNamer, Run, RunWriter};
 
-use super::sort::{BLOCK_BYTES, Record, RecordBuffer, Segment, SpillFile, SpillSpace};
+use super::budget::MemoryBudget;
+use super::sort::{Record, RecordBuffer, Segment, SpillFile, SpillSpace};
 use super::{LoadProgress, LoadResources};
 
-/// A sort buffer grows up to this many records, and then takes its full size at once.
-const GROWING_RECORD_COUNT: usize = 1_024;
-/// The memory per row of a fragment that is being built and uploaded, with room for its growth.
-const RANGE_BYTES_PER_ROW: usize = 192;
+/// A sort buffer grows up to this size, and then takes its full size at once.
+const GROWING_BUFFER_BYTES: usize = 32 << 10;
+/// What the upload of even an empty fragment holds: its open block, and a connection.
+const MIN_UPLOAD_BYTES: usize = 512 << 10;
 /// An origin holds the index of an input above this many bits of record number.
 const RECORD_NUMBER_BITS: u32 = 40;
 
@@ -27,9 +29,13 @@ pub(super) fn encode_origin(input_index: usize, record_number: u64) -> u64 {
     (input_index as u64) << RECORD_NUMBER_BITS | record_number
 }
 
-pub(super) fn describe_spill_failure(error: io::Error) -> Error {
+pub(super) fn create_spill_error(error: io::Error) -> Error {
     let message = format!("cannot use the load's temporary directory: {error}");
     Error::new(ErrorCode::Unavailable, message)
+}
+
+fn count_upload_permits(byte_count: usize) -> u32 {
+    u32::try_from(byte_count.div_ceil(1 << 10)).unwrap_or(u32::MAX)
 }
 
 pub(super) struct LoadContext {
@@ -37,16 +43,13 @@ pub(super) struct LoadContext {
     pub(super) base: Snapshot,
     pub(super) schema: Arc<Schema>,
     pub(super) namer: FileNamer,
-    pub(super) resources: LoadResources,
+    pub(super) budget: MemoryBudget,
+    pub(super) temporary_directory: PathBuf,
     pub(super) progress: Arc<LoadProgress>,
-    /// The input that one thread parses and sorts at a time.
-    pub(super) chunk_bytes: usize,
-    /// The most segments that one merge reads.
-    pub(super) max_merge_width: usize,
-    /// The most rows of one key range, whose fragment is built in memory.
-    pub(super) max_range_row_count: u64,
-    /// Bounds the key ranges in progress. There are more than threads, as some wait for the store.
+    /// One permit for each key range in progress.
     pub(super) range_permits: Semaphore,
+    /// One permit for each KiB of the fragments that are being uploaded.
+    upload_permits: Arc<Semaphore>,
     thread_permits: Arc<Semaphore>,
     spill_space: Arc<SpillSpace>,
     locators: Mutex<BTreeMap<usize, Locator>>,
@@ -56,26 +59,25 @@ impl LoadContext {
     pub(super) async fn create(
         base: Snapshot,
         namer: FileNamer,
-        mut resources: LoadResources,
+        resources: LoadResources,
         progress: Arc<LoadProgress>,
     ) -> Result<Arc<Self>> {
-        resources.thread_count = resources.thread_count.clamp(1, 1_024);
-        let LoadResources { thread_count, memory_bytes, ref temporary_directory } = resources;
-        let range_count = thread_count + thread_count.div_ceil(2);
+        let (budget, temporary_directory) =
+            (MemoryBudget::new(&resources), resources.temporary_directory);
         Ok(Arc::new(Self {
             schema: Schema::read_snapshot(&base).await?,
             base,
             namer,
+            budget,
             progress,
-            // A thread holds a chunk and one sort buffer per direction, and a reader holds another.
-            chunk_bytes: (memory_bytes / thread_count / 6).clamp(1 << 10, 16 << 20),
-            max_merge_width: (memory_bytes / 2 / range_count / BLOCK_BYTES).clamp(4, 1_024),
-            max_range_row_count: (memory_bytes / range_count / RANGE_BYTES_PER_ROW) as u64,
-            range_permits: Semaphore::new(range_count),
-            thread_permits: Arc::new(Semaphore::new(thread_count)),
-            spill_space: SpillSpace::new(temporary_directory.clone(), memory_bytes / 16),
+            range_permits: Semaphore::new(budget.range_count),
+            upload_permits: Arc::new(Semaphore::new(
+                count_upload_permits(budget.upload_bytes) as usize
+            )),
+            thread_permits: Arc::new(Semaphore::new(budget.thread_count)),
+            spill_space: SpillSpace::new(temporary_directory.clone(), budget.resident_block_bytes),
+            temporary_directory,
             locators: Mutex::default(),
-            resources,
         }))
     }
 
@@ -97,13 +99,20 @@ impl LoadContext {
         self.get_runtime().run_blocking(run_with_permit).await
     }
 
-    pub(super) fn create_segment_set(&self) -> Arc<SegmentSet> {
-        Arc::new(SegmentSet {
-            file: self.spill_space.create_file(),
-            segments: Mutex::default(),
-            // Encoded rows are a little larger than their text, and a chunk should be one segment.
-            buffer_bytes: self.chunk_bytes * 3 / 2,
+    /// Waits until the fragment of `writer` fits the memory for uploads, and starts its upload.
+    pub(super) async fn start_upload(&self, writer: RunWriter) -> Task<Result<Option<Run>>> {
+        let byte_count =
+            writer.get_buffered_bytes().clamp(MIN_UPLOAD_BYTES, self.budget.upload_bytes);
+        let permit =
+            self.upload_permits.clone().acquire_many_owned(count_upload_permits(byte_count)).await;
+        self.get_runtime().spawn(async move {
+            let _permit = permit;
+            Ok(writer.finish().await?)
         })
+    }
+
+    pub(super) fn create_segment_set(&self) -> Arc<SegmentSet> {
+        Arc::new(SegmentSet { file: self.spill_space.create_file(), segments: Mutex::default() })
     }
 
     pub(super) fn register_input(&self, input_index: usize, locator: Locator) {
@@ -134,12 +143,11 @@ impl LoadContext {
 pub(super) struct SegmentSet {
     pub(super) file: Arc<SpillFile>,
     segments: Mutex<Vec<Arc<Segment>>>,
-    buffer_bytes: usize,
 }
 
 impl SegmentSet {
     pub(super) fn add_segment(&self, segment: io::Result<Segment>) -> Result<()> {
-        let segment = segment.map_err(describe_spill_failure)?;
+        let segment = segment.map_err(create_spill_error)?;
         if segment.record_count > 0 {
             self.segments.lock().push(Arc::new(segment));
         }
@@ -159,19 +167,28 @@ impl SegmentSet {
 pub(super) struct Sorter {
     output: Arc<SegmentSet>,
     buffer: RecordBuffer,
+    buffer_bytes: usize,
 }
 
 impl Sorter {
-    pub(super) fn new(output: &Arc<SegmentSet>) -> Self {
-        Self { output: output.clone(), buffer: RecordBuffer::default() }
+    pub(super) fn new(output: &Arc<SegmentSet>, buffer_bytes: usize) -> Self {
+        Self { output: output.clone(), buffer: RecordBuffer::default(), buffer_bytes }
+    }
+
+    /// Exchanges the sorter's empty buffer with `buffer`, to reuse an allocation.
+    pub(super) fn swap_buffer(&mut self, buffer: &mut RecordBuffer) {
+        std::mem::swap(&mut self.buffer, buffer);
     }
 
     pub(super) fn push(&mut self, record: Record<'_>) -> Result<()> {
-        if self.buffer.len() == GROWING_RECORD_COUNT {
-            self.buffer.reserve(self.output.buffer_bytes);
+        let byte_count = self.buffer.get_byte_count() + record.count_bytes();
+        if byte_count > self.buffer_bytes {
+            self.flush()?;
+        } else if byte_count > GROWING_BUFFER_BYTES {
+            self.buffer.reserve(self.buffer_bytes);
         }
         self.buffer.push(record);
-        if self.buffer.get_byte_count() >= self.output.buffer_bytes { self.flush() } else { Ok(()) }
+        Ok(())
     }
 
     /// Must follow the last `push`.

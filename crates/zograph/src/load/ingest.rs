@@ -11,7 +11,7 @@ use zograph_graph::{Direction, TableId, TableSchema, Value};
 
 use super::context::{LoadContext, SegmentSet, Sorter, encode_origin};
 use super::plan::TableMode;
-use super::sort::Record;
+use super::sort::{Record, RecordBuffer};
 
 /// The rows of one table, sorted in segments.
 pub(super) struct TableInput {
@@ -19,6 +19,7 @@ pub(super) struct TableInput {
     pub(super) mode: TableMode,
     /// One set for each sort order of the table.
     pub(super) orders: Vec<(Direction, Arc<SegmentSet>)>,
+    sort_buffer_bytes: usize,
 }
 
 impl TableInput {
@@ -31,7 +32,7 @@ impl TableInput {
         let directions = [Direction::Outgoing].into_iter().chain(incoming);
         let orders =
             directions.map(|direction| (direction, context.create_segment_set())).collect();
-        Arc::new(Self { table, mode, orders })
+        Arc::new(Self { table, mode, orders, sort_buffer_bytes: context.budget.sort_buffer_bytes })
     }
 }
 
@@ -45,7 +46,8 @@ pub(super) struct RowSorter {
 
 impl RowSorter {
     pub(super) fn new(input: &TableInput) -> Self {
-        let sorters = input.orders.iter().map(|(_, segments)| Sorter::new(segments)).collect();
+        let create_sorter = |(_, segments): &_| Sorter::new(segments, input.sort_buffer_bytes);
+        let sorters = input.orders.iter().map(create_sorter).collect();
         Self {
             table: input.table.clone(),
             sorters,
@@ -80,8 +82,16 @@ impl RowSorter {
         self.sorters[0].push(record)
     }
 
-    pub(super) fn finish(self) -> Result<()> {
-        self.sorters.into_iter().try_for_each(|mut sorter| sorter.flush())
+    /// Must follow the last row.
+    pub(super) fn flush_rows(&mut self) -> Result<()> {
+        self.sorters.iter_mut().try_for_each(Sorter::flush)
+    }
+
+    fn swap_buffers(&mut self, buffers: &mut [RecordBuffer]) {
+        self.sorters
+            .iter_mut()
+            .zip(buffers)
+            .for_each(|(sorter, buffer)| sorter.swap_buffer(buffer));
     }
 }
 
@@ -103,12 +113,12 @@ impl InputCursor {
     fn read_chunk(mut self) -> Result<Option<(PendingChunk, Self)>> {
         let context = &self.context;
         if let Some(input) = self.unopened.take() {
-            let directory = &context.resources.temporary_directory;
+            let directory = &context.temporary_directory;
             let reader = self.reader.insert(input.open(self.table.table.clone(), directory)?);
             context.register_input(self.index, reader.get_locator().clone());
         }
         let Some(reader) = &mut self.reader else { return Ok(None) };
-        let chunk = reader.read_chunk(context.chunk_bytes)?;
+        let chunk = reader.read_chunk(context.budget.chunk_bytes)?;
         context.progress.add_completed(reader.get_byte_count() - self.reported_bytes);
         self.reported_bytes = reader.get_byte_count();
         if chunk.is_none() {
@@ -152,13 +162,13 @@ pub(super) async fn sort_inputs(
         };
         streams.push(cursor.into_chunks().boxed());
     }
-    let thread_count = context.resources.thread_count;
-    let task_context = context.clone();
+    let thread_count = context.budget.thread_count;
+    let (task_context, pool) = (context.clone(), Arc::<BufferPool>::default());
     let start_sort = move |chunk: Result<PendingChunk>| {
-        let context = task_context.clone();
+        let (context, pool) = (task_context.clone(), pool.clone());
         task_context.get_runtime().spawn(async move {
             let chunk = chunk?;
-            context.run_on_thread(move || sort_chunk(chunk)).await
+            context.run_on_thread(move || sort_chunk(chunk, &pool)).await
         })
     };
     // Results are taken in order, so that the error of an input is always its first.
@@ -168,9 +178,17 @@ pub(super) async fn sort_inputs(
     Ok((tables.into_values().collect(), digests))
 }
 
-fn sort_chunk((chunk, input_index, table): PendingChunk) -> Result<()> {
-    let mut sorter = RowSorter::new(&table);
+/// The sort buffers, one for each direction, of the threads that are between two chunks. New
+/// buffers for each chunk would cost a page fault for every 4 KiB of rows.
+type BufferPool = Mutex<Vec<[RecordBuffer; 2]>>;
+
+fn sort_chunk((chunk, input_index, table): PendingChunk, pool: &BufferPool) -> Result<()> {
+    let (mut sorter, mut buffers) = (RowSorter::new(&table), pool.lock().pop().unwrap_or_default());
+    sorter.swap_buffers(&mut buffers);
     chunk
         .decode_rows(&mut |number, row| sorter.push_row(row, encode_origin(input_index, number)))?;
-    sorter.finish()
+    sorter.flush_rows()?;
+    sorter.swap_buffers(&mut buffers);
+    pool.lock().push(buffers);
+    Ok(())
 }

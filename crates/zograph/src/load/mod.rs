@@ -10,9 +10,11 @@
 //! | `reconcile` | Checks them against later commits |
 //! | `publish` | Applies them in the committer |
 //! | `job` | Runs those steps |
+//! | `budget` | Divides the memory among them |
 //! | `upload` | Inputs that arrive in parts through servers |
 
 mod api;
+mod budget;
 mod build;
 mod context;
 mod export;

@@ -327,7 +327,7 @@ impl<'a> Reconciler<'a> {
                     if !matches!(entries[index], Some(Some(_)))
                         && loaded_edges.get_entry(&edge.key).await?.is_none()
                     {
-                        return Err(describe_removed_endpoint(&nodes.schema, endpoint, edges));
+                        return Err(create_removed_endpoint_error(&nodes.schema, endpoint, edges));
                     }
                 }
             }
@@ -341,7 +341,7 @@ fn list_keys(entries: &[Entry]) -> Vec<&[u8]> {
 }
 
 /// Returns the error for a node that the load would remove although `edges` still refers to it.
-pub(super) fn describe_removed_endpoint(
+pub(super) fn create_removed_endpoint_error(
     nodes: &TableSchema,
     key: &[u8],
     edges: &TableSchema,

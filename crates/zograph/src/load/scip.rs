@@ -19,7 +19,7 @@ use super::context::{LoadContext, encode_origin};
 use super::ingest::{RowSorter, TableInput};
 use super::job::LoadWrite;
 use super::plan::{LoadPlan, TableMode};
-use super::reconcile::describe_removed_endpoint;
+use super::reconcile::create_removed_endpoint_error;
 use super::sort::Record;
 use super::{DuplicatePolicy, LoadMode, LoadOptions, LoadResources, ScipOptions};
 use crate::CommitRequest;
@@ -142,7 +142,7 @@ pub(super) async fn build_import_plan(
         task_import.context.get_runtime().spawn(task_import.clone().compare_documents(documents))
     };
     let groups = stream::iter(import.group_documents()).map(start_group);
-    groups.buffered(context.resources.thread_count).boxed().try_collect::<()>().await?;
+    groups.buffered(context.budget.thread_count).boxed().try_collect::<()>().await?;
     let removed_keys = if options.prune { import.list_removed_files().await? } else { Vec::new() };
     for keys in removed_keys.chunks(MAX_GROUP_FILE_COUNT) {
         let reads = (0..keys.len()).map(|index| import.read_owned_rows(&keys[index]));
@@ -166,7 +166,7 @@ pub(super) async fn build_import_plan(
         let probes = (0..removed_keys.len())
             .map(|index| remaining_edges.find_first_key(&removed_keys[index]));
         if let Some(index) = run_concurrently(probes).await?.iter().position(Option::is_some) {
-            return Err(describe_removed_endpoint(files, &removed_keys[index], edges));
+            return Err(create_removed_endpoint_error(files, &removed_keys[index], edges));
         }
     }
     Ok(plan)
@@ -182,7 +182,7 @@ impl Import {
         let (mut groups, mut start, mut byte_count) = (Vec::new(), 0, 0);
         for (end, document) in (1..).zip(&self.index.documents) {
             byte_count += document.get_byte_count() * DOCUMENT_EXPANSION;
-            let is_full = byte_count >= self.context.chunk_bytes as u64
+            let is_full = byte_count >= self.context.budget.chunk_bytes as u64
                 || end - start == MAX_GROUP_FILE_COUNT;
             if is_full || end == self.index.documents.len() {
                 groups.push(start..end);
@@ -317,7 +317,7 @@ impl Import {
                     .push_change(change, &mut sorters)
                     .map_err(|error| import.context.locate_error(origin, error))?;
             }
-            sorters.into_iter().try_for_each(RowSorter::finish)
+            sorters.iter_mut().try_for_each(RowSorter::flush_rows)
         };
         self.context.run_on_thread(sort_changes).await
     }

@@ -15,7 +15,7 @@ use zograph_commit::{Error, ErrorCode, Job, Result};
 use zograph_formats::{Input, InputDigest, PART_BYTES, PartId, ReadOptions, Source};
 use zograph_store::{Store, StoreError};
 
-use super::context::describe_spill_failure;
+use super::context::create_spill_error;
 use super::job::{LoadIdentity, LoadWrite};
 use super::{
     DuplicatePolicy, LoadContent, LoadMode, LoadOptions, LoadProgress, LoadResources, LoadResponse,
@@ -243,7 +243,7 @@ impl UploadedLoad {
             progress.start_phase("downloading", Some(byte_count));
             let mut files = Vec::new();
             for _ in &inputs {
-                files.push(tempfile::tempfile_in(&directory).map_err(describe_spill_failure)?);
+                files.push(tempfile::tempfile_in(&directory).map_err(create_spill_error)?);
             }
             let files =
                 download_parts(write.database.store(), &upload, &inputs, files, &progress).await?;
@@ -301,9 +301,9 @@ async fn download_parts(
         stream::iter(parts).map(start_download).buffered(DOWNLOAD_CONCURRENCY).boxed();
     while let Some((index, content)) = downloads.try_next().await? {
         let append_part = move || files[index].write_all(&content).map(|()| files);
-        files = store.runtime().run_blocking(append_part).await.map_err(describe_spill_failure)?;
+        files = store.runtime().run_blocking(append_part).await.map_err(create_spill_error)?;
         progress.add_completed(PART_BYTES as u64);
     }
-    files.iter_mut().try_for_each(File::rewind).map_err(describe_spill_failure)?;
+    files.iter_mut().try_for_each(File::rewind).map_err(create_spill_error)?;
     Ok(files)
 }

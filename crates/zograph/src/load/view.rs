@@ -12,6 +12,22 @@ const SCANNED_ROWS_PER_KEY: usize = 512;
 /// The most rows that a scan passes without reaching a key, and between two yields.
 const MAX_SCAN_CREDIT: usize = 8_192;
 
+/// What a tree has for one key: `Some(None)` for a tombstone.
+pub(super) type StoredEntry = Option<Option<Bytes>>;
+
+struct FoundEntries {
+    entries: Vec<StoredEntry>,
+    free_bytes: usize,
+}
+
+impl FoundEntries {
+    fn push_entry(&mut self, entry: StoredEntry) {
+        let value_bytes = entry.iter().flatten().map(Bytes::len).sum();
+        self.free_bytes = self.free_bytes.saturating_sub(value_bytes);
+        self.entries.push(entry);
+    }
+}
+
 #[derive(Clone)]
 pub(super) struct TreeView {
     tables: TableStore,
@@ -46,8 +62,7 @@ impl TreeView {
         self.tables.scan(&self.layers, range, self.version, options)
     }
 
-    /// Returns `Some(None)` for a tombstone.
-    pub(super) async fn get_entry(&self, key: &[u8]) -> Result<Option<Option<Bytes>>> {
+    pub(super) async fn get_entry(&self, key: &[u8]) -> Result<StoredEntry> {
         Ok(self.tables.get(&self.layers, key, self.version).await?.map(|cell| cell.value))
     }
 
@@ -57,30 +72,41 @@ impl TreeView {
     }
 
     /// Returns [`Self::get_entry`] of each of the strictly ascending `keys`.
+    pub(super) async fn get_entries(&self, keys: &[&[u8]]) -> Result<Vec<StoredEntry>> {
+        self.get_first_entries(keys, usize::MAX).await
+    }
+
+    /// Like [`Self::get_entries`], but stops soon after the values have reached `max_bytes`.
     ///
     /// Where the keys are dense among the tree's rows this is a merge join, and elsewhere
     /// concurrent point lookups. The cost thus follows the load, not the table.
-    pub(super) async fn get_entries(&self, keys: &[&[u8]]) -> Result<Vec<Option<Option<Bytes>>>> {
+    pub(super) async fn get_first_entries(
+        &self,
+        keys: &[&[u8]],
+        max_bytes: usize,
+    ) -> Result<Vec<StoredEntry>> {
         if self.is_empty() {
             return Ok(vec![None; keys.len()]);
         }
-        let mut entries = Vec::with_capacity(keys.len());
-        while entries.len() < keys.len() {
-            if keys.len() - entries.len() > LOOKUP_GROUP_LENGTH {
-                self.join_dense_keys(&keys[entries.len()..], &mut entries).await?;
+        let mut found =
+            FoundEntries { entries: Vec::with_capacity(keys.len()), free_bytes: max_bytes };
+        while found.entries.len() < keys.len() && found.free_bytes > 0 {
+            if keys.len() - found.entries.len() > LOOKUP_GROUP_LENGTH {
+                self.join_dense_keys(&keys[found.entries.len()..], &mut found).await?;
             }
-            let group = entries.len()..keys.len().min(entries.len() + LOOKUP_GROUP_LENGTH);
-            entries.extend(run_concurrently(group.map(|index| self.get_entry(keys[index]))).await?);
+            if found.free_bytes > 0 {
+                let group =
+                    found.entries.len()..keys.len().min(found.entries.len() + LOOKUP_GROUP_LENGTH);
+                let entries =
+                    run_concurrently(group.map(|index| self.get_entry(keys[index]))).await?;
+                entries.into_iter().for_each(|entry| found.push_entry(entry));
+            }
         }
-        Ok(entries)
+        Ok(found.entries)
     }
 
-    /// Appends the entries of a prefix of `keys`: all up to the first long gap.
-    async fn join_dense_keys(
-        &self,
-        keys: &[&[u8]],
-        entries: &mut Vec<Option<Option<Bytes>>>,
-    ) -> Result<()> {
+    /// Appends the entries of a prefix of `keys`: all up to the first long gap that fit `found`.
+    async fn join_dense_keys(&self, keys: &[&[u8]], found: &mut FoundEntries) -> Result<()> {
         let (Some(first_key), Some(last_key)) = (keys.first(), keys.last()) else { return Ok(()) };
         let start = Bytes::copy_from_slice(first_key);
         let range = KeyRange { start, end: Some(KeyRange::all().after(last_key).start) };
@@ -105,7 +131,10 @@ impl TreeView {
                 current = scanner.next().await?;
             }
             let entry = current.as_ref().filter(|entry| *entry.key == *key);
-            entries.push(entry.map(|entry| entry.value.clone()));
+            found.push_entry(entry.map(|entry| entry.value.clone()));
+            if found.free_bytes == 0 {
+                break;
+            }
             credit = (credit + SCANNED_ROWS_PER_KEY).min(MAX_SCAN_CREDIT);
         }
         Ok(())

@@ -15,6 +15,10 @@ use zograph::{Error, ErrorCode};
 use super::export::list_exported_files;
 use crate::commands::{BranchArgument, WriteArguments};
 
+/// The program, its connections and the branch's log, which a load's memory must leave room for.
+const PROCESS_MIB: u32 = 64;
+const MIN_LOAD_MIB: u32 = 16;
+
 #[derive(Args)]
 pub(in crate::commands) struct LoadArguments {
     /// A table and a file, a named pipe or `-` for stdin, plain or with gzip or zstd; or a
@@ -102,12 +106,12 @@ struct ScipArguments {
 #[derive(Args)]
 #[command(next_help_heading = "Resource options, without --server")]
 struct ResourceArguments {
-    /// Threads that parse, sort and encode [default: one per core]
+    /// Threads that parse, sort and encode [default: one per core, as far as the memory allows]
     #[arg(long = "load-threads", value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..))]
     thread_count: Option<u16>,
-    /// Memory for reading, sorting and merging [default: 1024]
-    #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u32).range(16..))]
-    memory_mib: Option<u32>,
+    /// Memory of the whole process, which needs at least 128; a --cache-mib is added to it
+    #[arg(long, value_name = "MIB", default_value_t = 1024, value_parser = clap::value_parser!(u32).range(16..))]
+    memory_mib: u32,
     /// Where sorted rows are kept until they are uploaded [default: TMPDIR]
     #[arg(long, value_name = "DIRECTORY")]
     temporary_directory: Option<PathBuf>,
@@ -187,7 +191,14 @@ fn parse_inputs(arguments: &[String], options: &ReadOptions) -> Result<Vec<(Stri
 }
 
 impl LoadArguments {
+    /// Returns the block cache's share of `--memory-mib`.
+    pub(in crate::commands) fn get_cache_mib(&self) -> u32 {
+        self.resources.memory_mib / 16
+    }
+
     pub(super) fn into_request(self) -> Result<LoadRequest> {
+        let reserved_mib = PROCESS_MIB + self.get_cache_mib();
+        let load_mib = self.resources.memory_mib.saturating_sub(reserved_mib).max(MIN_LOAD_MIB);
         let Self { mode, on_duplicate, create_missing_endpoints, .. } = self;
         let ScipArguments { scip, repository, table_prefix, prune } = self.scip;
         let content = match scip {
@@ -210,7 +221,7 @@ impl LoadArguments {
         let (given, default) = (self.resources, LoadResources::default());
         let resources = LoadResources {
             thread_count: given.thread_count.map_or(default.thread_count, usize::from),
-            memory_bytes: given.memory_mib.map_or(default.memory_bytes, |mib| (mib as usize) << 20),
+            memory_bytes: (load_mib as usize) << 20,
             temporary_directory: given.temporary_directory.unwrap_or(default.temporary_directory),
         };
         let WriteArguments { write_id, message } = self.write;

@@ -20,6 +20,13 @@ pub(crate) struct Record<'a> {
     pub(crate) origin: u64,
 }
 
+impl Record<'_> {
+    /// Returns the size of the key and the value.
+    pub(crate) fn count_bytes(&self) -> usize {
+        self.key.len() + self.value.map_or(0, <[u8]>::len)
+    }
+}
+
 /// The location of a record in `RecordBuffer::bytes`.
 #[derive(Clone, Copy)]
 struct Slot {
@@ -37,9 +44,9 @@ pub(crate) struct RecordBuffer {
 }
 
 impl RecordBuffer {
-    /// Allocates room for `byte_count` bytes of keys and values, so that growth copies nothing.
+    /// Allocates room for a total of `byte_count` bytes, so that growth copies nothing.
     pub(crate) fn reserve(&mut self, byte_count: usize) {
-        self.bytes.reserve(byte_count);
+        self.bytes.reserve_exact(byte_count.saturating_sub(self.bytes.len()));
     }
 
     /// Appends a copy of `record`. The row size limit keeps its lengths within 32 bits.
@@ -70,10 +77,6 @@ impl RecordBuffer {
         self.slots.len()
     }
 
-    pub(crate) fn is_empty(&self) -> bool {
-        self.slots.is_empty()
-    }
-
     /// Returns the memory that the records occupy.
     pub(crate) fn get_byte_count(&self) -> usize {
         self.bytes.len() + self.slots.len() * size_of::<Slot>()
@@ -90,9 +93,9 @@ impl RecordBuffer {
         self.len().checked_sub(1).map(|index| self.get(index))
     }
 
-    /// Returns the records in insertion order.
-    pub(crate) fn iter(&self) -> impl Iterator<Item = Record<'_>> {
-        (0..self.len()).map(|index| self.get(index))
+    /// Returns the records from index `start` on, in insertion order.
+    pub(crate) fn iterate_from(&self, start: usize) -> impl Iterator<Item = Record<'_>> {
+        (start..self.len()).map(|index| self.get(index))
     }
 
     /// Passes the records to `visit`, ordered by key, then by origin.

@@ -1,6 +1,5 @@
 //! Sorted sequences of records, in memory or in a temporary file.
 
-use std::borrow::Cow;
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
@@ -13,8 +12,10 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::buffer::{Record, RecordBuffer, measure_common_prefix};
 
-/// The uncompressed size of a block. A merge holds one block of every segment.
+/// The most bytes of a block with several records. A merge holds one block of every segment.
 pub(crate) const BLOCK_BYTES: usize = 32 << 10;
+/// The four varints before a record.
+const MAX_HEADER_BYTES: usize = 25;
 
 /// The memory and the directory that all segments of one load share.
 pub(crate) struct SpillSpace {
@@ -53,7 +54,7 @@ impl SpillFile {
 
 enum BlockLocation {
     Memory(Box<[u8]>),
-    File { offset: u64, length: u32, checksum: u64 },
+    File { offset: u64, stored_length: u32, length: u32, checksum: u64 },
 }
 
 /// Prefix-compressed records.
@@ -78,20 +79,35 @@ impl Segment {
         writer.finish()
     }
 
-    fn read_block(&self, index: usize) -> io::Result<Cow<'_, [u8]>> {
+    pub(crate) fn count_blocks(&self) -> usize {
+        self.blocks.len()
+    }
+
+    /// Replaces the content of `output` by block `index`.
+    fn read_block(&self, index: usize, output: &mut Vec<u8>) -> io::Result<()> {
         match self.blocks[index].location {
-            BlockLocation::Memory(ref bytes) => Ok(Cow::Borrowed(bytes)),
-            BlockLocation::File { offset, length, checksum } => {
-                let mut compressed = vec![0; length as usize];
+            BlockLocation::Memory(ref bytes) => {
+                resize_block(output, bytes.len());
+                output.copy_from_slice(bytes);
+            }
+            BlockLocation::File { offset, stored_length, length, checksum } => {
+                let mut compressed = vec![0; stored_length as usize];
                 self.file.open()?.read_exact_at(&mut compressed, offset)?;
                 if xxh3_64(&compressed) != checksum {
                     return Err(io::Error::other("a block of a temporary file fails its checksum"));
                 }
-                let bytes = lz4_flex::decompress_size_prepended(&compressed);
-                bytes.map(Cow::Owned).map_err(io::Error::other)
+                resize_block(output, length as usize);
+                lz4_flex::decompress_into(&compressed, output).map_err(io::Error::other)?;
             }
         }
+        Ok(())
     }
+}
+
+/// Resizes a reused buffer without doubling its capacity.
+fn resize_block(block: &mut Vec<u8>, length: usize) {
+    block.reserve_exact(length.max(BLOCK_BYTES).saturating_sub(block.len()));
+    block.resize(length, 0);
 }
 
 /// Builds a [`Segment`] from records that arrive in order.
@@ -106,7 +122,7 @@ pub(crate) struct SegmentWriter {
 }
 
 impl SegmentWriter {
-    const WRITE_BYTES: usize = 1 << 20;
+    const WRITE_BYTES: usize = 192 << 10;
 
     pub(crate) fn new(file: Arc<SpillFile>) -> Self {
         Self {
@@ -120,6 +136,12 @@ impl SegmentWriter {
     }
 
     pub(crate) fn push(&mut self, record: Record<'_>) -> io::Result<()> {
+        // Equal allocations let the allocator reuse the blocks of every thread.
+        if !self.block.is_empty()
+            && self.block.len() + MAX_HEADER_BYTES + record.count_bytes() > BLOCK_BYTES
+        {
+            self.finish_block()?;
+        }
         let mut shared_length = measure_common_prefix(&self.previous_key, record.key);
         if self.block.is_empty() {
             let is_first = self.segment.record_count == 0;
@@ -137,9 +159,6 @@ impl SegmentWriter {
         self.previous_key.truncate(shared_length);
         self.previous_key.extend_from_slice(suffix);
         self.segment.record_count += 1;
-        if self.block.len() >= BLOCK_BYTES {
-            self.finish_block()?;
-        }
         Ok(())
     }
 
@@ -162,11 +181,17 @@ impl SegmentWriter {
         let location = if free_bytes.fetch_update(Relaxed, Relaxed, reserve_memory).is_ok() {
             BlockLocation::Memory(self.block.as_slice().into())
         } else {
-            let compressed = lz4_flex::compress_prepend_size(&self.block);
-            let offset = self.unwritten_bytes.len() as u64;
-            self.unwritten_bytes.extend_from_slice(&compressed);
-            let (length, checksum) = (compressed.len() as u32, xxh3_64(&compressed));
-            BlockLocation::File { offset, length, checksum }
+            let (offset, length) = (self.unwritten_bytes.len(), self.block.len());
+            self.unwritten_bytes
+                .resize(offset + lz4_flex::block::get_maximum_output_size(length), 0);
+            let output = &mut self.unwritten_bytes[offset..];
+            let stored_length =
+                lz4_flex::compress_into(&self.block, output).map_err(io::Error::other)?;
+            let checksum = xxh3_64(&output[..stored_length]);
+            self.unwritten_bytes.truncate(offset + stored_length);
+            let (offset, stored_length, length) =
+                (offset as u64, stored_length as u32, length as u32);
+            BlockLocation::File { offset, stored_length, length, checksum }
         };
         self.block.clear();
         let separator = std::mem::take(&mut self.separator);
@@ -233,7 +258,7 @@ impl SegmentCursor {
             if self.next_block_index == self.segment.blocks.len() {
                 return Ok(false);
             }
-            self.block = self.segment.read_block(self.next_block_index)?.into_owned();
+            self.segment.read_block(self.next_block_index, &mut self.block)?;
             self.next_block_index += 1;
             self.offset = 0;
         }

@@ -116,6 +116,7 @@ pub(crate) struct Context {
     /// Identifies this process.
     pub(crate) nonce: u64,
     pub(crate) is_shut_down: AtomicBool,
+    pub(crate) last_shed_write: Mutex<Option<Instant>>,
 }
 
 /// A branch that exists.
@@ -170,6 +171,7 @@ impl Node {
             counters: Counters::default(),
             history: HistoryCache::default(),
             is_shut_down: AtomicBool::new(false),
+            last_shed_write: Mutex::default(),
         };
         let branches = OpenBranches { by_name: BTreeMap::new(), next_eviction: Instant::now() };
         Self { context: Arc::new(context), branches: Arc::new(Mutex::new(branches)) }
@@ -252,6 +254,12 @@ impl Node {
         let info =
             BranchInfo { name: name.to_string(), version: state.version, time_ms: state.time_ms };
         Ok(state.control.is_live.then_some(info))
+    }
+
+    /// Whether a write has been refused for overload within a second, so that
+    /// [`Branch::check_write_capacity`] is worth its cost.
+    pub fn is_shedding_writes(&self) -> bool {
+        self.context.last_shed_write.lock().is_some_and(|time| time.elapsed().as_secs() < 1)
     }
 
     /// Answers a message that a peer's [`Transport`] sent.

@@ -11,7 +11,7 @@ mod watcher;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use zograph_store::compute_backoff;
 
 pub(crate) use link::Link;
@@ -48,6 +48,18 @@ impl Branch {
         self.find_committer_head(true, &mut 0).await.map(drop)
     }
 
+    /// Returns the `Throttled` error that a write of `author` would get without leaving this
+    /// process, so that the caller can refuse the write before building it.
+    pub fn check_write_capacity(&self, author: Option<&str>) -> Result<()> {
+        let late_count = self.0.link.count_late_requests();
+        self.0.shedder.check_capacity(author, late_count).inspect_err(|_| self.record_shed_write())
+    }
+
+    fn record_shed_write(&self) {
+        self.count(Counter::Throttled);
+        *self.0.context.last_shed_write.lock() = Some(Instant::now());
+    }
+
     /// Returns the outcome of `request`, a definite refusal, or `OutcomeUnknown`.
     pub(crate) async fn submit(&self, request: Request) -> Result<Receipt> {
         let request = Arc::new(request);
@@ -55,7 +67,7 @@ impl Branch {
             .0
             .shedder
             .admit(&request, self.0.link.count_late_requests())
-            .inspect_err(|_| self.count(Counter::Throttled))?;
+            .inspect_err(|_| self.record_shed_write())?;
         let mut may_have_effect = false;
         let mut last_error = None;
         let attempts = self.repeat_attempts(&request, &mut may_have_effect, &mut last_error);

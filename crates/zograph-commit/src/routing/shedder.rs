@@ -44,19 +44,35 @@ pub(super) struct Permit<'a> {
     start: Instant,
 }
 
-impl Shedder {
-    pub(super) fn admit(&self, request: &Request, late_count: usize) -> Result<Permit<'_>> {
-        let author = request.get_write().and_then(|write| write.author.as_deref());
-        let index = xxh3_64(author.unwrap_or_default().as_bytes()) as usize % WINDOW_COUNT;
-        let window = &mut self.0.lock()[index];
-        let now = Instant::now();
-        let is_full =
-            window.limit.is_some_and(|(limit, end)| window.in_flight >= limit && now < end);
-        let is_stalled = window.in_flight >= CONGESTION_LIMIT
-            && window.waiting_since.is_some_and(|start| now > start + CONGESTION_DELAY);
-        if (is_full || is_stalled || late_count >= MAX_LATE_REQUESTS) && !request.has_priority() {
+impl Window {
+    fn check_capacity(&self, late_count: usize, now: Instant) -> Result<()> {
+        let is_full = self.limit.is_some_and(|(limit, end)| self.in_flight >= limit && now < end);
+        let is_stalled = self.in_flight >= CONGESTION_LIMIT
+            && self.waiting_since.is_some_and(|start| now > start + CONGESTION_DELAY);
+        if is_full || is_stalled || late_count >= MAX_LATE_REQUESTS {
             let message = "the branch's commit queue is full, or is not moving";
             return Err(Error::new(ErrorCode::Throttled, message));
+        }
+        Ok(())
+    }
+}
+
+fn select_window(author: Option<&str>) -> usize {
+    xxh3_64(author.unwrap_or_default().as_bytes()) as usize % WINDOW_COUNT
+}
+
+impl Shedder {
+    /// Returns the error that [`admit`](Self::admit) would return for a plain write of `author`.
+    pub(super) fn check_capacity(&self, author: Option<&str>, late_count: usize) -> Result<()> {
+        self.0.lock()[select_window(author)].check_capacity(late_count, Instant::now())
+    }
+
+    pub(super) fn admit(&self, request: &Request, late_count: usize) -> Result<Permit<'_>> {
+        let index = select_window(request.get_write().and_then(|write| write.author.as_deref()));
+        let window = &mut self.0.lock()[index];
+        let now = Instant::now();
+        if !request.has_priority() {
+            window.check_capacity(late_count, now)?;
         }
         window.in_flight += 1;
         window.waiting_since.get_or_insert(now);

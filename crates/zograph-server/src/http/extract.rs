@@ -24,6 +24,12 @@ const MAX_JSON_VALUE_COUNT: usize = 2_000_000;
 /// A JSON request or response body. The request's `Content-Type` is not checked.
 pub(crate) struct Json<T>(pub(crate) T);
 
+/// A JSON request body that is not parsed yet.
+pub(crate) struct JsonBody {
+    caller: Caller,
+    bytes: Vec<u8>,
+}
+
 /// A response body that is JSON already.
 pub(crate) struct EncodedJson(pub(crate) Bytes);
 
@@ -106,7 +112,25 @@ fn parse_large_json<T: DeserializeOwned>(caller: &Caller, bytes: &[u8]) -> Resul
     parse_json(bytes)
 }
 
-impl<S: Sync, T: DeserializeOwned + Send + 'static> FromRequest<S> for Json<T> {
+impl JsonBody {
+    /// Parses a few fields of a small body, and skips the others without building their values.
+    pub(crate) fn peek_fields<T: DeserializeOwned>(&self) -> Option<T> {
+        let is_small = self.bytes.len() <= MAX_INLINE_PARSE_BYTES;
+        is_small.then(|| serde_json::from_slice(&self.bytes).ok()).flatten()
+    }
+
+    pub(crate) async fn parse_value<T: DeserializeOwned + Send + 'static>(self) -> Result<T> {
+        let Self { caller, bytes } = self;
+        if bytes.len() <= MAX_INLINE_PARSE_BYTES {
+            return parse_json(&bytes);
+        }
+        let runtime = caller.get_state().database.store().runtime().clone();
+        // The closure owns `caller`, so the reservation lasts even if the client disconnects.
+        runtime.run_blocking(move || parse_large_json(&caller, &bytes)).await
+    }
+}
+
+impl<S: Sync> FromRequest<S> for JsonBody {
     type Rejection = ApiError;
 
     async fn from_request(request: Request, _state: &S) -> Result<Self, ApiError> {
@@ -117,12 +141,15 @@ impl<S: Sync, T: DeserializeOwned + Send + 'static> FromRequest<S> for Json<T> {
             return Err(build_invalid_request(message).into());
         }
         let bytes = read_body(&caller, request.into_body()).await?;
-        if bytes.len() <= MAX_INLINE_PARSE_BYTES {
-            return Ok(Self(parse_json(&bytes)?));
-        }
-        let runtime = caller.get_state().database.store().runtime().clone();
-        // The closure owns `caller`, so the reservation lasts even if the client disconnects.
-        Ok(Self(runtime.run_blocking(move || parse_large_json(&caller, &bytes)).await?))
+        Ok(Self { caller, bytes })
+    }
+}
+
+impl<S: Sync, T: DeserializeOwned + Send + 'static> FromRequest<S> for Json<T> {
+    type Rejection = ApiError;
+
+    async fn from_request(request: Request, state: &S) -> Result<Self, ApiError> {
+        Ok(Self(JsonBody::from_request(request, state).await?.parse_value().await?))
     }
 }
 

@@ -4,9 +4,19 @@ use zograph::{
     CommitRequest, LogRequest, LogResponse, ReadRequest, ReadResponse, TablesRequest,
     TablesResponse, WriteResponse, WriteStatus, WriteStatusRequest,
 };
+use zograph_commit::MAIN_BRANCH;
 
 use super::{Caller, Json, JsonResult, OpenApiRouter, Query, Right, routes};
-use crate::http::{error::ApiError, extract::EncodedJson};
+use crate::http::{
+    error::ApiError,
+    extract::{EncodedJson, JsonBody},
+};
+
+/// The field of a [`CommitRequest`] that decides whether it is throttled.
+#[derive(serde::Deserialize)]
+struct CommitTarget {
+    branch: Option<String>,
+}
 
 pub(super) fn build_router() -> OpenApiRouter {
     OpenApiRouter::new()
@@ -20,10 +30,16 @@ pub(super) fn build_router() -> OpenApiRouter {
 /// Apply mutations in order, as one commit.
 #[utoipa::path(post, path = "/v1/commit", request_body = CommitRequest,
     responses((status = 200, description = "The write is durable", body = WriteResponse)))]
-async fn commit_mutations(
-    caller: Caller,
-    Json(mut request): Json<CommitRequest>,
-) -> JsonResult<WriteResponse> {
+async fn commit_mutations(caller: Caller, body: JsonBody) -> JsonResult<WriteResponse> {
+    // Under overload most commits are refused, and parsing them would take most of the time.
+    if caller.get_state().database.node().is_shedding_writes()
+        && let Some(CommitTarget { branch }) = body.peek_fields()
+    {
+        let name = branch.as_deref().unwrap_or(MAIN_BRANCH);
+        let database = caller.authorize_branch(Right::Write, name)?;
+        database.node().get_branch(name)?.check_write_capacity(database.author())?;
+    }
+    let mut request: CommitRequest = body.parse_value().await?;
     let database = caller.authorize_write(&request.branch, &mut request.write_id)?;
     Ok(Json(database.commit(request).await?))
 }

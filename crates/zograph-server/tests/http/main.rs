@@ -4,6 +4,7 @@
 
 mod access;
 mod branches;
+mod cluster;
 mod errors;
 mod isolation;
 mod limits;

@@ -31,8 +31,12 @@ const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(3);
 const FALLBACK_WINDOW: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
-/// How long a process reads locally after a committer was overloaded or did not answer.
-const SUSPENSION_DURATION: Duration = Duration::from_secs(20);
+/// While the store is slow, a reader waits for the committer up to this long.
+const CONGESTION_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// How long a process reads locally after a committer was overloaded, or did not answer.
+const OVERLOAD_SUSPENSION: Duration = Duration::from_secs(20);
+const TIMEOUT_SUSPENSION: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 struct State {
@@ -42,7 +46,7 @@ struct State {
     /// The position up to which `balance` counts the log.
     position: Option<u64>,
     last_answer: Option<Instant>,
-    suspended_at: Option<Instant>,
+    suspended_until: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -66,12 +70,11 @@ impl State {
     fn begin_read(&mut self, position: u64) -> bool {
         self.record_position(position);
         self.add_cost(RECORDS_PER_READ);
-        !self.is_following
-            && self.suspended_at.is_none_or(|time| time.elapsed() > SUSPENSION_DURATION)
+        !self.is_following && self.suspended_until.is_none_or(|end| Instant::now() > end)
     }
 
-    fn suspend_forwarding(&mut self) {
-        (self.suspended_at, self.last_answer) = (Some(Instant::now()), None);
+    fn suspend_forwarding(&mut self, duration: Duration) {
+        (self.suspended_until, self.last_answer) = (Some(Instant::now() + duration), None);
     }
 }
 
@@ -113,19 +116,37 @@ impl Branch {
             false => self.get_peer_read_timeout() * 5,
         };
         let exchange = Box::pin(self.ask_committers(stored, version, payload, is_busy));
-        match timeout(time_limit, exchange).await {
-            Ok(Some(ReadAnswer::Answered(result))) => {
+        let answer = tokio::select! {
+            biased;
+            answer = exchange => Some(answer?),
+            () = self.wait_for_fallback(time_limit) => None,
+        };
+        let mut state = self.0.forwarder.0.lock();
+        match answer {
+            Some(ReadAnswer::Answered(result)) => {
                 self.count(Counter::ForwardedReads);
                 return Some(result);
             }
-            Ok(None) => return None,
-            Ok(Some(ReadAnswer::Declined)) => {}
-            Ok(Some(ReadAnswer::Overloaded)) | Err(_) => {
-                self.0.forwarder.0.lock().suspend_forwarding();
-            }
+            Some(ReadAnswer::Declined) => {}
+            Some(ReadAnswer::Overloaded) => state.suspend_forwarding(OVERLOAD_SUSPENSION),
+            None => state.suspend_forwarding(TIMEOUT_SUSPENSION),
         }
         self.count(Counter::FailedForwards);
         None
+    }
+
+    /// Waits for `time_limit`, and then until the store is fast. If a congested store is what delays
+    /// the committer, the local reads of hundreds of processes would keep it congested.
+    async fn wait_for_fallback(&self, time_limit: Duration) {
+        let wait_for_fast_poll = async {
+            sleep(time_limit).await;
+            while self.poll_head(POLL_INTERVAL).await.is_ok()
+                && self.0.heads.get_last_read_latency() > POLL_INTERVAL / 2
+            {
+                sleep(POLL_INTERVAL).await;
+            }
+        };
+        let _ = timeout(CONGESTION_TIMEOUT, Box::pin(wait_for_fast_poll)).await;
     }
 
     fn can_forward_to(&self, head: &Head, is_busy: bool) -> bool {

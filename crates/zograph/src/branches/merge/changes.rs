@@ -197,13 +197,15 @@ impl SideChanges<'_> {
     pub(super) fn scan_keys(&self, plan: &TablePlan) -> KeyScanner {
         let id = plan.get_table().id;
         let scan_table = |state: &State| KeyScanner::scan_table(&state.snapshot, id);
+        let mut scanners = match plan.merger.tables.base {
+            Some(_) => self.paths.iter().map(|path| path.scan_candidates(id, None)).collect(),
+            None => vec![scan_table(self.applied)],
+        };
+        // A rewrite needs the changes too: the target may yet insert a row that both have deleted.
         if plan.is_rewrite {
-            KeyScanner::unite([self.applied, self.kept].map(scan_table))
-        } else if plan.merger.tables.base.is_none() {
-            scan_table(self.applied)
-        } else {
-            KeyScanner::unite(self.paths.iter().map(|path| path.scan_candidates(id, None)))
+            scanners.extend([self.applied, self.kept].map(scan_table));
         }
+        KeyScanner::unite(scanners)
     }
 
     /// Reads the next changes of a table, possibly none. Returns `None` at the end of `keys`.

@@ -37,6 +37,24 @@ Each run enables a random subset of the faults and operations. Queues of 1 to 8 
 checkpoints after 4 intents, blocks of 4 rows and a retention of 0 make the rare paths common. The
 ledger's generations were a constant 6 MiB, which no run filled; their size now follows the queue's.
 
+### Queries, schemas and merges
+
+The model has no index entries and no plans: it answers each query by a scan of its maps, and
+`EXPLAIN` must show an index exactly if the model's schema has one. Each write query returns part
+of what it read, and that result is checked for replays too.
+
+The model merges whole tables, where the product follows changes. It copies three decisions from
+the product, and so cannot find them wrong: how a column is identified, the order in which three or
+more bases are merged, and the depth of that recursion.
+
+Two documented outcomes depend on timing: the base of several merge bases may have expired, and a
+conflict that a merge saw while it planned may be undone before it commits. Leaving such merges out
+of the workload was rejected. The replay instead tries each allowed result, and one combination must
+explain every call. About 1 run in 500 needs a second one.
+
+Random merges of earlier versions gave 13 criss-cross merges in 200 seeds. An action that merges two
+branches into each other raised that to 35.
+
 ## Faults found
 
 None lost data or committed a write twice.
@@ -50,15 +68,55 @@ None lost data or committed a write twice.
 | A collection kept the intents that the head lists from before its checkpoint | 108 of 1,500 | They are no roots |
 | One throttled step failed a whole collection | 5 of 1,500 | Such steps wait for the queue |
 | A takeover missed a durable intent whenever one get was slow | A scripted scenario | Its probes are hedged |
+| The limit of 500 ms still let a takeover wait 6.5 s, long after a stall: a waiting process makes no puts that would replace its samples | A scripted scenario | The median counts as at most 4 times the fastest head read of this wait. With the latest read instead, one write took 3.07 s |
+| On a store that takes one swap a second, records that only waited for the swap filled a small queue, and senders on the store route never found a free slot | 9 of 4,000 | While swaps are throttled, durable records do not count. A queue of 1 went from 18 commits in 20 s to 39 when the count followed each throttled response, so it now follows each durable intent |
+| A merge that met a collected file after a stale plan failed with `damaged` | 1 of 4,000 | Any attempt is repeated |
+| A committer that was paused and replaced while it loaded refused writes with `damaged`, since its checkpoint was collected | 1 of 16,000 | It reads the head first |
+| A merge that caught up after a concurrent merge refused with conflicts from the earlier base | 1 of 16,000 | Catching up checks the base |
+| A merge that rewrote a table, for a new index, missed the conflict with a concurrent insert of a row that both sides had deleted | 1 of 10,000 | A rewrite lists the source's deletions too |
+| A merge base that one side has only through a third branch is collected, and the merge is `version_expired` | 1 of 4,000 | **Not fixed.** The collector would have to read the lineage of every branch. The manual and the check now state which bases are kept |
 
 ## Checks that were wrong
 
 | Check | Why | Replacement |
 |---|---|---|
-| Every server commits within 15 s after healing | With a queue of 1 on a store that takes one swap a second, the waiting clients exceed the capacity: 4 of 3,000 seeds | The limit is unchanged. That store gets a queue of at least 8 |
 | No job waits forever | A process with a wall clock a day ahead, and no sample of the store's clock, gave a job a deadline a day away. `Store::open` always takes a sample | Processes take the sample. 30% of runs skip it, with clocks wrong by 30 s, since safety must not depend on it |
 | The last collection and status calls succeed at once | The committer's own merges can fill a queue of 1 | They are sent again after `throttled`, and after no other error |
-| A merge is `version_expired` only if its source version can be | The base of a deleted branch is not kept, even if a pin keeps the merged version | Allowed only if the source was deleted and the base is past its retention |
+| A merge is `version_expired` only if its source version can be | The base of a deleted branch is not kept, even if a pin keeps the merged version | Allowed only if the base is past its retention, and its branch was deleted or it is not the latest source of either side |
+| A deleted intent is not committed | After swaps were hedged earlier, a put that was in flight at the crash restored the intent | The deletion waits for such puts. The assertion is the same |
+
+Two earlier changes to checks were themselves wrong, and are undone. Queues below 8 had been taken
+off the store with one swap a second, and the takeover out of the scenario with a past stall. Each
+hid one of the faults above.
+
+## Can the checks of queries, schemas and merges fail?
+
+One uncommitted build had a switch for each edit, as in [rule-removal.md](rule-removal.md).
+
+| Edit | Seeds of 200 that fail | Otherwise caught by |
+|---|--:|---|
+| Scanned ranges are not validated | 9 | |
+| Only those of indexes are not | 1 | |
+| A commit does not depend on the schema | 2 | |
+| A plan is reused after an index is created or dropped | 100 | |
+| A replayed query returns no rows | 83 | |
+| An added column takes the ID of a dropped one | 2 | |
+| A dropped table keeps its rows | 8 | |
+| A dropped index keeps its entries | 6 | |
+| An index job omits the last changes | 0 | A scripted scenario |
+| A load does not repair the index after a concurrent commit | 0 | A scripted scenario; 4 of 1,000 seeds |
+| A merge uses only the first of several bases | 6 | |
+| A conflict between bases is ignored | 3 | |
+| A merge does not build a new index | 8 | |
+| A merge ignores a concurrent schema change | 8 | |
+| A merge drops a column whose values changed | 0 | A scripted scenario; 1 of 1,000 seeds |
+| The same, if they changed during the merge | 0 | A scripted scenario |
+| A merge does not rewrite a column that it brings back | 0 | A scripted scenario |
+| A forwarded read is answered from the last known head | 2 | A scripted scenario too |
+| A forwarded read of a version gets the latest | 17 | |
+
+Four of these edits passed every test until their scenarios were written. The first scenario for
+the small queue also passed without its fix, and now counts the commits.
 
 ## The long run
 

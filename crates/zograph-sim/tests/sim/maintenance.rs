@@ -128,6 +128,34 @@ fn a_reader_that_is_paused_across_a_collection_resolves_its_version_again() {
     });
 }
 
+#[test]
+fn a_committer_that_is_replaced_while_it_loads_reports_no_damage() {
+    run_workload_scenario(
+        16,
+        create_options(1),
+        create_expiring_workload(),
+        |session| async move {
+            let cluster = &session.cluster;
+            replace_files(&session, &cluster.get_server(0)).await;
+            // The role becomes vacant. The writer claims it, and cannot read the checkpoint yet.
+            sleep(Duration::from_secs(10)).await;
+            let writer = cluster.start_batch_process();
+            let process = writer.process;
+            cluster.store.set_interceptor(move |request| {
+                (request.process == process && is_file_read(request)).then_some(StoreFault::Fail)
+            });
+            let replace_writer = async {
+                sleep(session.random().sample_duration(150..=400)).await;
+                pause_process(&cluster.simulator, process);
+                collect_and_resume(&session, &writer, 1).await;
+            };
+            let (outcome, ()) =
+                futures::join!(commit_increment(&session, &writer, "paused"), replace_writer);
+            outcome.unwrap().unwrap();
+        },
+    );
+}
+
 /// Pauses `change` at each of its first requests that `filter` accepts. The checks at the end of
 /// the scenario judge the outcome, and verify every object that a commit refers to.
 fn pause_writer(filter: fn(&StoreRequest<'_>) -> bool, request_count: usize, delay_s: u64) {

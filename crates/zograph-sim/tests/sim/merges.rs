@@ -1,4 +1,4 @@
-//! Merges of a branch that has dropped a column with one that writes to it. The checks at the end
+//! Merges that change the schema while other writes arrive. The checks at the end
 //! of each scenario compare the outcome and the rows with the model.
 
 use std::time::Duration;
@@ -72,6 +72,58 @@ fn a_merge_that_drops_a_column_and_a_concurrent_write_to_it_never_both_commit() 
             let expected =
                 [(Some(ErrorCode::Conflict), None), (None, Some(ErrorCode::InvalidRequest))];
             assert!(expected.contains(&errors), "after {delay_ms} ms: {errors:?}");
+        });
+    }
+}
+
+#[test]
+fn a_merge_whose_base_another_merge_advances_is_planned_again() {
+    for delay_ms in (0..400).step_by(25) {
+        run_scenario(1, create_options(2), move |session| async move {
+            let session = &session;
+            fork_and_drop_column(session, MAIN).await;
+            // From the first base, the link looks like a change of the fork that lacks its node.
+            let link = Step::UpsertLink { from: 1, to: 2, label: 1 };
+            commit_change(session, MAIN, Change::Restore { version: 6 }).await;
+            commit_change(session, MAIN, create_commit([link])).await;
+            commit_change(session, MAIN, Change::Restore { version: 8 }).await;
+            commit_change(
+                session,
+                MAIN,
+                create_commit([Step::DeleteAccount { id: 1, detach: false }]),
+            )
+            .await;
+            let merge_version = |version, delay_ms| async move {
+                sleep(Duration::from_millis(delay_ms)).await;
+                let merge = Change::Merge { source: MAIN, version, on_conflict: OnConflict::Fail };
+                commit_change(session, FORK, merge).await;
+            };
+            futures::join!(merge_version(10, 0), merge_version(12, delay_ms));
+        });
+    }
+}
+
+#[test]
+fn a_merge_that_brings_an_index_conflicts_with_a_concurrent_insert_of_a_deleted_row() {
+    for delay_ms in (0..400).step_by(50) {
+        run_scenario(1, create_options(2), move |session| async move {
+            let (table, column) = (Table::Account, "label");
+            let deletion = create_commit([Step::DeleteAccount { id: 1, detach: false }]);
+            for (branch, change) in [
+                (MAIN, create_commit([Step::InsertAccount { id: 1, label: 1 }])),
+                (FORK, Change::Fork { source: MAIN, version: 3 }),
+                (FORK, Change::Statement(Statement::CreateIndex { table, column })),
+                (FORK, deletion.clone()),
+                (MAIN, deletion),
+            ] {
+                commit_change(&session, branch, change).await;
+            }
+            let insertion = async {
+                sleep(Duration::from_millis(delay_ms)).await;
+                let change = create_commit([Step::InsertAccount { id: 1, label: 2 }]);
+                commit_change(&session, MAIN, change).await;
+            };
+            futures::join!(merge_fork(&session, OnConflict::Fail), insertion);
         });
     }
 }

@@ -176,6 +176,8 @@ fn a_takeover_undoes_an_intent_past_its_deadline() {
 fn an_intent_that_vanishes_during_recovery_is_no_error() {
     run_scenario(4, create_options(2), |session| async move {
         let other_index = crash_before_swap(&session).await;
+        // A hedged put that was in flight at the crash would restore the intent after its deletion.
+        sleep(Duration::from_secs(2)).await;
         let server = session.cluster.get_server(other_index);
         let next_number = session
             .cluster

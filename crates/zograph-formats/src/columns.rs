@@ -5,7 +5,7 @@ use std::sync::Arc;
 use zograph_commit::{Error, Result};
 use zograph_graph::{ColumnType, Row, ScalarType, TableSchema, Value};
 
-use crate::location::{Locator, invalid_request, quote_excerpt};
+use crate::location::{Locator, create_invalid_request_error, quote_excerpt};
 use crate::options::ReadOptions;
 
 /// What every chunk of one input needs for decoding.
@@ -37,7 +37,9 @@ impl Target {
             match position {
                 Some(position) if std::mem::replace(&mut is_given[position], true) => {
                     let name = quote_excerpt(name);
-                    return Err(invalid_request(format!("column {name} is given twice")));
+                    return Err(create_invalid_request_error(format!(
+                        "column {name} is given twice"
+                    )));
                 }
                 None if !name.is_empty() && !self.options.ignore_unknown_columns => {
                     return Err(self.reject_unknown_column(name));
@@ -54,7 +56,7 @@ impl Target {
     }
 
     fn reject_unknown_column(&self, name: &str) -> Error {
-        invalid_request(format!(
+        create_invalid_request_error(format!(
             "table {:?} has no column {}; its columns are {}. Rename the column, or pass \
              --ignore-unknown-columns",
             self.table.name,

@@ -11,7 +11,7 @@ use zograph_graph::{Name, Record, Row, TableSchema, Value};
 
 use crate::columns::Target;
 use crate::input::{Chunk, ChunkReader, RowSink};
-use crate::location::invalid_request;
+use crate::location::create_invalid_request_error;
 use crate::output::TableWriter;
 use crate::text::{TextChunk, TextReader};
 
@@ -59,7 +59,7 @@ impl JsonLinesChunk {
                 true => "",
                 false => "; JSON Lines has one whole object on each line, as `jq -c` writes it",
             };
-            invalid_request(format!("{reason} (at byte {}){advice}", error.column()))
+            create_invalid_request_error(format!("{reason} (at byte {}){advice}", error.column()))
         })?;
         if self.target.options.assume_utc {
             for (name, value) in &mut record.0 {

@@ -41,12 +41,12 @@ impl Locator {
 
     /// Returns an error about the input as a whole.
     pub(crate) fn reject_input(&self, reason: impl Display) -> Error {
-        invalid_request(format!("{}: {reason}", self.name))
+        create_invalid_request_error(format!("{}: {reason}", self.name))
             .with_details(serde_json::json!({ "file": *self.name }))
     }
 }
 
-pub(crate) fn invalid_request(message: impl Into<String>) -> Error {
+pub(crate) fn create_invalid_request_error(message: impl Into<String>) -> Error {
     Error::new(ErrorCode::InvalidRequest, message)
 }
 

@@ -8,7 +8,7 @@ use zograph_graph::{Row, Value};
 use crate::columns::Target;
 use crate::digest::SharedHasher;
 use crate::input::{Chunk, ChunkReader, RowSink, RowStream};
-use crate::location::invalid_request;
+use crate::location::create_invalid_request_error;
 
 pub(crate) fn hash_rows(rows: RowStream, hasher: &SharedHasher) -> RowStream {
     let (hasher, mut encoded) = (hasher.clone(), Vec::<u8>::new());
@@ -77,7 +77,7 @@ impl Chunk for RowChunk {
         let target = &self.target;
         let mut decode_row = |row_number, mut row: Row| {
             if row.len() != target.table.columns.len() {
-                return Err(invalid_request(format!(
+                return Err(create_invalid_request_error(format!(
                     "the row has {} values, but the columns of table {:?} are {}",
                     row.len(),
                     target.table.name,

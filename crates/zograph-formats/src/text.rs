@@ -9,7 +9,7 @@ use zograph_commit::{Error, ErrorCode, Result};
 
 use crate::columns::Target;
 use crate::input::ByteStream;
-use crate::location::{Locator, invalid_request, quote_excerpt};
+use crate::location::{Locator, create_invalid_request_error, quote_excerpt};
 
 /// The longest record. It holds the largest row even if JSON escapes every byte of it.
 const MAX_RECORD_BYTES: usize = 8 << 20;
@@ -43,7 +43,7 @@ impl TextChunk {
                 self.bytes[offset]
             );
             let line_number = self.first_line_number + line_count as u64;
-            locator.locate_error(line_number, invalid_request(message))
+            locator.locate_error(line_number, create_invalid_request_error(message))
         })
     }
 }

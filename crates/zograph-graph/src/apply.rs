@@ -7,7 +7,7 @@ use zograph_commit::{Error, ErrorCode, Result, Transaction};
 
 use crate::{
     Graph, Mutation, MutationBatch, Precondition, Record, Schema, TableSchema, Value,
-    describe_row_error,
+    create_row_error,
     errors::{add_context, create_conflict_error, create_invalid_request_error},
 };
 
@@ -73,7 +73,7 @@ impl Graph<'_> {
             }
         };
         match failure {
-            Some(reason) => Err(describe_row_error(ErrorCode::Conflict, table, &key, &reason)),
+            Some(reason) => Err(create_row_error(ErrorCode::Conflict, table, &key, &reason)),
             None => Ok(()),
         }
     }
@@ -172,7 +172,7 @@ impl Graph<'_> {
             changes.push((position, value));
         }
         let Some(mut row) = self.get_row(table, &key).await? else {
-            return Err(describe_row_error(ErrorCode::Conflict, table, &key, "does not exist"));
+            return Err(create_row_error(ErrorCode::Conflict, table, &key, "does not exist"));
         };
         for (change_position, (position, mut value)) in changes.into_iter().enumerate() {
             if change_position >= set_count {
@@ -200,7 +200,7 @@ impl Graph<'_> {
             let key = table.encode_key(&row).map_err(name_row)?;
             if edges.insert(key.clone(), table.encode_value(&row).map_err(name_row)?).is_some() {
                 let code = ErrorCode::InvalidRequest;
-                return Err(name_row(describe_row_error(code, table, &key, "is given twice")));
+                return Err(name_row(create_row_error(code, table, &key, "is given twice")));
             }
         }
         for (key, previous) in self.list_edges(table, direction, &prefix).await? {
@@ -253,5 +253,5 @@ fn add_numbers(current: &Value, increment: Value) -> Option<Value> {
 fn create_overflow_error(table: &TableSchema, key: &[u8], position: usize) -> Error {
     let column = &table.columns[position];
     let reason = format!("would overflow {} in column {:?}", column.column_type, column.name);
-    describe_row_error(ErrorCode::ConstraintViolation, table, key, &reason)
+    create_row_error(ErrorCode::ConstraintViolation, table, key, &reason)
 }

@@ -6,8 +6,7 @@ use bytes::Bytes;
 use zograph_commit::{Error, ErrorCode, Result};
 
 use crate::{
-    Direction, Graph, TableId, TableSchema, describe_row_error, run_concurrently,
-    run_sorted_lookups,
+    Direction, Graph, TableId, TableSchema, create_row_error, run_concurrently, run_sorted_lookups,
 };
 
 /// The most violations of each kind that one check reports.
@@ -71,7 +70,7 @@ impl Graph<'_> {
                         self.schema.get_table_by_id(node_table)?.name
                     );
                     let code = ErrorCode::ConstraintViolation;
-                    violations.push(describe_row_error(code, table, key, &reason));
+                    violations.push(create_row_error(code, table, key, &reason));
                 }
             }
         }
@@ -97,7 +96,7 @@ impl Graph<'_> {
                 "cannot be deleted: it has edges in table {:?}; delete them, or use `detach`",
                 orders[position].0.name
             );
-            describe_row_error(ErrorCode::ConstraintViolation, table, key, &reason)
+            create_row_error(ErrorCode::ConstraintViolation, table, key, &reason)
         }))
     }
 }

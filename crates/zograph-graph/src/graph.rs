@@ -109,7 +109,7 @@ impl<'a> Graph<'a> {
     pub async fn insert_row(&mut self, table: &TableSchema, row: &[Value]) -> Result<Bytes> {
         let key = table.encode_key(row)?;
         if self.contains_row(table, &key).await? {
-            return Err(describe_row_error(ErrorCode::Conflict, table, &key, "already exists"));
+            return Err(create_row_error(ErrorCode::Conflict, table, &key, "already exists"));
         }
         self.put_row(table, key.clone(), row).await?;
         Ok(key)
@@ -300,7 +300,7 @@ fn create_row_limit_error(table: &TableSchema) -> Error {
 }
 
 /// Creates an error whose message and details name the row `key` of `table`.
-pub fn describe_row_error(code: ErrorCode, table: &TableSchema, key: &[u8], reason: &str) -> Error {
+pub fn create_row_error(code: ErrorCode, table: &TableSchema, key: &[u8], reason: &str) -> Error {
     match table.describe_key(key) {
         Ok(key) => Error::new(code, format!("row {key} of table {:?} {reason}", table.name))
             .with_details(serde_json::json!({ "table": table.name, "key": key })),

@@ -26,7 +26,7 @@ mod visitor;
 pub use apply::check_expected_version;
 pub use column_type::{ColumnType, ScalarType};
 pub use concurrency::{run_concurrently, run_sorted_lookups};
-pub use graph::{Graph, describe_row_error};
+pub use graph::{Graph, create_row_error};
 pub use index::{IndexSchema, IndexState};
 pub use key::{encode_key_value, get_prefix_end};
 pub use mutation::{Mutation, MutationBatch, Precondition};

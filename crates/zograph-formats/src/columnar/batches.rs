@@ -10,7 +10,7 @@ use super::cells::create_cell_reader;
 use crate::columns::Target;
 use crate::digest::SharedHasher;
 use crate::input::{BatchStream, Chunk, ChunkReader, RowSink};
-use crate::location::invalid_request;
+use crate::location::create_invalid_request_error;
 
 /// Hashes the IPC encoding, which unlike the buffers holds only the rows of a sliced batch.
 pub(crate) fn hash_batches(batches: BatchStream, hasher: &SharedHasher) -> BatchStream {
@@ -47,7 +47,7 @@ pub(super) fn decode_batch(
     for index in 0..batch.num_rows() {
         let mut decode_row = || {
             for &(position, ref read_cell) in &readers {
-                let reject = |reason| invalid_request(name_column(position, reason));
+                let reject = |reason| create_invalid_request_error(name_column(position, reason));
                 let mut value = read_cell(index).map_err(reject)?;
                 target.add_utc_offset(position, &mut value);
                 row[position] = table.convert_value(position, value)?;

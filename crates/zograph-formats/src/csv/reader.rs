@@ -9,7 +9,7 @@ use super::tokenizer::{Dialect, Field, Tokenizer};
 use super::{DELIMITERS, needs_apostrophe};
 use crate::columns::Target;
 use crate::input::{Chunk, ChunkReader, RowSink};
-use crate::location::{invalid_request, quote_excerpt};
+use crate::location::{create_invalid_request_error, quote_excerpt};
 use crate::text::{TextChunk, TextReader};
 
 const BYTE_ORDER_MARK: char = '\u{feff}';
@@ -97,7 +97,7 @@ impl Layout {
                 true => "The line has zero bytes: for UTF-16, pass --encoding utf-16le",
                 false => "Pass --skip-lines N, --no-header or --delimiter, whichever applies",
             };
-            return Err(invalid_request(format!(
+            return Err(create_invalid_request_error(format!(
                 "expected a header with columns of table {:?} ({}), found {}. {advice}",
                 self.target.table.name,
                 self.target.format_column_names(),
@@ -110,7 +110,7 @@ impl Layout {
                 && self.target.find_column(name.trim()).is_some()
         };
         if let Some(name) = names.clone().find(is_padded) {
-            return Err(invalid_request(format!(
+            return Err(create_invalid_request_error(format!(
                 "the column name {} has spaces around it; remove them, or pass --trim to remove \
                  the spaces around every field",
                 quote_excerpt(name)
@@ -136,7 +136,7 @@ impl Layout {
         // Concatenated files repeat the byte-order mark too.
         let line = record.trim_start_matches(BYTE_ORDER_MARK).trim_end_matches('\r');
         if self.header.as_deref() == Some(line) {
-            return Err(invalid_request("the line repeats the header; remove it"));
+            return Err(create_invalid_request_error("the line repeats the header; remove it"));
         }
         // In any other record, a line that ends differently gives a wrong number of fields.
         let has_line_break =
@@ -144,14 +144,14 @@ impl Layout {
         if (self.dialect.terminator == b'\r' || fields.len() == 1)
             && fields.iter().any(has_line_break)
         {
-            return Err(invalid_request(format!(
+            return Err(create_invalid_request_error(format!(
                 "the line ends differently from the first line, in {}; use one kind of line ending",
                 quote_excerpt(record)
             )));
         }
         let expected_count = self.positions.len();
         if fields.len() != expected_count {
-            return Err(invalid_request(format!(
+            return Err(create_invalid_request_error(format!(
                 "expected {expected_count} fields separated by {:?}, found {} in {}",
                 char::from(self.dialect.delimiter),
                 fields.len(),
@@ -163,7 +163,7 @@ impl Layout {
                 Some(position) => self.parse_field(field, position, &mut row[position])?,
                 None if field.text.is_empty() || self.target.options.ignore_unknown_columns => {}
                 None => {
-                    return Err(invalid_request(format!(
+                    return Err(create_invalid_request_error(format!(
                         "field {} has the value {}, but no name in the header; name it, or pass \
                          --ignore-unknown-columns",
                         index + 1,

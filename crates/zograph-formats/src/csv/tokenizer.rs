@@ -9,7 +9,7 @@ use std::borrow::Cow;
 use memchr::{memchr, memchr_iter, memchr2, memrchr};
 use zograph_commit::{Error, ErrorCode, Result};
 
-use crate::location::invalid_request;
+use crate::location::create_invalid_request_error;
 
 /// The most fields in a record: the most columns of a spreadsheet.
 const MAX_FIELD_COUNT: usize = 16_384;
@@ -107,7 +107,7 @@ impl<'a> Tokenizer<'a> {
                 }
                 None => return Ok(Some(record)),
                 Some(_) => {
-                    return Err(invalid_request(format!(
+                    return Err(create_invalid_request_error(format!(
                         "text follows the closing quote of field {}; a quote inside a quoted \
                          field must be doubled",
                         fields.len()
@@ -138,7 +138,7 @@ impl<'a> Tokenizer<'a> {
 
     fn read_quoted_field(&mut self) -> Result<Field<'a>> {
         let end = find_closing_quote(self.text.as_bytes(), self.offset + 1)
-            .ok_or_else(|| invalid_request("a quoted field has no closing quote"))?;
+            .ok_or_else(|| create_invalid_request_error("a quoted field has no closing quote"))?;
         let content = &self.text[self.offset + 1..end];
         self.line_number += memchr_iter(self.dialect.terminator, content.as_bytes()).count() as u64;
         self.offset = end + 1;

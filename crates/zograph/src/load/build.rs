@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use zograph_commit::{ErrorCode, Result};
-use zograph_graph::{Direction, TableId, TableSchema, describe_row_error};
+use zograph_graph::{Direction, TableId, TableSchema, create_row_error};
 use zograph_table::{Run, RunWriter, TreeId};
 
 use super::context::{LoadContext, SegmentSet, Sorter, create_spill_error};
@@ -63,7 +63,7 @@ impl TableOutput {
         reason: &str,
     ) -> zograph_commit::Error {
         self.context
-            .locate_error(record.origin, describe_row_error(code, &self.table, record.key, reason))
+            .locate_error(record.origin, create_row_error(code, &self.table, record.key, reason))
     }
 }
 

@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use zograph_commit::{Error, ErrorCode, Result, Snapshot, Transaction};
-use zograph_graph::{Direction, Schema, TableSchema, describe_row_error, run_concurrently};
+use zograph_graph::{Direction, Schema, TableSchema, create_row_error, run_concurrently};
 use zograph_table::{Entry, FileNamer, KeyRange, ScanOptions, Scanner, TreeId};
 
 use super::LoadMode;
@@ -203,7 +203,7 @@ impl<'a> Reconciler<'a> {
                         || (table.mode == TableMode::Load(LoadMode::Insert) && value.is_some())
                     {
                         let reason = "was written by another commit during the load";
-                        return Err(describe_row_error(ErrorCode::Conflict, schema, &key, reason));
+                        return Err(create_row_error(ErrorCode::Conflict, schema, &key, reason));
                     }
                     self.patch_indexes(schema, &key, value.as_deref(), loaded_value.as_deref())?;
                 }
@@ -232,7 +232,7 @@ impl<'a> Reconciler<'a> {
                 let reason = format!(
                     "was deleted during the load, but is an endpoint of a loaded edge of table {edge_table:?}"
                 );
-                return Err(describe_row_error(
+                return Err(create_row_error(
                     ErrorCode::ConstraintViolation,
                     &table.schema,
                     key,
@@ -350,5 +350,5 @@ pub(super) fn create_removed_endpoint_error(
         "would be removed by the load, but has edges in table {:?}; delete or replace those too",
         edges.name
     );
-    describe_row_error(ErrorCode::ConstraintViolation, nodes, key, &reason)
+    create_row_error(ErrorCode::ConstraintViolation, nodes, key, &reason)
 }

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 use zograph_commit::{Error, ErrorCode, Result, Snapshot};
-use zograph_graph::{Direction, IndexState, TableSchema, describe_row_error, run_concurrently};
+use zograph_graph::{Direction, IndexState, TableSchema, create_row_error, run_concurrently};
 use zograph_table::{Entry, KeyRange, ScanOptions, Scanner, TreeId};
 
 /// A row may have 1 MiB.
@@ -102,7 +102,7 @@ impl TableCheck<'_> {
     }
 
     fn create_violation(&self, key: &[u8], reason: &str) -> Error {
-        describe_row_error(ErrorCode::ConstraintViolation, self.table, key, reason)
+        create_row_error(ErrorCode::ConstraintViolation, self.table, key, reason)
     }
 
     /// `None` for a node table.

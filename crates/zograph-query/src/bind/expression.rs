@@ -283,21 +283,21 @@ impl Binder<'_> {
             } else {
                 Operation::Chain(operators)
             };
-            return Ok(Expression::from_operation(
-                operation,
-                self.bind_expressions(operands)?,
-                Type::Boolean,
-                span,
-            ));
+            let mut operands = self.bind_expressions(operands)?;
+            self.convert_compared_values(&mut operands);
+            return Ok(Expression::from_operation(operation, operands, Type::Boolean, span));
         }
         let ExprKind::Binary { left, right, .. } = &expression.kind else {
             return reject_unsupported(span, "this operator");
         };
-        let operands = match operator {
+        let mut operands = match operator {
             Operator::Xor => vec![self.bind_predicate(left)?, self.bind_predicate(right)?],
             _ => self.bind_expressions([&**left, right])?,
         };
         let value_type = infer_binary_type(operator, &operands)?;
+        if operator == Operator::In {
+            self.convert_membership_values(&mut operands);
+        }
         Ok(Expression::from_operation(Operation::Binary(operator), operands, value_type, span))
     }
 

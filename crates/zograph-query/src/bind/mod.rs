@@ -2,6 +2,7 @@
 
 mod aggregation;
 mod calls;
+mod comparison;
 mod computed;
 mod expression;
 mod labels;

@@ -299,10 +299,11 @@ impl Binder<'_> {
             };
             for entry in entries {
                 let variable = self.read_variable(subject.clone(), entry.span);
-                let operands = vec![
+                let mut operands = vec![
                     self.bind_property(variable, &entry.key, entry.span)?,
                     self.bind_expression(&entry.value)?,
                 ];
+                self.convert_compared_values(&mut operands);
                 predicates.push(Expression::from_operation(
                     Operation::Binary(BinaryOperator::Equal),
                     operands,

@@ -1,19 +1,18 @@
 //! Binding of `CREATE`, `MERGE`, `SET`, `REMOVE` and `DELETE`.
 
-use itertools::Itertools;
 use open_cypher::Span;
 use open_cypher::ast::{
     self, ClauseKind, Expr, ExprKind, IsPredicate, LabelExpressionKind, RemoveItemKind, SetItemKind,
 };
-use zograph_graph::{ColumnType, Direction, ScalarType};
+use zograph_graph::Direction;
 
 use super::pattern::{Chain, check_element_type, convert_direction, split_chain};
 use super::{Binder, Variable, reject_unsupported};
 use crate::catalog::get_label;
 use crate::error::{Reason, Result};
 use crate::plan::{
-    Assignment, AssignmentKind, Creation, Expression, NewElement, Operation, PathBinding, Slot,
-    Write, plan_pattern,
+    Assignment, AssignmentKind, Creation, Expression, NewElement, PathBinding, Slot, Write,
+    plan_pattern,
 };
 use crate::types::{Kinds, Type};
 use crate::value::Value;
@@ -72,8 +71,7 @@ impl Binder<'_> {
         let mut creation = Creation::default();
         self.bind_creation(&merge.pattern, true, &mut creation)?;
         let created_variables = std::mem::replace(&mut self.scope.variables, outer_variables);
-        let mut pattern = self.bind_pattern(std::slice::from_ref(&merge.pattern), None, None)?;
-        pattern.predicates.iter_mut().for_each(|predicate| self.convert_merge_value(predicate));
+        let pattern = self.bind_pattern(std::slice::from_ref(&merge.pattern), None, None)?;
         // The creation has its own slots; each variable is copied to its slot in the search.
         for (name, created) in created_variables {
             let found = self.scope.variables.get(&name).filter(|found| found.slot != created.slot);
@@ -90,26 +88,6 @@ impl Binder<'_> {
             assignments.extend(self.bind_assignments(&action.set)?);
         }
         Ok(Write::Merge { search, creation, on_create, on_match })
-    }
-
-    /// Makes `n.name = value` search for the value that the creation would store. Otherwise a date
-    /// given as a string would never match the row that the same `MERGE` has created.
-    fn convert_merge_value(&self, predicate: &mut Expression) {
-        let [property, value] = predicate.operands.as_mut_slice() else { return };
-        let Some((_, name)) = property.get_slot_property() else { return };
-        let tables = property.operands[0].value_type.get_tables().into_iter().flatten();
-        let mut column_types = tables.filter_map(|&table| {
-            let table = &self.catalog.tables[table];
-            Some(table.columns[table.find_column(name)?].column_type)
-        });
-        if let Ok(column_type) = column_types.all_equal_value()
-            && let ColumnType::Scalar(scalar_type) | ColumnType::List(scalar_type) = column_type
-            && matches!(scalar_type, ScalarType::Date | ScalarType::Timestamp | ScalarType::Bytes)
-        {
-            let (operation, operands) =
-                (Operation::ConvertToColumn(column_type), vec![value.clone()]);
-            *value = Expression::from_operation(operation, operands, Type::Any, value.span);
-        }
     }
 
     fn bind_creation(

@@ -72,6 +72,32 @@ async fn merge_finds_the_values_that_it_has_converted_from_strings() {
 }
 
 #[tokio::test]
+async fn comparisons_find_the_values_that_were_written_as_strings() {
+    for index in ["", "CREATE INDEX ON Run(day);"] {
+        let mut session = Session::create(&format!(
+            "CREATE NODE TABLE Run(id INT64 PRIMARY KEY, day DATE, hashes BLOB[], note STRING); {index}
+            CREATE (:Run {{id: 1, day: '2024-01-02', hashes: ['aGk='], note: '2024-01-02'}}),
+                (:Run {{id: 2, day: '2024-02-01'}});"
+        ))
+        .await;
+        for condition in [
+            "{day: '2024-01-02'})",
+            ") WHERE r.day = '2024-01-02'",
+            ") WHERE r.day = date('2024-01-02')",
+            ") WHERE '2024-02-01' <> r.day",
+            ") WHERE '2024-01-01' < r.day <= '2024-01-31'",
+            ") WHERE r.day IN ['2023-01-01', '2024-01-02']",
+            ") WHERE 'aGk=' IN r.hashes",
+            ") WHERE r.hashes = ['aGk=']",
+            ") WHERE r.note = '2024-01-02'",
+        ] {
+            let text = format!("MATCH (r:Run {condition} RETURN r.id");
+            assert_eq!(session.get_rows(&text).await, json!([[1]]), "{index} {text}");
+        }
+    }
+}
+
+#[tokio::test]
 async fn refused_writes_name_their_cause_and_change_nothing() {
     let mut session = Session::create(SCRIPT).await;
     let dump = "MATCH (f) OPTIONAL MATCH (f)-[i]->() RETURN f, i";

@@ -42,7 +42,12 @@ impl RouteMonitor {
         let network_count = std::mem::take(&mut self.network_count);
         let store_count = std::mem::take(&mut self.store_count);
         self.peak_network_count = (self.peak_network_count * PEAK_DECAY).max(network_count.into());
-        store_count >= MIN_STORE_COUNT.max(network_count * 2)
-            && self.peak_network_count >= f64::from(MIN_STORE_COUNT.max(network_count * 4))
+        let is_partitioned = store_count >= MIN_STORE_COUNT.max(network_count * 2)
+            && self.peak_network_count >= f64::from(MIN_STORE_COUNT.max(network_count * 4));
+        if is_partitioned {
+            // One partition is reported once.
+            self.peak_network_count = 0.0;
+        }
+        is_partitioned
     }
 }

@@ -160,8 +160,7 @@ impl Api {
                     return Exchange { result, attempts };
                 }
             }
-            server_index =
-                (server_index + rand::random_range(1..server_count.max(2))) % server_count;
+            server_index = self.cluster.choose_other_server(server_index);
         }
     }
 

@@ -26,6 +26,7 @@ use crate::connector::LocalListeners;
 use crate::http::HttpClient;
 
 const START_CONCURRENCY: usize = 16;
+const MAX_HOST_DRAWS: usize = 16;
 
 /// The network links of one server that can fail.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -107,6 +108,19 @@ impl Cluster {
 
     pub(crate) fn get_server_count(&self) -> usize {
         self.servers.len()
+    }
+
+    /// Chooses a random server on another host than `server_index`, or else any other server. Like
+    /// a load balancer, a client does not resend to the machine that has just failed it.
+    pub(crate) fn choose_other_server(&self, server_index: usize) -> usize {
+        let get_host = |index: usize| {
+            self.servers[index].read().url.rsplit_once(':').map(|(host, _)| host.to_owned())
+        };
+        let count = self.servers.len();
+        let choose = || (server_index + rand::random_range(1..count.max(2))) % count;
+        let draw_count = if self.owns_servers() { 0 } else { MAX_HOST_DRAWS };
+        let mut candidates = std::iter::repeat_with(choose).take(draw_count);
+        candidates.find(|index| get_host(*index) != get_host(server_index)).unwrap_or_else(choose)
     }
 
     /// Creates a client of the servers, with connections of its own.

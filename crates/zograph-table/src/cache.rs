@@ -54,6 +54,13 @@ impl Cacheable for Block {
     }
 }
 
+/// A compressed block. Its key has the complement of its offset.
+impl Cacheable for Bytes {
+    fn get_memory_bytes(&self) -> usize {
+        self.len()
+    }
+}
+
 impl Cacheable for BloomFilter {
     fn get_memory_bytes(&self) -> usize {
         self.as_bytes().len()
@@ -95,12 +102,6 @@ impl Weighter<ExtentKey, Item> for MemoryWeighter {
     }
 }
 
-impl Weighter<ExtentKey, Bytes> for MemoryWeighter {
-    fn weight(&self, _: &ExtentKey, content: &Bytes) -> u64 {
-        (content.len() + ROW_OVERHEAD_BYTES) as u64
-    }
-}
-
 impl Weighter<RowKey, CachedRow> for MemoryWeighter {
     fn weight(&self, _: &RowKey, row: &CachedRow) -> u64 {
         (row.key.len() + row.cell.value.as_ref().map_or(0, Bytes::len) + ROW_OVERHEAD_BYTES) as u64
@@ -132,10 +133,9 @@ where
     }
 }
 
-/// Decoded extents, compressed blocks and single rows, each with a fixed share of one memory budget.
+/// Decoded extents and single rows, each with a fixed share of one memory budget.
 pub(crate) struct Cache {
     extents: BoundedMap<ExtentKey, Item>,
-    compressed_blocks: BoundedMap<ExtentKey, Bytes>,
     rows: BoundedMap<RowKey, CachedRow>,
     flights: Mutex<HashMap<ExtentKey, Flight>>,
     hit_count: AtomicU64,
@@ -147,10 +147,9 @@ fn downcast_item<T: Cacheable>(item: Item) -> Option<Arc<T>> {
 }
 
 impl Cache {
-    pub(crate) fn new(extent_bytes: u64, compressed_bytes: u64, row_bytes: u64) -> Self {
+    pub(crate) fn new(extent_bytes: u64, row_bytes: u64) -> Self {
         Self {
             extents: create_map(extent_bytes, 16 << 10),
-            compressed_blocks: create_map(compressed_bytes, 16 << 10),
             rows: create_map(row_bytes, 384),
             flights: Mutex::default(),
             hit_count: AtomicU64::new(0),
@@ -208,7 +207,7 @@ impl Cache {
     pub(crate) fn get_compressed(&self, file: FileId, extents: &[Extent]) -> Option<FileSlice> {
         let (offset, mut bytes) = (extents.first()?.offset, Vec::new());
         for extent in extents {
-            let content = self.compressed_blocks.get(&(file, extent.offset))?;
+            let content = downcast_item::<Bytes>(self.extents.get(&(file, !extent.offset))?)?;
             bytes.resize(extent.offset.checked_sub(offset)? as usize, 0);
             bytes.extend_from_slice(&content);
         }
@@ -217,10 +216,10 @@ impl Cache {
 
     /// Copies the intact `extents` out of `slice`, so that they do not pin its buffer.
     pub(crate) fn insert_compressed(&self, slice: &FileSlice, extents: &[Extent]) {
-        for extent in extents.iter().filter(|it| it.length < self.compressed_blocks.capacity()) {
+        for extent in extents {
             if let Ok(content) = slice.verify_extent(extent) {
                 let content = Bytes::copy_from_slice(content);
-                self.compressed_blocks.insert((slice.file, extent.offset), content);
+                self.extents.insert((slice.file, !extent.offset), Arc::new(content));
             }
         }
     }
@@ -256,14 +255,9 @@ impl Cache {
         CacheStatistics {
             hit_count: self.hit_count.load(Relaxed),
             miss_count: self.miss_count.load(Relaxed),
-            entry_count: (self.extents.len() + self.compressed_blocks.len() + self.rows.len())
-                as u64,
-            used_bytes: self.extents.weight()
-                + self.compressed_blocks.weight()
-                + self.rows.weight(),
-            capacity_bytes: self.extents.capacity()
-                + self.compressed_blocks.capacity()
-                + self.rows.capacity(),
+            entry_count: (self.extents.len() + self.rows.len()) as u64,
+            used_bytes: self.extents.weight() + self.rows.weight(),
+            capacity_bytes: self.extents.capacity() + self.rows.capacity(),
         }
     }
 }
@@ -310,6 +304,12 @@ pub(crate) struct Promise {
 }
 
 impl Promise {
+    /// Wakes the waiters and caches nothing.
+    pub(crate) fn complete_uncached<T: Cacheable>(self, result: Result<T>) {
+        drop(self.registration);
+        let _ = self.sender.send(result.map(|value| Arc::new(value) as Item));
+    }
+
     /// Caches a successful result and wakes the waiters. Errors are not cached.
     pub(crate) fn complete<T: Cacheable>(self, result: Result<T>) {
         let Self { registration, sender } = self;

@@ -31,8 +31,6 @@ pub struct TableOptions {
     pub whole_read_bytes: u64,
     /// The percentage of the cache that holds single rows found by point lookups.
     pub row_cache_percent: u8,
-    /// The percentage of the cache that holds blocks in their stored form.
-    pub compressed_cache_percent: u8,
 }
 
 impl Default for TableOptions {
@@ -45,7 +43,6 @@ impl Default for TableOptions {
             fragment_bytes: 64 << 20,
             whole_read_bytes: 128 << 10,
             row_cache_percent: 25,
-            compressed_cache_percent: 0,
         }
     }
 }
@@ -79,12 +76,8 @@ impl TableStore {
         options: TableOptions,
         disk_cache: Option<DiskCache>,
     ) -> Self {
-        let compute_share = |percent: u8| cache_bytes / 100 * u64::from(percent.min(100));
-        let row_bytes = compute_share(options.row_cache_percent);
-        let compressed_bytes =
-            compute_share(options.compressed_cache_percent).min(cache_bytes - row_bytes);
-        let decoded_bytes = cache_bytes - row_bytes - compressed_bytes;
-        let cache = Arc::new(Cache::new(decoded_bytes, compressed_bytes, row_bytes));
+        let row_bytes = cache_bytes / 100 * u64::from(options.row_cache_percent.min(100));
+        let cache = Arc::new(Cache::new(cache_bytes - row_bytes, row_bytes));
         Self(Arc::new(TableStoreState { store, cache, disk_cache, options }))
     }
 
@@ -205,9 +198,6 @@ impl TableStore {
         blocks: Vec<Extent>,
     ) -> Result<FileSlice> {
         let TableStoreState { cache, disk_cache, .. } = &*self.0;
-        if let Some(slice) = cache.get_compressed(file, &blocks) {
-            return Ok(slice);
-        }
         if let Some(disk_cache) = disk_cache
             && let Some(slice) = disk_cache.read_extents(self.runtime(), file, &blocks).await
         {
@@ -228,12 +218,20 @@ impl TableStore {
         let range = first.extent.offset..last.extent.get_range().end;
         let tables = self.clone();
         let task = async move {
-            let extents = blocks.iter().map(|(handle, _)| handle.extent).collect();
-            let slice = tables.read_blocks(file, range, extents).await;
+            let extents: Vec<_> = blocks.iter().map(|(handle, _)| handle.extent).collect();
+            let (slice, is_reused) = match tables.0.cache.get_compressed(file, &extents) {
+                Some(slice) => (Ok(slice), true),
+                None => (tables.read_blocks(file, range, extents).await, false),
+            };
             let memory_bytes: u64 = blocks.iter().map(|(it, _)| u64::from(it.memory_bytes)).sum();
             let decode = move || {
                 for (handle, promise) in blocks {
-                    promise.complete(slice.clone().and_then(|it| Block::decode(&it, &handle)));
+                    let block = slice.clone().and_then(|it| Block::decode(&it, &handle));
+                    if is_reused {
+                        promise.complete(block)
+                    } else {
+                        promise.complete_uncached(block)
+                    }
                 }
             };
             if memory_bytes <= MAX_INLINE_DECODE_BYTES {

@@ -22,7 +22,7 @@ use serde::Serialize;
 use zograph_store::StoreError;
 
 use crate::entry::RowRef;
-use crate::format::{Block, BloomFilter, Extent, FileSlice, FragmentIndex};
+use crate::format::{Block, BloomFilter, Extent, FragmentIndex};
 use crate::run::Manifest;
 use crate::{Cell, FileId, Result, RunId};
 
@@ -51,13 +51,6 @@ pub(crate) trait Cacheable: Any + Send + Sync {
 impl Cacheable for Block {
     fn get_memory_bytes(&self) -> usize {
         self.get_byte_count()
-    }
-}
-
-/// A compressed block. Its key has the complement of its offset.
-impl Cacheable for Bytes {
-    fn get_memory_bytes(&self) -> usize {
-        self.len()
     }
 }
 
@@ -203,27 +196,6 @@ impl Cache {
         }
     }
 
-    /// Returns a slice with all of the ascending `extents`, if they are cached in compressed form.
-    pub(crate) fn get_compressed(&self, file: FileId, extents: &[Extent]) -> Option<FileSlice> {
-        let (offset, mut bytes) = (extents.first()?.offset, Vec::new());
-        for extent in extents {
-            let content = downcast_item::<Bytes>(self.extents.get(&(file, !extent.offset))?)?;
-            bytes.resize(extent.offset.checked_sub(offset)? as usize, 0);
-            bytes.extend_from_slice(&content);
-        }
-        Some(FileSlice { file, offset, bytes: bytes.into() })
-    }
-
-    /// Copies the intact `extents` out of `slice`, so that they do not pin its buffer.
-    pub(crate) fn insert_compressed(&self, slice: &FileSlice, extents: &[Extent]) {
-        for extent in extents {
-            if let Ok(content) = slice.verify_extent(extent) {
-                let content = Bytes::copy_from_slice(content);
-                self.extents.insert((slice.file, !extent.offset), Arc::new(content));
-            }
-        }
-    }
-
     pub(crate) fn get_row(&self, run: RunId, key: &[u8], hash: u64) -> Option<Cell> {
         let row = self.rows.get(&(run, hash)).filter(|row| row.key == key)?;
         self.count_hit();
@@ -304,12 +276,6 @@ pub(crate) struct Promise {
 }
 
 impl Promise {
-    /// Wakes the waiters and caches nothing.
-    pub(crate) fn complete_uncached<T: Cacheable>(self, result: Result<T>) {
-        drop(self.registration);
-        let _ = self.sender.send(result.map(|value| Arc::new(value) as Item));
-    }
-
     /// Caches a successful result and wakes the waiters. Errors are not cached.
     pub(crate) fn complete<T: Cacheable>(self, result: Result<T>) {
         let Self { registration, sender } = self;

@@ -189,26 +189,21 @@ impl TableStore {
         claim
     }
 
-    /// Returns `range` of `file` with the stored form of its `blocks`, from the nearest tier that
-    /// has them all.
+    /// Returns `range` of `file` with its `blocks`, from the disk cache if that has them all.
     async fn read_blocks(
         &self,
         file: FileId,
         range: Range<u64>,
         blocks: Vec<Extent>,
     ) -> Result<FileSlice> {
-        let TableStoreState { cache, disk_cache, .. } = &*self.0;
-        if let Some(disk_cache) = disk_cache
-            && let Some(slice) = disk_cache.read_extents(self.runtime(), file, &blocks).await
-        {
-            cache.insert_compressed(&slice, &blocks);
+        let Some(disk_cache) = &self.0.disk_cache else {
+            return self.read_slice(file, range).await;
+        };
+        if let Some(slice) = disk_cache.read_extents(self.runtime(), file, &blocks).await {
             return Ok(slice);
         }
         let slice = self.read_slice(file, range).await?;
-        cache.insert_compressed(&slice, &blocks);
-        if let Some(disk_cache) = disk_cache {
-            disk_cache.write_extents(self.runtime(), slice.clone(), blocks);
-        }
+        disk_cache.write_extents(self.runtime(), slice.clone(), blocks);
         Ok(slice)
     }
 
@@ -218,20 +213,12 @@ impl TableStore {
         let range = first.extent.offset..last.extent.get_range().end;
         let tables = self.clone();
         let task = async move {
-            let extents: Vec<_> = blocks.iter().map(|(handle, _)| handle.extent).collect();
-            let (slice, is_reused) = match tables.0.cache.get_compressed(file, &extents) {
-                Some(slice) => (Ok(slice), true),
-                None => (tables.read_blocks(file, range, extents).await, false),
-            };
+            let extents = blocks.iter().map(|(handle, _)| handle.extent).collect();
+            let slice = tables.read_blocks(file, range, extents).await;
             let memory_bytes: u64 = blocks.iter().map(|(it, _)| u64::from(it.memory_bytes)).sum();
             let decode = move || {
                 for (handle, promise) in blocks {
-                    let block = slice.clone().and_then(|it| Block::decode(&it, &handle));
-                    if is_reused {
-                        promise.complete(block)
-                    } else {
-                        promise.complete_uncached(block)
-                    }
+                    promise.complete(slice.clone().and_then(|it| Block::decode(&it, &handle)));
                 }
             };
             if memory_bytes <= MAX_INLINE_DECODE_BYTES {

@@ -142,3 +142,17 @@ Nine seeds failed. Five were the wrong check on merge bases above. Four were one
 step, the collector's fence of an abandoned fork or its abort of a dead job; both now wait. All nine
 pass after those two changes, and so did seeds 100,000 to 109,999 on the code that followed. The
 100,000 were not run again.
+
+With queries, schema changes, three-branch merges and forwarded reads, seeds 200,000 to 219,999 all
+passed, after the fixes above, at 100 ms of CPU each. Their checked calls included:
+
+| Event | Count |
+|---|--:|
+| Read queries, and those through an index | 195,924 and 16,956 |
+| Write queries | 104,812 |
+| Columns added, dropped or renamed | 11,763 |
+| Indexes created, and those by a job | 14,385 and 23 |
+| Merges with several bases, and with three or more | 7,931 and 118 |
+| Merges that changed the schema | 3,991 |
+| Forwarded reads answered by the committer, and run locally after a failure | 44,228 and 6,000 |
+| Resignations of a committer that had lost its peers | 201 |

@@ -87,10 +87,7 @@ impl Frontend {
         let service = service_fn(|request| {
             has_request.store(true, Ordering::Relaxed);
             let frontend = self.clone();
-            // The future has 4 KiB, and hyper and tokio would move it several times.
-            Box::pin(async move {
-                Ok::<_, Infallible>(frontend.route_request(request, address, binding).await)
-            })
+            async move { Ok::<_, Infallible>(frontend.route_request(request, address, binding).await) }
         });
         let builder = self.configure_protocols();
         let mut connection =

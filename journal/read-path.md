@@ -1,0 +1,119 @@
+# The path of a warm read
+
+## Problem
+
+The target for a warm point read or 100-edge page at a stated version is 20,000 a second per core,
+so 50 µs, with a p99 of 2 ms. A page took 220 µs. Point reads had the throughput, but their p99 was
+11 ms at 22,000 a second.
+
+**Result: pages take about 37% less CPU time and still miss the target**, at about 12,000 a second.
+Point reads meet both figures in some runs and miss the p99 in others.
+
+## Method
+
+`zograph-bench reads --stated-version --servers 1 --server-threads 1 --commit-rate 0`, release
+profile, every answer checked. Figures are the server's CPU time per read, kernel included, over
+three alternating runs of 2.5 to 5 s. The server had a core to itself, but the 32-core AMD EPYC
+virtual machine had a load average of 30 to 70 from builds, which adds a quarter or more to every
+figure and decides most p99s. The time per read falls as the rate rises, because wake-ups and system
+calls are shared, so only figures at one rate are comparable.
+
+## Roofline
+
+A page is a request of 250 bytes and a response of 20,100. Over HTTP/1.1 it takes three system
+calls: `epoll_wait`, `recvfrom` and one `writev`. Over HTTP/2, the `h2` crate writes and flushes each
+16 KiB frame separately.
+
+| Part of a page over HTTP/1.1, after the changes | µs |
+|---|--:|
+| A point read: socket, hyper, axum, admission, request parsing, snapshot, schema, one lookup | 34 |
+| Left for 100 rows and 20 KB more through the socket | 16 |
+| What these take: 81 in total, less the point read | 47 |
+
+Copying 20 KB takes about 1 µs, so memory bandwidth is no limit. The limit is the fixed cost: the
+kernel alone has 29% of the profile, about 23 µs, since on loopback the sender also runs the
+receiver's TCP stack and wakes it. The rest of the profile is decoding and JSON (19%), finding and
+merging the rows (19% with `memcmp`), the allocator (10%), `memmove` (6%) and the HTTP stack (9%).
+Even with free decoding and JSON, a page would take 65 µs on this machine.
+
+## Options
+
+Pages over HTTP/2, in µs. Each of rows 2 to 5 was switched on by itself in one binary.
+
+| # | Change | Reads/s | Before | After | Kept |
+|---|---|--:|--:|--:|---|
+| 1 | JSON written from borrowed values; the scan lends its rows instead of copying them | 3,500 | 207 to 228 | 172 to 181 | Yes |
+| 2 | Strings without escapes are copied after a 16-byte-wide check, instead of by serde_json | 7,000 | 137 to 148 | 123 to 132 | Yes |
+| 3 | An endpoint that repeats the previous row's is copied from the output | 7,000 | 137 to 148 | 128 to 133 | Yes |
+| 4 | The buffer grows eightfold up to 32 KiB | 7,000 | 137 to 148 | 130 to 137 | Yes |
+| 5 | One `write` for all HTTP/2 frames that are ready | 7,000 | 137 to 148 | 130 to 135 | No |
+| | 2 to 4 together | 7,000 | 137 to 148 | 120 to 126 | |
+| | 5 on top of them | 7,000 | 120 to 126 | 106 to 123 | |
+| 6 | A visitor instead of a value enum; size counted per page; the merge's row inlined | 7,000 | 114 to 122 | 108 to 116 | Yes |
+| | All that were kept | 3,500 | 186 to 206 | 122 to 142 | |
+| | The same over HTTP/1.1 | 3,500 | 172 to 194 | 113 to 114 | |
+
+The baseline of rows 2 to 5 saturated its core, which flatters it. The three parts of row 6 were not
+measured separately.
+
+- **1.** The guess was that allocation dominated, and that this alone would halve the time. It saved
+  a fifth. There is still one decoder: `decode_row` and the JSON page are two visitors of
+  `visit_row`, and every read of the embedded tests compares both forms byte for byte.
+- **2.** It made a SIMD JSON library unnecessary, so none was tried: the check is safe code that the
+  compiler vectorizes, and serde_json still writes every string that has an escape.
+- **5.** `h2` flushes after every data frame, so a buffer helps only if its `poll_flush` reports
+  success, wakes the task and writes at the next poll. That breaks the contract of `AsyncWrite` and
+  depends on `h2`'s internals, for 7% of a page over HTTP/2 and nothing for a point read.
+- **6.** `perf annotate` showed over 40% of the row writer in loads that waited for narrower stores:
+  a `Result` of a nested enum was moved through the stack for every value.
+
+Point reads at 15,000 a second, which none of the above changes (48 to 56 before, 51 to 52 after):
+
+| Change | Point, µs | Page at 7,000/s, µs | Kept |
+|---|--:|--:|---|
+| None: mimalloc, HTTP/2 | 51 to 52 | 123 to 126 | |
+| glibc's allocator | 48 to 50 | 120 to 132 | No |
+| jemalloc 5.3, preloaded | 47 to 49 | 115 to 134 | No |
+| tcmalloc, preloaded | 42 to 49 | Not run | No |
+| Boxing the 4 KiB future of a request, which hyper and tokio move | 41 to 51, against 45 to 49 | Within row 6 | No |
+| The client uses HTTP/1.1 | 40 to 45 | 99 to 108 | `--http1` |
+
+mimalloc has 8% of the profile, nearly all in one cache miss on its free list, so a LIFO thread cache
+looked promising. The other allocators gain 4 to 10% on point reads and nothing on pages, which does
+not justify changing the allocator of loads and commits. The project's own middleware (admission,
+authentication, metrics) has 1.7% of a point read and axum 1.9%, so they were left alone.
+
+A cache of whole responses was not built. It would pass this benchmark, which repeats a few hundred
+pages of one version, and do nothing for a branch that moves.
+
+## The p99
+
+The generator was part of it.
+
+- It parsed every page, and spent 430 µs on each, twice the server's time. It now parses a response
+  only if its hash differs from that of the checked response to the same request, and spends 200 µs.
+- The scheduler ran the server on the cores of the generator's threads. At 20,000 point reads a second
+  the old server's p99 was 12.2 and 12.3 ms on shared cores, and 4.7 and 8.7 ms on a core of its own.
+  `--isolate-servers` gives it one.
+- Above 2,500 requests a second the generator uses HTTP/2, which costs the server 6 µs more per point
+  read and 20 µs more per page.
+
+Every run of the final code at these rates, with the server on a core of its own:
+
+| Read | Reads/s | CPU, µs | p50, ms | p99, ms |
+|---|--:|--:|--:|---|
+| Point, HTTP/1.1 | 20,000 | 32 to 37 | 0.27 to 0.34 | 0.7, 0.8, 1.5, 2.3, 5.3, 5.9 |
+| Point, HTTP/2 | 20,000 | 39 to 43 | 0.35 to 0.63 | 0.9, 1.8, 2.2, 3.2, 4.2, 24 |
+| Page, HTTP/1.1 | 7,000 | 87 to 101 | 0.35 to 0.43 | 1.0, 2.0, 2.0 |
+| Page, HTTP/1.1 | 9,000 | 89 to 95 | 0.45 to 0.51 | 2.4, 4.5, 5.0 |
+| Page, HTTP/1.1 | 10,000 | 81 to 83 | 0.45 | 1.6, 1.8, 13 |
+| Page, HTTP/1.1, saturated | 11,700 to 12,500 | 78 to 82 | | |
+
+The p99 varies by a factor of ten between equal runs, and reaches 8 ms even with the core 40% busy,
+so on this loaded machine it does not measure the server.
+
+## Wrong turn
+
+The first profile came from a build with `CARGO_PROFILE_RELEASE_LTO=off`, to save build time. That
+also turns off inlining between the code generation units of one crate: single SIMD intrinsics
+appeared as functions. No figure above is from that build.

@@ -82,11 +82,19 @@ I also suspected mimalloc's 4 MiB pages and rebuilt without them; they were off 
 allocator's setting, since a committer allocates intents of that size all the time. A server gives a load 128 MiB
 instead of 192. With two loads and a full cache it peaked at 684 MiB, against 1,009 before.
 
+`zograph-bench import --scale 0.01 --servers 1` on 6 cores, `s3` profile, alternately, with other work on the machine.
+The overlapped uploads and LZ4 without its `safe-encode` feature were measured only together with the memory changes:
+
+| Version | M rows/s | CPU s | Peak MiB |
+|---|---|---|---|
+| Before | 1.20, 1.15, 1.21 | 29.3, 32.2, 28.7 | 768, 711, 763 |
+| After | 1.28, 1.35, 1.36 | 31.7, 31.1, 28.8 | 458, 439, 442 |
+
 ## What is left
 
 The profile is now flat: the sort 14%, `memmove` 13%, LZ4 8%, reading segments 7%, key comparisons and the
-heap 8%, zstd 6%. A merge of 135 segments holds 4 MiB of blocks, again more than L2. Smaller blocks, a loser
-tree with cached prefixes and reused buffers are untried. So is a measurement on an idle machine: 30 s of
+heap 8%, zstd 6%. A merge of 135 segments holds 4 MiB of blocks, again more than L2. Smaller blocks and a loser
+tree with cached prefixes are untried. So is a measurement on an idle machine: 30 s of
 CPU on 16 cores bounds the load at about 4.8 M rows/s, and the best run here reached 2.0 M.
 
 ## The CSV tokenizer

@@ -23,9 +23,11 @@ const RECORDS_PER_READ: i64 = 4;
 /// records, which is about what the change costs.
 const MAX_BALANCE: i64 = 2048;
 
-/// A branch whose committer has answered this recently has writers, which will replace it if it
-/// fails. Waiting for that spares the store hundreds of simultaneous loads of the branch.
+/// A branch whose committer has answered this recently, and whose log has outgrown the reads by
+/// this many records, has writers that will replace a failed committer. Waiting for that spares the
+/// store hundreds of simultaneous loads of the branch.
 const BUSY_PERIOD: Duration = Duration::from_secs(10);
+const BUSY_RECORD_COUNT: i64 = 64;
 const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(3);
 /// Over this window, processes that have waited in vain spread their loads.
 const FALLBACK_WINDOW: Duration = Duration::from_secs(1);
@@ -104,6 +106,7 @@ impl Branch {
             let mut state = self.0.forwarder.0.lock();
             state.begin_read(stored.head.state.position).then_some(())?;
             state.last_answer.is_some_and(|time| time.elapsed() < BUSY_PERIOD)
+                && state.balance <= -BUSY_RECORD_COUNT
         };
         if !self.can_forward_to(&stored.head, is_busy)
             || version.is_some_and(|version| self.find_cached_snapshot(version).is_some())

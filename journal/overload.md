@@ -61,9 +61,8 @@ In the others each server held 100 to 180 descriptors within seconds of the firs
 generator had reached its limit of 20,000. The guess was the takeover's probes, up to 48 gets in each
 of hundreds of processes. With at most 9, a paused committer delayed writes by 2.6 to 2.9 s instead
 of 2.6 to 3.5 s (three runs each), but with an isolated one the same three machines collapsed again.
-So the guess was wrong or incomplete, and this collapse is not solved.
-
-The remedy for the traffic, not built, is to forward reads on a server that rarely reads to one that follows the log.
+So the guess was wrong or incomplete. [takeover.md](takeover.md#the-collapse-of-400-waiters) has the
+cause, and [read-forwarding.md](read-forwarding.md) the remedy for the traffic.
 
 ## Where the committer's time goes
 
@@ -105,7 +104,6 @@ inserts, about three cache misses each.
 
 - Applying a group of records to the memtables of different trees in parallel. Validation needs each
   record's rows before the next record, so it would need a second, per-group index.
-- A separate runtime for the publisher. Bounding the workers was enough to keep the head moving.
 
 ## Requests that keep conflicting
 

@@ -33,7 +33,8 @@ attempts; since slow ones are cancelled, that sample lacks the tail that the thr
 ## Budgets
 
 Each operation has two token buckets of 100. A success earns 0.2 hedges and one retry. With no
-success they refill at 1 hedge and 10 retries a second. Retries use jittered backoff from 10 ms to
+success they refill at 1 hedge and 10 retries a second. Hedges above 5 decay within seconds, because
+400 full buckets are an overload ([takeover.md](takeover.md#the-collapse-of-400-waiters)). Retries use jittered backoff from 10 ms to
 1 s, and start for up to 12 s. At most 512 gets and 512 puts are in flight; transfers above 4 MiB
 have their own limit of 64, so that a load cannot queue ahead of a commit.
 

@@ -10,9 +10,10 @@ merely slow or that only one process cannot reach.
 
 - **Detection by the head, not by the request.** A committer with pending requests swaps at least
   every 250 ms, also while it loads its state or waits for a cold read. A waiter looks at the head
-  after 300 ms, and acts when the sequence has not moved for 800 ms or 13 median put latencies.
+  after 300 ms, and acts when the sequence has not moved for 800 ms or 13 median put latencies,
+  or for five eighths of that if the committer has also stopped answering pings.
 - **A ping separates a slow request from a broken route.** After 700 ms without any response from
-  the committer, requests go through the store as well. Doing that for every slow request would
+  the committer, requests go through the store as well, provided that the head still advances. Doing that for every slow request would
   double the load exactly when the committer is overloaded.
 - **Claim first, load second.** Only the winner loads state and writes intents. The head's own
   fields follow from the intents alone, so finishing the chain needs no table data.
@@ -43,6 +44,47 @@ The last row needs no takeover, yet was the slowest. All requests of the first 7
 store together, and the head then kept only 640 replies; a submitter that misses its reply sends
 again after 2 s. The head now keeps as many replies as the table versions leave room for, about
 2,000 with 70 tables.
+
+## The collapse of 400 waiters
+
+With 400 servers, the emulator and the generator on one 8-core machine, an isolated committer at
+1,000 commits/s often stopped the branch for good. Two guesses were wrong or incomplete
+([overload.md](overload.md#the-second-limit-a-saturated-network-link)). Sampling the servers' request
+counters once a second then showed the cause: **85% of their gets were hedges**.
+
+Every waiter polled the head ten times a second and put its requests in the store. That slowed the
+store, so each request was hedged up to six times, each time on a new connection. The hedge budget did
+not help, since each of the 400 mostly idle processes had saved 100 tokens. The machine reached 130,000
+sockets, and the generator, which holds the fault proxies, ran out of descriptors.
+
+Each row adds to those above it. A run has five faults, and each ran on another of four machines.
+
+| Change | Isolation: slowest write of each run | Pause |
+|---|---|---|
+| None | All 4 collapsed, at 120,000 to 140,000 sockets | 2.6, 2.9, 2.9 s (earlier runs) |
+| An idle process saves 5 hedges | 2.9 s; 3 collapsed, at 37,000 to 49,000 sockets | Not run |
+| No store route without progress of the head; polls every 250 ms | 2.4, 2.7, 4.2 s; 1 collapsed | 3.0, 3.1, 3.3 s; 1 run failed to find a committer |
+| Polls are not hedged; 0.5 s of stall suffice without pings; committers have their own threads | 2.2, 2.5, 3.4, 3.4 s | 2.2, 2.2, 2.3, 2.5 s |
+
+The changes of the last row were not measured separately. Ten takeovers with that code took:
+
+| Step | Seconds after the fault |
+|---|--:|
+| The first waiter probes the intents (2 to 35 do) | 0.75 to 0.96 |
+| The swap | 0.97 to 1.21 |
+| The state is loaded | 1.07 to 1.47 |
+| Half of the backlog of about 1,800 commits is published | 1.5 to 2.3 |
+
+The last step is the longest: the new committer's cache is empty, and its first validations need three
+gets in sequence. A standby that keeps a warm cache would remove it, and was not built.
+
+## A committer that its peers cannot reach
+
+Serving 375 servers through the store works, but costs a put per commit, and all of them must then
+follow the log to read. A waiter cannot tell whether it or the committer is cut off, and if it took
+the role wrongly, everybody would be cut off. The committer can tell: it resigns when the store brings
+twice as many requests as the network, and the network a quarter of what it recently did. A rule on
+the ratio alone was rejected, because with several partitions every successor would resign too.
 
 ## Deciding an attempt once
 

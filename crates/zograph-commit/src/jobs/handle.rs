@@ -236,9 +236,13 @@ impl Branch {
         let heartbeats = self.clone().send_heartbeats(id, timeout, Arc::clone(&progress), sender);
         let heartbeats = self.runtime().spawn(heartbeats);
         let (_, base) = self.read_state().await?;
-        let message = "the job was aborted before it started";
-        let entry =
-            base.control().find_job(id).ok_or_else(|| Error::new(ErrorCode::Conflict, message))?;
+        let Some(entry) = base.control().find_job(id) else {
+            // The cause tells the caller whether the same job is worth starting again.
+            return Err(match self.get_job(id).await {
+                Ok(JobStatus { state: JobState::Failed(cause), .. }) => cause,
+                _ => Error::new(ErrorCode::Unavailable, "the job was aborted before it started"),
+            });
+        };
         Ok(Job {
             branch: self.clone(),
             namer: FileNamer { owner: self.name().owner(), sequence: entry.file_sequence },

@@ -21,7 +21,7 @@ pub(super) type Outcome = Result<Option<State>, ErrorCode>;
 const MAX_BASE_DEPTH: usize = 8;
 
 /// A job builds the index of a table with more rows.
-const MAX_INLINE_INDEX_ROWS: i64 = 10_000;
+pub(super) const MAX_INLINE_INDEX_ROWS: i64 = 10_000;
 
 impl Timelines {
     /// Lists the possible outcomes of `change` at the last of `versions`, which were the latest

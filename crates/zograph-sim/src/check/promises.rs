@@ -69,7 +69,7 @@ impl Checker<'_> {
             (Request::Write { write_id, change }, Err(error)) => {
                 self.check_refusal(write_id, change, error)
             }
-            (Request::Status { write_id }, Ok(Response::Status(status))) => {
+            (Request::Status { write_id, .. }, Ok(Response::Status(status))) => {
                 self.check_status(write_id, *status)
             }
             (Request::Status { .. }, Err(error)) => require(

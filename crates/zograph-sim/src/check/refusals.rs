@@ -4,8 +4,9 @@ use zograph::Error;
 use zograph::ErrorCode::{self, *};
 
 use super::model::{State, intersect_ancestries};
+use super::outcomes::MAX_INLINE_INDEX_ROWS;
 use super::promises::{Checker, Verdict, require};
-use crate::workload::{Call, Change, Guard, Request, Statement};
+use crate::workload::{Call, Change, Guard, Request, Statement, Table};
 
 /// The documented time limit of a query that writes.
 const WRITE_QUERY_TIMEOUT_MS: u64 = 5000;
@@ -35,11 +36,12 @@ impl Checker<'_> {
             WriteIdFenced => {
                 require(commit.is_none(), "a fenced write ID committed")?;
                 let is_fence = |call: &Call| {
-                    matches!(&call.request, Request::Status { write_id: other } if other == write_id)
+                    matches!(&call.request, Request::Status { write_id: other, .. } if other == write_id)
                         && call.start.time_ms <= self.end.time_ms
                 };
                 require(self.calls.iter().any(is_fence), "no status call had fenced the write ID")
             }
+            Conflict if self.can_abort_index_job(write_id, change) => Ok(()),
             _ => {
                 // From the commit of its ID on, a write must be answered from the write-ID index.
                 let last_version = commit.map_or(u64::MAX, |commit| commit.version - 1);
@@ -50,6 +52,17 @@ impl Checker<'_> {
                 )
             }
         }
+    }
+
+    /// A status call can cancel the job that builds an index, and a commit can replace its table.
+    fn can_abort_index_job(&self, write_id: &str, change: &Change) -> bool {
+        let is_cancellation = |call: &Call| {
+            matches!(&call.request, Request::Status { write_id: other, cancel: true } if other == write_id)
+                && call.start.time_ms <= self.end.time_ms
+        };
+        matches!(change, Change::Statement(Statement::CreateIndex { table: Table::Filler, .. }))
+            && self.session.options.filler_count > MAX_INLINE_INDEX_ROWS
+            && (self.calls.iter().any(is_cancellation) || self.window.start() < self.window.end())
     }
 
     fn can_refuse(&self, version: u64, change: &Change, code: ErrorCode) -> bool {

@@ -12,8 +12,10 @@ pub enum Request {
         write_id: String,
         change: Change,
     },
+    /// With `cancel`, it aborts a running job that has the write ID.
     Status {
         write_id: String,
+        cancel: bool,
     },
     Read {
         version: Option<u64>,

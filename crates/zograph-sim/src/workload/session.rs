@@ -114,7 +114,8 @@ impl Session {
         write_id: &str,
         cancel: bool,
     ) -> Option<Result<Response>> {
-        let index = self.begin_call(branch, Request::Status { write_id: write_id.to_owned() });
+        let index =
+            self.begin_call(branch, Request::Status { write_id: write_id.to_owned(), cancel });
         let request =
             WriteStatusRequest { branch: branch.into(), write_id: write_id.into(), cancel };
         let status =

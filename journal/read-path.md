@@ -7,7 +7,8 @@ so 50 µs, with a p99 of 2 ms. A page took 220 µs. Point reads had the throughp
 11 ms at 22,000 a second.
 
 **Result: pages take about 37% less CPU time and still miss the target**, at about 12,000 a second.
-Point reads meet both figures in some runs and miss the p99 in others.
+Point reads at 20,000 a second had a p99 of 0.54 ms in the last three runs, and missed 2 ms in 7 of
+the 12 before them.
 
 ## Method
 
@@ -83,6 +84,10 @@ looked promising. The other allocators gain 4 to 10% on point reads and nothing 
 not justify changing the allocator of loads and commits. The project's own middleware (admission,
 authentication, metrics) has 1.7% of a point read and axum 1.9%, so they were left alone.
 
+Fat LTO with one code generation unit took point reads from 31 to 34 µs to 29 to 32, and pages at
+9,000 a second from 79 to 85 µs to 73 to 81, over HTTP/1.1. The ranges overlap, and the build is
+slower, so the release profile is unchanged.
+
 A cache of whole responses was not built. It would pass this benchmark, which repeats a few hundred
 pages of one version, and do nothing for a branch that moves.
 
@@ -102,15 +107,15 @@ Every run of the final code at these rates, with the server on a core of its own
 
 | Read | Reads/s | CPU, µs | p50, ms | p99, ms |
 |---|--:|--:|--:|---|
-| Point, HTTP/1.1 | 20,000 | 32 to 37 | 0.27 to 0.34 | 0.7, 0.8, 1.5, 2.3, 5.3, 5.9 |
+| Point, HTTP/1.1 | 20,000 | 31 to 37 | 0.25 to 0.34 | 0.5, 0.5, 0.5, 0.7, 0.8, 1.5, 2.3, 5.3, 5.9 |
 | Point, HTTP/2 | 20,000 | 39 to 43 | 0.35 to 0.63 | 0.9, 1.8, 2.2, 3.2, 4.2, 24 |
 | Page, HTTP/1.1 | 7,000 | 87 to 101 | 0.35 to 0.43 | 1.0, 2.0, 2.0 |
-| Page, HTTP/1.1 | 9,000 | 89 to 95 | 0.45 to 0.51 | 2.4, 4.5, 5.0 |
+| Page, HTTP/1.1 | 9,000 | 79 to 95 | 0.35 to 0.51 | 1.1, 1.1, 1.9, 2.4, 4.5, 5.0 |
 | Page, HTTP/1.1 | 10,000 | 81 to 83 | 0.45 | 1.6, 1.8, 13 |
 | Page, HTTP/1.1, saturated | 11,700 to 12,500 | 78 to 82 | | |
 
 The p99 varies by a factor of ten between equal runs, and reaches 8 ms even with the core 40% busy,
-so on this loaded machine it does not measure the server.
+so on this loaded machine it mostly measures interference. It needs a run on an idle machine.
 
 ## Wrong turn
 

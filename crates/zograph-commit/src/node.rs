@@ -62,7 +62,7 @@ pub struct ThreadPools {
     pub reads: Runtime,
 }
 
-/// How a committer spends store requests to cut latency. The defaults give the lowest latency;
+/// How a committer spends store requests to cut latency. The defaults spend under one put a commit;
 /// `journal/commit-latency.md` has the gain and the cost of each setting.
 #[derive(Clone, Copy, Debug)]
 pub struct PublishOptions {

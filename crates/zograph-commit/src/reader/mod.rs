@@ -2,6 +2,7 @@
 
 mod coalescer;
 mod commits;
+mod distribution;
 mod forwarded;
 mod forwarder;
 mod heads;

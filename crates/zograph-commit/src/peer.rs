@@ -63,12 +63,6 @@ pub(crate) enum PeerRequest {
         version: Option<u64>,
         payload: Bytes,
     },
-    /// Like `ReadHead` and `ReadBatches` in one call, or with `waits_for_swap` a long poll.
-    ReadLog {
-        known_sequence: u64,
-        after_position: u64,
-        waits_for_swap: bool,
-    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -87,11 +81,6 @@ pub(crate) enum PeerResponse {
         answer: ReadAnswer,
         /// The committer's latest position, from which the caller learns the rate of the log.
         position: u64,
-    },
-    Log {
-        bytes: Bytes,
-        etag: ETag,
-        batches: Vec<EncodedBatch>,
     },
 }
 
@@ -158,16 +147,6 @@ async fn answer_request(
             let batches =
                 committer.recent_batches.lock().list_batches(after_position, last_position);
             PeerResponse::Batches(batches)
-        }
-        PeerRequest::ReadLog { known_sequence, after_position, waits_for_swap } => {
-            let Some(stored) = branch.find_newer_head(known_sequence, waits_for_swap).await? else {
-                return Ok(PeerResponse::Head(None));
-            };
-            let batches = committer
-                .recent_batches
-                .lock()
-                .list_batches(after_position, stored.head.state.position);
-            PeerResponse::Log { bytes: stored.bytes.clone(), etag: stored.etag.clone(), batches }
         }
         PeerRequest::Announce { bytes, etag } => {
             branch.observe_head_object(bytes, etag)?;

@@ -11,7 +11,7 @@ use zograph_store::{ETag, StoreError};
 
 use super::Coalescer;
 use crate::format::StoredHead;
-use crate::peer::PeerResponse;
+use crate::peer::{PeerRequest, PeerResponse};
 use crate::{Branch, Result};
 
 /// Overlapping head reads start this many times per median GET latency.
@@ -23,7 +23,6 @@ pub(crate) struct HeadTracker {
     store_reads: Coalescer,
     committer_reads: Coalescer,
     polls: Coalescer,
-    pub(super) distribution: super::distribution::Distribution,
     last_read_latency: Mutex<Duration>,
 }
 
@@ -134,15 +133,12 @@ impl Branch {
     }
 
     async fn fetch_head_from_committer(self, known: Arc<StoredHead>) -> Result<()> {
-        let request = self.create_head_request(&known);
+        let request = PeerRequest::ReadHead { known_sequence: known.head.sequence };
         let call = timeout(self.get_peer_read_timeout(), self.call_committer(&known.head, request));
         match call.await {
             Ok(Some(Ok(PeerResponse::Head(None)))) => Ok(()),
             Ok(Some(Ok(PeerResponse::Head(Some((bytes, etag)))))) => {
                 self.observe_head_object(bytes, etag)
-            }
-            Ok(Some(Ok(PeerResponse::Log { bytes, etag, batches }))) => {
-                self.observe_log(bytes, etag, batches)
             }
             _ => self.read_head().await.map(drop),
         }

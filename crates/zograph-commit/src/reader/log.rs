@@ -87,14 +87,6 @@ impl Branch {
     /// The batches from `after_position` to `head`, from the committer's memory if possible.
     pub(super) async fn fetch_tail(&self, head: &Head, after_position: u64) -> Result<Vec<Batch>> {
         let last_position = head.state.position;
-        let received = self.0.heads.distribution.batches.lock().clone();
-        if received.last().is_some_and(|batch| batch.last_position >= last_position)
-            && let Ok(batches) =
-                decode_batches(self.runtime(), "peer".into(), received, after_position).await
-            && is_complete(&batches, after_position, last_position)
-        {
-            return Ok(batches);
-        }
         if self.can_call_committer(head) {
             let request = PeerRequest::ReadBatches { after_position, last_position };
             // The alternative is a get per intent, by every follower at once.

@@ -2,7 +2,6 @@
 
 mod coalescer;
 mod commits;
-mod distribution;
 mod forwarded;
 mod forwarder;
 mod heads;

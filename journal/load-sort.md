@@ -78,6 +78,10 @@ The other half was the allocator, which keeps freed blocks for 4 s while other t
 | Blocks of 1 MiB or more released at once | 160 | 9.2 |
 | **From 512 KiB, with text chunks and sort buffers reused** | 218 | 4.4 |
 
+Those runs allowed a thread for each 24 MiB. An upsert over existing rows with indexes then still took 1,122 MiB of 1,024:
+the lookups of 48 ranges grew the process to 297 threads, each with its own allocator pages. With 24 load threads and
+768 MiB it took 707, and with the present 20 and 1,024 it takes 636.
+
 I also suspected mimalloc's 4 MiB pages and rebuilt without them; they were off already. Only `zograph load` changes the
 allocator's setting, since a committer allocates intents of that size all the time. A server gives a load 128 MiB
 instead of 192. With two loads and a full cache it peaked at 684 MiB, against 1,009 before.

@@ -6,8 +6,9 @@
 use super::LoadResources;
 use super::sort::BLOCK_BYTES;
 
-/// With less memory a thread's segments are so short that merging them costs more than it gains.
-const MIN_THREAD_BYTES: usize = 24 << 20;
+/// A thread beyond the first two needs this much. Its buffers shrink with the memory, but the
+/// stacks, the allocator's pages and the concurrent reads that come with it do not.
+const BYTES_PER_EXTRA_THREAD: usize = 48 << 20;
 const MAX_THREAD_COUNT: usize = 1_024;
 const MIN_FRAGMENT_BYTES: usize = 1 << 20;
 
@@ -40,7 +41,7 @@ pub(super) struct MemoryBudget {
 impl MemoryBudget {
     pub(super) fn new(resources: &LoadResources) -> Self {
         let memory_bytes = resources.memory_bytes;
-        let max_thread_count = (memory_bytes / MIN_THREAD_BYTES).clamp(2, MAX_THREAD_COUNT);
+        let max_thread_count = (2 + memory_bytes / BYTES_PER_EXTRA_THREAD).min(MAX_THREAD_COUNT);
         let thread_count = resources.thread_count.clamp(1, max_thread_count);
         let range_count = thread_count + thread_count.div_ceil(2);
         let (thread_bytes, range_bytes) = (memory_bytes / thread_count, memory_bytes / range_count);

@@ -109,7 +109,7 @@ struct ResourceArguments {
     /// Threads that parse, sort and encode [default: one per core, as far as the memory allows]
     #[arg(long = "load-threads", value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..))]
     thread_count: Option<u16>,
-    /// Memory of the whole process, which needs at least 128; a --cache-mib is added to it
+    /// Memory of the whole process, which needs at least 256; a --cache-mib is added to it
     #[arg(long, value_name = "MIB", default_value_t = 1024, value_parser = clap::value_parser!(u32).range(16..))]
     memory_mib: u32,
     /// Where sorted rows are kept until they are uploaded [default: TMPDIR]

@@ -84,6 +84,7 @@ None lost data or committed a write twice.
 | The last collection and status calls succeed at once | The committer's own merges can fill a queue of 1 | They are sent again after `throttled`, and after no other error |
 | A merge is `version_expired` only if its source version can be | The base of a deleted branch is not kept, even if a pin keeps the merged version | Allowed only if the base is past its retention, and its branch was deleted or it is not the latest source of either side |
 | An index build is a `conflict` only if the model refuses it | A status call with `cancel` aborts its job, as documented: 1 of 30,000 seeds | Allowed for a job, if such a call was made or a commit landed meanwhile |
+| The bases of several merge bases expire level by level | With three bases, one of their own can expire while another is kept: 1 of 40,000 seeds | Each expires by itself |
 | A deleted intent is not committed | After swaps were hedged earlier, a put that was in flight at the crash restored the intent | The deletion waits for such puts. The assertion is the same |
 
 Two earlier changes to checks were themselves wrong, and are undone. Queues below 8 had been taken

@@ -9,7 +9,7 @@ use super::tables::{ColumnId, Key, Row, TableSchema, TableState, Tables};
 use crate::workload::{ADDED_COLUMN_DEFAULT, Table};
 
 /// The result of a merge with its unresolved conflicts. Several merge bases are merged into one.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, PartialEq, Eq)]
 pub(super) struct Merged {
     pub(super) tables: Tables,
     /// In a merge base, these count as changed on both sides.

@@ -101,11 +101,8 @@ impl Timelines {
     ) -> Vec<Outcome> {
         let common = intersect_ancestries(&source.ancestry, &target.ancestry);
         let base_count = self.find_merge_bases(&common).len();
-        // Only the merge bases are kept from expiring, and not their own bases.
-        let min_depth = if self.has_retention && base_count > 1 { 0 } else { MAX_BASE_DEPTH };
         let mut outcomes = Vec::new();
-        for max_depth in (min_depth..=MAX_BASE_DEPTH).rev() {
-            let base = self.compute_base(&common, max_depth).unwrap_or_default();
+        for base in self.compute_bases(&common, MAX_BASE_DEPTH) {
             for mut outcome in
                 self.list_merges(&base, source, target, versions.clone(), on_conflict)
             {
@@ -177,18 +174,31 @@ impl Timelines {
         bases
     }
 
-    /// Merges the merge bases, from `max_depth` levels of their own bases.
-    fn compute_base(&self, common: &Ancestry, max_depth: usize) -> Option<Merged> {
+    /// Merges the merge bases, from `max_depth` levels of their own bases. Any of those may have
+    /// expired, so several results are possible. In the first, none has.
+    fn compute_bases(&self, common: &Ancestry, max_depth: usize) -> Vec<Merged> {
         let mut bases = self.find_merge_bases(common).into_iter();
-        let first = bases.next()?;
-        let (mut merged, mut ancestry) =
-            (Merged::from(first.tables.clone()), first.ancestry.clone());
+        let Some(first) = bases.next() else { return Vec::new() };
+        let mut results = vec![Merged::from(first.tables.clone())];
+        let mut ancestry = first.ancestry.clone();
         for next in bases {
             let common = intersect_ancestries(&ancestry, &next.ancestry);
-            let base = max_depth.checked_sub(1).and_then(|depth| self.compute_base(&common, depth));
-            merged = Merged::combine_bases(base, merged, &next.tables);
+            let inner_bases =
+                max_depth.checked_sub(1).map(|depth| self.compute_bases(&common, depth));
+            let mut inner_bases = Vec::from_iter(inner_bases.into_iter().flatten().map(Some));
+            if self.has_retention || inner_bases.is_empty() {
+                inner_bases.push(None);
+            }
+            for left in std::mem::take(&mut results) {
+                for base in &inner_bases {
+                    let merged = Merged::combine_bases(base.clone(), left.clone(), &next.tables);
+                    if !results.contains(&merged) {
+                        results.push(merged);
+                    }
+                }
+            }
             extend_ancestry(&mut ancestry, &next.ancestry);
         }
-        Some(merged)
+        results
     }
 }

@@ -23,6 +23,12 @@ pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(22);
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
+/// Timers that scale with the put latency would spin on a local directory without this minimum.
+const MIN_PUT_LATENCY: Duration = Duration::from_millis(10);
+
+/// A checkpoint is requested again after this many reads of the head.
+const POLLS_PER_CHECKPOINT_REQUEST: usize = 25;
+
 /// How often a read resolves its version again after meeting a missing file.
 const MAX_READ_RETRIES: usize = 2;
 
@@ -74,7 +80,12 @@ impl Branch {
         self.store().runtime()
     }
 
-    pub(crate) fn count(&self, counter: Counter) {
+    /// The unit of the delays after which a put is repeated or raced by another.
+    pub(crate) fn estimate_put_latency(&self) -> Duration {
+        self.store().get_median_put_latency().max(MIN_PUT_LATENCY)
+    }
+
+    pub(crate) fn increment_counter(&self, counter: Counter) {
         self.0.context.counters.increment(counter);
     }
 
@@ -184,7 +195,7 @@ impl Branch {
         loop {
             // Repeated, because the request alone does not keep a committer alive.
             self.submit(Request::Maintenance(MaintenanceOperation::RequestCheckpoint)).await?;
-            for _ in 0..25 {
+            for _ in 0..POLLS_PER_CHECKPOINT_REQUEST {
                 let stored =
                     self.read_head().await?.ok_or_else(|| self.create_not_found_error())?;
                 let control = &stored.head.state.control;
@@ -236,7 +247,7 @@ impl Branch {
 
     /// Makes later snapshots refer to the latest files of their versions.
     pub(crate) async fn refresh_snapshots(&self) {
-        self.count(Counter::MissingFileRetries);
+        self.increment_counter(Counter::MissingFileRetries);
         self.0.context.history.remove_branch(self.name().owner());
         // If this fails too, the next read reports it.
         let _ = self.synchronize().await;

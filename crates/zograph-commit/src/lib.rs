@@ -25,6 +25,7 @@ mod compaction;
 mod error;
 pub mod format;
 mod jobs;
+mod listing;
 mod name;
 mod node;
 mod observable;
@@ -47,8 +48,9 @@ pub use format::{
     Rewrite,
 };
 pub use jobs::{COLLECTION_JOB_KIND, Job, JobRequest, JobStart, JobState, JobStatus};
+pub use listing::BranchInfo;
 pub use name::{BranchName, MAIN_BRANCH};
-pub use node::{BranchInfo, Node, NodeOptions, PublishOptions, ThreadPools};
+pub use node::{Node, NodeOptions, PublishOptions, ThreadPools};
 pub use peer::{Transport, TransportError};
 pub use reader::Commit;
 pub use request::{

@@ -21,7 +21,8 @@ pub const MAX_RESULT_BYTES: usize = 1 << 20;
 
 const MAX_MESSAGE_BYTES: usize = 64 * 1024;
 const SMALL_PAYLOAD_BYTES: usize = 32 * 1024;
-const MAX_PAYLOAD_BYTES: usize = 64 << 20;
+/// Bounds the write that publishes a job. The layer above has a lower limit for other writes.
+const MAX_JOB_PAYLOAD_BYTES: usize = 64 << 20;
 
 /// Gives payloads their meaning. Every process that opens a store must use the same evaluator.
 #[async_trait]
@@ -182,7 +183,7 @@ impl Write {
     pub(crate) fn validate(&self) -> Result<()> {
         validate_write_id(&self.write_id)?;
         check_length("message", self.message.as_ref().map_or(0, String::len), MAX_MESSAGE_BYTES)?;
-        check_length("the encoded write", self.payload.len(), MAX_PAYLOAD_BYTES)
+        check_length("the encoded write", self.payload.len(), MAX_JOB_PAYLOAD_BYTES)
     }
 }
 

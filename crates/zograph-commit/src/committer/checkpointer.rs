@@ -22,7 +22,7 @@ pub(super) async fn take_checkpoint(committer: Arc<Committer>) {
     let branch = &committer.branch;
     for retry_index in 0.. {
         match write_checkpoint(&committer, &sealed).await {
-            Ok(()) => return branch.count(Counter::Checkpoints),
+            Ok(()) => return branch.increment_counter(Counter::Checkpoints),
             Err(error) => tracing::warn!(branch = %branch.name(), %error, "checkpoint failed"),
         }
         sleep(compute_backoff(branch.runtime(), retry_index, BASE_BACKOFF, MAX_BACKOFF)).await;

@@ -29,7 +29,7 @@ const QUEUE_LENGTH_PER_WORKER: usize = 2;
 const REQUESTS_PER_YIELD: usize = 8;
 
 /// An admitted attempt that has no record yet.
-pub(super) struct Work {
+pub(super) struct QueuedRequest {
     pub(super) id: AttemptId,
     pub(super) request: Arc<Request>,
     /// Whether the reply must travel through the log.
@@ -46,23 +46,23 @@ pub(super) struct Evaluation {
 }
 
 #[derive(Default)]
-pub(super) struct WorkQueue {
-    works: VecDeque<Work>,
+pub(super) struct EvaluationQueue {
+    requests: VecDeque<QueuedRequest>,
     worker_count: usize,
 }
 
 impl Committer {
-    pub(super) fn queue_work(self: &Arc<Self>, work: Work) {
+    pub(super) fn queue_request(self: &Arc<Self>, queued: QueuedRequest) {
         // The caller may run on another thread pool.
         let pool = &self.branch.0.context.pools.commits;
         // A large request keeps its worker busy, so the next one must not queue behind it.
-        if !work.request.is_small() {
-            return pool.spawn(self.clone().evaluate_alone(work)).detach();
+        if !queued.request.is_small() {
+            return pool.spawn(self.clone().evaluate_alone(queued)).detach();
         }
-        let mut queue = self.work_queue.lock();
-        queue.works.push_back(work);
+        let mut queue = self.evaluation_queue.lock();
+        queue.requests.push_back(queued);
         if queue.worker_count < MAX_WORKER_COUNT
-            && queue.works.len() > queue.worker_count * QUEUE_LENGTH_PER_WORKER
+            && queue.requests.len() > queue.worker_count * QUEUE_LENGTH_PER_WORKER
         {
             queue.worker_count += 1;
             drop(queue);
@@ -73,28 +73,28 @@ impl Committer {
     /// Lets an evaluation that waits, for example for a cold block, finish in a task of its own.
     pub(super) fn park_evaluation(
         self: &Arc<Self>,
-        work: Work,
+        queued: QueuedRequest,
         evaluation: BoxFuture<'static, Evaluation>,
     ) {
         let sequencer = self.sequencer.clone();
         let remainder =
-            async move { drop(sequencer.send(Input::Evaluated(work, evaluation.await)).await) };
+            async move { drop(sequencer.send(Input::Evaluated(queued, evaluation.await)).await) };
         self.branch.runtime().spawn(remainder).detach();
     }
 
     pub(super) fn evaluate(
         self: &Arc<Self>,
-        work: &Work,
+        queued: &QueuedRequest,
         snapshot: Snapshot,
         time_limit: Duration,
     ) -> BoxFuture<'static, Evaluation> {
-        Box::pin(evaluate_request(self.clone(), work.request.clone(), snapshot, time_limit))
+        Box::pin(evaluate_request(self.clone(), queued.request.clone(), snapshot, time_limit))
     }
 
-    async fn evaluate_alone(self: Arc<Self>, work: Work) {
+    async fn evaluate_alone(self: Arc<Self>, queued: QueuedRequest) {
         if let Some(snapshot) = self.wait_for_snapshot().await {
-            let evaluation = self.evaluate(&work, snapshot, REQUEST_TIMEOUT).await;
-            let _ = self.sequencer.send(Input::Evaluated(work, evaluation)).await;
+            let evaluation = self.evaluate(&queued, snapshot, REQUEST_TIMEOUT).await;
+            let _ = self.sequencer.send(Input::Evaluated(queued, evaluation)).await;
         }
     }
 
@@ -103,11 +103,11 @@ impl Committer {
             // Waiting for the sequencer first keeps the snapshot recent when that is the bottleneck.
             let Ok(permit) = self.sequencer.reserve().await else { return };
             let Some(snapshot) = self.wait_for_snapshot().await else { return };
-            let Some(work) = self.take_work() else { return };
-            let mut evaluation = self.evaluate(&work, snapshot, REQUEST_TIMEOUT);
+            let Some(queued) = self.take_request() else { return };
+            let mut evaluation = self.evaluate(&queued, snapshot, REQUEST_TIMEOUT);
             match (&mut evaluation).now_or_never() {
-                Some(evaluation) => permit.send(Input::Evaluated(work, evaluation)),
-                None => self.park_evaluation(work, evaluation),
+                Some(evaluation) => permit.send(Input::Evaluated(queued, evaluation)),
+                None => self.park_evaluation(queued, evaluation),
             }
             if request_count % REQUESTS_PER_YIELD == 0 {
                 tokio::task::yield_now().await;
@@ -116,11 +116,11 @@ impl Committer {
     }
 
     /// The worker must end if there is none.
-    fn take_work(&self) -> Option<Work> {
-        let mut queue = self.work_queue.lock();
-        let work = queue.works.pop_front();
-        queue.worker_count -= usize::from(work.is_none());
-        work
+    fn take_request(&self) -> Option<QueuedRequest> {
+        let mut queue = self.evaluation_queue.lock();
+        let queued = queue.requests.pop_front();
+        queue.worker_count -= usize::from(queued.is_none());
+        queued
     }
 
     /// The speculative state, or `None` if the epoch ends before it is loaded.

@@ -18,6 +18,8 @@ use crate::request::{Attempt, AttemptId, Reply};
 /// A listing is billed like a put, so the inbox is listed slowly until it is used.
 const IDLE_LIST_INTERVAL: Duration = Duration::from_millis(250);
 const MIN_LIST_INTERVAL: Duration = Duration::from_millis(5);
+/// The time between listings of a busy inbox, in median put latencies.
+const LIST_SPACING: f64 = 0.4;
 const BUSY_PERIOD: Duration = Duration::from_secs(5);
 const MAX_CONCURRENT_LISTINGS: usize = 8;
 
@@ -87,7 +89,7 @@ impl Inbox {
         if self.last_submission.is_none_or(|time| time.elapsed() > BUSY_PERIOD) {
             return IDLE_LIST_INTERVAL;
         }
-        let interval = self.committer.branch.store().get_median_put_latency() * 2 / 5;
+        let interval = self.committer.branch.store().get_median_put_latency().mul_f64(LIST_SPACING);
         interval.clamp(MIN_LIST_INTERVAL, IDLE_LIST_INTERVAL)
     }
 
@@ -102,7 +104,7 @@ impl Inbox {
         if self.committer.routes.lock().detect_partition() {
             let branch = &self.committer.branch;
             tracing::info!(branch = %branch.name(), "peers have lost their route to this committer");
-            branch.count(Counter::Resignations);
+            branch.increment_counter(Counter::Resignations);
             branch.0.role.record_resignation();
             self.committer.begin_release();
         }
@@ -166,7 +168,7 @@ async fn receive_submission(committer: Arc<Committer>, key: String) -> Event {
 fn admit_submission(committer: &Arc<Committer>, attempt: Attempt) {
     let id = attempt.id;
     committer.routes.lock().record_request(true);
-    match committer.admit(attempt, true) {
+    match committer.admit_attempt(attempt, true) {
         Admission::New(_) | Admission::Closed => {}
         Admission::Settled(reply) => echo_reply(committer, id, reply),
         Admission::Duplicate(receiver) => {

@@ -79,7 +79,7 @@ impl UnpublishedBatch {
     /// Answers the batch's requests. Call it only when a head has published the batch.
     pub(super) fn send_replies(self, committer: &Committer) {
         for (id, reply) in self.replies {
-            let waiters = committer.ledger.lock().settle(id, &reply);
+            let waiters = committer.ledger.lock().settle_attempt(id, &reply);
             for waiter in waiters {
                 let _ = waiter.send(reply.clone());
             }
@@ -210,15 +210,15 @@ impl IntentPipeline {
                 first_index = index;
             }
         }
-        branch.count(Counter::Intents);
+        branch.increment_counter(Counter::Intents);
         if self.batches[last_index].put_count > 0 {
-            branch.count(Counter::HedgedIntents);
+            branch.increment_counter(Counter::HedgedIntents);
         }
         let indexes = first_index..=last_index;
         let byte_count: usize =
             self.batches.range(indexes.clone()).map(|batch| batch.byte_count).sum();
         let transfer_time = Duration::from_micros((byte_count / BYTES_PER_MICROSECOND) as u64);
-        let repeat_delay = branch.store().get_median_put_latency().max(Duration::from_millis(10));
+        let repeat_delay = branch.estimate_put_latency();
         let backoff = 1 << self.batches[last_index].put_count.min(8);
         let repeat_at = now + transfer_time + (repeat_delay * backoff).min(MAX_REPEAT_DELAY);
         let mut shared_batches = Vec::new();

@@ -83,7 +83,7 @@ impl Ledger {
         self.is_closed && self.pending.is_empty()
     }
 
-    pub(super) fn admit(&mut self, attempt: &Attempt) -> Admission {
+    pub(super) fn admit_attempt(&mut self, attempt: &Attempt) -> Admission {
         let (sender, receiver) = oneshot::channel();
         if let Some(pending) = self.pending.get_mut(&attempt.id) {
             pending.waiters.push(sender);
@@ -107,7 +107,7 @@ impl Ledger {
         if let Some(cause) = self.find_overload(attempt, author_hash) {
             // Remembered, so that no other copy of the attempt commits after this refusal.
             let reply = Reply::Decided(Err(Error::new(ErrorCode::Throttled, cause)));
-            self.remember(attempt.id, reply.clone());
+            self.record_decision(attempt.id, reply.clone());
             return Admission::Settled(reply);
         }
         let byte_count = request.get_payload_bytes();
@@ -120,7 +120,11 @@ impl Ledger {
     }
 
     /// Records the published `reply`, and returns the channels that wait for it.
-    pub(super) fn settle(&mut self, id: AttemptId, reply: &Reply) -> Vec<oneshot::Sender<Reply>> {
+    pub(super) fn settle_attempt(
+        &mut self,
+        id: AttemptId,
+        reply: &Reply,
+    ) -> Vec<oneshot::Sender<Reply>> {
         let Some(pending) = self.pending.remove(&id) else { return Vec::new() };
         self.pending_bytes -= pending.byte_count;
         if let Some(hash) = pending.author_hash
@@ -131,7 +135,7 @@ impl Ledger {
                 self.pending_by_author.remove(&hash);
             }
         }
-        self.remember(id, reply.clone());
+        self.record_decision(id, reply.clone());
         pending.waiters
     }
 
@@ -144,14 +148,14 @@ impl Ledger {
         self.close();
         let reply = Reply::Decided(Err(error.clone()));
         while let Some((&id, _)) = self.pending.first_key_value() {
-            for waiter in self.settle(id, &reply) {
+            for waiter in self.settle_attempt(id, &reply) {
                 let _ = waiter.send(reply.clone());
             }
         }
     }
 
     /// Leaves every pending attempt without an outcome.
-    pub(super) fn abandon(&mut self) {
+    pub(super) fn abandon_attempts(&mut self) {
         self.close();
         self.pending.clear();
     }
@@ -175,7 +179,7 @@ impl Ledger {
             .then_some("this client has used its share of the branch's commit queue")
     }
 
-    fn remember(&mut self, id: AttemptId, reply: Reply) {
+    fn record_decision(&mut self, id: AttemptId, reply: Reply) {
         if self.generation_bytes >= self.max_generation_bytes {
             self.generation += 1;
             self.generation_bytes = 0;

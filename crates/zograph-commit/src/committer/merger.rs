@@ -114,7 +114,7 @@ pub(super) async fn run_merge(committer: &Arc<Committer>, plan: &MergePlan) -> R
     committer
         .submit_own(Request::Maintenance(MaintenanceOperation::Rewrite { rewrite, writer }))
         .await?;
-    branch.count(Counter::Merges);
+    branch.increment_counter(Counter::Merges);
     Ok(())
 }
 

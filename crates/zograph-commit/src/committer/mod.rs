@@ -34,9 +34,9 @@ use crate::format::{Epoch, StoredHead};
 use crate::observable::Observable;
 use crate::request::{Attempt, AttemptId, Reply, Request};
 use crate::{Branch, Counter, Error, ErrorCode, PublishOptions, Receipt, Result, Snapshot};
-use evaluation::{Work, WorkQueue};
+use evaluation::{EvaluationQueue, QueuedRequest};
 use ledger::{Admission, Ledger};
-use publisher::Ending;
+use publisher::EndReason;
 use recent_batches::RecentBatches;
 use routes::RouteMonitor;
 use sequencer::{Input, MAX_QUEUED_INPUTS};
@@ -45,7 +45,7 @@ pub(crate) struct Committer {
     branch: Branch,
     epoch: Epoch,
     ledger: Mutex<Ledger>,
-    work_queue: Mutex<WorkQueue>,
+    evaluation_queue: Mutex<EvaluationQueue>,
     sequencer: mpsc::Sender<Input>,
     /// The state after every sequenced record, published or not; `None` while it loads.
     speculative: watch::Sender<Option<Snapshot>>,
@@ -66,7 +66,7 @@ impl Committer {
         let committer = Arc::new(Self {
             epoch: stored.head.epoch,
             ledger: Mutex::new(Ledger::new(branch.0.context.options.max_pending_requests)),
-            work_queue: Mutex::default(),
+            evaluation_queue: Mutex::default(),
             sequencer,
             speculative: watch::Sender::new(None),
             sealed: Mutex::default(),
@@ -78,14 +78,14 @@ impl Committer {
             has_ended: Observable::new(false),
             branch: branch.clone(),
         });
-        branch.0.role.install(committer.clone());
+        branch.0.role.install_committer(committer.clone());
         // The tasks that it spawns inherit its thread pool.
         branch.0.context.pools.commits.spawn(committer.run(stored, inputs)).detach();
     }
 
     async fn run(self: Arc<Self>, stored: Arc<StoredHead>, inputs: mpsc::Receiver<Input>) {
         // Dropped on a panic too, so that no request waits for a committer that is gone.
-        let mut guard = EndGuard { committer: self.clone(), ending: Ending::Abandoned };
+        let mut guard = EndGuard { committer: self.clone(), end_reason: EndReason::Abandoned };
         let runtime = self.branch.runtime();
         let (group_sender, groups) = mpsc::unbounded_channel();
         let sequencer =
@@ -96,10 +96,10 @@ impl Committer {
             futures::join!(sequencer, inbox, maintenance);
             std::future::pending().await
         };
-        guard.ending = tokio::select! {
+        guard.end_reason = tokio::select! {
             biased;
-            ending = publisher::run(self.clone(), stored, groups) => ending,
-            ending = stages => ending,
+            end_reason = publisher::run(self.clone(), stored, groups) => end_reason,
+            end_reason = stages => end_reason,
         };
     }
 
@@ -133,7 +133,7 @@ impl Committer {
 
     /// Returns the published outcome of `attempt`.
     pub(crate) async fn submit(self: &Arc<Self>, attempt: Attempt) -> Reply {
-        let reply = match self.admit(attempt, false) {
+        let reply = match self.admit_attempt(attempt, false) {
             Admission::New(receiver) | Admission::Duplicate(receiver) => receiver.await.ok(),
             Admission::Settled(reply) => Some(reply),
             Admission::Closed => None,
@@ -146,25 +146,31 @@ impl Committer {
     }
 
     /// Starts the evaluation of `attempt` if it is new. `came_through_store` puts its reply in the log.
-    fn admit(self: &Arc<Self>, attempt: Attempt, came_through_store: bool) -> Admission {
+    fn admit_attempt(self: &Arc<Self>, attempt: Attempt, came_through_store: bool) -> Admission {
         if attempt.epoch != self.epoch {
             return Admission::Closed;
         }
-        let admission = self.ledger.lock().admit(&attempt);
+        let admission = self.ledger.lock().admit_attempt(&attempt);
         match &admission {
             Admission::New(_) => {
-                let work =
-                    Work { id: attempt.id, request: attempt.request, came_through_store, round: 0 };
-                self.queue_work(work);
+                let queued = QueuedRequest {
+                    id: attempt.id,
+                    request: attempt.request,
+                    came_through_store,
+                    round: 0,
+                };
+                self.queue_request(queued);
             }
-            Admission::Settled(Reply::Expired) => self.branch.count(Counter::ExpiredAttempts),
+            Admission::Settled(Reply::Expired) => {
+                self.branch.increment_counter(Counter::ExpiredAttempts)
+            }
             Admission::Settled(Reply::Decided(Err(error)))
                 if error.code == ErrorCode::Throttled =>
             {
-                self.branch.count(Counter::Throttled);
+                self.branch.increment_counter(Counter::Throttled);
             }
             Admission::Duplicate(_) | Admission::Settled(_) => {
-                self.branch.count(Counter::DuplicateAttempts)
+                self.branch.increment_counter(Counter::DuplicateAttempts)
             }
             Admission::Closed => {}
         }
@@ -205,22 +211,22 @@ impl Committer {
 
 struct EndGuard {
     committer: Arc<Committer>,
-    ending: Ending,
+    end_reason: EndReason,
 }
 
 impl Drop for EndGuard {
     fn drop(&mut self) {
         let Committer { branch, epoch, ledger, has_ended, .. } = &*self.committer;
-        ledger.lock().abandon();
+        ledger.lock().abandon_attempts();
         has_ended.send_replace(true);
-        branch.0.view.release(*epoch, self.ending == Ending::Released);
-        branch.0.role.clear(*epoch);
-        if self.ending == Ending::Released {
-            branch.count(Counter::Releases);
+        branch.0.view.end_appends(*epoch, self.end_reason == EndReason::Released);
+        branch.0.role.clear_epoch(*epoch);
+        if self.end_reason == EndReason::Released {
+            branch.increment_counter(Counter::Releases);
             tracing::debug!(branch = %branch.name(), %epoch, "released the committer role");
         } else {
-            branch.count(Counter::Depositions);
-            tracing::info!(branch = %branch.name(), %epoch, ending = ?self.ending, "lost the committer role");
+            branch.increment_counter(Counter::Depositions);
+            tracing::info!(branch = %branch.name(), %epoch, end_reason = ?self.end_reason, "lost the committer role");
         }
     }
 }

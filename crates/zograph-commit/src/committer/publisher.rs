@@ -25,6 +25,9 @@ use crate::reader::Published;
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
 
+/// When the head is first read while a swap is in flight, in median put latencies.
+const FIRST_PROBE_DELAY: f64 = 0.4;
+
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
 
 /// A store counts as limiting the rate of swaps for this long after it has throttled one.
@@ -42,7 +45,7 @@ const MAX_TAIL_INTENTS: usize = 700;
 const MAX_MEMTABLE_BYTES: u64 = 640 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Ending {
+pub(super) enum EndReason {
     /// Every record is published and the role is vacant.
     Released,
     Replaced,
@@ -82,7 +85,7 @@ pub(super) async fn run(
     committer: Arc<Committer>,
     stored: Arc<StoredHead>,
     mut groups: mpsc::UnboundedReceiver<Group>,
-) -> Ending {
+) -> EndReason {
     let mut heads = committer.branch.0.heads.subscribe();
     heads.mark_changed();
     let mut publisher = Publisher {
@@ -99,7 +102,7 @@ pub(super) async fn run(
     loop {
         let now = Instant::now();
         if publisher.round.as_ref().is_some_and(|round| now > round.start + ABANDON_TIMEOUT) {
-            return Ending::Abandoned;
+            return EndReason::Abandoned;
         }
         let deadlines = [publisher.start_swap_requests(now), publisher.pipeline.start_puts(now)];
         publisher.update_deferred_count(now);
@@ -109,8 +112,8 @@ pub(super) async fn run(
             biased;
             Ok(()) = heads.changed() => {
                 let latest = heads.borrow_and_update().clone();
-                if let Some(ending) = latest.and_then(|stored| publisher.handle_head(stored)) {
-                    return ending;
+                if let Some(end_reason) = latest.and_then(|stored| publisher.handle_head(stored)) {
+                    return end_reason;
                 }
             }
             Some(number) = publisher.pipeline.puts.next() => {
@@ -131,11 +134,15 @@ impl Publisher {
     fn start_swap_requests(&mut self, now: Instant) -> Option<Instant> {
         let (store, options) =
             (self.committer.branch.store(), self.committer.get_publish_options());
-        let put_latency = store.get_median_put_latency().max(Duration::from_millis(10));
+        let put_latency = self.committer.branch.estimate_put_latency();
         let probe_interval = (store.get_median_get_latency() / 2).max(Duration::from_millis(2));
         if self.round.is_none() && self.is_swap_needed(now) {
-            let next_probe_at =
-                now + if options.probes_head { put_latency * 2 / 5 } else { MAX_RETRY_DELAY };
+            let next_probe_at = now
+                + if options.probes_head {
+                    put_latency.mul_f64(FIRST_PROBE_DELAY)
+                } else {
+                    MAX_RETRY_DELAY
+                };
             self.round = Some(SwapRound {
                 start: now,
                 swap_count: 0,
@@ -148,7 +155,7 @@ impl Publisher {
         let mut round = self.round.take()?;
         if now >= round.next_swap_at {
             if round.swap_count > 0 {
-                self.committer.branch.count(Counter::HedgedSwaps);
+                self.committer.branch.increment_counter(Counter::HedgedSwaps);
             }
             round.swap_count += 1;
             let hedge_delay = put_latency.mul_f64(options.swap_hedge_delay) * round.swap_count;
@@ -232,7 +239,7 @@ impl Publisher {
         if matches!(outcome, SwapOutcome::Applied(_)) {
             return;
         }
-        self.committer.branch.count(Counter::UnknownSwaps);
+        self.committer.branch.increment_counter(Counter::UnknownSwaps);
         let now = Instant::now();
         round.next_probe_at = now;
         if matches!(outcome, SwapOutcome::Unknown) {
@@ -251,12 +258,12 @@ impl Publisher {
         }
     }
 
-    fn handle_head(&mut self, stored: Arc<StoredHead>) -> Option<Ending> {
+    fn handle_head(&mut self, stored: Arc<StoredHead>) -> Option<EndReason> {
         if stored.head.sequence <= self.current.head.sequence {
             return None;
         }
         if stored.head.epoch != self.committer.epoch {
-            return Some(Ending::Replaced);
+            return Some(EndReason::Replaced);
         }
         let previous = std::mem::replace(&mut self.current, stored.clone());
         let head = &stored.head;
@@ -278,13 +285,16 @@ impl Publisher {
             ledger.is_backlogged = is_backlogged;
             ledger.queue_limit.record_swap(record_count, branch.store().get_median_put_latency());
             drop(ledger);
-            branch.0.view.adopt(self.committer.epoch, Published { head: stored.clone(), snapshot });
+            branch.0.view.adopt_published(
+                self.committer.epoch,
+                Published { head: stored.clone(), snapshot },
+            );
         }
         for batch in batches {
             let committer = self.committer.clone();
             // Freeing the records is as expensive as answering them, so neither delays this task.
             branch.runtime().spawn(async move { batch.send_replies(&committer) }).detach();
         }
-        is_released.then_some(Ending::Released)
+        is_released.then_some(EndReason::Released)
     }
 }

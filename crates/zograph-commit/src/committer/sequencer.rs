@@ -9,7 +9,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 
 use super::Committer;
-use super::evaluation::{Evaluation, Work};
+use super::evaluation::{Evaluation, QueuedRequest};
 use crate::branch::REQUEST_TIMEOUT;
 use crate::format::{Edit, Record, StoredHead};
 use crate::request::{AttemptId, Reply, Request};
@@ -37,7 +37,7 @@ const MAX_ROUND_DELAY: Duration = Duration::from_secs(1);
 
 #[expect(clippy::large_enum_variant, reason = "nearly every input is the large variant")]
 pub(super) enum Input {
-    Evaluated(Work, Evaluation),
+    Evaluated(QueuedRequest, Evaluation),
     /// Repeats a settled reply in the log, for a copy that was submitted through the store.
     Echo(AttemptId, Reply),
 }
@@ -84,7 +84,7 @@ pub(super) async fn run(
     };
     if *committer.has_ended.borrow() {
         // The epoch ended on another thread before the view was handed over.
-        return committer.branch.0.view.release(committer.epoch, true);
+        return committer.branch.0.view.end_appends(committer.epoch, true);
     }
     committer.speculative.send_replace(Some(snapshot.clone()));
     committer.wake_maintenance();
@@ -100,7 +100,9 @@ pub(super) async fn run(
     while inputs.recv_many(&mut buffer, MAX_GROUP_SIZE).await > 0 {
         for input in buffer.drain(..) {
             match input {
-                Input::Evaluated(work, evaluation) => sequencer.sequence(work, evaluation).await,
+                Input::Evaluated(queued, evaluation) => {
+                    sequencer.sequence(queued, evaluation).await
+                }
                 Input::Echo(id, reply) => {
                     sequencer.append(Record { reply: Some((id, reply)), ..Record::default() })
                 }
@@ -111,14 +113,14 @@ pub(super) async fn run(
 }
 
 impl Sequencer {
-    async fn sequence(&mut self, mut work: Work, mut evaluation: Evaluation) {
+    async fn sequence(&mut self, mut queued: QueuedRequest, mut evaluation: Evaluation) {
         let has_timed_out =
             matches!(&evaluation.outcome, Err(error) if error.code == ErrorCode::Unavailable);
         if !has_timed_out && !evaluation.reads.is_valid(&evaluation.base, &self.group.snapshot) {
-            self.committer.branch.count(Counter::Reevaluations);
-            work.round += 1;
-            match Box::pin(self.evaluate_again(work, evaluation)).await {
-                Some(current) => (work, evaluation) = current,
+            self.committer.branch.increment_counter(Counter::Reevaluations);
+            queued.round += 1;
+            match Box::pin(self.evaluate_again(queued, evaluation)).await {
+                Some(current) => (queued, evaluation) = current,
                 None => return,
             }
         }
@@ -127,51 +129,53 @@ impl Sequencer {
             Ok(receipt) if record.commit.is_some() => {
                 receipt.version = self.group.snapshot.version() + 1
             }
-            Ok(receipt) if receipt.replayed => self.committer.branch.count(Counter::Replays),
+            Ok(receipt) if receipt.replayed => {
+                self.committer.branch.increment_counter(Counter::Replays)
+            }
             Err(Error { code: ErrorCode::Conflict | ErrorCode::ConstraintViolation, .. }) => {
-                self.committer.branch.count(Counter::Conflicts);
+                self.committer.branch.increment_counter(Counter::Conflicts);
             }
             _ => {}
         }
         let reply = Reply::Decided(outcome);
-        record.reply = work.came_through_store.then(|| (work.id, reply.clone()));
-        self.group.replies.push((work.id, reply));
-        self.finished.push((work.request, reads));
+        record.reply = queued.came_through_store.then(|| (queued.id, reply.clone()));
+        self.group.replies.push((queued.id, reply));
+        self.finished.push((queued.request, reads));
         self.append(record);
     }
 
     /// Returns an evaluation on the current state, or `None` if it continues concurrently.
     async fn evaluate_again(
         &mut self,
-        work: Work,
+        queued: QueuedRequest,
         previous: Evaluation,
-    ) -> Option<(Work, Evaluation)> {
+    ) -> Option<(QueuedRequest, Evaluation)> {
         let snapshot = self.group.snapshot.clone();
         let start = Instant::now();
-        if work.round >= MAX_OPTIMISTIC_ROUNDS && start >= self.next_exclusive_at {
-            self.committer.branch.count(Counter::ExclusiveEvaluations);
+        if queued.round >= MAX_OPTIMISTIC_ROUNDS && start >= self.next_exclusive_at {
+            self.committer.branch.increment_counter(Counter::ExclusiveEvaluations);
             self.flush_group();
-            let evaluation = self.committer.evaluate(&work, snapshot, EXCLUSIVE_TIMEOUT).await;
+            let evaluation = self.committer.evaluate(&queued, snapshot, EXCLUSIVE_TIMEOUT).await;
             self.next_exclusive_at = Instant::now() + start.elapsed() * EXCLUSIVE_PAUSE_FACTOR;
-            return Some((work, evaluation));
+            return Some((queued, evaluation));
         }
-        if work.round >= MAX_ROUNDS {
+        if queued.round >= MAX_ROUNDS {
             let message =
                 "other commits keep changing what this write reads; send it again, or read less";
             let outcome = Err(Error::new(ErrorCode::Throttled, message));
-            return Some((work, Evaluation { outcome, record: Record::default(), ..previous }));
+            return Some((queued, Evaluation { outcome, record: Record::default(), ..previous }));
         }
-        if work.round >= MAX_OPTIMISTIC_ROUNDS {
+        if queued.round >= MAX_OPTIMISTIC_ROUNDS {
             let pause = sleep_until(self.next_exclusive_at.min(start + MAX_ROUND_DELAY));
-            self.committer.park_evaluation(work, Box::pin(pause.map(|()| previous)));
+            self.committer.park_evaluation(queued, Box::pin(pause.map(|()| previous)));
             return None;
         }
-        let mut evaluation = self.committer.evaluate(&work, snapshot, REQUEST_TIMEOUT);
-        let is_cheap = previous.reads.row_count <= MAX_INLINE_ROWS && work.request.is_small();
+        let mut evaluation = self.committer.evaluate(&queued, snapshot, REQUEST_TIMEOUT);
+        let is_cheap = previous.reads.row_count <= MAX_INLINE_ROWS && queued.request.is_small();
         if is_cheap && let Some(evaluation) = (&mut evaluation).now_or_never() {
-            return Some((work, evaluation));
+            return Some((queued, evaluation));
         }
-        self.committer.park_evaluation(work, evaluation);
+        self.committer.park_evaluation(queued, evaluation);
         None
     }
 

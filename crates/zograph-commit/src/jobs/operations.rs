@@ -196,7 +196,7 @@ fn displace_job(
 }
 
 fn abort_overdue_job(branch: &Branch, transaction: &mut Transaction, id: JobId) {
-    branch.count(Counter::JobsAborted);
+    branch.increment_counter(Counter::JobsAborted);
     tracing::info!(
         job = id.to_text(branch.name()),
         "aborting a job that has missed its heartbeats"

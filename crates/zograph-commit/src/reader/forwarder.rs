@@ -127,14 +127,14 @@ impl Branch {
         let mut state = self.0.forwarder.0.lock();
         match answer {
             Some(ReadAnswer::Answered(result)) => {
-                self.count(Counter::ForwardedReads);
+                self.increment_counter(Counter::ForwardedReads);
                 return Some(result);
             }
             Some(ReadAnswer::Declined) => {}
             Some(ReadAnswer::Overloaded) => state.suspend_forwarding(OVERLOAD_SUSPENSION),
             None => state.suspend_forwarding(TIMEOUT_SUSPENSION),
         }
-        self.count(Counter::FailedForwards);
+        self.increment_counter(Counter::FailedForwards);
         None
     }
 

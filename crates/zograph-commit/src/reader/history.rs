@@ -83,7 +83,10 @@ impl Branch {
 
     pub(super) fn find_cached_snapshot(&self, version: u64) -> Option<Snapshot> {
         let history = &self.0.context.history;
-        self.0.view.rewind(version).or_else(|| history.find_snapshot(self.name().owner(), version))
+        self.0
+            .view
+            .find_snapshot(version)
+            .or_else(|| history.find_snapshot(self.name().owner(), version))
     }
 
     async fn load_snapshot(&self, version: u64) -> Result<Snapshot> {
@@ -146,7 +149,7 @@ impl Branch {
     }
 
     async fn fetch_range(&self, range: &LogRange) -> Result<(Snapshot, Vec<Batch>)> {
-        self.count(Counter::HistoryLoads);
+        self.increment_counter(Counter::HistoryLoads);
         let base_position = range.base.map_or(0, |base| base.position);
         futures::try_join!(
             self.load_checkpoint(range.base),

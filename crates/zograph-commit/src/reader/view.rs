@@ -78,7 +78,7 @@ impl View {
     }
 
     /// The snapshot of `version`, if the view can answer for it without a request.
-    pub(super) fn rewind(&self, version: u64) -> Option<Snapshot> {
+    pub(super) fn find_snapshot(&self, version: u64) -> Option<Snapshot> {
         self.current.borrow().published.as_ref()?.snapshot.rewind(version)
     }
 
@@ -87,7 +87,7 @@ impl View {
     }
 
     /// Advances the view to a state that the local committer of `epoch` has published.
-    pub(crate) fn adopt(&self, epoch: Epoch, published: Published) {
+    pub(crate) fn adopt_published(&self, epoch: Epoch, published: Published) {
         self.byte_count.store(published.snapshot.estimate_memory_bytes(), Ordering::Relaxed);
         self.current.send_if_modified(|current| {
             let is_appender = current.appender == Appender::Committer(epoch);
@@ -99,7 +99,7 @@ impl View {
     }
 
     /// Ends the appends of the committer of `epoch`. `is_complete` says that it published them all.
-    pub(crate) fn release(&self, epoch: Epoch, is_complete: bool) {
+    pub(crate) fn end_appends(&self, epoch: Epoch, is_complete: bool) {
         self.current.send_if_modified(|current| {
             let is_appender = current.appender == Appender::Committer(epoch);
             if is_appender {
@@ -225,7 +225,7 @@ impl Branch {
                 }
             }
         }
-        self.count(Counter::StateLoads);
+        self.increment_counter(Counter::StateLoads);
         let control = &head.state.control;
         let (mut snapshot, batches) = futures::try_join!(
             self.load_checkpoint(control.checkpoint),

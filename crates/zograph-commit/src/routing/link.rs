@@ -12,7 +12,7 @@ use crate::peer::PeerResponse;
 use crate::{Branch, TransportError};
 
 /// After this long without any response, requests go through the store as well.
-const UNREACHABLE_SILENCE: Duration = Duration::from_millis(700);
+const RESPONSE_TIMEOUT: Duration = Duration::from_millis(700);
 
 const PING_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -22,7 +22,7 @@ struct LinkState {
     /// The newest generation that the committer has reported.
     generation: u64,
     /// When the first call since the last response was made.
-    silent_since: Option<Instant>,
+    unanswered_since: Option<Instant>,
     last_ping: Option<Instant>,
     /// The committer has answered a call.
     has_responded: bool,
@@ -35,7 +35,7 @@ struct LinkState {
 
 impl LinkState {
     fn is_unreachable(&self) -> bool {
-        self.silent_since.is_some_and(|start| start.elapsed() > UNREACHABLE_SILENCE)
+        self.unanswered_since.is_some_and(|start| start.elapsed() > RESPONSE_TIMEOUT)
     }
 
     fn is_failing(&self) -> bool {
@@ -63,7 +63,7 @@ impl Link {
 
     pub(crate) fn record_call(&self, epoch: Epoch) {
         if let Some(mut state) = self.lock_epoch(epoch) {
-            state.silent_since.get_or_insert_with(Instant::now);
+            state.unanswered_since.get_or_insert_with(Instant::now);
         }
     }
 
@@ -74,7 +74,7 @@ impl Link {
     ) {
         let Some(mut state) = self.lock_epoch(epoch) else { return };
         if response.is_ok() {
-            state.silent_since = None;
+            state.unanswered_since = None;
         }
         match response {
             Err(TransportError::Failed) => {}

@@ -30,7 +30,7 @@ const MAX_BACKOFF: Duration = Duration::from_millis(500);
 const VACANCY_MAX_AGE: Duration = Duration::from_millis(100);
 
 /// A request that finds the role vacant this often checks that the branch can be loaded.
-const SUSPICIOUS_VACANCY_COUNT: u32 = 3;
+const LOAD_CHECK_VACANCY_COUNT: u32 = 3;
 
 /// Over this window, processes that wait for a busy branch spread their claims.
 const HANDOVER_WINDOW: Duration = Duration::from_millis(300);
@@ -56,7 +56,7 @@ impl Branch {
     }
 
     fn record_shed_write(&self) {
-        self.count(Counter::Throttled);
+        self.increment_counter(Counter::Throttled);
         *self.0.context.last_shed_write.lock() = Some(Instant::now());
     }
 
@@ -66,7 +66,7 @@ impl Branch {
         let permit = self
             .0
             .shedder
-            .admit(&request, self.0.link.count_late_requests())
+            .admit_request(&request, self.0.link.count_late_requests())
             .inspect_err(|_| self.record_shed_write())?;
         let mut may_have_effect = false;
         let mut last_error = None;
@@ -104,7 +104,7 @@ impl Branch {
                     match self.deliver(&stored, attempt).await {
                         Reply::Decided(outcome) => outcome,
                         Reply::Expired | Reply::NotCommitter => {
-                            self.count(Counter::RepeatedAttempts);
+                            self.increment_counter(Counter::RepeatedAttempts);
                             continue;
                         }
                     }
@@ -139,7 +139,7 @@ impl Branch {
                 known => {
                     // A committer that cannot load the branch may give the role up before this
                     // request reaches it. Claiming it again would loop without finding the cause.
-                    if *vacancy_count >= SUSPICIOUS_VACANCY_COUNT {
+                    if *vacancy_count >= LOAD_CHECK_VACANCY_COUNT {
                         sleep(BASE_BACKOFF).await;
                         Box::pin(self.read_state()).await?;
                     }

@@ -25,6 +25,11 @@ const FIRST_RESEND_DELAY: Duration = Duration::from_secs(2);
 /// The committer acknowledges a submission by deleting it.
 const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// The time between puts of submissions, in median put latencies.
+const PUT_SPACING: f64 = 0.4;
+
+/// In median put latencies: a reply needs the submission, a listing, a get, an intent and a swap.
+const FIRST_POLL_DELAY: f64 = 3.5;
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 struct Entry {
@@ -90,7 +95,7 @@ impl Outbox {
                 branch.0.context.counters.add(Counter::SubmittedRequests, attempts.len() as u64);
                 let key = format!("{prefix}{:016x}", branch.runtime().generate_u64());
                 puts.push(self.put_object(branch, key, attempts));
-                next_put_at = now + branch.store().get_median_put_latency() * 2 / 5;
+                next_put_at = now + branch.store().get_median_put_latency().mul_f64(PUT_SPACING);
             }
             let is_spacing = now < next_put_at;
             tokio::select! {
@@ -142,8 +147,10 @@ impl Outbox {
                 self.poll_wakeup.notified().await;
                 continue;
             };
-            // A reply needs the submission, a listing, a get, an intent and a swap in sequence.
-            sleep_until(queued_at + branch.store().get_median_put_latency() * 7 / 2).await;
+            sleep_until(
+                queued_at + branch.store().get_median_put_latency().mul_f64(FIRST_POLL_DELAY),
+            )
+            .await;
             // Poll less often the longer the wait: hundreds of processes may be waiting.
             let interval = (queued_at.elapsed() / 16).clamp(min_interval, MAX_POLL_INTERVAL);
             if let Ok(Some(stored)) = branch.read_recent_head(interval).await

@@ -82,12 +82,12 @@ impl RoleSlot {
         drop(self.role.wait_for(|role| !matches!(role, LocalRole::Acquiring(_))).await);
     }
 
-    pub(crate) fn install(&self, committer: Arc<Committer>) {
+    pub(crate) fn install_committer(&self, committer: Arc<Committer>) {
         self.role.send_replace(LocalRole::Committer(committer));
     }
 
     /// Empties the slot if it belongs to `epoch`.
-    pub(crate) fn clear(&self, epoch: Epoch) {
+    pub(crate) fn clear_epoch(&self, epoch: Epoch) {
         self.role.send_if_modified(|role| {
             let is_owner = match role {
                 LocalRole::None => false,

@@ -62,12 +62,12 @@ fn select_window(author: Option<&str>) -> usize {
 }
 
 impl Shedder {
-    /// Returns the error that [`admit`](Self::admit) would return for a plain write of `author`.
+    /// Returns the error that [`admit_request`](Self::admit_request) would return for a plain write of `author`.
     pub(super) fn check_capacity(&self, author: Option<&str>, late_count: usize) -> Result<()> {
         self.0.lock()[select_window(author)].check_capacity(late_count, Instant::now())
     }
 
-    pub(super) fn admit(&self, request: &Request, late_count: usize) -> Result<Permit<'_>> {
+    pub(super) fn admit_request(&self, request: &Request, late_count: usize) -> Result<Permit<'_>> {
         let index = select_window(request.get_write().and_then(|write| write.author.as_deref()));
         let window = &mut self.0.lock()[index];
         let now = Instant::now();
@@ -111,13 +111,14 @@ mod tests {
     async fn a_stalled_branch_refuses_writes_until_it_answers() {
         let (shedder, request) =
             (Shedder::default(), Request::Write { write: Write::default(), nonce: 0 });
-        let mut permits: Vec<_> = (0..8).map(|_| shedder.admit(&request, 0).unwrap()).collect();
+        let mut permits: Vec<_> =
+            (0..8).map(|_| shedder.admit_request(&request, 0).unwrap()).collect();
         tokio::time::advance(CONGESTION_DELAY * 2).await;
-        assert!(shedder.admit(&request, 0).is_err());
+        assert!(shedder.admit_request(&request, 0).is_err());
 
         permits.pop().unwrap().record_answer(false);
-        assert!(shedder.admit(&request, 0).is_err(), "a late answer halves the window");
+        assert!(shedder.admit_request(&request, 0).is_err(), "a late answer halves the window");
         tokio::time::advance(CONGESTION_DURATION).await;
-        assert!(shedder.admit(&request, 0).is_ok());
+        assert!(shedder.admit_request(&request, 0).is_ok());
     }
 }

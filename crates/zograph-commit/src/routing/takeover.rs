@@ -64,7 +64,7 @@ impl Branch {
         let acquisition = async move {
             let result = branch.start_epoch(epoch, observed).await;
             if !matches!(result, Ok(true)) {
-                branch.0.role.clear(epoch);
+                branch.0.role.clear_epoch(epoch);
             }
             let _ = sender.send(result.map(drop));
         };
@@ -97,13 +97,13 @@ impl Branch {
         head.role = Role::Held { address: self.0.context.options.address.clone(), generation: 0 };
         head.next_intent_number = 0;
         let Some(stored) = self.swap_first_head(head, observed.as_deref()).await? else {
-            self.count(Counter::FailedSwaps);
+            self.increment_counter(Counter::FailedSwaps);
             return Ok(false);
         };
         Committer::start(self.clone(), stored.clone());
         match recovery.zip(observed) {
             Some((recovery, replaced)) => self.report_takeover(&recovery, replaced, &stored),
-            None => self.count(Counter::Claims),
+            None => self.increment_counter(Counter::Claims),
         }
         Ok(true)
     }
@@ -116,7 +116,7 @@ impl Branch {
         observed: Option<&StoredHead>,
     ) -> Result<Option<Arc<StoredHead>>> {
         let bytes = encode_object(&head);
-        let put_latency = self.store().get_median_put_latency().max(Duration::from_millis(10));
+        let put_latency = self.estimate_put_latency();
         for try_index in 0..MAX_SWAP_TRIES {
             let expected = observed.map(|stored| &stored.etag);
             let swap = self.store().swap(self.name().head_key(), bytes.clone(), expected);

@@ -27,14 +27,14 @@ pub(crate) struct Usage {
 }
 
 #[derive(Default)]
-struct Ledger {
+struct UsageTable {
     total: Usage,
     by_client: HashMap<ClientId, Usage>,
 }
 
 pub(crate) struct Admission {
     capacity: Usage,
-    ledger: Mutex<Ledger>,
+    usage_table: Mutex<UsageTable>,
 }
 
 /// One admitted request. Dropping it releases the request and its bytes.
@@ -46,7 +46,7 @@ pub(crate) struct Permit {
 
 impl Admission {
     pub(crate) fn new(capacity: Usage) -> Arc<Self> {
-        Arc::new(Self { capacity, ledger: Mutex::default() })
+        Arc::new(Self { capacity, usage_table: Mutex::default() })
     }
 
     /// Admits one request of `client`, or returns a `throttled` error.
@@ -56,14 +56,14 @@ impl Admission {
     }
 
     pub(crate) fn get_usage(&self) -> Usage {
-        self.ledger.lock().total
+        self.usage_table.lock().total
     }
 
     fn add_usage(&self, client: &ClientId, added: Usage) -> Result<()> {
-        let mut ledger = self.ledger.lock();
-        let held = ledger.by_client.get(client).copied().unwrap_or_default();
+        let mut usage_table = self.usage_table.lock();
+        let held = usage_table.by_client.get(client).copied().unwrap_or_default();
         let fits = |get: fn(&Usage) -> usize| {
-            let free = get(&self.capacity) - get(&ledger.total);
+            let free = get(&self.capacity) - get(&usage_table.total);
             get(&added) == 0 || get(&held) + get(&added) <= free
         };
         let (resource, held_amount) = if !fits(|usage| usage.request_count) {
@@ -71,14 +71,14 @@ impl Admission {
         } else if !fits(|usage| usage.body_bytes) {
             ("body bytes", held.body_bytes)
         } else {
-            let Ledger { total, by_client } = &mut *ledger;
+            let UsageTable { total, by_client } = &mut *usage_table;
             for usage in [total, by_client.entry(client.clone()).or_default()] {
                 usage.request_count += added.request_count;
                 usage.body_bytes += added.body_bytes;
             }
             return Ok(());
         };
-        drop(ledger);
+        drop(usage_table);
         let message =
             format!("the server is full: this client has {held_amount} {resource} in flight");
         Err(Error::new(ErrorCode::Throttled, message))
@@ -100,7 +100,7 @@ impl Permit {
 
 impl Drop for Permit {
     fn drop(&mut self) {
-        let Ledger { total, by_client } = &mut *self.admission.ledger.lock();
+        let UsageTable { total, by_client } = &mut *self.admission.usage_table.lock();
         let Some(held) = by_client.get_mut(&self.client) else { return };
         for usage in [total, &mut *held] {
             usage.request_count -= 1;
@@ -159,7 +159,7 @@ mod tests {
                 prop_assert!(permits.len() <= 16 && body_bytes <= 1000);
             }
             drop(permits);
-            prop_assert!(admission.ledger.lock().by_client.is_empty());
+            prop_assert!(admission.usage_table.lock().by_client.is_empty());
         }
     }
 }

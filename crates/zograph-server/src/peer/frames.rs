@@ -9,7 +9,7 @@ use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio::time::timeout;
 
 /// The largest payload of a call or a reply.
-pub(super) const MAX_PAYLOAD_BYTES: usize = 256 << 20;
+pub(super) const MAX_FRAME_BYTES: usize = 256 << 20;
 /// Each side sends a heartbeat after this long without a frame.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(2);
 /// A connection that delivers no byte for this long is dead.
@@ -36,12 +36,12 @@ pub(super) fn get_permit_count(payload: &Bytes) -> u32 {
     u32::try_from(payload.len() + CALL_OVERHEAD_BYTES).unwrap_or(u32::MAX)
 }
 
-/// Returns `length` as the header stores it, or an error above `MAX_PAYLOAD_BYTES`.
+/// Returns `length` as the header stores it, or an error above `MAX_FRAME_BYTES`.
 pub(super) fn check_payload_length(length: usize) -> io::Result<u32> {
     match u32::try_from(length) {
-        Ok(encoded) if length <= MAX_PAYLOAD_BYTES => Ok(encoded),
+        Ok(encoded) if length <= MAX_FRAME_BYTES => Ok(encoded),
         _ => Err(io::Error::other(format!(
-            "a peer message of {length} bytes exceeds the limit of {MAX_PAYLOAD_BYTES}"
+            "a peer message of {length} bytes exceeds the limit of {MAX_FRAME_BYTES}"
         ))),
     }
 }

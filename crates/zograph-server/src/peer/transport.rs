@@ -13,7 +13,7 @@ use tokio::time::{sleep, timeout};
 use zograph_commit::{Transport, TransportError};
 
 use super::frames::{
-    Frame, FrameReader, MAX_PAYLOAD_BYTES, QueuedFrame, check_payload_length, get_permit_count,
+    Frame, FrameReader, MAX_FRAME_BYTES, QueuedFrame, check_payload_length, get_permit_count,
     write_frames,
 };
 use super::handshake::{PeerSecret, connect_to_peer};
@@ -23,7 +23,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// A connection with no call for this long is closed, since committers move between servers.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
 /// Callers wait while this many bytes are queued for one peer. The largest call fits.
-const MAX_QUEUED_BYTES: usize = MAX_PAYLOAD_BYTES + (1 << 20);
+const MAX_QUEUED_BYTES: usize = MAX_FRAME_BYTES + (1 << 20);
 
 type Reply = Result<Bytes, TransportError>;
 type Connections = Mutex<HashMap<String, Arc<Connection>>>;

@@ -89,7 +89,7 @@ impl State {
 /// An emulator on the current Tokio runtime. Dropping it stops it.
 /// [`EmulatorClient`](crate::EmulatorClient) controls one through its admin API.
 pub struct Emulator {
-    state: Arc<State>,
+    pub(crate) state: Arc<State>,
     listener: Listener,
 }
 

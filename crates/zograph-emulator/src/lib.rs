@@ -27,6 +27,8 @@ mod proxy;
 mod s3;
 mod statistics;
 mod storage;
+#[cfg(test)]
+mod timing_tests;
 
 pub use admin::EmulatorClient;
 pub use emulator::{DEFAULT_BUCKET, Emulator, EmulatorArguments, run};

@@ -80,19 +80,6 @@ async fn stalled_write_is_applied_after_its_client_disconnects() {
 }
 
 #[tokio::test]
-async fn late_write_is_applied_after_its_timeout_response() {
-    let faults = Faults { apply_late: 1.0, late_delay_ms: 5_000, ..Faults::default() };
-    let fixture = start_with_faults(faults).await;
-    assert_eq!(get_status(fixture.build_put("faulty", "late")).await, 504);
-    fixture.emulator.set_faults(Faults::default()).unwrap();
-    assert_eq!(
-        get_status(fixture.build_put("faulty", "early").header("if-none-match", "*")).await,
-        200
-    );
-    wait_until(async || fixture.get_text("faulty").await.unwrap() == "late").await;
-}
-
-#[tokio::test]
 async fn burst_refuses_all_requests_until_faults_are_replaced() {
     let faults = Faults { slow_down_burst: 0.1, burst_duration_ms: 600_000, ..Faults::default() };
     let fixture = start_with_faults(faults).await;

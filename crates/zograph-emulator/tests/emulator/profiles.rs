@@ -1,14 +1,13 @@
-//! Latencies and rate limits.
+//! Latencies and transfer rates.
 
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
-use reqwest::Method;
 use zograph_emulator::{Operation, Profile};
 
-use crate::fixture::{Fixture, get_status, wait_until};
+use crate::fixture::{Fixture, get_status};
 
 #[test]
 fn sampled_percentiles_match_the_documented_values() {
@@ -63,29 +62,4 @@ async fn bodies_transfer_at_no_more_than_the_profile_rate() {
     let start_time = Instant::now();
     assert!(fixture.get_text("key").await == Some(content));
     assert!(start_time.elapsed() >= Duration::from_millis(300));
-}
-
-#[tokio::test]
-async fn second_write_to_a_key_within_one_second_gets_429() {
-    let fixture = Fixture::start(Profile::OneWritePerSecond, None).await;
-    let start_time = Instant::now();
-    let puts = ["a", "a", "b"].map(|key| get_status(fixture.build_put(key, "")));
-    let mut statuses = join_all(puts).await;
-    statuses.sort();
-    assert_eq!(statuses, [200, 200, 429]);
-    wait_until(async || get_status(fixture.build_put("a", "")).await == 200).await;
-    assert!(start_time.elapsed() >= Duration::from_secs(1));
-}
-
-#[tokio::test]
-async fn writes_above_the_prefix_limit_get_503() {
-    let fixture = Fixture::start(Profile::S3, None).await;
-    let deletes = ["hot", "hot", "hot", "hot", "other"].map(|prefix| {
-        get_status(fixture.build_batch_delete((0..1_000).map(|index| format!("{prefix}/{index}"))))
-    });
-    let mut statuses = join_all(deletes).await;
-    assert_eq!(statuses.pop(), Some(200));
-    statuses.sort();
-    assert_eq!(statuses, [200, 200, 200, 503]);
-    assert_eq!(get_status(fixture.build_request(Method::GET, "hot/1")).await, 404);
 }

@@ -1,10 +1,10 @@
 //! The proxy's rotation, timeout and faults.
 
 use std::net::{Ipv4Addr, SocketAddr};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpSocket};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use zograph_emulator::{Faults, Outage, Profile, Proxy, ProxyFaults, ProxyOptions};
 
 use crate::fixture::{Fixture, build_client, get_status, wait_until};
@@ -100,9 +100,13 @@ async fn dropped_and_delayed_requests_reach_the_upstream() {
 
     let faults = ProxyFaults { seed: 1, delay_request: 1.0, max_delay_ms: 3_000, drop_reply: 0.0 };
     proxy.set_faults(faults).unwrap();
-    let abandoned = build_put(&proxy).timeout(Duration::from_millis(500)).send().await;
-    assert!(abandoned.unwrap_err().is_timeout());
-    assert_eq!(get_request_count(&upstream), 1);
+    let start_time = Instant::now();
+    let mut client = TcpStream::connect(proxy.get_address()).await.unwrap();
+    client.write_all(b"PUT /zograph/key HTTP/1.1\r\ncontent-length: 1\r\n\r\nx").await.unwrap();
+    wait_until(async || proxy.get_statistics().delayed_request_count == 1).await;
+    drop(client);
     wait_until(async || get_request_count(&upstream) == 2).await;
+    // A lower bound holds on a machine of any speed.
+    assert!(start_time.elapsed() >= Duration::from_millis(500));
     assert!(proxy.set_faults(ProxyFaults { drop_reply: 2.0, ..ProxyFaults::default() }).is_err());
 }

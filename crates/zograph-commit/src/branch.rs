@@ -229,20 +229,11 @@ impl Branch {
         if snapshot.is_live() { Ok(snapshot) } else { Err(self.create_not_found_error()) }
     }
 
-    /// A missing file is damage only if the latest state still refers to it.
-    pub(crate) async fn retry_read<T, F>(&self, read: impl Fn() -> F) -> Result<T>
+    pub(crate) fn retry_read<T, F>(&self, read: impl Fn() -> F) -> impl Future<Output = Result<T>>
     where
         F: Future<Output = Result<T>>,
     {
-        for _ in 0..MAX_READ_RETRIES {
-            match read().await {
-                Err(error) if error.code == ErrorCode::Damaged => {
-                    Box::pin(self.refresh_snapshots()).await;
-                }
-                result => return result,
-            }
-        }
-        read().await
+        retry_after_missing_file(read, || self.refresh_snapshots())
     }
 
     /// Makes later snapshots refer to the latest files of their versions.
@@ -253,4 +244,23 @@ impl Branch {
         let _ = self.synchronize().await;
         self.0.view.apply_deferred_edits().await;
     }
+}
+
+/// A cached snapshot can refer to a file that the collector has deleted, so a missing file is damage
+/// only if `read` still needs it after `refresh_snapshots`.
+pub(crate) async fn retry_after_missing_file<T, F, R>(
+    read: impl Fn() -> F,
+    refresh_snapshots: impl Fn() -> R,
+) -> Result<T>
+where
+    F: Future<Output = Result<T>>,
+    R: Future<Output = ()>,
+{
+    for _ in 0..MAX_READ_RETRIES {
+        match read().await {
+            Err(error) if error.code == ErrorCode::Damaged => Box::pin(refresh_snapshots()).await,
+            result => return result,
+        }
+    }
+    read().await
 }

@@ -12,6 +12,7 @@ use tokio::time::Instant;
 use zograph_store::{Runtime, Store};
 use zograph_table::{DiskCache, TableOptions, TableStore};
 
+use crate::branch::{REQUEST_TIMEOUT, retry_after_missing_file};
 use crate::reader::{HistoryCache, ReadQuota};
 use crate::statistics::Counters;
 use crate::{Branch, BranchName, Evaluator, NodeStatistics, Result, Transport, peer};
@@ -201,11 +202,19 @@ impl Node {
         peer::handle_request(&request, find_branch).await
     }
 
-    /// Does for every recently used branch what [`Branch::read`] does before it runs its reader
-    /// again. It is for a read of several branches that has met a missing file.
+    /// Runs `read`, which may use several branches, and repeats it as [`Branch::read`] does if the
+    /// collector has deleted a file that it needed.
+    pub async fn retry_read<T, F>(&self, read: impl Fn() -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        retry_after_missing_file(|| Box::pin(read()), || self.refresh_snapshots()).await
+    }
+
+    /// Makes later snapshots of every recently used branch refer to the latest files of their
+    /// versions.
     pub async fn refresh_snapshots(&self) {
-        let is_recent =
-            |entry: &&(Branch, Instant)| entry.1.elapsed() < crate::branch::REQUEST_TIMEOUT;
+        let is_recent = |entry: &&(Branch, Instant)| entry.1.elapsed() < REQUEST_TIMEOUT;
         let recent: Vec<_> =
             self.branches.lock().by_name.values().filter(is_recent).cloned().collect();
         join_all(recent.iter().map(|(branch, _)| branch.refresh_snapshots())).await;

@@ -7,8 +7,8 @@ use zograph_commit::{Error, ErrorCode, Result, Transaction};
 use zograph_table::KeyRange;
 
 use crate::{
-    Direction, IndexSchema, Row, Schema, TableId, TableSchema, Value,
-    errors::create_limit_exceeded_error, limits::MAX_CHANGED_ROW_COUNT, run_concurrently,
+    Direction, Row, Schema, TableId, TableSchema, Value, errors::create_limit_exceeded_error,
+    limits::MAX_CHANGED_ROW_COUNT, run_concurrently,
 };
 
 /// A transaction seen as tables. Reads see the transaction's own writes, and may run concurrently.
@@ -82,19 +82,6 @@ impl<'a> Graph<'a> {
             table.decode_row(direction, &key, &value).map(|row| (key, row))
         };
         entries.into_iter().map(decode).collect()
-    }
-
-    /// Returns the first `limit` entries of `index` in `range`, as index key and primary key.
-    pub async fn scan_index(
-        &self,
-        table: &TableSchema,
-        index: &IndexSchema,
-        range: KeyRange,
-        limit: usize,
-    ) -> Result<Vec<(Bytes, Bytes)>> {
-        let entries = self.transaction.scan(index.tree, range, limit).await?;
-        let split = |(key, _)| table.extract_primary_key(index, &key).map(|primary| (key, primary));
-        entries.into_iter().map(split).collect()
     }
 
     /// Writes `row`, whose values have the column types, and returns its primary key. It reads

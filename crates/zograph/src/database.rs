@@ -96,6 +96,18 @@ impl Database {
         self.node.shut_down().await;
     }
 
+    /// Runs `job` to its end in the background, and returns its output unless that takes longer
+    /// than `timeout`.
+    pub(crate) async fn run_detached_job<T: Send + 'static>(
+        &self,
+        timeout: Duration,
+        job: impl Future<Output = T> + Send + 'static,
+    ) -> Option<T> {
+        let (sender, receiver) = tokio::sync::oneshot::channel();
+        self.store().runtime().spawn(async move { _ = sender.send(job.await) }).detach();
+        tokio::time::timeout(timeout, receiver).await.ok()?.ok()
+    }
+
     pub(crate) fn get_branch(&self, name: &str) -> Result<Branch> {
         self.node.get_branch(name)
     }

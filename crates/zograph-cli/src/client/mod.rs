@@ -137,6 +137,26 @@ impl Client {
         self.call_endpoint(Method::GET, path, query).await
     }
 
+    /// Returns the items of every page of a listing. `build_query` gets the cursor of a page, and
+    /// `split_page` returns its items and the next cursor.
+    pub async fn list_all_items<Q: Serialize, P: DeserializeOwned, T>(
+        &self,
+        path: &str,
+        build_query: impl Fn(Option<String>) -> Q,
+        split_page: impl Fn(P) -> (Vec<T>, Option<String>),
+    ) -> Result<Vec<T>> {
+        let (mut items, mut cursor) = (Vec::new(), None);
+        loop {
+            let (page_items, next_cursor) =
+                split_page(self.get_json(path, &build_query(cursor)).await?);
+            items.extend(page_items);
+            if next_cursor.is_none() {
+                return Ok(items);
+            }
+            cursor = next_cursor;
+        }
+    }
+
     /// `call_endpoint` with POST.
     pub async fn post_json<T: DeserializeOwned>(
         &self,

@@ -123,17 +123,10 @@ async fn run_branch_command(command: BranchCommand, client: &Client, output: Out
             output.print_receipt(&client.send_write(Method::DELETE, PATH, &request).await?)
         }
         BranchCommand::List => {
-            let mut list = ListBranchesResponse { branches: Vec::new(), next_cursor: None };
-            loop {
-                let request =
-                    ListBranchesRequest { limit: Some(PAGE_LENGTH), cursor: list.next_cursor };
-                let page: ListBranchesResponse = client.get_json(PATH, &request).await?;
-                list.branches.extend(page.branches);
-                list.next_cursor = page.next_cursor;
-                if list.next_cursor.is_none() {
-                    break;
-                }
-            }
+            let build_query = |cursor| ListBranchesRequest { limit: Some(PAGE_LENGTH), cursor };
+            let split_page = |page: ListBranchesResponse| (page.branches, page.next_cursor);
+            let branches = client.list_all_items(PATH, build_query, split_page).await?;
+            let list = ListBranchesResponse { branches, next_cursor: None };
             output.print_value(&list, |list| {
                 let rows = list
                     .branches
@@ -163,15 +156,14 @@ async fn run_tag_command(command: TagCommand, client: &Client, output: Output) -
             print_tag("deleted", client.send_change(Method::DELETE, PATH, &request).await?)
         }
         TagCommand::List { branch } => {
-            let mut request =
-                ListTagsRequest { branch: branch.branch, limit: Some(PAGE_LENGTH), cursor: None };
-            let mut list: ListTagsResponse = client.get_json(PATH, &request).await?;
-            while list.next_cursor.is_some() {
-                request.cursor = list.next_cursor;
-                let page: ListTagsResponse = client.get_json(PATH, &request).await?;
-                list.tags.extend(page.tags);
-                list.next_cursor = page.next_cursor;
-            }
+            let build_query = |cursor| ListTagsRequest {
+                branch: branch.branch.clone(),
+                limit: Some(PAGE_LENGTH),
+                cursor,
+            };
+            let split_page = |page: ListTagsResponse| (page.tags, page.next_cursor);
+            let tags = client.list_all_items(PATH, build_query, split_page).await?;
+            let list = ListTagsResponse { tags, next_cursor: None };
             output.print_value(&list, |list| {
                 let rows =
                     list.tags.iter().map(|tag| vec![tag.tag.clone(), tag.version.to_string()]);

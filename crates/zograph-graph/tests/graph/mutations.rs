@@ -148,9 +148,10 @@ async fn check_rows(snapshot: &Snapshot, model: &BTreeMap<Key, Option<i64>>) {
         let mut indexed: Vec<_> =
             expected.into_iter().filter_map(|(key, weight)| Some((weight?, key))).collect();
         indexed.sort();
-        let entries =
-            graph.scan_index(table, &table.indexes[0], KeyRange::all(), 100).await.unwrap();
-        let keys = entries.iter().map(|(_, key)| to_key(&table.decode_key(key).unwrap()));
+        let index = &table.indexes[0];
+        let entries = graph.transaction().scan(index.tree, KeyRange::all(), 100).await.unwrap();
+        let keys = entries.iter().map(|(key, _)| table.extract_primary_key(index, key).unwrap());
+        let keys = keys.map(|key| to_key(&table.decode_key(&key).unwrap()));
         assert_eq!(
             keys.collect::<Vec<_>>(),
             indexed.into_iter().map(|(_, key)| key).collect::<Vec<_>>()

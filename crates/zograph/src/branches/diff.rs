@@ -247,7 +247,7 @@ impl Database {
     /// Returns a page of the differences between two states. Its cost depends on the changes
     /// between them, not on the size of their tables.
     pub async fn get_diff(&self, request: DiffRequest) -> Result<DiffResponse> {
-        self.retry_after_missing_file(|| self.read_diff_page(&request)).await
+        self.node().retry_read(|| self.read_diff_page(&request)).await
     }
 
     async fn read_diff_page(&self, request: &DiffRequest) -> Result<DiffResponse> {

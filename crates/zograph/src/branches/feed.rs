@@ -40,7 +40,7 @@ struct FeedPosition {
 impl Database {
     /// Returns the next page of a branch's changes, and waits up to `wait_s` if there is none.
     pub async fn get_changes(&self, request: ChangesRequest) -> Result<ChangesResponse> {
-        self.retry_after_missing_file(|| self.read_feed_page(&request)).await
+        self.node().retry_read(|| self.read_feed_page(&request)).await
     }
 
     async fn read_feed_page(&self, request: &ChangesRequest) -> Result<ChangesResponse> {

@@ -216,13 +216,8 @@ impl Database {
             let version = self.resolve_version(&branch, version, tag.as_deref()).await?;
             let version = version
                 .ok_or_else(|| Error::new(ErrorCode::InvalidRequest, "give `version` or `tag`"))?;
-            match self.prepare_restore(&options, version).await {
-                // Nothing protects the version's files yet, so it may just have expired.
-                Err(error) if error.code == ErrorCode::Damaged => {
-                    self.prepare_restore(&options, version).await
-                }
-                result => result,
-            }
+            // Nothing protects the version's files yet, so it may just have expired.
+            self.node().retry_read(|| self.prepare_restore(&options, version)).await
         };
         let outcome = match prepare.await {
             Ok(adoption) => {

@@ -24,7 +24,7 @@ impl Database {
     /// Returns a page of the commits that changed one row, newest first. It is truncated at the
     /// first ancestor branch that this handle may not read, even one that a cursor names.
     pub async fn get_row_history(&self, request: RowHistoryRequest) -> Result<RowHistoryResponse> {
-        self.retry_after_missing_file(|| self.read_history_page(&request)).await
+        self.node().retry_read(|| self.read_history_page(&request)).await
     }
 
     async fn read_history_page(&self, request: &RowHistoryRequest) -> Result<RowHistoryResponse> {

@@ -50,21 +50,6 @@ impl State {
 }
 
 impl Database {
-    /// Runs `read` again if it met a file that the collector has deleted. A cached snapshot can
-    /// refer to such a file although its version is retained in newer ones.
-    pub(super) async fn retry_after_missing_file<T, F>(&self, read: impl Fn() -> F) -> Result<T>
-    where
-        F: Future<Output = Result<T>>,
-    {
-        match Box::pin(read()).await {
-            Err(error) if error.code == ErrorCode::Damaged => {
-                self.node().refresh_snapshots().await;
-                Box::pin(read()).await
-            }
-            result => result,
-        }
-    }
-
     /// Opens `version`, or the latest version, at which the branch must exist.
     pub(super) async fn open_state(&self, branch: &str, version: Option<u64>) -> Result<State> {
         State::from_snapshot(branch, self.get_branch(branch)?.get_snapshot(version).await?).await

@@ -248,7 +248,6 @@ impl Database {
             }
         };
         let (database, job_id) = (self.clone(), job.format_id());
-        let (sender, receiver) = tokio::sync::oneshot::channel();
         let build = async move {
             let outcome = tokio::select! {
                 biased;
@@ -261,12 +260,11 @@ impl Database {
                 // If this fails too, the job ends by missing its heartbeats.
                 let _ = job.fail(error.clone()).await;
             }
-            let _ = sender.send(outcome);
+            outcome
         };
-        self.store().runtime().spawn(build).detach();
-        match tokio::time::timeout(RESPONSE_TIMEOUT, receiver).await {
-            Ok(Ok(outcome)) => outcome,
-            _ => {
+        match self.run_detached_job(RESPONSE_TIMEOUT, Box::pin(build)).await {
+            Some(outcome) => outcome,
+            None => {
                 let message = format!(
                     "job {job_id} is building the index; resend with the same write ID for the result"
                 );

@@ -197,8 +197,11 @@ impl Harness {
                     |(key, row): &(Bytes, Vec<_>)| table.encode_index_key(index, row, key).unwrap();
                 let mut expected: Vec<_> = rows.iter().filter_map(encode).collect();
                 expected.sort();
-                let entries =
-                    graph.scan_index(table, index, KeyRange::all(), usize::MAX).await.unwrap();
+                let entries = graph
+                    .transaction()
+                    .scan(index.tree, KeyRange::all(), usize::MAX)
+                    .await
+                    .unwrap();
                 assert!(
                     entries.iter().map(|entry| &entry.0).eq(&expected),
                     "index {} is inexact on {branch}",

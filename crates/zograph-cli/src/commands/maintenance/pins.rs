@@ -68,14 +68,14 @@ pub(super) async fn run_command(command: Command, client: &Client, output: Outpu
             output.print_value(&pin, |pin| format!("released pin {}", pin.pin_id))
         }
         Command::List { branch: BranchArgument { branch } } => {
-            let mut request = ListPinsRequest { branch, limit: Some(PAGE_LENGTH), cursor: None };
-            let mut list: ListPinsResponse = client.get_json("/v1/pins", &request).await?;
-            while let Some(cursor) = list.next_cursor.take() {
-                request.cursor = Some(cursor);
-                let page: ListPinsResponse = client.get_json("/v1/pins", &request).await?;
-                list.pins.extend(page.pins);
-                list.next_cursor = page.next_cursor;
-            }
+            let build_query = |cursor| ListPinsRequest {
+                branch: branch.clone(),
+                limit: Some(PAGE_LENGTH),
+                cursor,
+            };
+            let split_page = |page: ListPinsResponse| (page.pins, page.next_cursor);
+            let pins = client.list_all_items("/v1/pins", build_query, split_page).await?;
+            let list = ListPinsResponse { pins, next_cursor: None };
             output.print_value(&list, |list| {
                 let rows = list.pins.iter().map(|pin| {
                     vec![pin.pin_id.clone(), pin.version.to_string(), pin.expires_at.clone()]

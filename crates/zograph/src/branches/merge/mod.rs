@@ -115,10 +115,8 @@ impl Merge {
             return Box::pin(self.run()).await;
         };
         let (job_id, write_id) = (Arc::clone(&self.job_id), self.options.get_write_id().to_owned());
-        let (sender, receiver) = tokio::sync::oneshot::channel();
-        let runtime = self.database.store().runtime().clone();
-        runtime.spawn(async move { _ = sender.send(self.run().await) }).detach();
-        if let Ok(Ok(result)) = tokio::time::timeout(timeout, receiver).await {
+        let database = self.database.clone();
+        if let Some(result) = database.run_detached_job(timeout, Box::pin(self.run())).await {
             return result;
         }
         let (code, message) = match job_id.get() {

@@ -106,6 +106,11 @@ pub trait Backend: Send + Sync + 'static {
     fn benefits_from_hedging(&self) -> bool {
         true
     }
+
+    /// Returns a text that is equal in all processes that use this store, and differs for a copy.
+    fn get_location(&self) -> String {
+        String::new()
+    }
 }
 
 /// Fails unless an object of `object_size` bytes contains `range`.

@@ -196,6 +196,11 @@ impl Store {
         self.shared.gets.latency.get_median().min(MAX_REPORTED_LATENCY)
     }
 
+    /// Returns a text that tells this store from a copy of its objects; see [`Backend::get_location`].
+    pub fn get_location(&self) -> String {
+        self.shared.backend.get_location()
+    }
+
     /// Returns the request counters.
     pub fn get_statistics(&self) -> StoreStatistics {
         let Shared { gets, puts, swaps, lists, deletes, .. } = &*self.shared;

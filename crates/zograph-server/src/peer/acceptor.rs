@@ -61,7 +61,8 @@ impl PeerAcceptor {
         binding: ChannelBinding,
     ) -> Result<Response> {
         let secret = self.secret.load_secret().await?;
-        let (response, proofs) = answer_upgrade(secret, request.headers(), binding)
+        let location = self.secret.hash_store_location();
+        let (response, proofs) = answer_upgrade(secret, location, request.headers(), binding)
             .map_err(|error| Error::new(ErrorCode::InvalidRequest, error.to_string()))?;
         let upgrade = hyper::upgrade::on(&mut request);
         let acceptor = self.clone();

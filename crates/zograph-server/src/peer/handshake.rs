@@ -3,6 +3,9 @@
 //! Each side sends a nonce in the upgrade's headers and proves that it knows the secret with a
 //! keyed hash of both nonces. Under TLS the hash also covers the session's exported key, so a
 //! proof cannot be relayed into another session and peers need no certificate authority.
+//!
+//! A copy of a store has the same secret, and heads that name the committers of the original. The
+//! client therefore also states where its store is, or its writes would go to the original.
 
 use std::io;
 use std::sync::Arc;
@@ -25,6 +28,7 @@ pub(crate) const PEER_PATH: &str = "/v1/peer";
 const PROTOCOL: &str = "zograph-peer/1";
 const NONCE_HEADER: &str = "zograph-nonce";
 const PROOF_HEADER: &str = "zograph-proof";
+const LOCATION_HEADER: &str = "zograph-store";
 const SECRET_KEY: &str = "access/peer-secret";
 
 /// The secret that all processes with access to the store share. The first to need it creates it.
@@ -36,6 +40,11 @@ pub(crate) struct PeerSecret {
 impl PeerSecret {
     pub(crate) fn new(store: Store) -> Arc<Self> {
         Arc::new(Self { store, secret: OnceCell::new() })
+    }
+
+    /// Returns a hash, so that a connection without TLS does not name the bucket.
+    pub(super) fn hash_store_location(&self) -> blake3::Hash {
+        blake3::hash(self.store.get_location().as_bytes())
     }
 
     /// Returns the secret, which is read from the store once.
@@ -93,11 +102,17 @@ fn parse_header(headers: &HeaderMap, name: &str) -> io::Result<[u8; 32]> {
 /// Returns the server's response to an upgrade request with `headers`.
 pub(super) fn answer_upgrade(
     secret: &[u8; 32],
+    location: blake3::Hash,
     headers: &HeaderMap,
     binding: ChannelBinding,
 ) -> io::Result<(Response<Body>, Proofs)> {
     if headers.get(header::UPGRADE).is_none_or(|protocol| protocol != PROTOCOL) {
         return Err(io::Error::other(format!("{PEER_PATH} only upgrades to {PROTOCOL}")));
+    }
+    // Earlier releases do not send the header.
+    if headers.contains_key(LOCATION_HEADER) && location != parse_header(headers, LOCATION_HEADER)?
+    {
+        return Err(io::Error::other("the peer's store is at another location"));
     }
     let nonce = rand::random();
     let proofs = Proofs::compute(secret, [parse_header(headers, NONCE_HEADER)?, nonce], binding);
@@ -114,6 +129,7 @@ pub(super) fn answer_upgrade(
 /// Opens an authenticated connection to `address`: `HOST:PORT`, or `https://HOST:PORT` for TLS.
 pub(super) async fn connect_to_peer(
     secret: &[u8; 32],
+    location: blake3::Hash,
     address: &str,
 ) -> io::Result<TokioIo<Upgraded>> {
     let tls_authority = address.strip_prefix("https://");
@@ -131,6 +147,7 @@ pub(super) async fn connect_to_peer(
         .header(header::CONNECTION, "upgrade")
         .header(header::UPGRADE, PROTOCOL)
         .header(NONCE_HEADER, hex::encode(nonce))
+        .header(LOCATION_HEADER, location.to_hex().as_str())
         .body(Body::empty())
         .map_err(io::Error::other)?;
     let handshake = hyper::client::conn::http1::handshake(TokioIo::new(stream));

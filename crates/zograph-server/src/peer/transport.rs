@@ -118,7 +118,8 @@ impl ConnectionTask {
             tracing::warn!(%error, "cannot read the peer secret");
             TransportError::Failed
         })?;
-        let connected = timeout(CONNECT_TIMEOUT, connect_to_peer(secret, peer)).await;
+        let location = self.secret.hash_store_location();
+        let connected = timeout(CONNECT_TIMEOUT, connect_to_peer(secret, location, peer)).await;
         let stream = connected.map_err(io::Error::from).flatten().map_err(|error| {
             // A closed port is a server that has exited. Other errors suggest a wrong `--advertise`.
             match error.kind() {

@@ -1,9 +1,11 @@
-//! Two servers on one store: forwarded reads, and overload of a branch.
+//! Several servers: forwarded reads, overload of a branch, and a copy of a store.
 
 use futures::future::join_all;
 use serde_json::{Value, json};
+use zograph_emulator::{Emulator, EmulatorArguments, Profile};
+use zograph_store::{Runtime, Store, StoreOptions, SwapOutcome};
 
-use crate::support::{TestServer, build_file_table, create_store, wait_until};
+use crate::support::{TestServer, build_file_table, create_s3_store, create_store, wait_until};
 
 fn build_upsert(path: &str) -> Value {
     json!({"mutations": [{"op": "upsert", "table": "File", "row": {"path": path}}]})
@@ -44,6 +46,12 @@ async fn forwarded_reads_have_the_answers_and_errors_of_local_ones() {
 
 #[tokio::test]
 async fn overload_refuses_commits_without_effect_and_only_on_its_branch() {
+    // Whether one flood outruns the committer depends on how their threads are scheduled.
+    wait_until(async || check_flood().await > 0).await;
+}
+
+/// Floods a new server, checks every reply against its rows, and returns the number of refusals.
+async fn check_flood() -> usize {
     let server = TestServer::start_with(create_store(), |options| {
         options.service.node.max_pending_requests = 2;
     })
@@ -64,9 +72,50 @@ async fn overload_refuses_commits_without_effect_and_only_on_its_branch() {
     let (replies, ()) = tokio::join!(join_all(flood), write_quietly);
     let (accepted, refused): (Vec<_>, Vec<_>) =
         replies.iter().partition(|reply| reply.status == 200);
-    assert!(!accepted.is_empty() && !refused.is_empty());
+    assert!(!accepted.is_empty());
     refused.iter().for_each(|reply| reply.assert_error(429, "throttled", "queue"));
     let scan = json!({"requests": [{"op": "scan", "table": "File", "limit": 1000}]});
     let page = server.post_json("/v1/read", scan).await.into_success();
     assert_eq!(page["results"][0]["rows"].as_array().unwrap().len(), accepted.len());
+    refused.len()
+}
+
+/// Copies the objects of `original` while its server is the committer, and writes to the copy.
+async fn check_copy_is_independent(original: Store, copy: Store) {
+    let server = TestServer::start_with(original.clone(), |_| {}).await;
+    wait_until(async || original.get("access/peer-secret").await.is_ok()).await;
+    server.post_json("/v1/commit", json!({"mutations": [build_file_table()]})).await.into_success();
+    // The heads come first, so that the copy has every object that they refer to.
+    for prefix in ["heads/", "access/", "intents/", "data/"] {
+        for listed in original.list_page(prefix, None, 1000).await.unwrap() {
+            let bytes = original.get(&listed.key).await.unwrap().bytes;
+            assert!(matches!(copy.swap(&listed.key, bytes, None).await, SwapOutcome::Applied(_)));
+        }
+    }
+    let copy_server = TestServer::start_with(copy, |_| {}).await;
+    copy_server.post_json("/v1/commit", build_upsert("copy")).await.into_success();
+    for (server, expected_count) in [(&server, 0), (&copy_server, 1)] {
+        let scan = json!({"requests": [{"op": "scan", "table": "File"}]});
+        let page = server.post_json("/v1/read", scan).await.into_success();
+        assert_eq!(page["results"][0]["rows"].as_array().unwrap().len(), expected_count);
+    }
+}
+
+#[tokio::test]
+async fn write_to_a_copied_directory_does_not_reach_the_original() {
+    let directory = tempfile::tempdir().unwrap();
+    let open_store = async |name: &str| {
+        let (path, options) = (directory.path().join(name), StoreOptions::default());
+        Store::open(path.to_str().unwrap(), &options, Runtime::system()).await.unwrap()
+    };
+    check_copy_is_independent(open_store("original").await, open_store("copy").await).await;
+}
+
+#[tokio::test]
+async fn write_to_a_copied_prefix_does_not_reach_the_original() {
+    let emulator =
+        Emulator::start(&EmulatorArguments::on_ephemeral_port(Profile::None)).await.unwrap();
+    let [original, copy] =
+        ["s3://zograph/original", "s3://zograph/copy"].map(|url| create_s3_store(&emulator, url));
+    check_copy_is_independent(original, copy).await;
 }

@@ -1,28 +1,18 @@
 //! Answers while the store does not respond.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use reqwest::Method;
 use serde_json::json;
 use zograph_emulator::{Emulator, EmulatorArguments, Faults, Outage, Profile};
-use zograph_store::{Runtime, S3Backend, Store, StoreOptions};
 
 use crate::access::create_token;
-use crate::support::{TestServer, send_request, wait_until};
+use crate::support::{TestServer, create_s3_store, send_request, wait_until};
 
 async fn start_server_on_emulator() -> (TestServer, Emulator) {
     let emulator =
         Emulator::start(&EmulatorArguments::on_ephemeral_port(Profile::None)).await.unwrap();
-    let variables = [
-        ("AWS_ENDPOINT_URL", emulator.get_endpoint().as_str()),
-        ("AWS_ACCESS_KEY_ID", "test"),
-        ("AWS_SECRET_ACCESS_KEY", "test"),
-        ("AWS_ALLOW_HTTP", "true"),
-    ]
-    .map(|(name, value)| (name.to_owned(), value.to_owned()));
-    let backend = S3Backend::new("s3://zograph/test", variables, &StoreOptions::default()).unwrap();
-    let store = Store::new(Arc::new(backend), Runtime::system());
+    let store = create_s3_store(&emulator, "s3://zograph/test");
     let request_timeout = Duration::from_secs(2);
     let server = TestServer::start_with(store, |options| {
         options.service.limits.request_timeout = request_timeout

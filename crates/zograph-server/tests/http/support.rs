@@ -1,5 +1,6 @@
 //! A server in the test's process, and requests to it.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use reqwest::header::HeaderMap;
@@ -7,8 +8,9 @@ use reqwest::{Method, RequestBuilder};
 use serde_json::{Value, json};
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
+use zograph_emulator::Emulator;
 use zograph_server::{Server, ServerOptions};
-use zograph_store::{Runtime, Store};
+use zograph_store::{Runtime, S3Backend, Store, StoreOptions};
 
 /// Stops gracefully when it is dropped.
 pub(crate) struct TestServer {
@@ -67,6 +69,18 @@ impl TestServer {
 
 pub(crate) fn create_store() -> Store {
     Store::in_memory(Runtime::system())
+}
+
+pub(crate) fn create_s3_store(emulator: &Emulator, url: &str) -> Store {
+    let variables = [
+        ("AWS_ENDPOINT_URL", emulator.get_endpoint().as_str()),
+        ("AWS_ACCESS_KEY_ID", "test"),
+        ("AWS_SECRET_ACCESS_KEY", "test"),
+        ("AWS_ALLOW_HTTP", "true"),
+    ]
+    .map(|(name, value)| (name.to_owned(), value.to_owned()));
+    let backend = S3Backend::new(url, variables, &StoreOptions::default()).unwrap();
+    Store::new(Arc::new(backend), Runtime::system())
 }
 
 pub(crate) fn create_client_builder() -> reqwest::ClientBuilder {

@@ -6,6 +6,7 @@ mod listing;
 
 use std::io::{self, ErrorKind};
 use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -24,6 +25,7 @@ use crate::{Backend, ETag, ListPage, Object, Result, Runtime, StoreError, SwapOu
 /// key: `a` and `a/b` cannot both exist.
 pub struct DirectoryBackend {
     files: Arc<Files>,
+    root_inode: u64,
     runtime: Runtime,
 }
 
@@ -32,11 +34,13 @@ impl DirectoryBackend {
     pub async fn open(root: PathBuf, runtime: Runtime) -> Result<Self> {
         let files_runtime = runtime.clone();
         let open_files = move || {
-            Files::open(&root, files_runtime).map_err(|error| {
+            let files = Files::open(&root, files_runtime);
+            files.and_then(|files| Ok((files, root.metadata()?.ino()))).map_err(|error| {
                 StoreError::configuration(format!("cannot use the directory {root:?}: {error}"))
             })
         };
-        Ok(Self { files: Arc::new(runtime.run_blocking(open_files).await?), runtime })
+        let (files, root_inode) = runtime.run_blocking(open_files).await?;
+        Ok(Self { files: Arc::new(files), root_inode, runtime })
     }
 
     /// Runs `operation` on a blocking thread, and names `key` in its error.
@@ -67,6 +71,11 @@ impl DirectoryBackend {
 
 #[async_trait]
 impl Backend for DirectoryBackend {
+    /// Omits the path, because containers may mount one directory at different paths.
+    fn get_location(&self) -> String {
+        format!("inode {}", self.root_inode)
+    }
+
     async fn get(&self, key: &str) -> Result<Object> {
         check_key(key)?;
         let object = self.run_operation(key, Files::read_durable_object).await?;

@@ -144,6 +144,11 @@ fn get_modified_ms(metadata: &ObjectMeta) -> u64 {
 
 #[async_trait]
 impl Backend for S3Backend {
+    /// Omits the endpoint, because processes may reach one store by different names.
+    fn get_location(&self) -> String {
+        format!("s3://{}/{}", self.bucket, self.prefix)
+    }
+
     async fn get(&self, key: &str) -> Result<Object> {
         let (metadata, bytes) = self.fetch_object(key, None).await?;
         let modified_ms = get_modified_ms(&metadata);

@@ -17,6 +17,9 @@ const WATCH_DELAY: Duration = Duration::from_millis(300);
 /// A connection loses no message silently, so this only covers a faulty transport or proxy.
 const FIRST_RESEND_DELAY: Duration = Duration::from_secs(4);
 
+/// A failed call is repeated this soon, because the store is no route while the link seems to work.
+const FIRST_RETRY_DELAY: Duration = Duration::from_millis(500);
+
 /// How an attempt's own calls have failed.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum CallFailure {
@@ -74,7 +77,7 @@ impl Delivery<'_> {
     }
 
     async fn send_to_peer(&self) -> Reply {
-        let mut resend_delay = FIRST_RESEND_DELAY;
+        let (mut resend_delay, mut retry_delay) = (FIRST_RESEND_DELAY, FIRST_RETRY_DELAY);
         loop {
             let request = PeerRequest::Submit(self.attempt.clone());
             match timeout(resend_delay, self.branch.call_committer(self.head, request)).await {
@@ -91,11 +94,11 @@ impl Delivery<'_> {
                         _ => CallFailure::Unreachable,
                     };
                     self.failure.send_modify(|failure| *failure = level.max(*failure));
-                    sleep(resend_delay).await;
+                    sleep(retry_delay).await;
+                    retry_delay *= 2;
                 }
-                Err(_) => {}
+                Err(_) => resend_delay *= 2,
             }
-            resend_delay *= 2;
         }
     }
 

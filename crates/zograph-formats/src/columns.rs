@@ -96,3 +96,13 @@ impl Target {
         }
     }
 }
+
+/// Returns the error for `text` in the field at `index`, which has no name in `name_source`.
+pub(crate) fn reject_unnamed_value(index: usize, text: &str, name_source: &str) -> Error {
+    create_invalid_request_error(format!(
+        "field {} has the value {}, but no name in the {name_source}; name it, or pass \
+         --ignore-unknown-columns",
+        index + 1,
+        quote_excerpt(text)
+    ))
+}

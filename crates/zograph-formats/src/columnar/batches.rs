@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
-use arrow_array::RecordBatch;
+use arrow_array::{Array, RecordBatch};
 use arrow_ipc::writer::StreamWriter;
 use zograph_commit::Result;
+use zograph_graph::Value;
 
 use super::cells::create_cell_reader;
-use crate::columns::Target;
+use crate::columns::{Target, reject_unnamed_value};
 use crate::digest::SharedHasher;
 use crate::input::{BatchStream, Chunk, ChunkReader, RowSink};
 use crate::location::create_invalid_request_error;
@@ -20,6 +21,20 @@ pub(crate) fn hash_batches(batches: BatchStream, hasher: &SharedHasher) -> Batch
         StreamWriter::try_new(hasher.clone(), &batch.schema())?.write(&batch)?;
         Ok(batch)
     }))
+}
+
+/// Returns the index and the text of the first cell that is neither null nor an empty string.
+fn find_first_value(array: &dyn Array) -> Option<(usize, String)> {
+    let (nulls, reader) = (array.logical_nulls(), create_cell_reader(array, true));
+    let is_valid = |&index: &usize| nulls.as_ref().is_none_or(|nulls| nulls.is_valid(index));
+    (0..array.len()).filter(is_valid).find_map(|index| {
+        let text = match reader.as_ref().map(|read_cell| read_cell(index)) {
+            Ok(Ok(Value::String(text))) => text,
+            Ok(Ok(value)) => value.to_json().to_string(),
+            _ => format!("<{}>", array.data_type()),
+        };
+        (!text.is_empty()).then_some((index, text))
+    })
 }
 
 /// Passes the rows of `batch` to `sink`, and advances `row_number` past them.
@@ -36,11 +51,16 @@ pub(super) fn decode_batch(
     let names = batch.schema_ref().fields().iter().map(|field| field.name().as_str());
     let positions = target.match_fields(names).map_err(|error| locator.reject_input(error))?;
     let mut readers = Vec::new();
-    for (array, position) in batch.columns().iter().zip(positions) {
+    for (field_index, (array, position)) in batch.columns().iter().zip(positions).enumerate() {
         if let Some(position) = position {
             let reader = create_cell_reader(array, options.assume_utc);
             let reject = |reason| locator.reject_input(name_column(position, reason));
             readers.push((position, reader.map_err(reject)?));
+        } else if !options.ignore_unknown_columns
+            && let Some((index, text)) = find_first_value(array)
+        {
+            let error = reject_unnamed_value(field_index, &text, "schema");
+            return Err(locator.locate_error(*row_number + index as u64, error));
         }
     }
     let mut row = target.create_default_row();

@@ -94,8 +94,11 @@ impl ParquetReader {
         let names = metadata.schema().fields().iter().map(|field| field.name().as_str());
         let positions =
             target.match_fields(names).map_err(|error| target.locator.reject_input(error))?;
-        let matched_fields = (0..positions.len()).filter(|&index| positions[index].is_some());
-        let projection = ProjectionMask::roots(metadata.parquet_schema(), matched_fields);
+        // Without the option, an unmatched field is unnamed, and is read to check that it is empty.
+        let is_read =
+            |&index: &usize| positions[index].is_some() || !target.options.ignore_unknown_columns;
+        let read_fields = (0..positions.len()).filter(is_read);
+        let projection = ProjectionMask::roots(metadata.parquet_schema(), read_fields);
         let file = Arc::new(OpenFile { file, metadata, projection, target });
         Ok(Self { file, next_row_group: 0, row_count: 0 })
     }

@@ -7,7 +7,7 @@ use zograph_graph::{ColumnType, Row, ScalarType, Value};
 
 use super::tokenizer::{Dialect, Field, Tokenizer};
 use super::{DELIMITERS, needs_apostrophe};
-use crate::columns::Target;
+use crate::columns::{Target, reject_unnamed_value};
 use crate::input::{Chunk, ChunkReader, RowSink};
 use crate::location::{create_invalid_request_error, quote_excerpt};
 use crate::text::{TextChunk, TextReader};
@@ -162,14 +162,7 @@ impl Layout {
             match *position {
                 Some(position) => self.parse_field(field, position, &mut row[position])?,
                 None if field.text.is_empty() || self.target.options.ignore_unknown_columns => {}
-                None => {
-                    return Err(create_invalid_request_error(format!(
-                        "field {} has the value {}, but no name in the header; name it, or pass \
-                         --ignore-unknown-columns",
-                        index + 1,
-                        quote_excerpt(&field.text)
-                    )));
-                }
+                None => return Err(reject_unnamed_value(index, &field.text, "header")),
             }
         }
         Ok(true)

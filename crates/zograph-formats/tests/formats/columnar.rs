@@ -1,7 +1,7 @@
 use arrow_array::types::Int8Type;
 use arrow_array::{
-    ArrayRef, DictionaryArray, Float64Array, Int32Array, Int64Array, RecordBatch, StringArray,
-    TimestampNanosecondArray, UInt64Array,
+    ArrayRef, DictionaryArray, DurationSecondArray, Float64Array, Int32Array, Int64Array,
+    RecordBatch, StringArray, TimestampNanosecondArray, UInt64Array,
 };
 use parquet::arrow::ArrowWriter;
 use parquet::file::properties::WriterProperties;
@@ -21,15 +21,21 @@ fn encode_parquet(batch: &RecordBatch) -> Vec<u8> {
     writer.into_inner().unwrap()
 }
 
-/// Reads `values` as Arrow and as Parquet, which must agree.
+/// Reads `batch` as Arrow and as Parquet, which must agree.
+fn read_batch(
+    table: &Arc<TableSchema>,
+    batch: RecordBatch,
+    options: ReadOptions,
+) -> Result<Vec<Row>> {
+    let from_parquet = read_rows(table, create_input(encode_parquet(&batch), options.clone()));
+    let source = Source::Arrow(Box::new([Ok(batch)].into_iter()));
+    assert_eq!(read_rows(table, Input { name: "input".into(), source, options }), from_parquet);
+    from_parquet
+}
+
 fn read_column(type_name: &str, values: impl arrow_array::Array + 'static) -> Result<Vec<Row>> {
     let table = define_table(&[("key", "int64"), ("value", type_name)]);
-    let batch = create_batch(Arc::new(values));
-    let from_parquet =
-        read_rows(&table, create_input(encode_parquet(&batch), ReadOptions::default()));
-    let source = Source::Arrow(Box::new([Ok(batch)].into_iter()));
-    assert_eq!(read_rows(&table, Input::new("input", source)), from_parquet);
-    from_parquet
+    read_batch(&table, create_batch(Arc::new(values)), ReadOptions::default())
 }
 
 #[test]
@@ -68,5 +74,32 @@ fn a_truncated_parquet_file_is_refused() {
     for length in (4..bytes.len()).step_by(13) {
         let input = create_input(&bytes[..length], ReadOptions::default());
         assert_refused(read_rows(&table, input), &["not valid Parquet"]);
+    }
+}
+
+#[test]
+fn an_unnamed_column_is_skipped_only_if_it_has_no_values() {
+    let table = define_table(&[("key", "int64")]);
+    let read_unnamed = |values: ArrayRef, ignore_unknown_columns| {
+        let keys: ArrayRef = Arc::new(Int32Array::from(vec![0, 1]));
+        let batch = RecordBatch::try_from_iter([("key", keys), ("", values)]).unwrap();
+        read_batch(&table, batch, ReadOptions { ignore_unknown_columns, ..Default::default() })
+    };
+    let expected_rows = [vec![Value::Int(0)], vec![Value::Int(1)]];
+    let create_durations = |last| Arc::new(DurationSecondArray::from(vec![None, last]));
+    let columns_with_values: [(ArrayRef, &str); 3] = [
+        (Arc::new(StringArray::from(vec!["", "x"])), "the value \"x\""),
+        (Arc::new(Int64Array::from(vec![None, Some(0)])), "the value \"0\""),
+        (create_durations(Some(1)), "Duration"),
+    ];
+    for (values, expected_text) in columns_with_values {
+        let expected_parts = ["row 2", "field 2", expected_text, "--ignore-unknown-columns"];
+        assert_refused(read_unnamed(values.clone(), false), &expected_parts);
+        assert_eq!(read_unnamed(values, true).unwrap(), expected_rows);
+    }
+    let empty_columns: [ArrayRef; 2] =
+        [Arc::new(StringArray::from(vec![None, Some("")])), create_durations(None)];
+    for values in empty_columns {
+        assert_eq!(read_unnamed(values, false).unwrap(), expected_rows);
     }
 }

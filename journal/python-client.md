@@ -62,6 +62,21 @@ against 0.48 to 0.53 ms for `json`.
 What remains is the creation of Python objects for large results. `read_arrow` of 500,000 rows takes 0.65 to
 1.2 s through JSON; an Arrow response from the server would avoid that, and is not built.
 
+## Values whose JSON form is a string
+
+`bytes`, NaN and the infinities travel as strings, so a `string` column stored them as Base64 or `"NaN"` without an error.
+`commit` and `load` now fetch the schema and check the column's type, but only if the input holds such a value. A cached
+schema would save that request, but another client's schema change would make it wrong for an unbounded time. A typed
+wire form would also cover query parameters and a schema change between the check and the commit. It changes the HTTP
+API, and is not built.
+
+The search for such values runs in msgspec. Without one, it takes 0.003 to 0.004 ms for a commit of 1 row, 0.75 to 0.81 ms
+for one of 1,000, and 0.26 to 0.29 ms per 1,000 dictionaries of a load. The table above was measured without it.
+
+A refusal by the client would be wrong for a repeated write whose column has changed type since it committed. A
+write-status call would tell, but would fence the caller's write ID. So before it refuses a write with such an ID, the
+client sends an empty commit under that ID at an unreachable `expected_version`: `write_id_reused` means committed.
+
 ## Found by the tests
 
 A DataFrame from `read_pandas` could not be loaded again, because pandas turned lists of timestamps into NumPy

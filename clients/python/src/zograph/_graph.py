@@ -8,6 +8,8 @@ from typing import TYPE_CHECKING, Any, Unpack
 from msgspec import Struct
 
 from . import errors
+from ._column_types import get_column_types
+from ._json import has_ambiguous_value
 from ._operations import Operations
 from .models import CommitInfo, QueryResult, ReadResult, Receipt, Row, TableInfo, WriteStatus
 from .mutations import Mutation, Record
@@ -30,21 +32,6 @@ class _Version(Struct):
     version: int
 
 
-class _TableList(Struct):
-    tables: list[TableInfo]
-
-
-def _get_column_types(tables: Iterable[TableInfo], name: str) -> dict[str, str]:
-    by_name = {table.name: table for table in tables}
-    if name not in by_name:
-        raise errors.NotFoundError(f"table {name!r} does not exist")
-    table = by_name[name]
-    # A node table's key is its first column.
-    endpoints = {"from": table.from_table, "to": table.to_table}
-    types = {end: by_name[nodes].columns[0].type for end, nodes in endpoints.items() if nodes}
-    return types | {column.name: column.type for column in table.columns}
-
-
 class GraphOperations(Operations):
     async def commit(
         self,
@@ -61,6 +48,9 @@ class GraphOperations(Operations):
             expected_version=expected_version,
             preconditions=list(preconditions),
         )
+        items = fields["preconditions"] + fields["mutations"]
+        if has_ambiguous_value(items):
+            await self._check_types(fields, lambda checker: checker.check_commit(items))
         return await self._session.send_write("POST", "/v1/commit", fields, Receipt)
 
     async def get_write_status(
@@ -160,7 +150,9 @@ class GraphOperations(Operations):
         from . import _arrow
 
         branch, version = self._build_fields(options)["branch"], await self.get_version(**options)
-        types = _get_column_types(await self.list_tables(branch=branch, version=version), table)
+        types = get_column_types(await self.list_tables(branch=branch, version=version)).get(table)
+        if types is None:
+            raise errors.NotFoundError(f"table {table!r} does not exist")
         request = {"op": "scan", "table": table, "limit": _TABLE_PAGE_LENGTH}
         pages = [
             await self._session.transport.run_blocking(
@@ -180,8 +172,7 @@ class GraphOperations(Operations):
 
     async def list_tables(self, **options: Unpack[VersionOptions]) -> list[TableInfo]:
         """Returns the tables in name order."""
-        fields = self._build_fields(options)
-        return (await self._session.fetch_json("GET", "/v1/tables", fields, _TableList)).tables
+        return await self._fetch_tables(self._build_fields(options))
 
     async def iterate_log(
         self, *, ancestors: bool = False, page_length: int = 100, **options: Unpack[BranchOptions]

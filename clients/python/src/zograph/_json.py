@@ -4,7 +4,7 @@ import datetime
 import json
 import math
 import re
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any
 
 import msgspec
@@ -13,11 +13,13 @@ NON_FINITE_FLOATS = {"NaN": math.nan, "Infinity": math.inf, "-Infinity": -math.i
 
 # A MessagePack float whose exponent bits are all set. Other bytes can match too, which is harmless.
 _NON_FINITE_PATTERN = re.compile(rb"\xcb[\x7f\xff][\xf0-\xff]")
+_BINARY_TYPES = (bytes, bytearray, memoryview)
 
 
 def _convert_value(value: Any) -> Any:
     """Converts a value that msgspec does not support, such as those of NumPy and pandas."""
-    if isinstance(value, datetime.date):
+    # `pandas.NaT` is a date that differs from itself, and whose ISO form is the text "NaT".
+    if isinstance(value, datetime.date) and value == value:
         return value.isoformat()
     if isinstance(value, Mapping):
         return dict(value)
@@ -37,6 +39,35 @@ def _may_have_non_finite(value: Any) -> bool:
         return _NON_FINITE_PATTERN.search(_MESSAGE_PACK_ENCODER.encode(value)) is not None
     except OverflowError:
         return True
+
+
+def convert_to_builtins(value: Any) -> Any:
+    """Returns `value` as the types of JSON, except that binary values stay binary."""
+    return msgspec.to_builtins(value, enc_hook=_convert_value, builtin_types=_BINARY_TYPES)
+
+
+def may_have_ambiguous_value(value: Any) -> bool:
+    """A fast test that is true whenever `iterate_ambiguous_values` would yield a value."""
+    if _may_have_non_finite(value):
+        return True
+    # Without `builtin_types`, a binary value becomes Base64 text.
+    return bool(convert_to_builtins(value) != msgspec.to_builtins(value, enc_hook=_convert_value))
+
+
+def iterate_ambiguous_values(value: Any) -> Iterator[Any]:
+    """Yields the binary values and non-finite floats in a result of `convert_to_builtins`."""
+    if isinstance(value, dict | list | tuple):
+        for item in value.values() if isinstance(value, dict) else value:
+            yield from iterate_ambiguous_values(item)
+    elif isinstance(value, _BINARY_TYPES) or (type(value) is float and not math.isfinite(value)):
+        yield value
+
+
+def has_ambiguous_value(value: Any) -> bool:
+    """Returns whether `value` contains a binary value or a non-finite float."""
+    if not may_have_ambiguous_value(value):
+        return False
+    return next(iterate_ambiguous_values(convert_to_builtins(value)), None) is not None
 
 
 def _replace_non_finite(value: Any) -> Any:

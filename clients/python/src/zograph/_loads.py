@@ -11,6 +11,7 @@ from typing import IO, Any, Protocol, Unpack, cast
 import msgspec
 
 from . import errors
+from ._column_types import AmbiguousValues
 from ._jobs import JobOperations, check_job
 from ._json import encode_json_lines
 from ._session import Attempts, Request, build_request, generate_write_id
@@ -38,8 +39,13 @@ class _UploadedPart(msgspec.Struct):
     part_id: str
 
 
-def _open_source(source: Source, stack: contextlib.ExitStack) -> tuple[IO[bytes], str, FileOptions]:
-    """Returns a file with the content of `source`, a name for errors, and the options it needs."""
+def _open_source(
+    source: Source, stack: contextlib.ExitStack, ambiguous: AmbiguousValues
+) -> tuple[IO[bytes], str, FileOptions]:
+    """Returns a file with the content of `source`, a name for errors, and the options it needs.
+
+    Adds the values of dictionaries that need a check of their column's type to `ambiguous`.
+    """
     if isinstance(source, str | os.PathLike):
         return stack.enter_context(open(source, "rb")), os.fspath(source), {}
     if hasattr(source, "read") and not hasattr(source, "__arrow_c_stream__"):
@@ -56,6 +62,7 @@ def _open_source(source: Source, stack: contextlib.ExitStack) -> tuple[IO[bytes]
         rows = ({**row} for row in cast(Iterable[Record], source))
         while batch := list(itertools.islice(rows, _ROW_BATCH_LENGTH)):
             file.write(encode_json_lines(batch))
+            ambiguous.add_rows(batch)
         options = {"format": "jsonl"}
     file.seek(0)
     return file, type(source).__name__, options
@@ -116,7 +123,7 @@ class LoadOperations(JobOperations):
         upload_path = deletion.path
         try:
             inputs = [
-                await self._upload_source(upload_path, table, source, file_options)
+                await self._upload_source(upload_path, fields, table, source, file_options)
                 for table, source in sources
             ]
             request = build_request("POST", "/v1/loads", {**fields, **identity, "inputs": inputs})
@@ -137,12 +144,23 @@ class LoadOperations(JobOperations):
             await self._session.send_once(deletion, bytes, Attempts())
 
     async def _upload_source(
-        self, path: str, table: str | None, source: Source, file_options: FileOptions
+        self,
+        path: str,
+        fields: Mapping[str, Any],
+        table: str | None,
+        source: Source,
+        file_options: FileOptions,
     ) -> dict[str, Any]:
         session, transport = self._session, self._session.transport
         part_ids: list[str] = []
+        ambiguous = AmbiguousValues()
         with contextlib.ExitStack() as stack:
-            file, name, options = await transport.run_blocking(lambda: _open_source(source, stack))
+            open_source = partial(_open_source, source, stack, ambiguous)
+            file, name, options = await transport.run_blocking(open_source)
+            if table is not None and ambiguous.values:
+                await self._check_types(
+                    fields, lambda checker: checker.check_input(table, ambiguous)
+                )
             while parts := await transport.run_blocking(lambda: _read_parts(file)):
                 requests = [
                     Request("POST", path, part, "application/octet-stream") for part in parts

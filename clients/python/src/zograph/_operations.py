@@ -1,9 +1,20 @@
 """The base class of the groups of methods."""
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import Any
 
+from msgspec import Struct
+
+from . import errors
+from ._column_types import TypeChecker
 from ._session import Session
+from .models import TableInfo
+
+_UNREACHABLE_VERSION = 2**63 - 1
+
+
+class _TableList(Struct):
+    tables: list[TableInfo]
 
 
 class Operations:
@@ -18,3 +29,31 @@ class Operations:
         if fields.get("branch") is None:
             fields["branch"] = self.branch
         return fields
+
+    async def _fetch_tables(self, fields: Mapping[str, Any]) -> list[TableInfo]:
+        return (await self._session.fetch_json("GET", "/v1/tables", fields, _TableList)).tables
+
+    async def _check_types(
+        self, fields: Mapping[str, Any], check: Callable[[TypeChecker], None]
+    ) -> None:
+        """Runs `check` on the schema of the branch of the write with `fields`."""
+        branch, write_id = fields["branch"], fields.get("write_id")
+        checker = TypeChecker(await self._fetch_tables({"branch": branch}))
+        try:
+            check(checker)
+        except errors.InvalidRequestError:
+            # The server only replays a committed write, whose schema may have changed since.
+            if write_id is None or not await self._is_write_id_committed(branch, write_id):
+                raise
+
+    async def _is_write_id_committed(self, branch: str, write_id: str) -> bool:
+        """Sends a commit that must fail, because a write-status call would fence `write_id`."""
+        identity = {"branch": branch, "write_id": write_id}
+        fields = {**identity, "mutations": [], "expected_version": _UNREACHABLE_VERSION}
+        try:
+            await self._session.fetch_json("POST", "/v1/commit", fields, bytes)
+        except errors.ConflictError:
+            return False
+        except errors.WriteIdReusedError:
+            pass
+        return True

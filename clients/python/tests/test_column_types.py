@@ -1,0 +1,139 @@
+"""Bytes and non-finite floats, whose JSON form is a string, in columns of other types."""
+
+import math
+import re
+
+import numpy as np
+import pandas as pd
+import pytest
+
+import zograph
+from support import ScriptedServer, upsert_file
+from zograph import Column, mutations
+
+
+def assert_refused(client, write, table, column, value_text):
+    version = client.get_version()
+    pattern = f"column '{column}' of table '{table}': expected .*, found .*{re.escape(value_text)}"
+    with pytest.raises(zograph.InvalidRequestError, match=pattern):
+        write()
+    assert client.get_version() == version
+
+
+@pytest.mark.parametrize(
+    ("value", "value_text"),
+    [
+        (math.nan, "nan"),
+        (np.float32("-inf"), "-inf"),
+        (b"hi", "b'hi'"),
+        (b"", "b''"),
+        (bytearray(b"hi"), "b'hi'"),
+        (memoryview(b"hi"), "b'hi'"),
+        (np.bytes_(b"hi"), "b'hi'"),
+    ],
+)
+def test_string_column_refuses_value(client, value, value_text):
+    rows = [{"path": str(index)} for index in range(300)] + [{"path": value}]
+    for write in [
+        lambda: client.commit([upsert_file("a"), upsert_file(value)]),
+        lambda: client.load({"File": iter(rows)}),
+        lambda: client.load({"File": [{"PATH": value}]}),
+    ]:
+        assert_refused(client, write, "File", "path", value_text)
+
+
+def test_every_part_of_a_commit_is_checked(client):
+    columns = {"id": "int64", "text": "string", "tags": "string[]", "digest": "bytes"}
+    client.commit([mutations.create_node_table("Note", columns, primary_key="id")])
+    edge, defaulted = {"from": "a", "to": b"x"}, Column("string", default=b"x")
+    for column, mutation in [
+        ("text", mutations.update_row("Note", {"id": 1}, set={"text": b"x"})),
+        ("tags", mutations.update_row("Note", {"id": 1}, set={"tags": ("a", b"x")})),
+        ("path", mutations.delete_row("File", {"path": b"x"})),
+        ("to", mutations.insert_row("Imports", edge)),
+        ("to", mutations.replace_edges("Imports", [edge], from_key="a")),
+        ("from", mutations.replace_edges("Imports", [], from_key=b"x")),
+        ("owner", mutations.add_column("File", "owner", defaulted)),
+        ("c", mutations.create_edge_table("Uses", "File", "File", {"c": defaulted})),
+    ]:
+        assert_refused(
+            client, lambda m=mutation: client.commit([m]), mutation["table"], column, "x"
+        )
+    guard = {"table": "Note", "key": {"id": 1}, "equals": {"text": b"x"}}
+    assert_refused(client, lambda: client.commit([], preconditions=[guard]), "Note", "text", "x")
+    # "Infinity" is valid Base64.
+    update = mutations.update_row("Note", {"id": 1}, set={"digest": math.inf})
+    assert_refused(client, lambda: client.commit([update]), "Note", "digest", "inf")
+
+
+def test_schema_changes_earlier_in_the_commit_apply(client):
+    changes = [
+        mutations.create_node_table("Old", {"score": "string", "id": "bytes"}, primary_key="id"),
+        mutations.rename_table("Old", "Blob"),
+        mutations.rename_column("Blob", "id", "digest"),
+        mutations.rename_column("Blob", "score", "text"),
+        mutations.add_column("Blob", "score", "float64"),
+        mutations.create_edge_table("Holds", "File", "Blob"),
+        mutations.drop_column("File", "size"),
+        mutations.add_column("File", "size", "float64"),
+        upsert_file("a", math.inf),
+        mutations.upsert_row("Blob", {"digest": b"x", "text": "NaN", "score": math.nan}),
+        mutations.insert_row("Holds", {"from": "a", "to": b"x"}),
+    ]
+    for table, column, row in [
+        ("Blob", "text", {"digest": b"y", "text": b"x", "score": 1}),
+        ("Holds", "from", {"from": b"x", "to": b"x"}),
+    ]:
+        batch = [*changes, mutations.upsert_row(table, row)]
+        assert_refused(client, lambda batch=batch: client.commit(batch), table, column, "b'x'")
+    client.commit(changes)
+    assert list(client.iterate_rows("Blob")) == [{"digest": "eA==", "text": "NaN", "score": "NaN"}]
+
+
+def test_missing_text_of_a_data_frame_is_refused_on_the_selected_branch(client):
+    other = client.branch + "/other"
+    client.create_branch(other, source="main")
+    client.commit([mutations.add_column("File", "owner", "string")], branch=other)
+    rows = pd.DataFrame({"path": ["a", "b"], "owner": ["x", math.nan]}).to_dict("records")
+    batch = [mutations.upsert_row("File", row) for row in rows]
+    assert_refused(client, lambda: client.commit(batch, branch=other), "File", "owner", "nan")
+    assert_refused(
+        client, lambda: client.load({"File": rows}, branch=other), "File", "owner", "nan"
+    )
+    assert list(client.iterate_rows("File", branch=other)) == []
+
+
+@pytest.mark.parametrize(
+    "mutation",
+    [b"x", {"op": "upsert", "table": "File", "row": b"x"}, {"table": "File", "rows": math.nan}],
+)
+def test_malformed_mutation_is_left_to_the_server(client, mutation):
+    with pytest.raises(zograph.InvalidRequestError):
+        client.commit([mutation])
+
+
+@pytest.mark.parametrize("method", ["commit", "load"])
+def test_refusal_leaves_the_write_id_free_and_spares_a_replay(client, method):
+    def write_score(score):
+        row = {"path": "a", "score": score}
+        content = {"File": [row]} if method == "load" else [mutations.upsert_row("File", row)]
+        return getattr(client, method)(content, write_id="write-score")
+
+    client.commit([mutations.add_column("File", "score", Column("float64", nullable=True))])
+    assert_refused(client, lambda: write_score(b"x"), "File", "score", "b'x'")
+    version = write_score(math.nan).version
+    as_text = mutations.add_column("File", "score", Column("string", nullable=True))
+    client.commit([mutations.drop_column("File", "score"), as_text])
+    replay = write_score(math.nan)
+    assert (replay.version, replay.replayed) == (version, True)
+    with pytest.raises(zograph.WriteIdReusedError):
+        write_score(math.inf)
+    assert client.get_row("File", {"path": "a"})["score"] is None
+
+
+def test_commit_of_other_values_is_one_request(create_client):
+    # The MessagePack form of this integer contains that of a NaN.
+    batch = [upsert_file("NaN", 0xCB7FF800), upsert_file("a", 1.5), upsert_file("b")]
+    with ScriptedServer((200, {"version": 1, "write_id": "w", "replayed": False})) as server:
+        create_client(server.url).commit(batch)
+    assert [path for path, _ in server.requests] == ["/v1/commit"]

@@ -39,7 +39,7 @@ input run, so these figures are mostly decoding and encoding, not comparison.
 An entry costs 0.5 to 0.6 µs of CPU, so 32 free cores could do about 50 M entries a second. The runs
 used 2 to 4.3 cores. The machine's load is one cause. Another is likely that a range holds its permit
 while it waits for its first read and for its upload; the two were not separated. A server's default of
-8 ranges is set by memory, not by speed.
+7 ranges is set by memory, not by speed: with 8, a server that compacted 960 M rows peaked at 1,025 MiB.
 
 ## What went wrong
 

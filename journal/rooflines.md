@@ -93,11 +93,11 @@ and that 40 ms over the whole time for a cold start ([cold-start.md](cold-start.
 | Step | Killed | Paused or cut off |
 |---|--:|--:|
 | The first look at the head | 0 | 300 ms |
-| The head must stay unchanged | 0 | 800 ms |
+| The head must stay unchanged | 0 | 500 ms, or 800 ms if pings are answered |
 | The stagger, shortest with many waiters | 0 to 500 ms | 0 to 500 ms |
 | Probe intents, read the head, swap, then commit: about 4 G + 3 P | 270 to 460 ms | 270 to 460 ms |
 | Replay the log, and evaluate the queue, at 1,000 commits/s | 100 to 300 ms | 100 to 500 ms |
-| Total | 0.4 to 1.3 s | 1.5 to 2.6 s |
+| Total | 0.4 to 1.3 s | 1.2 to 2.6 s |
 
 Compare the slowest write with the upper totals. A client that had sent its write to the paused server
 waits for its own resend delay of 2 s instead, and then for a commit. Most of the time is timeouts, which
@@ -147,4 +147,4 @@ publishing are 5 P or more in sequence. Compare with 6.6 s / cores + 0.5 s.
 per core, or 4.8 M on 16, if one pass per input can cut 170 bytes a row fast enough: 0.8 GB/s. A
 compaction takes 0.5 to 0.6 µs per entry and an edge has two, so about 1 M rows/s per core. At 40 stored
 bytes a row, a range that alternates between a transfer at 90 MB/s and CPU does about 0.5 M rows/s. A
-server runs 8 ranges at once to bound its memory, so compare it with 4 M rows/s, not with its cores.
+server runs 7 ranges at once to bound its memory, so compare it with 3.5 M rows/s, not with its cores.

@@ -26,7 +26,7 @@ pub struct CompactRequest {
     pub branch: String,
     /// The table, with its indexes; every table by default.
     pub table: Option<String>,
-    /// The number of cores to use. By default half of them, and at most 8.
+    /// The number of cores to use. By default half of them, and at most 7.
     pub parallelism: Option<usize>,
     /// Also copy the files that the branch shares with its source.
     pub include_inherited: bool,

@@ -13,7 +13,7 @@ use crate::Database;
 pub const MAX_COMPACTION_PARALLELISM: usize = 256;
 
 /// Bounds the memory of a server that compacts.
-const MAX_DEFAULT_PARALLELISM: usize = 8;
+const MAX_DEFAULT_PARALLELISM: usize = 7;
 
 fn resolve_parallelism(parallelism: Option<usize>) -> Result<usize> {
     match parallelism {

@@ -31,7 +31,7 @@ pub(super) enum Command {
         table: Option<String>,
         #[command(flatten)]
         branch: BranchArgument,
-        /// The cores to use [default: all with --store; half, up to 8, of a server's]
+        /// The cores to use [default: all with --store; half, up to 7, of a server's]
         #[arg(long, value_name = "COUNT")]
         parallelism: Option<usize>,
         /// Also copy the files that the branch shares with its source

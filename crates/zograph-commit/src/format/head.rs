@@ -159,6 +159,12 @@ impl Head {
         self.replies.iter().map(|&(_, tag, reply)| (tag, reply))
     }
 
+    /// Removes the replies of an epoch that has ended. Their senders no longer look for them, and
+    /// hundreds of processes may be polling the head.
+    pub(crate) fn clear_replies(&mut self) {
+        self.replies.clear();
+    }
+
     /// Publishes `intent`, whose `batches` must include the record after this head's position.
     pub(crate) fn append_intent<'a>(
         &mut self,

@@ -14,6 +14,11 @@ use crate::{Branch, TransportError};
 /// After this long without any response, requests go through the store as well.
 const RESPONSE_TIMEOUT: Duration = Duration::from_millis(700);
 
+/// Epochs that fail this quickly suggest an overload, which more takeovers and more requests through
+/// the store would prolong. Each doubles the timeouts, up to the limit.
+const SHORT_EPOCH_DURATION: Duration = Duration::from_secs(4);
+const MAX_BACKOFF_EXPONENT: u32 = 2;
+
 const PING_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
@@ -31,11 +36,33 @@ struct LinkState {
     /// The committer advanced the head after its last answer, while the route was failing.
     has_outlived_failure: bool,
     watcher: Weak<Watcher>,
+    /// When this process first used the epoch, if it was waiting for the previous one to end.
+    takeover_time: Option<Instant>,
+    last_watch: Option<Instant>,
+    backoff_exponent: u32,
 }
 
 impl LinkState {
+    fn create_successor(&self, epoch: Epoch) -> Self {
+        let is_recent = |time: Instant| time.elapsed() < SHORT_EPOCH_DURATION;
+        let takeover_time = self.last_watch.is_some_and(is_recent).then(Instant::now);
+        let backoff_exponent = match takeover_time.and(self.takeover_time).is_some_and(is_recent) {
+            true => MAX_BACKOFF_EXPONENT.min(self.backoff_exponent + 1),
+            false => 0,
+        };
+        Self { epoch, takeover_time, backoff_exponent, ..Self::default() }
+    }
+
+    fn get_timeout_factor(&self) -> u32 {
+        // An epoch that has lasted has outlived the overload.
+        let is_new =
+            self.takeover_time.is_some_and(|time| time.elapsed() < SHORT_EPOCH_DURATION * 2);
+        if is_new { 1 << self.backoff_exponent } else { 1 }
+    }
+
     fn is_unreachable(&self) -> bool {
-        self.unanswered_since.is_some_and(|start| start.elapsed() > RESPONSE_TIMEOUT)
+        self.unanswered_since
+            .is_some_and(|start| start.elapsed() > RESPONSE_TIMEOUT * self.get_timeout_factor())
     }
 
     fn is_failing(&self) -> bool {
@@ -56,7 +83,7 @@ impl Link {
     fn lock_epoch(&self, epoch: Epoch) -> Option<MappedMutexGuard<'_, LinkState>> {
         let mut state = self.0.lock();
         if state.epoch.sequence < epoch.sequence {
-            *state = LinkState { epoch, ..LinkState::default() };
+            *state = state.create_successor(epoch);
         }
         MutexGuard::try_map(state, |state| (state.epoch == epoch).then_some(state)).ok()
     }
@@ -127,6 +154,11 @@ impl Link {
         }
     }
 
+    /// The factor by which the stall timeout grows after takeovers in quick succession.
+    pub(super) fn get_timeout_factor(&self, epoch: Epoch) -> u32 {
+        self.lock_epoch(epoch).map_or(1, |state| state.get_timeout_factor())
+    }
+
     /// Whether a takeover need not wait for a stall.
     pub(super) fn has_committer_exited(&self, epoch: Epoch) -> bool {
         self.lock_epoch(epoch).is_some_and(|state| state.is_refused && !state.has_outlived_failure)
@@ -153,6 +185,7 @@ impl Branch {
         let watcher =
             state.watcher.upgrade().unwrap_or_else(|| Arc::new(Watcher::start(self, head)));
         state.watcher = Arc::downgrade(&watcher);
+        state.last_watch = Some(Instant::now());
         Some(watcher)
     }
 

@@ -9,7 +9,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use zograph_store::encode_object;
 
 use crate::format::{Epoch, Head, ShortReply, StoredHead};
@@ -31,6 +31,10 @@ const PUT_SPACING: f64 = 0.4;
 /// In median put latencies: a reply needs the submission, a listing, a get, an intent and a swap.
 const FIRST_POLL_DELAY: f64 = 3.5;
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Replies grow a head to tens of KB, so during a partition a process polls at most 100 KB a second.
+const POLL_INTERVAL_PER_BYTE: Duration = Duration::from_micros(10);
+const MAX_PARTITION_POLL_INTERVAL: Duration = Duration::from_millis(400);
 
 struct Entry {
     attempt: Attempt,
@@ -137,9 +141,8 @@ impl Outbox {
     }
 
     async fn poll_replies(&self, branch: &Branch) {
-        // A process with a transport is here because a committer failed, and so are all the others.
+        // A process with a transport is here because of a partition, and so are hundreds of others.
         let has_transport = branch.0.context.options.transport.is_some();
-        let min_interval = if has_transport { MAX_POLL_INTERVAL } else { Duration::from_millis(1) };
         let mut last_sequence = 0;
         loop {
             let Some(queued_at) = self.entries.lock().values().map(|entry| entry.queued_at).min()
@@ -151,9 +154,19 @@ impl Outbox {
                 queued_at + branch.store().get_median_put_latency().mul_f64(FIRST_POLL_DELAY),
             )
             .await;
-            // Poll less often the longer the wait: hundreds of processes may be waiting.
-            let interval = (queued_at.elapsed() / 16).clamp(min_interval, MAX_POLL_INTERVAL);
-            if let Ok(Some(stored)) = branch.read_recent_head(interval).await
+            let (interval, head) = if has_transport {
+                let head_bytes = branch.0.heads.get_latest().map_or(0, |stored| stored.bytes.len());
+                let interval = (POLL_INTERVAL_PER_BYTE * head_bytes as u32)
+                    .clamp(MAX_POLL_INTERVAL, MAX_PARTITION_POLL_INTERVAL);
+                let poll = timeout(MAX_PARTITION_POLL_INTERVAL * 2, branch.poll_head(interval));
+                (interval, poll.await.unwrap_or(Ok(None)))
+            } else {
+                // Poll less often the longer the wait: hundreds of processes may be waiting.
+                let interval =
+                    (queued_at.elapsed() / 16).clamp(Duration::from_millis(1), MAX_POLL_INTERVAL);
+                (interval, branch.read_recent_head(interval).await)
+            };
+            if let Ok(Some(stored)) = head
                 && std::mem::replace(&mut last_sequence, stored.head.sequence) != last_sequence
             {
                 let mut entries = self.entries.lock();

@@ -96,6 +96,7 @@ impl Branch {
         head.epoch = epoch;
         head.role = Role::Held { address: self.0.context.options.address.clone(), generation: 0 };
         head.next_intent_number = 0;
+        head.clear_replies();
         let Some(stored) = self.swap_first_head(head, observed.as_deref()).await? else {
             self.increment_counter(Counter::FailedSwaps);
             return Ok(false);

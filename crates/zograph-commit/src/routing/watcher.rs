@@ -166,7 +166,9 @@ impl Shared {
         // A waiting process makes few puts, so their median can date from a stall that has ended.
         let max_put_latency = min_read_latency * READS_PER_PUT;
         let put_latency = self.branch.store().get_median_put_latency().min(max_put_latency);
-        let stall_timeout = MIN_STALL_TIMEOUT.max(put_latency * STALL_PUT_COUNT);
+        let stall_timeout = (MIN_STALL_TIMEOUT
+            * self.branch.0.link.get_timeout_factor(self.head.epoch))
+        .max(put_latency * STALL_PUT_COUNT);
         match self.branch.0.link.has_stopped_responding(self.head.epoch) {
             true => stall_timeout.mul_f64(UNREACHABLE_STALL_FACTOR),
             false => stall_timeout,

@@ -14,6 +14,8 @@ pub(super) struct Merged {
     pub(super) tables: Tables,
     /// In a merge base, these count as changed on both sides.
     pub(super) conflicting_rows: BTreeSet<(Table, Key)>,
+    /// The `conflicting_rows` that depend on an unavailable base. `on_conflict` resolves none.
+    pub(super) unknown_rows: BTreeSet<(Table, Key)>,
     pub(super) has_schema_conflict: bool,
 }
 
@@ -37,19 +39,21 @@ impl From<Tables> for Merged {
 }
 
 impl Merged {
-    /// Merges two merge bases. Without their own `base`, every row in which they differ conflicts.
+    /// Merges two merge bases. Without their own `base`, every row in which they differ is unknown.
     pub(super) fn combine_bases(base: Option<Self>, left: Self, right: &Tables) -> Self {
         let base = base.unwrap_or_else(|| {
             let tables = left.tables.0.iter().chain(&right.0);
             let keys =
                 tables.flat_map(|(table, state)| state.rows.keys().map(|key| (*table, *key)));
-            Self { conflicting_rows: keys.collect(), ..Self::default() }
+            let unknown_rows = BTreeSet::from_iter(keys);
+            Self { conflicting_rows: unknown_rows.clone(), unknown_rows, ..Self::default() }
         });
         let (on_conflict, modified_items) = (OnConflict::Fail, &ModifiedItems::new());
         let merger =
             Merger { base: &base, on_conflict, modified_items, is_base: true, has_conflict: false };
         let mut merged = merger.merge_tables([right, &left.tables]);
         merged.has_schema_conflict |= left.has_schema_conflict;
+        merged.unknown_rows = &(&merged.unknown_rows - &left.conflicting_rows) | &left.unknown_rows;
         merged.conflicting_rows.extend(left.conflicting_rows);
         merged
     }
@@ -69,6 +73,12 @@ impl Merged {
             }
             merged => merged.tables.check_endpoints(),
         }
+    }
+
+    /// Returns whether one of `sides` has dropped a table with unknown rows, or a column of it.
+    pub(super) fn has_unknown_drop(&self, sides: [&Tables; 2]) -> bool {
+        let has_unknown_row = |table| self.unknown_rows.iter().any(|row| row.0 == table);
+        self.list_modified_items(sides).into_iter().any(|(table, _)| has_unknown_row(table))
     }
 
     /// Lists what one of `sides` has dropped and the other has changed since this base.
@@ -127,7 +137,7 @@ impl Merger<'_> {
     }
 
     fn merge_tables(mut self, [source, target]: [&Tables; 2]) -> Merged {
-        let mut merged = Merged::default();
+        let (mut merged, on_conflict) = (Merged::default(), self.on_conflict);
         for table in Table::ALL {
             let mut states = [&self.base.tables, source, target].map(|side| side.get(table).ok());
             let schema = self.merge_schema(table, states.map(|state| Some(&state?.schema)));
@@ -142,10 +152,14 @@ impl Merger<'_> {
             for &key in keys {
                 let is_ambiguous = has_base && self.base.conflicting_rows.contains(&(table, key));
                 let rows = states.map(|state| state?.rows.get(&key));
+                let is_unknown = has_base && self.base.unknown_rows.contains(&(table, key));
+                self.on_conflict = if is_unknown { OnConflict::Fail } else { on_conflict };
                 let row = self.merge_row(&state.schema, rows, is_ambiguous);
+                self.on_conflict = on_conflict;
                 state.rows.extend(row.map(|row| (key, state.schema.complete_row(&row))));
                 if std::mem::take(&mut self.has_conflict) {
                     merged.conflicting_rows.insert((table, key));
+                    merged.unknown_rows.extend(is_unknown.then_some((table, key)));
                 }
             }
             merged.tables.0.insert(table, state);

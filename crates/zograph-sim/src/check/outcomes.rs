@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
-use zograph::ErrorCode::{self, Conflict, InvalidRequest, NotFound};
+use zograph::ErrorCode::{self, Conflict, InvalidRequest, NotFound, VersionExpired};
 use zograph::branches::OnConflict;
 
 use super::merge::Merged;
@@ -101,16 +101,23 @@ impl Timelines {
     ) -> Vec<Outcome> {
         let common = intersect_ancestries(&source.ancestry, &target.ancestry);
         let base_count = self.find_merge_bases(&common).len();
-        let mut outcomes = Vec::new();
-        for base in self.compute_bases(&common, MAX_BASE_DEPTH) {
-            for mut outcome in
-                self.list_merges(&base, source, target, versions.clone(), on_conflict)
-            {
-                if let Ok(Some(state)) = &mut outcome {
-                    state.events.extend((base_count > 1).then_some("criss_cross_merge"));
-                    state.events.extend((base_count > 2).then_some("merge_with_three_bases"));
+        let list_merges =
+            |base: &Merged| self.list_merges(base, source, target, versions.clone(), on_conflict);
+        let mut outcomes = self.compute_base(&common).as_ref().map_or(Vec::new(), list_merges);
+        for state in outcomes.iter_mut().flatten().flatten() {
+            state.events.extend((base_count > 1).then_some("criss_cross_merge"));
+            state.events.extend((base_count > 2).then_some("merge_with_three_bases"));
+        }
+        // An unavailable base can cause a refusal, but never another result.
+        for base in self.list_partial_bases(&common, MAX_BASE_DEPTH) {
+            match base {
+                Some(base) if base.unknown_rows.is_empty() => {}
+                Some(base) => {
+                    outcomes.extend(list_merges(&base).into_iter().filter(Result::is_err));
+                    let has_unknown_drop = base.has_unknown_drop([&source.tables, &target.tables]);
+                    outcomes.extend(has_unknown_drop.then_some(Err(VersionExpired)));
                 }
-                outcomes.push(outcome);
+                None => outcomes.push(Err(VersionExpired)),
             }
         }
         outcomes
@@ -174,31 +181,67 @@ impl Timelines {
         bases
     }
 
-    /// Merges the merge bases, from `max_depth` levels of their own bases. Any of those may have
-    /// expired, so several results are possible. In the first, none has.
-    fn compute_bases(&self, common: &Ancestry, max_depth: usize) -> Vec<Merged> {
+    /// Merges the merge bases from the whole history, whatever has expired.
+    fn compute_base(&self, common: &Ancestry) -> Option<Merged> {
+        let mut bases = self.find_merge_bases(common).into_iter();
+        let first = bases.next()?;
+        let (mut merged, mut ancestry) = (first.tables.clone().into(), first.ancestry.clone());
+        for next in bases {
+            let base = self.compute_base(&intersect_ancestries(&ancestry, &next.ancestry));
+            merged = Merged::combine_bases(base, merged, &next.tables);
+            extend_ancestry(&mut ancestry, &next.ancestry);
+        }
+        Some(merged)
+    }
+
+    /// Lists what the product may know of the base from `max_depth` levels of the merge bases' own
+    /// bases, any of which may have expired. `None` is a base whose schema is unknown.
+    fn list_partial_bases(&self, common: &Ancestry, max_depth: usize) -> Vec<Option<Merged>> {
         let mut bases = self.find_merge_bases(common).into_iter();
         let Some(first) = bases.next() else { return Vec::new() };
-        let mut results = vec![Merged::from(first.tables.clone())];
+        let mut results = vec![Some(Merged::from(first.tables.clone()))];
         let mut ancestry = first.ancestry.clone();
         for next in bases {
             let common = intersect_ancestries(&ancestry, &next.ancestry);
-            let inner_bases =
-                max_depth.checked_sub(1).map(|depth| self.compute_bases(&common, depth));
-            let mut inner_bases = Vec::from_iter(inner_bases.into_iter().flatten().map(Some));
+            let mut inner_bases = (max_depth.checked_sub(1))
+                .map_or(Vec::new(), |depth| self.list_partial_bases(&common, depth));
             if self.has_retention || inner_bases.is_empty() {
                 inner_bases.push(None);
             }
+            let mut candidates = Vec::new();
             for left in std::mem::take(&mut results) {
+                let Some(left) = left else {
+                    candidates.push(None);
+                    continue;
+                };
                 for base in &inner_bases {
-                    let merged = Merged::combine_bases(base.clone(), left.clone(), &next.tables);
-                    if !results.contains(&merged) {
-                        results.push(merged);
+                    if base.is_none() && can_schemas_differ([&left.tables, &next.tables]) {
+                        candidates.push(None);
                     }
+                    if base.is_some() || left.tables.has_equal_schema(&next.tables) {
+                        let merged =
+                            Merged::combine_bases(base.clone(), left.clone(), &next.tables);
+                        candidates.push(Some(merged));
+                    }
+                }
+            }
+            for candidate in candidates {
+                if !results.contains(&candidate) {
+                    results.push(candidate);
                 }
             }
             extend_ancestry(&mut ancestry, &next.ancestry);
         }
         results
     }
+}
+
+/// The model has no order of definitions and no unfinished index, so two schemas are certainly
+/// identical only if both are the initial one and no job can be building an index.
+fn can_schemas_differ(sides: [&Tables; 2]) -> bool {
+    let initial = Tables::create_initial();
+    sides.iter().any(|side| {
+        let mut keys = side.0.values().flat_map(|table| table.rows.keys());
+        !side.has_equal_schema(&initial) || keys.any(|key| key.0 > MAX_INLINE_INDEX_ROWS)
+    })
 }

@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used, reason = "helpers of tests may panic too")]
 
 mod commits;
+mod expired_bases;
 mod forwarding;
 mod indexes;
 mod maintenance;

@@ -4,7 +4,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use futures::{FutureExt, future::BoxFuture};
-use zograph_commit::{ErrorCode, Result};
+use zograph_commit::{Error, ErrorCode, Result};
 use zograph_graph::{Schema, TableId};
 
 use super::{
@@ -17,7 +17,7 @@ use crate::{
     branches::{OnConflict, lineage::Ancestry, state::State},
 };
 
-/// Bounds the number of states that one merge opens. Bases past it count as unreadable.
+/// Bounds the number of states that one merge opens. Bases past it count as expired.
 const MAX_RECURSION_DEPTH: usize = 8;
 
 pub(super) enum Base {
@@ -27,7 +27,7 @@ pub(super) enum Base {
 
 /// The merge of `left` and `right`.
 pub(super) struct MergedBase {
-    /// If `None`, every difference between `left` and `right` is ambiguous.
+    /// If `None`, `left` and `right` have one schema, and a row in which they differ is unknown.
     base: Option<Base>,
     left: Base,
     right: State,
@@ -43,6 +43,11 @@ impl Database {
         depth: usize,
     ) -> BoxFuture<'_, Result<Option<Base>>> {
         let open = async move {
+            if depth > MAX_RECURSION_DEPTH {
+                let message =
+                    format!("a merge reads at most {MAX_RECURSION_DEPTH} levels of their bases");
+                return Err(Error::new(ErrorCode::VersionExpired, message));
+            }
             let mut states = self.find_merge_bases(&common).await?.into_iter().peekable();
             let Some(first) = states.next() else { return Ok(None) };
             let mut ancestry = Ancestry::default();
@@ -52,13 +57,24 @@ impl Database {
             let mut left = Base::State(first);
             for right in states {
                 let right_ancestry = right.read_ancestry().await?;
-                let mut base = None;
-                if depth < MAX_RECURSION_DEPTH {
-                    match self.open_base(ancestry.intersect(&right_ancestry), depth + 1).await {
-                        Err(error) if error.code == ErrorCode::VersionExpired => {}
-                        result => base = result?,
+                let common = ancestry.intersect(&right_ancestry);
+                let base = match self.open_base(common, depth + 1).await {
+                    Err(mut error) if error.code == ErrorCode::VersionExpired => {
+                        // Only their base tells whether one added a definition or the other
+                        // dropped it.
+                        if *left.get_schema() != *right.schema {
+                            let revision = &right.revision;
+                            error.message = format!(
+                                "the schema of the merge base {revision} differs from that of \
+                                 another, and their own base is unavailable: {}",
+                                error.message
+                            );
+                            return Err(error);
+                        }
+                        None
                     }
-                }
+                    result => result?,
+                };
                 ancestry.extend(&right_ancestry);
                 left = Base::merge(base, left, right);
             }
@@ -113,13 +129,14 @@ impl Base {
 impl MergedBase {
     fn get_value<'a>(&'a self, id: TableId, key: &'a [u8]) -> BoxFuture<'a, Result<BaseValue>> {
         let get = async move {
-            let BaseValue::Known(left) = self.left.get_value(id, key).await? else {
-                return Ok(BaseValue::Ambiguous);
+            let left = match self.left.get_value(id, key).await? {
+                BaseValue::Known(left) => left,
+                value => return Ok(value),
             };
             let right = self.right.get_value(id, key).await?;
             let base = match &self.base {
                 Some(base) => base.get_value(id, key).await?,
-                None => BaseValue::Ambiguous,
+                None => BaseValue::Unknown,
             };
             let base_schema = self.base.as_ref().map(Base::get_schema);
             let schemas = Sides {
@@ -133,7 +150,7 @@ impl MergedBase {
             let row =
                 merger.merge_row(key, &base, [right.as_deref(), left.as_deref()], conflicts)?;
             if !conflicts.is_empty() {
-                return Ok(BaseValue::Ambiguous);
+                return Ok(if base == BaseValue::Unknown { base } else { BaseValue::Ambiguous });
             }
             Ok(BaseValue::Known(row.map(|row| merger.result.encode_value(&row)).transpose()?))
         };

@@ -5,7 +5,7 @@ use std::{
     sync::Arc,
 };
 
-use zograph_commit::{Result, Snapshot, Transaction};
+use zograph_commit::{Error, ErrorCode, Result, Snapshot, Transaction};
 use zograph_graph::{ColumnId, Direction, Row, Schema, TableId, TableSchema, run_sorted_lookups};
 use zograph_table::KeyRange;
 
@@ -88,7 +88,19 @@ impl MergeStates {
         let mut keys = side.scan_keys(&plan);
         while let Some(changes) = side.read_page(&plan, &mut keys, PAGE_KEY_COUNT).await? {
             for (key, change) in changes {
-                let BaseValue::Known(old) = &change.base else { return Ok(true) };
+                let old = match &change.base {
+                    BaseValue::Known(old) => old,
+                    BaseValue::Ambiguous => return Ok(true),
+                    BaseValue::Unknown => {
+                        let message = format!(
+                            "one side dropped table {:?} or a column of it, and the merge base \
+                             that tells whether the other side changed it is unavailable; drop \
+                             it on both branches",
+                            table.name
+                        );
+                        return Err(Error::new(ErrorCode::VersionExpired, message));
+                    }
+                };
                 let old = plan.merger.convert_row(Some(base), &key, old.as_deref())?;
                 let new = plan.merger.convert_row(Some(table), &key, change.value.as_deref())?;
                 if is_lost_change(table, column, [old, new]) {

@@ -17,6 +17,30 @@ pub(super) enum BaseValue {
     Known(Option<Bytes>),
     /// Several merge bases conflict, so both sides count as having changed the row.
     Ambiguous,
+    /// Several merge bases differ, and their own base is unavailable. Either side may have left the
+    /// row unchanged, so `on_conflict` must not select one.
+    Unknown,
+}
+
+impl BaseValue {
+    /// Resolves a difference between the sides of this row, as [`Conflicts::resolve`] does.
+    fn resolve_conflict<T>(
+        &self,
+        conflicts: &mut Conflicts,
+        sides: Sides<T>,
+        describe: impl FnOnce() -> MergeConflict,
+    ) -> T {
+        if *self != Self::Unknown {
+            return conflicts.resolve(sides, describe);
+        }
+        conflicts.report(|| {
+            let mut conflict = describe();
+            conflict.message += ", or only one side changed it: its merge base is unavailable, so \
+                                 `on_conflict` does not apply; make the row equal on both branches";
+            conflict
+        });
+        sides.target
+    }
 }
 
 /// The definitions of one table on the three sides and in the result.
@@ -73,7 +97,7 @@ impl RowMerger {
         let tables = self.tables.as_ref().map(Option::as_deref);
         let base_row = match base {
             BaseValue::Known(value) => self.convert_row(tables.base, key, value.as_deref())?,
-            BaseValue::Ambiguous => None,
+            BaseValue::Ambiguous | BaseValue::Unknown => None,
         };
         let source = self.project(tables.source, key, source)?;
         let target = self.project(tables.target, key, target)?;
@@ -81,7 +105,8 @@ impl RowMerger {
         let row = match (source, target) {
             (None, None) => return Ok(None),
             (Some(source), Some(target)) => {
-                self.merge_properties(base_row.as_deref(), [source, target], key_record, conflicts)
+                let sides = [source, target];
+                self.merge_properties(base, base_row.as_deref(), sides, key_record, conflicts)
             }
             (Some(row), None) | (None, Some(row)) if *base == BaseValue::Known(None) => {
                 self.complete(row)
@@ -94,7 +119,9 @@ impl RowMerger {
                     [source, target].map(|row| row.map(|row| self.complete(row)));
                 let rows = Sides { base: base_row, source, target };
                 let describe = || self.describe_row_conflict(key_record(), rows.clone());
-                let Some(row) = conflicts.resolve(rows.as_ref(), describe) else { return Ok(None) };
+                let Some(row) = base.resolve_conflict(conflicts, rows.as_ref(), describe) else {
+                    return Ok(None);
+                };
                 row.clone()
             }
         };
@@ -111,21 +138,22 @@ impl RowMerger {
         Ok(Some(row))
     }
 
-    /// Without `base`, both sides inserted the row, and every difference is a conflict.
+    /// Without `base_row`, both sides inserted the row, and every difference is a conflict.
     fn merge_properties(
         &self,
-        base: Option<&[Value]>,
+        base: &BaseValue,
+        base_row: Option<&[Value]>,
         [source, target]: [ProjectedRow; 2],
         key_record: impl Fn() -> Record,
         conflicts: &mut Conflicts,
     ) -> Row {
         let merge_property = |(position, values): (usize, (Option<Value>, Option<Value>))| {
             let (Some(source), Some(target)) = values else { return values.0.or(values.1) };
-            let base = base.map(|row| &row[position]);
-            let values = Sides { base, source: Some(&source), target: Some(&target) };
+            let base_value = base_row.map(|row| &row[position]);
+            let values = Sides { base: base_value, source: Some(&source), target: Some(&target) };
             let merged = values.merge().copied().unwrap_or_else(|| {
                 let name = &self.result.columns[position].name;
-                conflicts.resolve(values, || {
+                base.resolve_conflict(conflicts, values, || {
                     let reason = format!("has different changes of column {name:?}");
                     self.describe(ConflictKind::Property, key_record(), Some(name), values, &reason)
                 })

@@ -47,17 +47,17 @@ The model merges whole tables, where the product follows changes. It copies thre
 the product, and so cannot find them wrong: how a column is identified, the order in which three or
 more bases are merged, and the depth of that recursion.
 
-Two documented outcomes depend on timing: the base of several merge bases may have expired, and a
-conflict that a merge saw while it planned may be undone before it commits. Leaving such merges out
-of the workload was rejected. The replay instead tries each allowed result, and one combination must
-explain every call. About 1 run in 500 needs a second one.
+One documented result depends on timing: a conflict that a merge saw while it planned may be undone
+before it commits. Leaving such merges out of the workload was rejected. The replay instead tries
+each allowed result, and one combination must explain every call. The model once allowed a second
+such result, [after an expired base](#an-expired-base-of-several-merge-bases), and so hid a fault.
 
 Random merges of earlier versions gave 13 criss-cross merges in 200 seeds. An action that merges two
 branches into each other raised that to 35.
 
 ## Faults found
 
-None lost data or committed a write twice.
+None committed a write twice. One, in its own section below, let a merge overwrite committed changes.
 
 | Fault | How often | Fix |
 |---|---|---|
@@ -84,12 +84,42 @@ None lost data or committed a write twice.
 | The last collection and status calls succeed at once | The committer's own merges can fill a queue of 1 | They are sent again after `throttled`, and after no other error |
 | A merge is `version_expired` only if its source version can be | The base of a deleted branch is not kept, even if a pin keeps the merged version | Allowed only if the base is past its retention, and its branch was deleted or it is not the latest source of either side |
 | An index build is a `conflict` only if the model refuses it | A status call with `cancel` aborts its job, as documented: 1 of 30,000 seeds | Allowed for a job, if such a call was made or a commit landed meanwhile |
-| The bases of several merge bases expire level by level | With three bases, one of their own can expire while another is kept: 1 of 40,000 seeds | Each expires by itself |
+| The bases of several merge bases expire level by level | With three bases, one of their own can expire while another is kept: 1 of 40,000 seeds | Each expires by itself. The result that this allowed was itself a fault; see below |
 | A deleted intent is not committed | After swaps were hedged earlier, a put that was in flight at the crash restored the intent | The deletion waits for such puts. The assertion is the same |
 
 Two earlier changes to checks were themselves wrong, and are undone. Queues below 8 had been taken
 off the store with one swap a second, and the takeover out of the scenario with a past stall. Each
 hid one of the faults above.
+
+## An expired base of several merge bases
+
+Seed 1057329, 1 of 100,005, read rows that the model did not have. A merge with `on_conflict=source`
+had two bases, and a collector had expired their own base. Every row in which the two differed then
+counted as a conflict, so the source's old values replaced changes that only the target had made.
+The merge succeeded, and its result depended on when the collector ran.
+
+The manual stated this behaviour and the model allowed it, which was the mistake: seed 401628 had
+shown it, and the answer was to allow more. The new seed probably failed only because the replay
+tries at most 256 combinations, latest commits first; that was not confirmed. With a model that
+allows only the result of the whole history, the unfixed product fails 3 of 2,000 seeds (1,057,000
+to 1,058,999, a range that includes the first), and the fixed one none.
+
+The same guess was made in three more cases: whether the other side changed a dropped table or
+column; the schema of the base, taken as the union, which loses a re-created index even with
+`on_conflict=fail`; and a base past the recursion limit.
+
+| Option | Outcome |
+|---|---|
+| Keep the bases of bases | Not built. The collector would need the lineage of every branch, and the recursion limit would remain |
+| Refuse every merge that lacks such a base | Rejected. Two branches could never merge again, although most rows do not need that base |
+| Refuse only where it could matter | Chosen. Such a row is a conflict that `on_conflict` does not resolve, until it is equal on both sides. The two schema cases are `version_expired` |
+
+The refusal is wider than necessary in two ways: it covers a whole row rather than the properties in
+which the bases differ, and any difference between their schemas.
+
+Five scenarios in `expired_bases.rs` fail without the fix. Three of them at first saw no refusal with
+it: the snapshot of a pinned base can be rewound to an expired version in its log segment, and the
+merge then has its true base. They now drop an index in between.
 
 ## Can the checks of queries, schemas and merges fail?
 

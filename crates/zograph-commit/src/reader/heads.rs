@@ -10,12 +10,16 @@ use tokio::time::{Instant, timeout};
 use zograph_store::{ETag, StoreError};
 
 use super::Coalescer;
-use crate::format::StoredHead;
+use crate::format::{Epoch, StoredHead};
 use crate::peer::{PeerRequest, PeerResponse};
 use crate::{Branch, Result};
 
 /// Overlapping head reads start this many times per median GET latency.
 const READS_PER_ROUND_TRIP: u32 = 5;
+
+const MIN_PEER_READ_TIMEOUT: Duration = Duration::from_millis(100);
+/// The median get can date from a stall that has ended.
+const MAX_PEER_READ_TIMEOUT: Duration = Duration::from_millis(300);
 
 #[derive(Default)]
 pub(crate) struct HeadTracker {
@@ -38,6 +42,14 @@ impl HeadTracker {
 
     pub(crate) fn subscribe(&self) -> watch::Receiver<Option<Arc<StoredHead>>> {
         self.latest.subscribe()
+    }
+
+    /// Waits until this process has seen a head in which `epoch` has ended.
+    pub(crate) async fn wait_for_epoch_end(&self, epoch: Epoch) {
+        let has_ended = |latest: &Option<Arc<StoredHead>>| {
+            latest.as_ref().is_some_and(|stored| !stored.head.is_held_by(epoch))
+        };
+        drop(self.subscribe().wait_for(has_ended).await);
     }
 
     /// Records a head that the store has held.
@@ -146,6 +158,7 @@ impl Branch {
 
     /// After this time a reader turns from the committer to the store.
     pub(super) fn get_peer_read_timeout(&self) -> Duration {
-        (self.store().get_median_get_latency() * 5).max(Duration::from_millis(100))
+        (self.store().get_median_get_latency() * 5)
+            .clamp(MIN_PEER_READ_TIMEOUT, MAX_PEER_READ_TIMEOUT)
     }
 }

@@ -87,12 +87,18 @@ impl Branch {
     /// The batches from `after_position` to `head`, from the committer's memory if possible.
     pub(super) async fn fetch_tail(&self, head: &Head, after_position: u64) -> Result<Vec<Batch>> {
         let last_position = head.state.position;
-        if self.can_call_committer(head) {
+        // The caller holds the view's lock, which a successor of the committer needs.
+        if self.has_remote_committer(head) && !self.0.link.is_failing(head.epoch) {
             let request = PeerRequest::ReadBatches { after_position, last_position };
             // The alternative is a get per intent, by every follower at once.
             let time_limit = self.get_peer_read_timeout() * 5;
             let call = timeout(time_limit, self.call_committer(head, request));
-            if let Ok(Some(Ok(PeerResponse::Batches(batches)))) = call.await
+            let response = tokio::select! {
+                biased;
+                response = call => response.ok().flatten(),
+                () = self.0.heads.wait_for_epoch_end(head.epoch) => None,
+            };
+            if let Some(Ok(PeerResponse::Batches(batches))) = response
                 && let Ok(batches) =
                     decode_batches(self.runtime(), "peer".into(), batches, after_position).await
                 && is_complete(&batches, after_position, last_position)

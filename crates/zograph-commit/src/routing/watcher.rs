@@ -80,15 +80,9 @@ impl Watcher {
 impl Shared {
     async fn run(self: Arc<Self>) {
         let epoch = self.head.epoch;
-        let mut heads = self.branch.0.heads.subscribe();
-        let epoch_end = async {
-            let has_ended = heads
-                .wait_for(|latest| latest.as_ref().is_some_and(|new| !new.head.is_held_by(epoch)));
-            drop(has_ended.await);
-        };
         tokio::select! {
             biased;
-            () = epoch_end => {}
+            () = self.branch.0.heads.wait_for_epoch_end(epoch) => {}
             () = self.check_link() => {}
             () = self.check_progress() => {}
             () = self.outbox.run(&self.branch, epoch) => {}

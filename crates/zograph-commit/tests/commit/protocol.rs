@@ -146,6 +146,28 @@ async fn a_committer_that_its_peers_cannot_reach_hands_the_role_over() -> Result
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_successor_does_not_wait_for_the_log_of_the_failed_committer() -> Result<()> {
+    for seed in 0..40 {
+        let options = NodeOptions::default();
+        let cluster = Cluster::start(seed, Profile::S3Express, 2, true, options).await?;
+        let branch = cluster.get_main(1)?;
+        branch.write(create_write("first", "add k")).await?;
+        cluster.disconnect(0, true, true);
+        let wait_for_takeover = async {
+            while cluster.sum_counter(Counter::Takeovers) == 0 {
+                sleep(Duration::from_millis(1)).await;
+            }
+            tokio::time::Instant::now()
+        };
+        let (receipt, takeover_time) =
+            tokio::join!(branch.write(create_write("second", "add k")), wait_for_takeover);
+        assert_eq!(receipt?.version, 3);
+        assert!(takeover_time.elapsed() < Duration::from_millis(300), "seed {seed}");
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_shutdown_hands_the_role_over_without_a_takeover() -> Result<()> {
     let cluster = start_cluster(40, true).await?;
     let shutdown = async {

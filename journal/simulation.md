@@ -83,7 +83,7 @@ None committed a write twice. One, in its own section below, let a merge overwri
 | No job waits forever | A process with a wall clock a day ahead, and no sample of the store's clock, gave a job a deadline a day away. `Store::open` always takes a sample | Processes take the sample. 30% of runs skip it, with clocks wrong by 30 s, since safety must not depend on it |
 | The last collection and status calls succeed at once | The committer's own merges can fill a queue of 1 | They are sent again after `throttled`, and after no other error |
 | A merge is `version_expired` only if its source version can be | The base of a deleted branch is not kept, even if a pin keeps the merged version | Allowed only if the base is past its retention, and its branch was deleted or it is not the latest source of either side |
-| An index build is a `conflict` only if the model refuses it | A status call with `cancel` aborts its job, as documented: 1 of 30,000 seeds | Allowed for a job, if such a call was made or a commit landed meanwhile |
+| An index build is a `conflict` only if the model refuses it | A status call with `cancel` aborts its job, as documented: 1 of 30,000 seeds | Allowed for a job, if such a call was made or a commit landed meanwhile. That was too loose; see [aborted index jobs](#aborted-index-jobs) |
 | The bases of several merge bases expire level by level | With three bases, one of their own can expire while another is kept: 1 of 40,000 seeds | Each expires by itself. The result that this allowed was itself a fault; see below |
 | A deleted intent is not committed | After swaps were hedged earlier, a put that was in flight at the crash restored the intent | The deletion waits for such puts. The assertion is the same |
 
@@ -120,6 +120,29 @@ which the bases differ, and any difference between their schemas.
 Five scenarios in `expired_bases.rs` fail without the fix. Three of them at first saw no refusal with
 it: the snapshot of a pinned base can be rewound to an expired version in its log segment, and the
 merge then has its true base. They now drop an index in between.
+
+## Aborted index jobs
+
+The check accepted a `conflict` from an index job after any commit on the branch, and did not
+require that a committed write ID is answered from the write-ID index. It now requires that the
+write ID had not committed before the call, and one of these:
+
+- A status call with `cancel` for that write ID and branch.
+- A commit during the call that drops, alters or replace-loads the table, or that restores, merges,
+  reverts or deletes the branch.
+- A write to the table during the call, after a version that can have expired, so that its
+  tombstones may be purged.
+
+The manual also allows a `conflict` after 32 rounds that each change over 5,000 rows. The check does
+not, since only 5% of the workload's commits change that many.
+
+Seeds 0 to 3,999 pass, but only 3 indexes in them were built by a job, so that is weak evidence. A
+scripted scenario found a fault that the old check would have accepted. **Not fixed:** one row write
+and then a compaction with `drop_tombstones` abort the job with "was replaced or altered during the
+build". The compaction raises the table's purged version above the job's, so the job cannot list the
+deleted rows. Nothing is lost, but the manual does not list this cause. The check rejects it, and a
+random seed can reach it. The scenario is the ignored test
+`a_compaction_that_drops_tombstones_does_not_abort_the_index_job`.
 
 ## Can the checks of queries, schemas and merges fail?
 

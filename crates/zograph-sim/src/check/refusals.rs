@@ -2,11 +2,13 @@
 
 use zograph::Error;
 use zograph::ErrorCode::{self, *};
+use zograph::load::LoadMode;
 
 use super::model::{State, intersect_ancestries};
 use super::outcomes::MAX_INLINE_INDEX_ROWS;
 use super::promises::{Checker, Verdict, require};
-use crate::workload::{Call, Change, Guard, Request, Statement, Table};
+use super::timeline::Commit;
+use crate::workload::{Call, Change, Guard, Request, Statement, Step, Table};
 
 /// The documented time limit of a query that writes.
 const WRITE_QUERY_TIMEOUT_MS: u64 = 5000;
@@ -41,7 +43,10 @@ impl Checker<'_> {
                 };
                 require(self.calls.iter().any(is_fence), "no status call had fenced the write ID")
             }
-            Conflict if self.can_abort_index_job(write_id, change) => Ok(()),
+            Conflict if self.can_abort_index_job(write_id, change) => require(
+                commit.is_none_or(|commit| commit.version > *self.window.start()),
+                "a write ID that committed before the call was not answered from the write-ID index",
+            ),
             _ => {
                 // From the commit of its ID on, a write must be answered from the write-ID index.
                 let last_version = commit.map_or(u64::MAX, |commit| commit.version - 1);
@@ -54,15 +59,35 @@ impl Checker<'_> {
         }
     }
 
-    /// A status call can cancel the job that builds an index, and a commit can replace its table.
+    /// The job that builds an index is aborted by a status call with `cancel`, by a commit that
+    /// replaces or alters its table, or by the purge of tombstones that it needs to catch up.
     fn can_abort_index_job(&self, write_id: &str, change: &Change) -> bool {
+        let &Change::Statement(Statement::CreateIndex { table: table @ Table::Filler, .. }) =
+            change
+        else {
+            return false;
+        };
         let is_cancellation = |call: &Call| {
             matches!(&call.request, Request::Status { write_id: other, cancel: true } if other == write_id)
+                && call.branch == self.branch
                 && call.start.time_ms <= self.end.time_ms
         };
-        matches!(change, Change::Statement(Statement::CreateIndex { table: Table::Filler, .. }))
-            && self.session.options.filler_count > MAX_INLINE_INDEX_ROWS
-            && (self.calls.iter().any(is_cancellation) || self.window.start() < self.window.end())
+        let is_aborting_commit = |commit: Commit| {
+            // A tombstone is kept until a version that precedes it expires.
+            let mut earlier_versions = *self.window.start()..commit.version;
+            self.get_committed_change(commit.call_index).is_some_and(|change| {
+                can_replace_or_alter_table(change, table)
+                    || (has_row_write(change, table)
+                        && earlier_versions.any(|version| self.can_expire(self.branch, version)))
+            })
+        };
+        let concurrent_versions = self.window.start() + 1..=*self.window.end();
+        self.session.options.filler_count > MAX_INLINE_INDEX_ROWS
+            && (self.calls.iter().any(is_cancellation)
+                || self
+                    .timelines
+                    .list_commits(self.branch, concurrent_versions)
+                    .any(is_aborting_commit))
     }
 
     fn can_refuse(&self, version: u64, change: &Change, code: ErrorCode) -> bool {
@@ -144,4 +169,33 @@ impl Checker<'_> {
             .get_state(branch, version)
             .filter(|latest| latest.incarnation == state.incarnation)
     }
+}
+
+/// Returns whether a commit of `change` can drop `table`, replace its rows or alter its columns.
+fn can_replace_or_alter_table(change: &Change, table: Table) -> bool {
+    match change {
+        Change::Restore { .. } | Change::Merge { .. } | Change::Revert { .. } | Change::Delete => {
+            true
+        }
+        Change::Load { mode, .. } => {
+            *mode == LoadMode::Replace && matches!(table, Table::Account | Table::Link)
+        }
+        Change::Commit { steps, .. } => table == Table::Note && steps.contains(&Step::DropNotes),
+        Change::Statement(
+            Statement::AddColumn { table: altered, .. }
+            | Statement::DropColumn { table: altered, .. }
+            | Statement::RenameColumn { table: altered, .. },
+        ) => *altered == table,
+        Change::Statement(_) | Change::CreateTables | Change::Fork { .. } => false,
+    }
+}
+
+/// Returns whether `change` has a [`Step::Fill`] or a [`Step::WriteRow`] on `table`.
+fn has_row_write(change: &Change, table: Table) -> bool {
+    let is_row_write = |step: &Step| match *step {
+        Step::Fill { .. } => table == Table::Filler,
+        Step::WriteRow { table: written, .. } => written == table,
+        _ => false,
+    };
+    matches!(change, Change::Commit { steps, .. } if steps.iter().any(is_row_write))
 }

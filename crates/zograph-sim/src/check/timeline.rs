@@ -1,6 +1,7 @@
 //! Every version of every branch, computed from the logged calls.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use zograph_commit::LogEntry;
 
@@ -62,6 +63,17 @@ impl Timelines {
 
     pub(super) fn get_commit(&self, branch: &'static str, write_id: &str) -> Option<Commit> {
         self.commits.get(&(branch, write_id.to_owned())).copied()
+    }
+
+    /// Lists the commits that created `versions` of `branch`, in the order of their write IDs.
+    pub(super) fn list_commits(
+        &self,
+        branch: &'static str,
+        versions: RangeInclusive<u64>,
+    ) -> impl Iterator<Item = Commit> {
+        (self.commits.iter())
+            .filter(move |(key, commit)| key.0 == branch && versions.contains(&commit.version))
+            .map(|(_, commit)| *commit)
     }
 
     pub(super) fn count_versions(&self, branch: &str) -> u64 {

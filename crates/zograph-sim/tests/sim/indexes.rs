@@ -5,9 +5,12 @@ use std::time::Duration;
 use futures::future::join_all;
 use tokio::time::sleep;
 use zograph::load::LoadMode;
+use zograph::maintenance::CompactRequest;
 use zograph::{ErrorCode, MAIN_BRANCH};
-use zograph_sim::environment::Simulator;
-use zograph_sim::workload::{Change, Query, Response, Session, Statement, Step, Table};
+use zograph_sim::environment::{Simulator, StoreRequest};
+use zograph_sim::workload::{
+    Change, Query, Response, Session, Statement, Step, Table, WorkloadOptions,
+};
 
 use crate::scenario::*;
 
@@ -113,5 +116,79 @@ fn a_load_that_races_commits_to_its_rows_keeps_the_index_exact() {
         let (server, query) =
             (session.cluster.get_server(1), Query::Select { table, column, min: 0 });
         session.run_query(&server, MAIN_BRANCH, None, query).await.unwrap().unwrap();
+    });
+}
+
+/// Starts an index job on server 1, pauses that server at its first write of a file, and
+/// returns the job's error code after `interfere` has run.
+async fn build_index_during(
+    session: &Session,
+    interfere: impl Future<Output = ()>,
+) -> Option<ErrorCode> {
+    let (simulator, builder) = (&session.cluster.simulator, session.cluster.get_server(1));
+    act_at_request(session, &builder, is_file_write, 0, pause_process);
+    let build = session.write(&builder, MAIN_BRANCH, "index", &CREATE_INDEX, None);
+    let resume = async {
+        while !simulator.was_paused_since(builder.process, 0) {
+            sleep(Duration::from_millis(10)).await;
+        }
+        interfere.await;
+        simulator.set_paused(builder.process, false);
+    };
+    get_error_code(futures::join!(build, resume).0)
+}
+
+fn is_file_write(request: &StoreRequest<'_>) -> bool {
+    is_write(request) && request.key.starts_with("data/")
+}
+
+fn create_filler_workload() -> WorkloadOptions {
+    WorkloadOptions { filler_count: ROW_COUNT, ..WorkloadOptions::default() }
+}
+
+#[test]
+fn a_restore_that_replaces_the_table_aborts_the_index_job() {
+    run_workload_scenario(1, create_options(2), create_filler_workload(), |session| async move {
+        fill_table(&session, 1).await;
+        let version = session.cluster.store.get_version(MAIN_BRANCH);
+        fill_table(&session, 2).await;
+        let restore = commit_change(&session, MAIN_BRANCH, Change::Restore { version });
+        assert_eq!(build_index_during(&session, restore).await, Some(ErrorCode::Conflict));
+    });
+}
+
+#[test]
+#[ignore = "known fault: the job fails with `conflict`; see journal/simulation.md"]
+fn a_compaction_that_drops_tombstones_does_not_abort_the_index_job() {
+    run_workload_scenario(1, create_options(2), create_filler_workload(), |session| async move {
+        fill_table(&session, 1).await;
+        let compact = async {
+            let step = Step::WriteRow { table: Table::Filler, id: -1, label: Some(1) };
+            commit_change(&session, MAIN_BRANCH, create_commit([step])).await;
+            let request = CompactRequest {
+                branch: MAIN_BRANCH.into(),
+                table: None,
+                parallelism: Some(2),
+                include_inherited: false,
+                drop_tombstones: true,
+            };
+            session
+                .cluster
+                .get_server(0)
+                .call(|database| async move { database.compact_tables(request).await })
+                .await
+                .unwrap()
+                .unwrap();
+        };
+        assert_eq!(build_index_during(&session, compact).await, None);
+    });
+}
+
+#[test]
+fn a_commit_that_only_writes_rows_does_not_abort_the_index_job() {
+    run_workload_scenario(1, create_options(2), create_filler_workload(), |session| async move {
+        fill_table(&session, 1).await;
+        assert_eq!(build_index_during(&session, fill_table(&session, 2)).await, None);
+        query_index(&session).await;
     });
 }

@@ -8,9 +8,7 @@ use zograph::load::LoadMode;
 use zograph::maintenance::{CollectRequest, CompactRequest};
 use zograph::{Database, ErrorCode, MAIN_BRANCH, Result};
 use zograph_commit::Counter;
-use zograph_sim::environment::{
-    ProcessId, Server, Simulator, StoreFault, StoreOperation, StoreRequest,
-};
+use zograph_sim::environment::{Server, Simulator, StoreFault, StoreOperation, StoreRequest};
 use zograph_sim::workload::{BRANCHES, Change, Response, Session, Step, WorkloadOptions};
 
 use crate::scenario::*;
@@ -33,10 +31,6 @@ async fn replace_files(session: &Session, server: &Server) {
             .await
     });
     work.await.unwrap().unwrap();
-}
-
-fn pause_process(simulator: &Simulator, process: ProcessId) {
-    simulator.set_paused(process, true);
 }
 
 fn is_file_read(request: &StoreRequest<'_>) -> bool {

@@ -102,6 +102,10 @@ pub(crate) fn act_at_request(
     });
 }
 
+pub(crate) fn pause_process(simulator: &Simulator, process: ProcessId) {
+    simulator.set_paused(process, true);
+}
+
 pub(crate) fn is_write(request: &StoreRequest<'_>) -> bool {
     matches!(request.operation, StoreOperation::Put | StoreOperation::Swap)
 }

@@ -93,6 +93,23 @@ and 32,000 (the baseline) to 32,100, 45,500 and 50,100, in alternating runs. The
 virtual CPUs by 75 s in total during the slowest of those. What remains serial is the 17 memtable
 inserts, about three cache misses each.
 
+## Far above the ceiling
+
+With one thread per server and 8 times the ceiling offered, a committer spent its thread on parsing and refusing
+its own HTTP requests. Two changes followed: committers and their peer connections got a thread pool of their
+own, with its own connections to the store, and a server that is shedding reads only `branch` from a body before
+it refuses. On 32 cores, with 111,000 commits/s offered, in three alternating runs:
+
+| Servers | Before | After |
+|--:|--:|--:|
+| 4 | 361, 1,594 and 1,972/s | 13,314, 11,755 and 14,835/s |
+| 16 | 3,741, 5,417 and 6,277/s | 12,117, 12,097 and 10,596/s |
+
+The second pool is also a second core for a server with `--threads 1`, but at 14,000/s offered it gained only
+a tenth. On 8 cores, with 4 servers and 61,000/s offered, the pool alone gave 5,700 and 5,900/s, and both changes
+3,500 and 5,200/s: the machine and its generator were saturated, so the gain of the early refusal by itself is
+not known. With 41,000/s offered there, both gave 9,600/s, against 10,300/s at 13,000/s.
+
 ## Tried without gain
 
 | Option | Result at 12,000/s |

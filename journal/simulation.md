@@ -195,8 +195,10 @@ without loads, compaction, collection and the final verification took 70 ms.
 
 Nine seeds failed. Five were the wrong check on merge bases above. Four were one more throttled
 step, the collector's fence of an abandoned fork or its abort of a dead job; both now wait. All nine
-pass after those two changes, and so did seeds 100,000 to 109,999 on the code that followed. The
-100,000 were not run again.
+pass after those two changes, and so did seeds 100,000 to 109,999 on the code that followed.
+
+On commit `2c5c172`, which has the fix for expired merge bases and its stricter model, seeds 1,000,000 to
+1,099,999 all passed, in 4 minutes on 64 cores. The check of index jobs was tightened after that run.
 
 With queries, schema changes, three-branch merges and forwarded reads, seeds 200,000 to 219,999 all
 passed, after the fixes above, at 100 ms of CPU each. Their checked calls included:

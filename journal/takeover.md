@@ -78,6 +78,12 @@ The changes of the last row were not measured separately. Ten takeovers with tha
 The last step is the longest: the new committer's cache is empty, and its first validations need three
 gets in sequence. A standby that keeps a warm cache would remove it, and was not built.
 
+The slowest writes still exceeded 3 s in about half of the runs. An independent check found one cause. A
+successor began to load its state by asking the failed committer for the log, whenever a probe of the link
+happened to be due, and held the lock of the view meanwhile. That cost 0.5 s, or up to 6 s after slow gets.
+The call is now skipped on a failing link, and ends with the epoch. Ten further runs, paused or isolated, had no
+write above 2.9 s.
+
 ## A committer that its peers cannot reach
 
 Serving 375 servers through the store works, but costs a put per commit, and all of them must then
@@ -85,6 +91,12 @@ follow the log to read. A waiter cannot tell whether it or the committer is cut 
 the role wrongly, everybody would be cut off. The committer can tell: it resigns when the store brings
 twice as many requests as the network, and the network a quarter of what it recently did. A rule on
 the ratio alone was rejected, because with several partitions every successor would resign too.
+
+At 2,000 commits/s on 16 machines, such a partition started a cascade: seven committers in 22 s, and the run
+never reached its verdict. The replies had grown the head to 34 KB, which about 5,000 polls a second fetched,
+so the store's link was full and every successor looked stalled. Three changes were made together: a new epoch
+drops the replies, a partitioned process polls at most 100 KB a second, and epochs that fail within 4 s double
+the timeouts, up to four times. The same run then had one handover, and a slowest write of 4.8 s.
 
 ## Deciding an attempt once
 

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
-use serde_json::{Map, Value as Json};
 use tokio::sync::Semaphore;
 use zograph_commit::{Error, ErrorCode};
 use zograph_graph::{Graph, Schema};
@@ -14,11 +13,12 @@ use zograph_store::Runtime;
 use crate::alter::apply_schema_statement;
 use crate::bind::bind_plan;
 use crate::catalog::Catalog;
-use crate::error::{Reason, Result, WithSpan};
+use crate::error::{Reason, Result};
 use crate::execute::State;
 use crate::function::procedure::{Procedure, list_builtin_procedures};
 use crate::limits::{Limits, MEBIBYTE};
 use crate::memory::{Memory, MemoryPool};
+use crate::parameters::Parameters;
 use crate::parse::schema::{IndexDefinition, SchemaChange};
 use crate::parse::{Body, Mode, Syntax, parse_statement};
 use crate::plan::Plan;
@@ -180,7 +180,7 @@ impl Engine {
     pub async fn execute(
         &self,
         statement: &Arc<Statement>,
-        parameters: &Map<String, Json>,
+        parameters: Parameters<'_>,
         graph: &mut Graph<'_>,
         limits: Limits,
         seed: u64,
@@ -197,7 +197,7 @@ impl Engine {
     async fn run_query(
         &self,
         statement: &Arc<Statement>,
-        parameters: &Map<String, Json>,
+        parameters: Parameters<'_>,
         graph: &mut Graph<'_>,
         limits: Limits,
         seed: u64,
@@ -209,12 +209,8 @@ impl Engine {
         if mode != Mode::Explain {
             let memory = Memory::new(&self.pool, limits.memory_bytes);
             let mut values = Vec::with_capacity(plan.parameters.len());
-            for (name, span) in &plan.parameters {
-                let Some(json) = parameters.get(name) else {
-                    return Reason::MissingParameter
-                        .fail_at(*span, format!("the parameter ${name} has no value"));
-                };
-                let value = Value::from_json(json).with_span(*span)?;
+            for parameter in &plan.parameters {
+                let value = parameters.get_value(parameter)?;
                 memory.track_value(&value)?;
                 values.push(value);
             }

@@ -101,6 +101,12 @@ impl QueryError {
         self
     }
 
+    /// Names the `subject` of the error at the start of its message.
+    pub(crate) fn with_prefix(mut self, subject: &str) -> Self {
+        self.0.error.message = format!("{subject}: {}", self.0.error.message);
+        self
+    }
+
     pub(crate) fn with_details(mut self, details: Json) -> Self {
         self.0.error = self.0.error.with_details(details);
         self

@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING, Any, Unpack
 from msgspec import Struct
 
 from . import errors
+from ._annotations import annotate_parameters, decode_annotated
 from ._column_types import get_column_types
 from ._json import has_ambiguous_value
 from ._operations import Operations
@@ -30,6 +31,24 @@ class _LogPage(Struct):
 
 class _Version(Struct):
     version: int
+
+
+def _build_statement(query: str, parameters: Record | None, typed_results: bool) -> dict[str, Any]:
+    """Unused fields are None, and so omitted, because a server of 0.1.0 refuses them."""
+    return {
+        "query": query,
+        "parameters": parameters,
+        "parameter_types": annotate_parameters(parameters),
+        "typed_results": typed_results or None,
+    }
+
+
+def _decode_rows(result: QueryResult) -> QueryResult:
+    for index, annotation in enumerate(result.column_types or ()):
+        values = decode_annotated([row[index] for row in result.rows], annotation)
+        for row, value in zip(result.rows, values, strict=True):
+            row[index] = value
+    return result
 
 
 class GraphOperations(Operations):
@@ -64,25 +83,37 @@ class GraphOperations(Operations):
         return await self._session.fetch_json("POST", "/v1/write-status", fields, WriteStatus)
 
     async def query(
-        self, query: str, parameters: Record | None = None, **options: Unpack[SnapshotOptions]
+        self,
+        query: str,
+        parameters: Record | None = None,
+        *,
+        typed_results: bool = False,
+        **options: Unpack[SnapshotOptions],
     ) -> QueryResult:
-        """Runs a query that only reads. `$name` in `query` refers to `parameters["name"]`."""
-        fields = self._build_fields(options, query=query, parameters=parameters, read_only=True)
-        return await self._session.fetch_json("POST", "/v1/query", fields, QueryResult)
+        """Runs a query that only reads. `$name` in `query` refers to `parameters["name"]`.
+
+        With `typed_results`, the rows hold `bytes`, dates, datetimes and non-finite floats instead
+        of their JSON strings.
+        """
+        statement = _build_statement(query, parameters, typed_results)
+        fields = self._build_fields(options, **statement, read_only=True)
+        result = await self._session.fetch_json("POST", "/v1/query", fields, QueryResult)
+        return _decode_rows(result)
 
     async def execute(
         self,
         query: str,
         parameters: Record | None = None,
         *,
+        typed_results: bool = False,
         expected_version: int | None = None,
         **options: Unpack[WriteOptions],
     ) -> QueryResult:
-        """Runs a query that may write, as one commit."""
-        fields = self._build_fields(
-            options, query=query, parameters=parameters, expected_version=expected_version
-        )
-        return await self._session.send_write("POST", "/v1/query", fields, QueryResult)
+        """Runs a query that may write, as one commit. The arguments are as for `query`."""
+        statement = _build_statement(query, parameters, typed_results)
+        fields = self._build_fields(options, **statement, expected_version=expected_version)
+        result = await self._session.send_write("POST", "/v1/query", fields, QueryResult)
+        return _decode_rows(result)
 
     async def read(
         self, requests: Iterable[Mapping[str, Any]], **options: Unpack[SnapshotOptions]

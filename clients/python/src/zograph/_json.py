@@ -13,10 +13,10 @@ NON_FINITE_FLOATS = {"NaN": math.nan, "Infinity": math.inf, "-Infinity": -math.i
 
 # A MessagePack float whose exponent bits are all set. Other bytes can match too, which is harmless.
 _NON_FINITE_PATTERN = re.compile(rb"\xcb[\x7f\xff][\xf0-\xff]")
-_BINARY_TYPES = (bytes, bytearray, memoryview)
+BINARY_TYPES = (bytes, bytearray, memoryview)
 
 
-def _convert_value(value: Any) -> Any:
+def convert_value(value: Any) -> Any:
     """Converts a value that msgspec does not support, such as those of NumPy and pandas."""
     # `pandas.NaT` is a date that differs from itself, and whose ISO form is the text "NaT".
     if isinstance(value, datetime.date) and value == value:
@@ -29,11 +29,11 @@ def _convert_value(value: Any) -> Any:
     raise TypeError(f"a value of type {type(value).__name__} matches no column type")
 
 
-_JSON_ENCODER = msgspec.json.Encoder(enc_hook=_convert_value)
-_MESSAGE_PACK_ENCODER = msgspec.msgpack.Encoder(enc_hook=_convert_value)
+_JSON_ENCODER = msgspec.json.Encoder(enc_hook=convert_value)
+_MESSAGE_PACK_ENCODER = msgspec.msgpack.Encoder(enc_hook=convert_value)
 
 
-def _may_have_non_finite(value: Any) -> bool:
+def may_have_non_finite(value: Any) -> bool:
     """Encoding in C and searching the bytes is much faster than visiting each value in Python."""
     try:
         return _NON_FINITE_PATTERN.search(_MESSAGE_PACK_ENCODER.encode(value)) is not None
@@ -43,15 +43,15 @@ def _may_have_non_finite(value: Any) -> bool:
 
 def convert_to_builtins(value: Any) -> Any:
     """Returns `value` as the types of JSON, except that binary values stay binary."""
-    return msgspec.to_builtins(value, enc_hook=_convert_value, builtin_types=_BINARY_TYPES)
+    return msgspec.to_builtins(value, enc_hook=convert_value, builtin_types=BINARY_TYPES)
 
 
 def may_have_ambiguous_value(value: Any) -> bool:
     """A fast test that is true whenever `iterate_ambiguous_values` would yield a value."""
-    if _may_have_non_finite(value):
+    if may_have_non_finite(value):
         return True
     # Without `builtin_types`, a binary value becomes Base64 text.
-    return bool(convert_to_builtins(value) != msgspec.to_builtins(value, enc_hook=_convert_value))
+    return bool(convert_to_builtins(value) != msgspec.to_builtins(value, enc_hook=convert_value))
 
 
 def iterate_ambiguous_values(value: Any) -> Iterator[Any]:
@@ -59,7 +59,7 @@ def iterate_ambiguous_values(value: Any) -> Iterator[Any]:
     if isinstance(value, dict | list | tuple):
         for item in value.values() if isinstance(value, dict) else value:
             yield from iterate_ambiguous_values(item)
-    elif isinstance(value, _BINARY_TYPES) or (type(value) is float and not math.isfinite(value)):
+    elif isinstance(value, BINARY_TYPES) or (type(value) is float and not math.isfinite(value)):
         yield value
 
 
@@ -83,8 +83,8 @@ def _replace_non_finite(value: Any) -> Any:
 def _encode_exactly(value: Any, encode: Callable[[Any], bytes]) -> bytes:
     """msgspec writes a non-finite float as null, and the server expects a string."""
     encoded = encode(value)
-    if b"null" in encoded and _may_have_non_finite(value):
-        return encode(_replace_non_finite(msgspec.to_builtins(value, enc_hook=_convert_value)))
+    if b"null" in encoded and may_have_non_finite(value):
+        return encode(_replace_non_finite(msgspec.to_builtins(value, enc_hook=convert_value)))
     return encoded
 
 

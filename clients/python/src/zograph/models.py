@@ -47,13 +47,14 @@ class QueryResult(Struct, frozen=True):
     rows: list[list[Any]]
     write_id: str | None = None
     replayed: bool = False
+    column_types: list[Any] | None = None
 
     def to_dicts(self) -> list[Row]:
         """Returns each row by column name."""
         return [dict(zip(self.columns, row, strict=True)) for row in self.rows]
 
     def to_arrow(self) -> "pa.Table":
-        """Returns a table whose types are inferred from the JSON values."""
+        """Returns a table whose types are inferred from the values."""
         from . import _arrow
 
         return _arrow.build_inferred_table(self.columns, self.rows)

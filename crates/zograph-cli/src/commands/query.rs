@@ -9,9 +9,9 @@ use anyhow::{Context, ensure};
 use axum::http::Method;
 use serde_json::Value as Json;
 use zograph::query::{
-    QueryRequest, QueryResponse, is_table_creation, is_write_statement, split_statements,
+    Parameter, QueryRequest, QueryResponse, is_table_creation, is_write_statement, split_statements,
 };
-use zograph::{ErrorCode, Runtime};
+use zograph::{ColumnType, ErrorCode, Runtime};
 
 use super::maintenance::jobs::{print_progress, require_success, wait_for_job};
 use super::{BranchArgument, Client, Output, Result, Subcommand, WriteArguments};
@@ -30,9 +30,10 @@ pub(super) enum Command {
         /// Read the statements from this file
         #[arg(long, short, conflicts_with = "statements")]
         file: Option<PathBuf>,
-        /// The value of $NAME: JSON, or else a string
-        #[arg(long = "parameter", short, value_name = "NAME=VALUE", value_parser = parse_parameter)]
-        parameters: Vec<(String, Json)>,
+        /// The value of $NAME: JSON, or else a string. With a type, as in day:date=2026-03-01, the
+        /// text of a column of that type
+        #[arg(long = "parameter", short, value_name = "NAME[:TYPE]=VALUE", value_parser = parse_parameter)]
+        parameters: Vec<(String, Parameter)>,
         #[command(flatten)]
         branch: BranchArgument,
         /// Read this version instead of the latest
@@ -55,10 +56,17 @@ pub(super) enum Command {
     },
 }
 
-fn parse_parameter(text: &str) -> Result<(String, Json)> {
-    let (name, value) = text.split_once('=').context("expected NAME=VALUE")?;
-    let value = serde_json::from_str(value).unwrap_or_else(|_| value.into());
-    Ok((name.trim().trim_start_matches('$').to_owned(), value))
+fn parse_parameter(text: &str) -> Result<(String, Parameter)> {
+    let (name, value) = text.split_once('=').context("expected NAME=VALUE or NAME:TYPE=VALUE")?;
+    let name = name.trim().trim_start_matches('$');
+    // A quoted name may contain a colon, so only a type name ends it.
+    if let Some((name, type_name)) = name.rsplit_once(':')
+        && let Ok(column_type) = type_name.parse::<ColumnType>()
+    {
+        return Ok((name.to_owned(), column_type.parse_text(value)?.into()));
+    }
+    let value = serde_json::from_str::<Json>(value).unwrap_or_else(|_| value.into());
+    Ok((name.to_owned(), value.into()))
 }
 
 pub(super) async fn run_command(command: Command, client: &Client, output: Output) -> Result<()> {
@@ -76,11 +84,8 @@ pub(super) async fn run_command(command: Command, client: &Client, output: Outpu
     } = command;
     let WriteArguments { write_id, message } = write;
     let is_guarded = write_id.is_some() || expected_version.is_some();
-    let parameters = parameters.into_iter().collect();
     let template = QueryRequest {
         branch: branch.branch,
-        query: String::new(),
-        parameters,
         version,
         tag,
         time,
@@ -88,7 +93,10 @@ pub(super) async fn run_command(command: Command, client: &Client, output: Outpu
         write_id,
         message,
         expected_version,
+        ..QueryRequest::default()
     };
+    let template = (parameters.into_iter())
+        .fold(template, |request, (name, value)| request.with_parameter(&name, value));
     let guard_error = "--write-id and --expected-version apply to one statement";
     let script = match (statements, file) {
         (Some(statements), _) => statements,

@@ -34,6 +34,23 @@ async fn a_script_runs_in_order_and_stops_at_an_error() {
 }
 
 #[tokio::test]
+async fn a_parameter_takes_the_type_after_its_name() {
+    let directory = tempfile::tempdir().unwrap();
+    let run_query = async |arguments: &[&str], script: &str| {
+        let mut command = create_command(&["query", "--store", directory.path().to_str().unwrap()]);
+        run_command(command.args(arguments), script).await
+    };
+    run_query(&["-p", "size=1"], SCRIPT).await.into_text();
+
+    let parameters = [r#"-pdays:date[]=["2026-03-01"]"#, "-ptext:string=1.10", "-pa:b=2", "--json"];
+    let response = run_query(&parameters, "RETURN $days[0].year, $text, $`a:b`").await.into_json();
+    assert_eq!(response["rows"], json!([[2026, "1.10", 2]]));
+    run_query(&["-p", "path:bytes=aGk="], "CREATE (:File {path: $path})")
+        .await
+        .assert_failure(2, "expected string");
+}
+
+#[tokio::test]
 async fn a_write_through_servers_takes_effect_once() {
     let cluster = start_cluster(2).await;
     let url = cluster.get_url();

@@ -92,7 +92,13 @@ impl Session {
         let mut graph = Graph::open(&mut transaction).await?;
         let output = self
             .engine
-            .execute(&statement, parameters, &mut graph, Limits::READ, self.runtime.generate_u64())
+            .execute(
+                &statement,
+                parameters.into(),
+                &mut graph,
+                Limits::READ,
+                self.runtime.generate_u64(),
+            )
             .await?;
         graph.finish().await?;
         self.snapshot = transaction.into_test_snapshot();

@@ -1,52 +1,49 @@
-//! Converts the values that are compared with a column of dates, timestamps or bytes.
+//! Converts the values that are compared with a column whose values JSON holds as strings.
 //!
-//! JSON has no such types, so a parameter holds them as strings. Compared as strings, they would
-//! match no row, not even the one that the same parameter has written.
+//! A parameter without a type holds dates, timestamps, bytes and non-finite floats as strings.
+//! Compared as strings, they would match no row, not even the one that the same parameter has written.
 
 use itertools::Itertools;
 use zograph_graph::{ColumnType, ScalarType};
 
 use super::Binder;
-use crate::plan::{Expression, Operation};
+use crate::plan::{Expression, Kind, Operation};
 use crate::types::Type;
 
-fn convert_to_column(value: &mut Expression, column_type: ColumnType) {
-    let (operation, operands) = (Operation::ConvertToColumn(column_type), vec![value.clone()]);
-    *value = Expression::from_operation(operation, operands, Type::Any, value.span);
-}
-
 impl Binder<'_> {
-    /// Converts each of the `operands` of a chain of comparisons whose neighbor is such a column.
-    pub(super) fn convert_compared_values(&self, operands: &mut [Expression]) {
-        let column_types: Vec<_> =
-            operands.iter().map(|it| self.find_string_encoded_type(it)).collect();
+    /// Converts each of the `operands` of a chain of comparisons whose neighbor is a column.
+    pub(super) fn convert_compared_values(&mut self, operands: &mut [Expression]) {
+        let column_types: Vec<_> = operands.iter().map(|it| self.find_column_type(it)).collect();
         for (index, operand) in operands.iter_mut().enumerate() {
-            let neighbors =
-                &column_types[index.saturating_sub(1)..column_types.len().min(index + 2)];
-            if column_types[index].is_none()
-                && let Some(column_type) = neighbors.iter().flatten().next()
-            {
-                convert_to_column(operand, *column_type);
+            let neighbors = [index.checked_sub(1), Some(index + 1)].into_iter().flatten();
+            let neighbor_types = neighbors.filter_map(|neighbor| *column_types.get(neighbor)?);
+            let is_string_encoded = column_types[index].is_some_and(is_always_string_encoded);
+            for column_type in neighbor_types.dedup().filter(|_| !is_string_encoded) {
+                self.convert_to_column(operand, column_type);
             }
         }
     }
 
-    /// Converts one of the `operands` of `IN` if the other is such a column.
-    pub(super) fn convert_membership_values(&self, operands: &mut [Expression]) {
-        let [element, list] = operands else { return };
-        match [&*element, &*list].map(|operand| self.find_string_encoded_type(operand)) {
-            [Some(ColumnType::Scalar(scalar)), None] => {
-                convert_to_column(list, ColumnType::List(scalar))
+    /// Converts `value` for a comparison with a column of `column_type`, or of lists of it.
+    fn convert_to_column(&mut self, value: &mut Expression, column_type: ScalarType) {
+        if let Kind::Parameter(position) = value.kind {
+            let parameter = &mut self.parameters[position];
+            parameter.compared_columns.push((column_type, value.span));
+            // A converted copy costs one conversion for each execution, not one for each row.
+            if is_always_string_encoded(column_type) || column_type == ScalarType::Float64 {
+                let name = parameter.name.clone();
+                value.kind =
+                    Kind::Parameter(self.add_parameter(&name, Some(column_type), value.span));
             }
-            [None, Some(ColumnType::List(scalar))] => {
-                convert_to_column(element, ColumnType::Scalar(scalar))
-            }
-            _ => {}
+        } else if is_always_string_encoded(column_type) {
+            let (operation, operands) =
+                (Operation::ConvertToColumn(column_type), vec![value.clone()]);
+            *value = Expression::from_operation(operation, operands, Type::Any, value.span);
         }
     }
 
-    /// Returns the type of the column that `expression` reads, if JSON holds that type as a string.
-    fn find_string_encoded_type(&self, expression: &Expression) -> Option<ColumnType> {
+    /// Returns the type of the column that `expression` reads, or that of its elements.
+    fn find_column_type(&self, expression: &Expression) -> Option<ScalarType> {
         let (_, name) =
             expression.get_slot_property().filter(|_| !self.options.requires_exact_types)?;
         let tables = expression.operands[0].value_type.get_tables().into_iter().flatten();
@@ -54,9 +51,12 @@ impl Binder<'_> {
             let table = &self.catalog.tables[table];
             Some(table.columns[table.find_column(name)?].column_type)
         });
-        let column_type = column_types.all_equal_value().ok()?;
-        let (ColumnType::Scalar(scalar) | ColumnType::List(scalar)) = column_type;
-        matches!(scalar, ScalarType::Date | ScalarType::Timestamp | ScalarType::Bytes)
-            .then_some(column_type)
+        let (ColumnType::Scalar(scalar) | ColumnType::List(scalar)) =
+            column_types.all_equal_value().ok()?;
+        Some(scalar)
     }
+}
+
+fn is_always_string_encoded(scalar_type: ScalarType) -> bool {
+    matches!(scalar_type, ScalarType::Date | ScalarType::Timestamp | ScalarType::Bytes)
 }

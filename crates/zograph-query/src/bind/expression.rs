@@ -7,11 +7,13 @@ use open_cypher::ast::{
     self, BinaryOperator as Operator, Expr, ExprKind, IsPredicate, LiteralKind, UnaryOperator,
 };
 use serde_json::json;
+use zograph_graph::ScalarType;
 
 use super::literal::convert_literal;
 use super::{Binder, Variable, check_type, reject_unsupported};
 use crate::error::{Reason, Result};
 use crate::limits::MAX_EXPRESSION_DEPTH;
+use crate::parameters::ParameterUse;
 use crate::plan::{Expression, Kind, Operation};
 use crate::types::{Kinds, Type};
 use crate::value::Value;
@@ -102,12 +104,23 @@ impl Binder<'_> {
     }
 
     pub(super) fn bind_parameter(&mut self, name: &str, span: Span) -> Expression {
-        let position =
-            self.parameters.iter().position(|(other, _)| other == name).unwrap_or_else(|| {
-                self.parameters.push((name.to_owned(), span));
-                self.parameters.len() - 1
-            });
+        let position = self.add_parameter(name, None, span);
         Expression::new(Kind::Parameter(position), Vec::new(), Type::Any, span)
+    }
+
+    /// Returns the position of the parameter `name`, as converted for a column of `converted_to`.
+    pub(super) fn add_parameter(
+        &mut self,
+        name: &str,
+        converted_to: Option<ScalarType>,
+        span: Span,
+    ) -> usize {
+        let is_same =
+            |other: &ParameterUse| other.name == name && other.converted_to == converted_to;
+        self.parameters.iter().position(is_same).unwrap_or_else(|| {
+            self.parameters.push(ParameterUse::new(name, converted_to, span));
+            self.parameters.len() - 1
+        })
     }
 
     fn bind_expression_kind(&mut self, expression: &Expr) -> Result<Expression> {
@@ -296,7 +309,7 @@ impl Binder<'_> {
         };
         let value_type = infer_binary_type(operator, &operands)?;
         if operator == Operator::In {
-            self.convert_membership_values(&mut operands);
+            self.convert_compared_values(&mut operands);
         }
         Ok(Expression::from_operation(Operation::Binary(operator), operands, value_type, span))
     }

@@ -25,6 +25,7 @@ use crate::catalog::Catalog;
 use crate::engine::EngineOptions;
 use crate::error::{Reason, Result};
 use crate::limits::MAX_PIPELINE_OPERATORS;
+use crate::parameters::ParameterUse;
 use crate::parse::{Syntax, is_write, list_branches};
 use crate::plan::{Allocator, Branch, Expression, Operator, Plan, Query, Slot, Step, plan_pattern};
 use crate::types::{Kinds, Type};
@@ -60,7 +61,7 @@ struct Binder<'a> {
     catalog: &'a Catalog,
     options: &'a EngineOptions,
     allocator: Allocator,
-    parameters: Vec<(String, Span)>,
+    parameters: Vec<ParameterUse>,
     row_counts: Vec<Expression>,
     scope: Scope,
     /// Present where an aggregate function is allowed.

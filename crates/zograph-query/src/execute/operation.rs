@@ -161,11 +161,7 @@ impl Execution<'_> {
             Operation::Not => Ok(values[0].to_truth()?.map(|truth| !truth).into()),
             Operation::Negate => negate_value(&values[0]),
             Operation::Plus => values[0].to_float().map(|_| values[0].clone()),
-            Operation::ConvertToColumn(column_type) => {
-                let stored = values[0].to_stored().ok();
-                let converted = stored.and_then(|stored| column_type.convert(stored).ok());
-                converted.map_or_else(|| Ok(values[0].clone()), Value::from_stored)
-            }
+            Operation::ConvertToColumn(scalar_type) => values[0].convert_scalars(*scalar_type),
             Operation::InTables(tables) => {
                 Ok(Value::Boolean(tables.contains(&values[0].to_entity()?.table.position)))
             }

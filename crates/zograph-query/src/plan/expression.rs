@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use open_cypher::Span;
 use open_cypher::ast::{BinaryOperator, QuantifiedPredicateKind, SubqueryExpressionKind};
-use zograph_graph::ColumnType;
+use zograph_graph::ScalarType;
 
 use super::{Query, Slot};
 use crate::catalog::TableSet;
@@ -76,7 +76,7 @@ pub(crate) enum Operation {
         is_negated: bool,
     },
     /// The value that a write would store in a column of this type, or else the operand itself.
-    ConvertToColumn(ColumnType),
+    ConvertToColumn(ScalarType),
     /// A label test.
     InTables(TableSet),
     Binary(BinaryOperator),

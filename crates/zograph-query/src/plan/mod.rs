@@ -23,6 +23,7 @@ use zograph_graph::Direction;
 use crate::catalog::{Catalog, TableSet};
 use crate::function::aggregate::AggregateFunction;
 use crate::function::procedure::Procedure;
+use crate::parameters::ParameterUse;
 
 /// The position of a variable in a row. All rows of a plan have the same length.
 pub(crate) type Slot = usize;
@@ -57,8 +58,7 @@ pub(crate) struct Plan {
     pub(crate) catalog: Arc<Catalog>,
     pub(crate) query: Query,
     pub(crate) allocator: Allocator,
-    /// The names of the parameters, each with its first use.
-    pub(crate) parameters: Vec<(String, Span)>,
+    pub(crate) parameters: Vec<ParameterUse>,
     /// The `SKIP` and `LIMIT` values, which are evaluated once, before any row.
     pub(crate) row_counts: Vec<Expression>,
 }

@@ -76,6 +76,17 @@ impl Value {
         is_uniform.then_some(ColumnType::List(element_type))
     }
 
+    /// Converts each scalar that a column of `scalar_type` would accept, and keeps the others.
+    pub(crate) fn convert_scalars(&self, scalar_type: ScalarType) -> Result<Self> {
+        if let Self::List(list) = self {
+            let elements = list.iter().map(|element| element.convert_scalars(scalar_type));
+            return Self::create_list(elements.collect::<Result<_>>()?);
+        }
+        let stored = self.to_stored_scalar();
+        let converted = stored.and_then(|it| ColumnType::Scalar(scalar_type).convert(it).ok());
+        converted.map_or_else(|| Ok(self.clone()), Self::from_stored)
+    }
+
     pub(crate) fn from_json(json: &Json) -> Result<Self> {
         match json {
             Json::Array(elements) => {
@@ -114,9 +125,6 @@ impl Value {
 fn convert_entity(entity: &Entity) -> Json {
     let mut fields = Map::new();
     fields.insert("_label".to_owned(), entity.get_label().into());
-    let values = entity.row.get().map(|row| row.values.as_slice()).unwrap_or_default();
-    for (column, value) in entity.table.columns.iter().zip(values) {
-        fields.insert(column.name.to_string(), value.to_json());
-    }
+    fields.extend(entity.list_columns().map(|(name, value)| (name.to_owned(), value.to_json())));
     fields.into()
 }

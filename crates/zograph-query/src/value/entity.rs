@@ -65,6 +65,12 @@ impl Entity {
         if self.table.is_edge() { Value::Relationship(self) } else { Value::Node(self) }
     }
 
+    /// Lists every column with its value; none if the row is not loaded.
+    pub(crate) fn list_columns(&self) -> impl Iterator<Item = (&str, &Value)> {
+        let values = self.row.get().map(|row| row.values.as_slice()).unwrap_or_default();
+        self.table.columns.iter().map(|column| column.name.as_str()).zip(values)
+    }
+
     pub(crate) fn get_id(&self) -> EntityId {
         (self.table.position, self.key.clone())
     }

@@ -1,5 +1,6 @@
 //! The values of the query language.
 
+mod annotation;
 mod compare;
 mod convert;
 mod entity;
@@ -9,6 +10,7 @@ use std::collections::BTreeMap;
 use std::ops::Deref;
 use std::sync::Arc;
 
+pub use annotation::annotate_list;
 pub(crate) use compare::{GroupKey, compare_values, order_values, test_equality};
 pub use entity::{Entity, Path};
 pub(crate) use entity::{EntityId, EntityRow};

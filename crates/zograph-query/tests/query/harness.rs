@@ -40,10 +40,9 @@ impl Session {
         let mut transaction = Transaction::new(self.snapshot.clone());
         let mut graph = Graph::open(&mut transaction).await?;
         let seed = self.snapshot.version().wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        let output = self
-            .engine
-            .execute(&statement, parameters.as_object().unwrap(), &mut graph, self.limits, seed)
-            .await?;
+        let parameters = parameters.as_object().unwrap().into();
+        let output =
+            self.engine.execute(&statement, parameters, &mut graph, self.limits, seed).await?;
         graph.finish().await?;
         if statement.is_write() {
             self.snapshot = transaction.into_test_snapshot();

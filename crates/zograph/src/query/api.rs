@@ -5,6 +5,7 @@ use serde_json::{Map, Value as Json};
 use smart_default::SmartDefault;
 use utoipa::ToSchema;
 
+use super::Parameter;
 use crate::get_main_branch;
 
 /// Reads null as no parameters, as for every other optional field of a query.
@@ -28,6 +29,17 @@ pub struct QueryRequest {
     #[serde(default, deserialize_with = "deserialize_parameters")]
     #[schema(value_type = Option<Object>)]
     pub parameters: Map<String, Json>,
+    /// The types of the parameters that hold bytes, dates, timestamps or non-finite floats as
+    /// strings, by name. A type name such as "date" applies to a scalar or to every element of a
+    /// list, an object to the entries of a map or of every map in a list, and an array to the
+    /// elements of a list one by one. Null is plain JSON.
+    #[serde(default, deserialize_with = "deserialize_parameters")]
+    #[serde(skip_serializing_if = "Map::is_empty")]
+    #[schema(value_type = Option<Object>)]
+    pub parameter_types: Map<String, Json>,
+    /// Adds `column_types` to the response.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub typed_results: bool,
     /// Reads only: the version to read instead of the latest.
     pub version: Option<u64>,
     /// Reads only: the tag of the version to read.
@@ -51,10 +63,15 @@ impl QueryRequest {
         Self { query: query.into(), ..Self::default() }
     }
 
-    /// Sets the parameter `$name`.
+    /// Sets the parameter `$name`, and its type if JSON would lose that.
     #[must_use]
-    pub fn with_parameter(mut self, name: &str, value: impl Into<Json>) -> Self {
-        self.parameters.insert(name.to_owned(), value.into());
+    pub fn with_parameter(mut self, name: &str, value: impl Into<Parameter>) -> Self {
+        let Parameter { json, annotation } = value.into();
+        self.parameters.insert(name.to_owned(), json);
+        match annotation {
+            Json::Null => self.parameter_types.remove(name),
+            annotation => self.parameter_types.insert(name.to_owned(), annotation),
+        };
         self
     }
 }
@@ -68,6 +85,10 @@ pub struct QueryResponse {
     pub columns: Vec<String>,
     /// One array per row, with one value per column.
     pub rows: Vec<Vec<Json>>,
+    /// With `typed_results`: for each column, the types of the list of its values, in the form of
+    /// `parameter_types`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub column_types: Option<Vec<Json>>,
     /// Writes only: the given or generated write ID.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub write_id: Option<String>,

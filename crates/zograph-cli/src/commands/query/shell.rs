@@ -18,7 +18,7 @@ const HELP: &str =
   :branch NAME          use this branch
   :version [NUMBER]     read this version; with no number, the latest
   :tag NAME             read the version with this tag
-  :parameter NAME=VALUE set $NAME to a JSON value or a string
+  :parameter NAME=VALUE set $NAME to a JSON value or a string; NAME:TYPE=VALUE gives a type
   :tables               list the tables
   :json, :table         choose the output format
   :help, :quit";
@@ -137,7 +137,8 @@ impl Shell<'_> {
                 (template.branch, template.version, template.tag) = (branch.to_owned(), None, None)
             }
             (":parameter" | ":param", assignment) => {
-                template.parameters.extend([parse_parameter(assignment)?])
+                let (name, value) = parse_parameter(assignment)?;
+                *template = std::mem::take(template).with_parameter(&name, value);
             }
             _ => bail!("unknown command or missing argument; :help lists the commands"),
         }

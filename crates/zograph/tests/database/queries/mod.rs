@@ -2,6 +2,7 @@
 
 mod code_graph;
 mod indexes;
+mod parameters;
 mod transactions;
 
 use serde_json::{Value as Json, json};

@@ -1,0 +1,75 @@
+"""Type annotations: the `parameter_types` and `column_types` of a query.
+
+They say which JSON strings stand for bytes, dates, timestamps and non-finite floats.
+"""
+
+import base64
+import datetime
+import math
+from collections.abc import Callable, Mapping
+from typing import Any
+
+import msgspec
+
+from ._json import BINARY_TYPES, convert_value, may_have_non_finite
+
+_TYPED_CLASSES = (*BINARY_TYPES, datetime.date, datetime.datetime)
+_ANY_TIMESTAMP = datetime.datetime.fromtimestamp(0, datetime.UTC)
+_PARSERS: dict[str, Callable[[Any], Any]] = {
+    "bytes": base64.b64decode,
+    "date": datetime.date.fromisoformat,
+    "timestamp": datetime.datetime.fromisoformat,
+    "float64": float,
+}
+
+
+def _keep_temporal_type(value: Any) -> Any:
+    """Replaces a subclass such as `pandas.Timestamp` by some value of its base class."""
+    converted = convert_value(value)
+    if isinstance(value, datetime.date):
+        return _ANY_TIMESTAMP if isinstance(value, datetime.datetime) else datetime.date.min
+    return converted
+
+
+def _annotate_value(value: Any) -> Any:
+    if isinstance(value, dict):
+        annotations = {key: _annotate_value(item) for key, item in value.items()}
+        return {key: item for key, item in annotations.items() if item is not None} or None
+    if isinstance(value, list | tuple):
+        elements = [_annotate_value(item) for item in value]
+        shared = next(iter(elements), None)
+        is_shared = not isinstance(shared, list) and elements.count(shared) == len(elements)
+        return shared if is_shared else elements
+    if isinstance(value, BINARY_TYPES):
+        return "bytes"
+    if isinstance(value, datetime.date):
+        return "timestamp" if isinstance(value, datetime.datetime) else "date"
+    return "float64" if isinstance(value, float) and not math.isfinite(value) else None
+
+
+def annotate_parameters(parameters: Mapping[str, Any] | None) -> Any:
+    """Returns the `parameter_types` of `parameters`, or None if JSON loses no type."""
+    if not parameters:
+        return None
+    typed = msgspec.to_builtins(
+        parameters, enc_hook=_keep_temporal_type, builtin_types=_TYPED_CLASSES
+    )
+    # These tests run in C, which spares a long list of plain values the traversal in Python.
+    is_plain = typed == msgspec.to_builtins(parameters, enc_hook=convert_value)
+    return None if is_plain and not may_have_non_finite(parameters) else _annotate_value(typed)
+
+
+def decode_annotated(value: Any, annotation: Any) -> Any:
+    """Returns the JSON `value` with its strings converted as `annotation` says."""
+    if value is None or annotation is None:
+        return value
+    if isinstance(annotation, list):
+        return [decode_annotated(*pair) for pair in zip(value, annotation, strict=True)]
+    if isinstance(value, list):
+        return [decode_annotated(item, annotation) for item in value]
+    if isinstance(value, dict):
+        return {key: decode_annotated(item, annotation.get(key)) for key, item in value.items()}
+    # Python has no year 0.
+    if annotation in ("date", "timestamp") and value.startswith("0000"):
+        return value
+    return _PARSERS[annotation](value)

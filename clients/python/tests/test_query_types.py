@@ -1,0 +1,108 @@
+"""Query parameters and results whose JSON form is a string."""
+
+import datetime
+import json
+import math
+import random
+
+import numpy as np
+import pandas as pd
+import pyarrow as pa
+import pytest
+
+import zograph
+from support import ScriptedServer
+
+DAY = datetime.date(2026, 3, 1)
+TIME = datetime.datetime(2026, 3, 1, 12, 0, 0, 5, tzinfo=datetime.UTC)
+TYPED_VALUES = [b"hi", b"", math.nan, math.inf, -math.inf, DAY, TIME]
+SUBCLASS_VALUES = [bytearray(b"hi"), np.bytes_(b"hi"), np.float32("nan"), pd.Timestamp(TIME)]
+CREATE_TABLE = """CREATE NODE TABLE Note(id INT64 PRIMARY KEY, text STRING, tags STRING[],
+    digest BLOB, score DOUBLE, day DATE, time TIMESTAMP, days DATE[])"""
+
+
+@pytest.fixture
+def client(cluster):
+    """A client that loses no replies, since these tests send many requests."""
+    with zograph.Client(cluster.server_urls, branch=f"types/{random.getrandbits(64)}") as client:
+        client.create_branch(client.branch, source="main")
+        client.execute(CREATE_TABLE)
+        yield client
+
+
+@pytest.mark.parametrize("value", TYPED_VALUES + SUBCLASS_VALUES, ids=repr)
+def test_string_column_refuses_parameter(client, value):
+    version = client.get_version()
+    for column, statement, parameter in [
+        ("text", "CREATE (:Note {id: 1, text: $value})", value),
+        ("tags", "CREATE (:Note {id: 1, tags: $value})", ("a", value)),
+        ("text", "CREATE (n:Note {id: 1}) SET n += $value", {"text": value}),
+        (
+            "text",
+            "UNWIND $value AS row CREATE (:Note {id: row.id, text: row.text})",
+            [{"id": 1, "text": "a"}, {"id": 2, "text": value}],
+        ),
+    ]:
+        with pytest.raises(zograph.InvalidRequestError, match=f'"{column}".*expected string'):
+            client.execute(statement, {"value": parameter})
+    with pytest.raises(zograph.InvalidRequestError, match="compared with a column of type string"):
+        client.query("MATCH (n:Note) WHERE n.text IN $value RETURN n", {"value": ["a", value]})
+    assert client.get_version() == version
+
+
+def test_values_are_stored_matched_and_returned(client):
+    row = {"id": 1, "digest": b"hi", "score": math.inf, "day": DAY, "time": TIME, "days": [DAY]}
+    statement = "CREATE (n:Note {id: 1}) SET n += $row RETURN n"
+    expected = [[{"_label": "Note", "text": None, "tags": None, **row}]]
+    for replayed in (False, True):
+        result = client.execute(statement, {"row": row}, typed_results=True, write_id="create")
+        assert (result.rows, result.replayed) == (expected, replayed)
+
+    texts = client.get_row("Note", {"id": 1})
+    for column in row:
+        for value in (row[column], texts[column]):
+            statement = f"MATCH (n:Note) WHERE n.{column} = $value RETURN n.{column}"
+            assert client.query(statement, {"value": value}).rows == [[texts[column]]]
+
+    statement = "RETURN $day.year, date($day) = $day, isNaN($nan), 1 < $limit, bytes($digest)"
+    parameters = {"day": DAY, "nan": math.nan, "limit": math.inf, "digest": b"hi"}
+    assert client.query(statement, parameters).rows == [[2026, True, True, True, "aGk="]]
+    statement = "MATCH (n:Note) RETURN n.digest, n.score, n.day, n.time"
+    assert client.query(statement, typed_results=True).to_arrow().schema.types == [
+        pa.binary(),
+        pa.float64(),
+        pa.date32(),
+        pa.timestamp("us", "UTC"),
+    ]
+    assert client.query("RETURN date('0000-01-01')", typed_results=True).rows == [["0000-01-01"]]
+
+
+def generate_value(generator, depth):
+    """The strings among the scalars are the JSON forms of the typed ones."""
+    kind = generator.randrange(3 if depth else 1)
+    if kind == 0:
+        return generator.choice([*TYPED_VALUES, "aGk=", "NaN", "2026-03-01", None, 1, 1.5, True])
+    items = [generate_value(generator, depth - 1) for _ in range(generator.randrange(4))]
+    if kind == 1:
+        return items * generator.randrange(1, 3)
+    return dict(zip("abc", items, strict=False))
+
+
+def test_any_value_is_returned_unchanged(client):
+    generator = random.Random(1)
+    for _ in range(200):
+        values = [generate_value(generator, 3) for _ in range(3)]
+        result = client.query(
+            "UNWIND $values AS v RETURN v", {"values": values}, typed_results=True
+        )
+        # Unlike `==`, `repr` makes NaN equal itself, and 1 differ from 1.0 and True.
+        assert repr(result.rows) == repr([[value] for value in values])
+
+
+def test_plain_parameters_are_sent_without_types():
+    reply = (200, {"version": 1, "columns": [], "rows": []})
+    with ScriptedServer(reply) as server, zograph.Client(server.url) as client:
+        # The MessagePack form of this integer contains that of a NaN.
+        client.query("RETURN 1", {"text": "NaN", "list": [1.5, 0xCB7FF800]})
+    [(_, body)] = server.requests
+    assert json.loads(body).keys() == {"branch", "query", "parameters", "read_only"}

@@ -1,0 +1,112 @@
+//! Type annotations, which say what the strings in a JSON value stand for.
+//!
+//! JSON holds bytes, dates, timestamps and non-finite floats as strings. An annotation is a second
+//! JSON value, so no user data needs escaping and a request without one means what it always has:
+//!
+//! | Annotation | Meaning |
+//! |---|---|
+//! | `null` | The value is plain JSON |
+//! | A type name | The type of a scalar, or of every element of a list |
+//! | An object | The annotations of a map's entries, or of those of every map in a list |
+//! | An array | One annotation for each element of a list |
+
+use itertools::Itertools;
+use serde_json::{Map, Value as Json};
+use zograph_graph::{ColumnType, Value as Stored};
+
+use super::{Entity, Value};
+use crate::error::{Reason, Result};
+
+fn reject_annotation<T>(message: impl std::fmt::Display) -> Result<T> {
+    Reason::InvalidArgumentType.fail(message.to_string())
+}
+
+impl Value {
+    /// Converts `json`, whose scalars have the types in `annotation`.
+    pub(crate) fn from_annotated_json(json: &Json, annotation: &Json) -> Result<Self> {
+        match (json, annotation) {
+            (Json::Null, _) | (_, Json::Null) => Self::from_json(json),
+            (Json::Array(elements), Json::Array(annotations)) => {
+                if elements.len() != annotations.len() {
+                    let (length, count) = (elements.len(), annotations.len());
+                    return reject_annotation(format!(
+                        "`parameter_types` has {count} types for a list of {length}"
+                    ));
+                }
+                let pairs = elements.iter().zip(annotations);
+                Self::create_list(
+                    pairs.map(|(a, b)| Self::from_annotated_json(a, b)).try_collect()?,
+                )
+            }
+            (Json::Array(elements), _) => Self::create_list(
+                elements
+                    .iter()
+                    .map(|it| Self::from_annotated_json(it, annotation))
+                    .try_collect()?,
+            ),
+            (Json::Object(fields), Json::Object(_)) => {
+                let entries = fields.iter().map(|(key, value)| {
+                    Ok((key.as_str().into(), Self::from_annotated_json(value, &annotation[key])?))
+                });
+                Self::create_map(entries.collect::<Result<_>>()?)
+            }
+            (Json::Object(_), _) => reject_annotation("the types of a map must be an object"),
+            (scalar, Json::String(name)) => {
+                let converted = name.parse().and_then(|column_type| {
+                    let (ColumnType::Scalar(element) | ColumnType::List(element)) = column_type;
+                    ColumnType::Scalar(element).convert(Stored::from_json(scalar)?)
+                });
+                converted.map_or_else(|error| reject_annotation(error.message), Self::from_stored)
+            }
+            _ => reject_annotation("the type of a scalar must be a name such as \"date\""),
+        }
+    }
+
+    /// Returns whether this is a scalar that is not a string, but whose JSON form is.
+    pub(crate) fn is_string_encoded(&self) -> bool {
+        match self {
+            Self::Float(float) => !float.is_finite(),
+            other => matches!(other, Self::Bytes(_) | Self::Date(_) | Self::Timestamp(_)),
+        }
+    }
+
+    /// Returns the annotation of [`Value::to_json`].
+    pub fn to_annotation(&self) -> Json {
+        match self {
+            Self::List(list) => annotate_list(list.iter()),
+            Self::Map(map) => {
+                annotate_map(map.iter().map(|(key, value)| (&**key, value.to_annotation())))
+            }
+            Self::Node(entity) | Self::Relationship(entity) => annotate_entity(entity),
+            Self::Path(path) => annotate_map([
+                ("_nodes", annotate_list(&path.nodes)),
+                ("_relationships", annotate_list(&path.relationships)),
+            ]),
+            scalar => match scalar.get_scalar_type() {
+                Some(scalar_type) if scalar.is_string_encoded() => scalar_type.get_name().into(),
+                _ => Json::Null,
+            },
+        }
+    }
+}
+
+/// Returns the annotation of the list of `elements`: a shared one if possible, or else an array.
+pub fn annotate_list<'a>(elements: impl IntoIterator<Item = &'a Value>) -> Json {
+    let annotations: Vec<_> =
+        elements.into_iter().map(|it| (!it.is_null()).then(|| it.to_annotation())).collect();
+    match annotations.iter().flatten().dedup().at_most_one().ok() {
+        Some(None) => Json::Null,
+        Some(Some(shared)) if !shared.is_array() => shared.clone(),
+        _ => annotations.into_iter().map(Option::unwrap_or_default).collect(),
+    }
+}
+
+fn annotate_map<'a>(entries: impl IntoIterator<Item = (&'a str, Json)>) -> Json {
+    let entries = entries.into_iter().filter(|(_, annotation)| !annotation.is_null());
+    let fields: Map<_, _> = entries.map(|(key, annotation)| (key.to_owned(), annotation)).collect();
+    if fields.is_empty() { Json::Null } else { fields.into() }
+}
+
+fn annotate_entity(entity: &Entity) -> Json {
+    annotate_map(entity.list_columns().map(|(name, value)| (name, value.to_annotation())))
+}

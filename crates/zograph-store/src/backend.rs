@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Result, StoreError};
 
+/// The S3 limit on keys in one list page and in one delete request.
+pub(crate) const MAX_KEYS_PER_REQUEST: usize = 1000;
+
 /// An opaque object tag. It may be a content hash, so rewriting the same bytes can repeat it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ETag(pub String);

@@ -7,15 +7,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::sync::OnceCell;
 
+use crate::backend::MAX_KEYS_PER_REQUEST;
 use crate::clock::StoreClock;
 use crate::key::{check_key, check_prefix};
 use crate::request::RequestSender;
 use crate::{
     Backend, ETag, MemoryBackend, Object, ObjectInfo, Result, Runtime, StoreStatistics, SwapOutcome,
 };
-
-/// The S3 limit on keys in one list page and in one delete request.
-const MAX_KEYS_PER_REQUEST: usize = 1000;
 
 /// Callers derive polling intervals and takeover delays from the medians. A pause or a stall
 /// leaves samples of many seconds, which a process with few requests is slow to replace.

@@ -26,6 +26,9 @@ const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 /// commits, and a swap must not wait for the threads of the first.
 const POOL_COUNT: usize = 2;
 const MAX_MESSAGE_CHARACTERS: usize = 300;
+/// Replaces the response to a batch delete that left no key. `object_store` would fail on a
+/// `NoSuchKey` entry or on no entry at all, and panic on an entry for a key that it did not send.
+const SUCCESSFUL_DELETION: &str = "<DeleteResult><Deleted><Key>_</Key></Deleted></DeleteResult>";
 
 /// A response with a status other than 2xx, or a batch delete whose 200 response has an error.
 #[derive(Debug, thiserror::Error)]
@@ -126,11 +129,16 @@ impl HttpService for SingleRequestClient {
         let (parts, body) = response.into_parts();
         let body = body.bytes().await?;
         let text = String::from_utf8_lossy(&body);
-        let is_partial_delete =
-            is_batch_delete && find_element(&text, "Code").is_some_and(|code| code != "NoSuchKey");
-        if !parts.status.is_success() || is_partial_delete {
+        // A batch delete has an error for each key that failed. Some stores count a missing key.
+        let mut errors = text.split("<Error>").skip(1);
+        let failure = match parts.status.is_success() {
+            false => Some(&*text),
+            true => errors
+                .find(|error| is_batch_delete && find_element(error, "Code") != Some("NoSuchKey")),
+        };
+        if let Some(failure) = failure {
             let get_field = |name| {
-                let value = find_element(&text, name).unwrap_or_default();
+                let value = find_element(failure, name).unwrap_or_default();
                 value.chars().filter(|c| !c.is_control()).take(MAX_MESSAGE_CHARACTERS).collect()
             };
             let status = parts.status.as_u16();
@@ -138,11 +146,15 @@ impl HttpService for SingleRequestClient {
                 StatusError { status, code: get_field("Code"), message: get_field("Message") };
             return Err(HttpError::new(HttpErrorKind::Unknown, error));
         }
-        if is_listing && !is_complete_listing(&text) {
-            let message = "the response is not a complete ListBucketResult";
-            return Err(HttpError::new_boxed(HttpErrorKind::Decode, message.into()));
-        }
-        let body = if is_listing { remove_foreign_objects(&text).into() } else { body };
+        let body = match is_listing {
+            true if is_complete_listing(&text) => remove_foreign_objects(&text),
+            false if is_complete_deletion(&text) => SUCCESSFUL_DELETION.to_owned(),
+            _ => {
+                let root = if is_listing { "ListBucketResult" } else { "DeleteResult" };
+                let message = format!("the response is not a complete {root}");
+                return Err(HttpError::new_boxed(HttpErrorKind::Decode, message.into()));
+            }
+        };
         Ok(HttpResponse::from_parts(parts, body.into()))
     }
 }
@@ -158,6 +170,12 @@ fn is_complete_listing(document: &str) -> bool {
     let has_token = find_element(document, "NextContinuationToken").is_some_and(|t| !t.is_empty());
     document.trim_end().ends_with("</ListBucketResult>")
         && (has_token || find_element(document, "IsTruncated") != Some("true"))
+}
+
+fn is_complete_deletion(document: &str) -> bool {
+    let last_tag = document.trim_end().rsplit('<').next().unwrap_or_default();
+    last_tag == "/DeleteResult>"
+        || (last_tag.starts_with("DeleteResult") && last_tag.ends_with("/>"))
 }
 
 /// Removes the objects that no store can have written. `object_store` fails a whole listing for a

@@ -14,7 +14,7 @@ use object_store::path::Path;
 use object_store::{GetOptions, ObjectMeta, ObjectStore, PutMode, UpdateVersion};
 
 use self::http::{StatusError, find_status, iterate_sources};
-use crate::backend::check_range;
+use crate::backend::{MAX_KEYS_PER_REQUEST, check_range};
 use crate::key::is_valid_key;
 use crate::{
     Backend, ETag, ListPage, Object, ObjectInfo, Result, StoreError, StoreOptions, SwapOutcome,
@@ -80,9 +80,12 @@ impl S3Backend {
                 StoreError::configuration(format!("the bucket {} does not exist", self.bucket))
             }
             (416, _) => StoreError::damaged(key, "the requested range starts beyond its end"),
-            (301 | 307, _) => StoreError::configuration(describe(&format_args!(
-                "{response}; set AWS_REGION to the region of the bucket"
-            ))),
+            (301 | 307, _)
+            | (400, "AuthorizationHeaderMalformed" | "IllegalLocationConstraintException") => {
+                StoreError::configuration(describe(&format_args!(
+                    "{response}; set AWS_REGION to the region of the bucket"
+                )))
+            }
             (403, "AccessDenied") if operation == "GET" => {
                 StoreError::configuration(describe(&format_args!(
                     "{response}; without s3:ListBucket, S3 also answers this for a missing key"
@@ -229,6 +232,8 @@ impl Backend for S3Backend {
                 objects.truncate(limit);
                 return Ok(ListPage { objects, is_truncated });
             }
+            // With a small `limit`, a run of foreign keys would take a request for each.
+            options.max_keys = Some(MAX_KEYS_PER_REQUEST);
         }
     }
 

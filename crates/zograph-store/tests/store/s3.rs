@@ -135,6 +135,7 @@ async fn only_no_such_key_means_a_missing_object() {
         (format_response(404, "", "<html>no route</html>"), "unavailable"),
         (format_error(403, "AccessDenied"), "configuration: GET s3://bucket/db/key: HTTP 403"),
         (format_error(301, "PermanentRedirect"), "set AWS_REGION"),
+        (format_error(400, "AuthorizationHeaderMalformed"), "set AWS_REGION"),
         (format_error(400, "RequestTimeout"), "unavailable"),
         (format_error(403, "AccessDenied"), "s3:ListBucket"),
         (format_error(403, "RequestTimeTooSkewed"), "unavailable"),
@@ -189,6 +190,7 @@ async fn a_listing_skips_empty_pages_and_foreign_keys() {
     assert_eq!(Vec::from_iter(page.objects.iter().map(|object| &object.key)), ["data/b"]);
     assert!(page.is_truncated);
     assert!(server.requests.lock()[1].contains("continuation-token=t"));
+    assert!(server.requests.lock()[1].contains("max-keys=1000"));
 }
 
 #[tokio::test]
@@ -213,6 +215,37 @@ async fn a_denied_key_of_a_batch_delete_is_a_permanent_error() {
         let server = MockServer::start([format_response(200, "", &body)]).await;
         let error = server.create_backend().delete(&["a".into()]).await.unwrap_err();
         assert!(!error.is_transient() && error.to_string().contains("AccessDenied"), "{error}");
+    }
+}
+
+#[tokio::test]
+async fn a_missing_key_of_a_batch_delete_is_no_error_and_hides_none() {
+    let format_entry = |key: &str, code: &str| {
+        format!("<Error><Key>{key}</Key><Code>{code}</Code><Message>m</Message></Error>")
+    };
+    let missing = format_entry("db/a", "NoSuchKey");
+    for (body, expected_error) in [
+        (format!("<DeleteResult>{missing}</DeleteResult>"), None),
+        (format!("<DeleteResult>{}</DeleteResult>", format_entry("other", "NoSuchKey")), None),
+        ("<DeleteResult xmlns=\"a\"></DeleteResult>\n".to_owned(), None),
+        ("<DeleteResult xmlns=\"a\"/>".to_owned(), None),
+        (
+            format!(
+                "<DeleteResult>{missing}{}</DeleteResult>",
+                format_entry("db/b", "AccessDenied")
+            ),
+            Some("configuration"),
+        ),
+        (format!("<DeleteResult>{missing}"), Some("not a complete DeleteResult")),
+        ("<html></html>".to_owned(), Some("not a complete DeleteResult")),
+        (String::new(), Some("not a complete DeleteResult")),
+    ] {
+        let server = MockServer::start([format_response(200, "", &body)]).await;
+        let result = server.create_backend().delete(&["a".into(), "b".into()]).await;
+        match expected_error {
+            None => assert_eq!(result, Ok(()), "{body}"),
+            Some(fragment) => assert!(result.unwrap_err().to_string().contains(fragment), "{body}"),
+        }
     }
 }
 

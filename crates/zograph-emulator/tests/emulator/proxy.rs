@@ -64,15 +64,28 @@ async fn delivered_request_is_never_resent() {
     }
 }
 
+/// Moves the clock of the test's runtime, on which the proxy runs too.
+async fn advance_clock(duration: Duration) {
+    tokio::time::pause();
+    tokio::time::advance(duration).await;
+    tokio::time::resume();
+}
+
 #[tokio::test]
 async fn timeout_applies_to_response_headers_and_bodies() {
+    const TIMEOUT: Duration = Duration::from_secs(3_600);
     let upstream = Fixture::start(Profile::None, None).await;
     upstream
         .emulator
         .set_faults(Faults { outage: Some(Outage::Hang), ..Faults::default() })
         .unwrap();
-    let proxy = start_proxy(vec![upstream.emulator.get_address()], 2_000).await;
-    assert_eq!(get_status(build_put(&proxy)).await, 504);
+    let proxy =
+        start_proxy(vec![upstream.emulator.get_address()], TIMEOUT.as_millis() as u64).await;
+    let expire_request = async {
+        wait_until(async || get_request_count(&upstream) == 1).await;
+        advance_clock(TIMEOUT).await;
+    };
+    assert_eq!(tokio::join!(get_status(build_put(&proxy)), expire_request).0, 504);
     assert_eq!(proxy.get_statistics().timeout_count, 1);
 
     let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
@@ -87,6 +100,7 @@ async fn timeout_applies_to_response_headers_and_bodies() {
     let (_stream, response) = tokio::join!(send_partial_response, build_put(&proxy).send());
     let response = response.unwrap();
     assert_eq!(response.status(), 200);
+    advance_clock(TIMEOUT).await;
     assert!(response.text().await.is_err());
 }
 

@@ -3,6 +3,7 @@
 #![allow(clippy::disallowed_methods, clippy::unwrap_used)]
 
 mod access;
+mod backend;
 mod branches;
 mod cluster;
 mod errors;

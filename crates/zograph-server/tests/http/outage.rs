@@ -1,54 +1,74 @@
-//! Answers while the store does not respond.
+//! Answers while the store fails, on tokio's paused clock.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use reqwest::Method;
-use serde_json::json;
-use zograph_emulator::{Emulator, EmulatorArguments, Faults, Outage, Profile};
+use axum::body::{Body, to_bytes};
+use axum::http::Request;
+use serde_json::{Value, json};
+use tokio::time::{Instant, sleep};
+use zograph_server::{Service, ServiceOptions};
+use zograph_store::{Runtime, Store};
 
-use crate::access::create_token;
-use crate::support::{TestServer, create_s3_store, send_request, wait_until};
+use crate::backend::DelayedBackend;
+use crate::support::{Reply, wait_until};
 
-async fn start_server_on_emulator() -> (TestServer, Emulator) {
-    let emulator =
-        Emulator::start(&EmulatorArguments::on_ephemeral_port(Profile::None)).await.unwrap();
-    let store = create_s3_store(&emulator, "s3://zograph/test");
-    let request_timeout = Duration::from_secs(2);
-    let server = TestServer::start_with(store, |options| {
-        options.service.limits.request_timeout = request_timeout
-    });
-    (server.await, emulator)
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+
+async fn open_service() -> (Service, Arc<DelayedBackend>) {
+    let (backend, mut options) = (DelayedBackend::create(false), ServiceOptions::default());
+    options.limits.request_timeout = REQUEST_TIMEOUT;
+    let store = Store::new(backend.clone(), Runtime::seeded(1));
+    (Service::open(store, options).await.unwrap(), backend)
 }
 
-#[tokio::test]
+/// Sends a POST of `body`, or a GET if that is null.
+async fn send_request(service: &Service, path: &str, body: Value, token: Option<&str>) -> Reply {
+    let mut request = Request::builder().method(if body.is_null() { "GET" } else { "POST" });
+    if let Some(token) = token {
+        request = request.header("authorization", format!("Bearer {token}"));
+    }
+    let body = if body.is_null() { Body::empty() } else { body.to_string().into() };
+    let response = service.answer_request(request.uri(path).body(body).unwrap(), None).await;
+    let (parts, body) = response.into_parts();
+    let body = serde_json::from_slice(&to_bytes(body, usize::MAX).await.unwrap()).unwrap();
+    Reply { status: parts.status.as_u16(), headers: parts.headers, body }
+}
+
+#[tokio::test(start_paused = true)]
 async fn interrupted_write_names_its_generated_id_and_a_read_is_refused() {
-    let (server, emulator) = start_server_on_emulator().await;
-    emulator.set_faults(Faults { outage: Some(Outage::Error), ..Faults::default() }).unwrap();
+    let (service, backend) = open_service().await;
+    let send = async |path, body| send_request(&service, path, body, None).await;
+    backend.set_failing_prefix(Some(""));
+    let start = Instant::now();
     let (write, read) = tokio::join!(
-        server.post_json("/v1/commit", json!({"mutations": []})),
-        server.post_json("/v1/read", json!({"requests": []})),
+        send("/v1/commit", json!({"mutations": []})),
+        send("/v1/read", json!({"requests": []})),
     );
+    assert_eq!(start.elapsed(), REQUEST_TIMEOUT);
     write.assert_error(504, "outcome_unknown", "2s");
     read.assert_error(503, "unavailable", "2s");
 
-    emulator.set_faults(Faults::default()).unwrap();
-    let commit = json!({"write_id": write.body["error"]["details"]["write_id"].as_str().unwrap(), "mutations": []});
-    wait_until(async || server.post_json("/v1/commit", commit.clone()).await.status == 200).await;
-    assert_eq!(server.get_json("/v1/tables").await.into_success()["version"], 2);
+    backend.set_failing_prefix(None);
+    let write_id = write.body["error"]["details"]["write_id"].as_str().unwrap();
+    let commit = json!({"write_id": write_id, "mutations": []});
+    wait_until(async || send("/v1/commit", commit.clone()).await.status == 200).await;
+    assert_eq!(send("/v1/tables", Value::Null).await.into_success()["version"], 2);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn server_that_cannot_see_revocations_stops_accepting_tokens() {
-    let (server, emulator) = start_server_on_emulator().await;
-    let token = create_token(&server, "reader", json!({"read": ["*"]})).await;
-    let read_log = async || {
-        send_request(server.build_request(Method::GET, "/v1/log").bearer_auth(&token)).await
-    };
-    read_log().await.into_success();
-    let faults = r#"{"outage": "error", "key_contains": "access/tokens"}"#;
-    emulator.set_faults(serde_json::from_str(faults).unwrap()).unwrap();
-    wait_until(async || read_log().await.status == 503).await;
-    server.get_json("/v1/log").await.into_success();
-    emulator.set_faults(Faults::default()).unwrap();
-    wait_until(async || read_log().await.status == 200).await;
+    let (service, backend) = open_service().await;
+    let request = json!({"name": "reader", "grants": {"read": ["*"]}});
+    let created = send_request(&service, "/v1/tokens", request, None).await.into_success();
+    let token = created["secret"].as_str();
+    let read_log = async |token| send_request(&service, "/v1/log", Value::Null, token).await;
+    read_log(token).await.into_success();
+    backend.set_failing_prefix(Some("access/tokens"));
+    // The documented bound on the delay of a revocation.
+    sleep(Duration::from_secs(5)).await;
+    assert_eq!(read_log(token).await.status, 503);
+    read_log(None).await.into_success();
+    backend.set_failing_prefix(None);
+    wait_until(async || read_log(token).await.status == 200).await;
 }

@@ -1,0 +1,85 @@
+//! A store in memory with fixed latencies, for tests on tokio's paused clock.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::time::sleep;
+use zograph_store::{
+    Backend, ETag, ListPage, MemoryBackend, Object, Result, Runtime, StoreError, SwapOutcome,
+};
+
+pub(crate) const GET_LATENCY: Duration = Duration::from_millis(2);
+pub(crate) const PUT_LATENCY: Duration = Duration::from_millis(8);
+
+pub(crate) struct DelayedBackend {
+    pub(crate) objects: MemoryBackend,
+    ignores_conditions: bool,
+    failing_prefix: Mutex<Option<&'static str>>,
+}
+
+impl DelayedBackend {
+    pub(crate) fn create(ignores_conditions: bool) -> Arc<Self> {
+        let clock = Runtime::seeded(0);
+        let objects = MemoryBackend::new(move || clock.read_wall_clock_ms());
+        Arc::new(Self { objects, ignores_conditions, failing_prefix: Mutex::default() })
+    }
+
+    /// Fails every request for a key that starts with `prefix`.
+    pub(crate) fn set_failing_prefix(&self, prefix: Option<&'static str>) {
+        *self.failing_prefix.lock() = prefix;
+    }
+
+    fn check_key(&self, key: &str) -> Result<()> {
+        match *self.failing_prefix.lock() {
+            Some(prefix) if key.starts_with(prefix) => Err(StoreError::unavailable("outage")),
+            _ => Ok(()),
+        }
+    }
+}
+
+#[async_trait]
+impl Backend for DelayedBackend {
+    async fn get(&self, key: &str) -> Result<Object> {
+        sleep(GET_LATENCY).await;
+        self.check_key(key)?;
+        self.objects.get(key).await
+    }
+
+    async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Bytes> {
+        sleep(GET_LATENCY).await;
+        self.check_key(key)?;
+        self.objects.get_range(key, range).await
+    }
+
+    async fn put(&self, key: &str, bytes: Bytes) -> Result<()> {
+        sleep(PUT_LATENCY).await;
+        self.check_key(key)?;
+        self.objects.put(key, bytes).await
+    }
+
+    async fn put_if(&self, key: &str, bytes: Bytes, expected: Option<&ETag>) -> SwapOutcome {
+        sleep(PUT_LATENCY).await;
+        if self.check_key(key).is_err() {
+            return SwapOutcome::Unknown;
+        }
+        if self.ignores_conditions {
+            let current = self.objects.get(key).await.ok().map(|object| object.etag);
+            return self.objects.put_if(key, bytes, current.as_ref()).await;
+        }
+        self.objects.put_if(key, bytes, expected).await
+    }
+
+    async fn list_page(&self, prefix: &str, after: Option<&str>, limit: usize) -> Result<ListPage> {
+        self.check_key(prefix)?;
+        self.objects.list_page(prefix, after, limit).await
+    }
+
+    async fn delete(&self, keys: &[String]) -> Result<()> {
+        self.check_key(&keys[0])?;
+        self.objects.delete(keys).await
+    }
+}

@@ -7,6 +7,7 @@
 use bytes::Bytes;
 use smallvec::SmallVec;
 use zograph_commit::Result;
+use zograph_table::encoding::{read_varint, read_zigzag, write_varint, write_zigzag};
 
 use crate::{
     ColumnId, ColumnType, Direction, Record, RowVisitor, ScalarType, TableSchema, Value,
@@ -21,38 +22,8 @@ const WIRE_VARINT: u32 = 1;
 const WIRE_FIXED_64: u32 = 2;
 const WIRE_LENGTH_PREFIXED: u32 = 3;
 
-fn write_varint(mut number: u64, output: &mut Vec<u8>) {
-    while number >= 0x80 {
-        output.push(number as u8 | 0x80);
-        number >>= 7;
-    }
-    output.push(number as u8);
-}
-
-#[inline]
-fn read_varint(input: &mut &[u8]) -> Option<u64> {
-    let mut number = 0;
-    for shift in (0..64).step_by(7) {
-        let byte = *input.split_off_first()?;
-        number |= u64::from(byte & 0x7f) << shift;
-        if byte < 0x80 {
-            return Some(number);
-        }
-    }
-    None
-}
-
-fn write_signed(integer: i64, output: &mut Vec<u8>) {
-    write_varint(((integer << 1) ^ (integer >> 63)).cast_unsigned(), output);
-}
-
-#[inline]
-fn read_signed(input: &mut &[u8]) -> Option<i64> {
-    read_varint(input).map(|number| (number >> 1).cast_signed() ^ -(number & 1).cast_signed())
-}
-
 fn write_slice(bytes: &[u8], output: &mut Vec<u8>) {
-    write_varint(bytes.len() as u64, output);
+    write_varint(output, bytes.len() as u64);
     output.extend_from_slice(bytes);
 }
 
@@ -75,8 +46,8 @@ fn write_value(value: &Value, output: &mut Vec<u8>) {
     match value {
         Value::Null => {}
         Value::Bool(flag) => output.push(u8::from(*flag)),
-        Value::Int(integer) | Value::Timestamp(integer) => write_signed(*integer, output),
-        Value::Date(days) => write_signed((*days).into(), output),
+        Value::Int(integer) | Value::Timestamp(integer) => write_zigzag(output, *integer),
+        Value::Date(days) => write_zigzag(output, (*days).into()),
         Value::Float(float) => output.extend(float.to_le_bytes()),
         Value::String(text) => write_slice(text.as_bytes(), output),
         Value::Bytes(bytes) => write_slice(bytes, output),
@@ -92,9 +63,9 @@ fn write_value(value: &Value, output: &mut Vec<u8>) {
 fn read_scalar(scalar: ScalarType, input: &mut &[u8], visitor: &mut impl RowVisitor) -> Option<()> {
     match scalar {
         ScalarType::Bool => visitor.visit_value(Value::Bool(read_varint(input)? != 0)),
-        ScalarType::Int64 => visitor.visit_integer(read_signed(input)?),
-        ScalarType::Timestamp => visitor.visit_value(Value::Timestamp(read_signed(input)?)),
-        ScalarType::Date => visitor.visit_value(Value::Date(read_signed(input)?.try_into().ok()?)),
+        ScalarType::Int64 => visitor.visit_integer(read_zigzag(input)?),
+        ScalarType::Timestamp => visitor.visit_value(Value::Timestamp(read_zigzag(input)?)),
+        ScalarType::Date => visitor.visit_value(Value::Date(read_zigzag(input)?.try_into().ok()?)),
         ScalarType::Float64 => {
             let float = f64::from_le_bytes(input.split_off(..8)?.try_into().ok()?);
             visitor.visit_value(Value::Float(float));

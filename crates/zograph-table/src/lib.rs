@@ -8,6 +8,7 @@
 
 mod cache;
 mod disk_cache;
+pub mod encoding;
 mod entry;
 mod file_id;
 mod flush;

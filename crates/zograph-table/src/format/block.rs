@@ -4,10 +4,11 @@
 use serde::{Deserialize, Serialize};
 
 use super::compression::decompress;
-use super::delta::{decode_integers, encode_integers, read_varint, write_varint};
+use super::delta::{decode_integers, encode_integers};
 use super::key_list::{ByteList, KeyList};
 use super::{Extent, FileSlice};
 use crate::Result;
+use crate::encoding::{read_varint, write_varint};
 use crate::entry::RowRef;
 
 pub(super) const COLUMN_COUNT: usize = 3;

@@ -3,37 +3,11 @@
 //! The `parquet` crate keeps its codecs private, and its public readers expand every key. The
 //! decoder accepts only the block geometry that the encoder writes.
 
+use crate::encoding::{read_varint, read_zigzag, write_varint, write_zigzag};
+
 const BLOCK_LENGTH: usize = 128;
 const MINIBLOCK_LENGTH: usize = 32;
 const MINIBLOCK_COUNT: usize = BLOCK_LENGTH / MINIBLOCK_LENGTH;
-
-pub(super) fn write_varint(output: &mut Vec<u8>, mut value: u64) {
-    while value >= 0x80 {
-        output.push(value as u8 | 0x80);
-        value >>= 7;
-    }
-    output.push(value as u8);
-}
-
-pub(super) fn read_varint(input: &mut &[u8]) -> Option<u64> {
-    let mut value = 0;
-    for shift in (0..64).step_by(7) {
-        let byte = *input.split_off_first()?;
-        value |= u64::from(byte & 0x7f) << shift;
-        if byte < 0x80 {
-            return Some(value);
-        }
-    }
-    None
-}
-
-fn write_zigzag(output: &mut Vec<u8>, value: i64) {
-    write_varint(output, ((value << 1) ^ (value >> 63)) as u64);
-}
-
-fn read_zigzag(input: &mut &[u8]) -> Option<u64> {
-    read_varint(input).map(|value| (value >> 1) ^ (value & 1).wrapping_neg())
-}
 
 /// Appends `values` to `output`.
 pub(super) fn encode_integers(output: &mut Vec<u8>, values: &[u64]) {
@@ -79,14 +53,14 @@ pub(super) fn decode_integers(input: &mut &[u8], count: usize) -> Option<Vec<u64
     for expected_field in [BLOCK_LENGTH, MINIBLOCK_COUNT, count] {
         read_varint(input).filter(|&field| field == expected_field as u64)?;
     }
-    let mut value = read_zigzag(input)?;
+    let mut value = read_zigzag(input)?.cast_unsigned();
     // Each block takes at least one byte, which bounds the allocation for a malformed `count`.
     let mut values = Vec::with_capacity(count.min(input.len() * BLOCK_LENGTH) + MINIBLOCK_LENGTH);
     values.push(value);
     // The padding lets every value be read with one unaligned 16-byte load.
     let mut packed = [0; MINIBLOCK_LENGTH * 8 + 16];
     while values.len() < count {
-        let min_delta = read_zigzag(input)?;
+        let min_delta = read_zigzag(input)?.cast_unsigned();
         for width in input.split_off(..MINIBLOCK_COUNT)?.iter().map(|&width| usize::from(width)) {
             if values.len() >= count {
                 break;

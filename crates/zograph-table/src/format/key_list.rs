@@ -3,6 +3,7 @@
 use std::cmp::Ordering;
 
 use super::delta::{decode_integers, encode_integers};
+use crate::encoding::measure_common_prefix;
 
 /// Every 16th key shares no prefix with its predecessor, so binary search can start there.
 const RESTART_INTERVAL: usize = 16;
@@ -72,9 +73,7 @@ pub(crate) struct KeyList {
 
 /// The length of the longest common prefix of `left` and `right`, and their order.
 pub(super) fn compare_keys(left: &[u8], right: &[u8]) -> (usize, Ordering) {
-    let word_pairs = left.as_chunks::<8>().0.iter().zip(right.as_chunks::<8>().0);
-    let mut length = 8 * word_pairs.take_while(|(left, right)| left == right).count();
-    length += left[length..].iter().zip(&right[length..]).take_while(|(a, b)| a == b).count();
+    let length = measure_common_prefix(left, right);
     (length, left.get(length).cmp(&right.get(length)))
 }
 

@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use zograph_table::encoding::measure_common_prefix;
+
 /// Groups up to this length fit the L2 cache, and are read into it before they are sorted.
 const PREFETCH_LENGTH: usize = 2_048;
 const MIN_PREFETCH_LENGTH: usize = 64;
@@ -195,18 +197,4 @@ fn read_sort_word(suffix: &[u8]) -> u64 {
     });
     word[WORD_KEY_BYTES] = suffix.len().min(WORD_KEY_BYTES + 1) as u8;
     u64::from_be_bytes(word)
-}
-
-/// Returns the length of the longest common prefix.
-pub(super) fn measure_common_prefix(left: &[u8], right: &[u8]) -> usize {
-    let mut length = 0;
-    for (left_word, right_word) in left.as_chunks::<8>().0.iter().zip(right.as_chunks::<8>().0) {
-        let difference = u64::from_le_bytes(*left_word) ^ u64::from_le_bytes(*right_word);
-        if difference != 0 {
-            return length + difference.trailing_zeros() as usize / 8;
-        }
-        length += 8;
-    }
-    let tails = left[length..].iter().zip(&right[length..]);
-    length + tails.take_while(|(left_byte, right_byte)| left_byte == right_byte).count()
 }

@@ -9,8 +9,9 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
+use zograph_table::encoding::{measure_common_prefix, read_varint, write_varint};
 
-use super::buffer::{Record, RecordBuffer, measure_common_prefix};
+use super::buffer::{Record, RecordBuffer};
 
 /// The most bytes of a block with several records. A merge holds one block of every segment.
 pub(crate) const BLOCK_BYTES: usize = 32 << 10;
@@ -262,10 +263,12 @@ impl SegmentCursor {
             self.next_block_index += 1;
             self.offset = 0;
         }
-        let shared_length = self.read_varint() as usize;
-        let suffix_length = self.read_varint() as usize;
-        self.value_length = (self.read_varint() as usize).checked_sub(1);
-        self.origin = self.read_varint();
+        let mut input = &self.block[self.offset..];
+        let mut read_field = || read_varint(&mut input).ok_or(io::ErrorKind::InvalidData);
+        let (shared_length, suffix_length) = (read_field()? as usize, read_field()? as usize);
+        self.value_length = (read_field()? as usize).checked_sub(1);
+        self.origin = read_field()?;
+        self.offset = self.block.len() - input.len();
         self.key.truncate(shared_length);
         self.key.extend_from_slice(&self.block[self.offset..][..suffix_length]);
         self.offset += suffix_length + self.value_length.unwrap_or(0);
@@ -280,26 +283,4 @@ impl SegmentCursor {
         let value = self.value_length.map(|length| &self.block[self.offset - length..self.offset]);
         Record { key: &self.key, value, origin: self.origin }
     }
-
-    /// The block was written by this process and has passed its checksum, so it is well formed.
-    fn read_varint(&mut self) -> u64 {
-        let (mut number, mut shift) = (0, 0);
-        loop {
-            let byte = self.block[self.offset];
-            self.offset += 1;
-            number |= u64::from(byte & 0x7f) << shift;
-            if byte < 0x80 {
-                return number;
-            }
-            shift += 7;
-        }
-    }
-}
-
-fn write_varint(output: &mut Vec<u8>, mut number: u64) {
-    while number >= 0x80 {
-        output.push(number as u8 | 0x80);
-        number >>= 7;
-    }
-    output.push(number as u8);
 }

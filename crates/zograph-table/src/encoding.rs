@@ -1,0 +1,52 @@
+//! The byte-level primitives that fragments, rows and the sort files of a load share.
+
+/// Appends `value` as an unsigned LEB128 integer.
+#[inline]
+pub fn write_varint(output: &mut Vec<u8>, mut value: u64) {
+    while value >= 0x80 {
+        output.push(value as u8 | 0x80);
+        value >>= 7;
+    }
+    output.push(value as u8);
+}
+
+/// Removes the output of [`write_varint`] from `input`; `None` if it is truncated or too long.
+#[inline]
+pub fn read_varint(input: &mut &[u8]) -> Option<u64> {
+    let mut value = 0;
+    for shift in (0..64).step_by(7) {
+        let byte = *input.split_off_first()?;
+        value |= u64::from(byte & 0x7f) << shift;
+        if byte < 0x80 {
+            return Some(value);
+        }
+    }
+    None
+}
+
+/// Appends `value` as a varint whose lowest bit is the sign.
+#[inline]
+pub fn write_zigzag(output: &mut Vec<u8>, value: i64) {
+    write_varint(output, ((value << 1) ^ (value >> 63)).cast_unsigned());
+}
+
+/// Removes the output of [`write_zigzag`] from `input`.
+#[inline]
+pub fn read_zigzag(input: &mut &[u8]) -> Option<i64> {
+    read_varint(input).map(|value| (value >> 1).cast_signed() ^ -(value & 1).cast_signed())
+}
+
+/// Returns the length of the longest common prefix.
+#[inline]
+pub fn measure_common_prefix(left: &[u8], right: &[u8]) -> usize {
+    let mut length = 0;
+    for (left_word, right_word) in left.as_chunks::<8>().0.iter().zip(right.as_chunks::<8>().0) {
+        let difference = u64::from_le_bytes(*left_word) ^ u64::from_le_bytes(*right_word);
+        if difference != 0 {
+            return length + difference.trailing_zeros() as usize / 8;
+        }
+        length += 8;
+    }
+    let tails = left[length..].iter().zip(&right[length..]);
+    length + tails.take_while(|(left_byte, right_byte)| left_byte == right_byte).count()
+}

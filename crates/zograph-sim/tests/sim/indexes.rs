@@ -5,9 +5,8 @@ use std::time::Duration;
 use futures::future::join_all;
 use tokio::time::sleep;
 use zograph::load::LoadMode;
-use zograph::maintenance::CompactRequest;
 use zograph::{ErrorCode, MAIN_BRANCH};
-use zograph_sim::environment::{Simulator, StoreRequest};
+use zograph_sim::environment::Simulator;
 use zograph_sim::workload::{
     Change, Query, Response, Session, Statement, Step, Table, WorkloadOptions,
 };
@@ -125,21 +124,7 @@ async fn build_index_during(
     session: &Session,
     interfere: impl Future<Output = ()>,
 ) -> Option<ErrorCode> {
-    let (simulator, builder) = (&session.cluster.simulator, session.cluster.get_server(1));
-    act_at_request(session, &builder, is_file_write, 0, pause_process);
-    let build = session.write(&builder, MAIN_BRANCH, "index", &CREATE_INDEX, None);
-    let resume = async {
-        while !simulator.was_paused_since(builder.process, 0) {
-            sleep(Duration::from_millis(10)).await;
-        }
-        interfere.await;
-        simulator.set_paused(builder.process, false);
-    };
-    get_error_code(futures::join!(build, resume).0)
-}
-
-fn is_file_write(request: &StoreRequest<'_>) -> bool {
-    is_write(request) && request.key.starts_with("data/")
+    write_during(session, "index", &CREATE_INDEX, is_file_write, interfere).await
 }
 
 fn create_filler_workload() -> WorkloadOptions {
@@ -147,40 +132,46 @@ fn create_filler_workload() -> WorkloadOptions {
 }
 
 #[test]
-fn a_restore_that_replaces_the_table_aborts_the_index_job() {
+fn a_restore_that_replaces_the_table_does_not_abort_the_index_job() {
     run_workload_scenario(1, create_options(2), create_filler_workload(), |session| async move {
         fill_table(&session, 1).await;
         let version = session.cluster.store.get_version(MAIN_BRANCH);
         fill_table(&session, 2).await;
+        commit_change(&session, MAIN_BRANCH, create_row_write(-1, Some(1))).await;
         let restore = commit_change(&session, MAIN_BRANCH, Change::Restore { version });
-        assert_eq!(build_index_during(&session, restore).await, Some(ErrorCode::Conflict));
+        assert_eq!(build_index_during(&session, restore).await, None);
+        query_index(&session).await;
     });
 }
 
 #[test]
-#[ignore = "known fault: the job fails with `conflict`; see journal/simulation.md"]
+fn a_commit_that_replaces_the_column_aborts_the_index_job() {
+    run_workload_scenario(1, create_options(2), create_filler_workload(), |session| async move {
+        fill_table(&session, 1).await;
+        let (table, column) = (Table::Filler, "label");
+        let replace_column = async {
+            for statement in
+                [Statement::DropColumn { table, column }, Statement::AddColumn { table, column }]
+            {
+                commit_change(&session, MAIN_BRANCH, Change::Statement(statement)).await;
+            }
+        };
+        assert_eq!(build_index_during(&session, replace_column).await, Some(ErrorCode::Conflict));
+    });
+}
+
+#[test]
 fn a_compaction_that_drops_tombstones_does_not_abort_the_index_job() {
     run_workload_scenario(1, create_options(2), create_filler_workload(), |session| async move {
         fill_table(&session, 1).await;
+        commit_change(&session, MAIN_BRANCH, create_row_write(-2, Some(1))).await;
         let compact = async {
-            let step = Step::WriteRow { table: Table::Filler, id: -1, label: Some(1) };
-            commit_change(&session, MAIN_BRANCH, create_commit([step])).await;
-            let request = CompactRequest {
-                branch: MAIN_BRANCH.into(),
-                table: None,
-                parallelism: Some(2),
-                include_inherited: false,
-                drop_tombstones: true,
-            };
-            session
-                .cluster
-                .get_server(0)
-                .call(|database| async move { database.compact_tables(request).await })
-                .await
-                .unwrap()
-                .unwrap();
+            commit_change(&session, MAIN_BRANCH, create_row_write(-1, Some(1))).await;
+            commit_change(&session, MAIN_BRANCH, create_row_write(-2, None)).await;
+            drop_tombstones(&session).await;
         };
         assert_eq!(build_index_during(&session, compact).await, None);
+        query_index(&session).await;
     });
 }
 

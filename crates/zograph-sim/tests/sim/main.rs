@@ -9,6 +9,7 @@ mod indexes;
 mod maintenance;
 mod merges;
 mod model_check;
+mod purges;
 mod recovery;
 mod scenario;
 mod seeds;

@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
+use zograph::maintenance::CompactRequest;
 use zograph::{ErrorCode, MAIN_BRANCH, Result};
 use zograph_sim::check::{check_session, check_storage};
 use zograph_sim::environment::{
     Cluster, ClusterOptions, ProcessId, Server, Simulator, StoreOperation, StoreRequest, simulate,
 };
-use zograph_sim::workload::{Change, Response, Session, Step, WorkloadOptions};
+use zograph_sim::workload::{Change, Response, Session, Step, Table, WorkloadOptions};
 
 /// Runs `scenario` with seeds 0 to `seed_count`, and checks each history against every promise.
 pub(crate) fn run_scenario<F>(
@@ -108,6 +109,51 @@ pub(crate) fn pause_process(simulator: &Simulator, process: ProcessId) {
 
 pub(crate) fn is_write(request: &StoreRequest<'_>) -> bool {
     matches!(request.operation, StoreOperation::Put | StoreOperation::Swap)
+}
+
+pub(crate) fn is_file_write(request: &StoreRequest<'_>) -> bool {
+    is_write(request) && request.key.starts_with("data/")
+}
+
+/// Sends `change` to `main` through server 1, pauses that server at its first request that `filter`
+/// accepts, and returns the write's error code after `interfere` has run.
+pub(crate) async fn write_during(
+    session: &Session,
+    write_id: &str,
+    change: &Change,
+    filter: fn(&StoreRequest<'_>) -> bool,
+    interfere: impl Future<Output = ()>,
+) -> Option<ErrorCode> {
+    let (simulator, server) = (&session.cluster.simulator, session.cluster.get_server(1));
+    act_at_request(session, &server, filter, 0, pause_process);
+    let write = session.write(&server, MAIN_BRANCH, write_id, change, None);
+    let resume = async {
+        while !simulator.was_paused_since(server.process, 0) {
+            sleep(Duration::from_millis(10)).await;
+        }
+        interfere.await;
+        simulator.set_paused(server.process, false);
+    };
+    get_error_code(futures::join!(write, resume).0)
+}
+
+/// Writes the row `id` of the large table, or deletes it if `label` is `None`.
+pub(crate) fn create_row_write(id: i64, label: Option<i64>) -> Change {
+    create_commit([Step::WriteRow { table: Table::Filler, id, label }])
+}
+
+/// Compacts `main` through server 0, and drops every tombstone.
+pub(crate) async fn drop_tombstones(session: &Session) {
+    let request = CompactRequest {
+        branch: MAIN_BRANCH.into(),
+        table: None,
+        parallelism: Some(2),
+        include_inherited: false,
+        drop_tombstones: true,
+    };
+    let server = session.cluster.get_server(0);
+    let call = server.call(|database| async move { database.compact_tables(request).await });
+    call.await.unwrap().unwrap();
 }
 
 /// The result of one write of [`offer_load`].

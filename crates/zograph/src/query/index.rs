@@ -61,9 +61,22 @@ fn create_conflict_error(definition: &IndexDefinition, cause: &str) -> Error {
     )
 }
 
+/// Creates the error after which the job runs another round.
+fn create_behind_error(definition: &IndexDefinition) -> Error {
+    create_conflict_error(definition, "changes faster than the build catches up")
+        .with_details(serde_json::json!({ "is_behind": true }))
+}
+
 impl BuiltIndex {
     fn get_index(&self) -> Result<&IndexSchema> {
         Ok(&self.table.indexes[self.table.get_index_position(&self.definition.name)?])
+    }
+
+    /// Returns whether `snapshot` may lack the tombstone of a row that has entries, because a
+    /// compaction has dropped it or a commit has replaced the table's rows.
+    fn has_lost_tombstones(&self, snapshot: &Snapshot) -> bool {
+        let purged_version = snapshot.get_purged_version(self.table.get_primary_tree());
+        self.version.is_some_and(|version| purged_version > version)
     }
 
     /// Starts a scan of the rows that `snapshot` has changed since the entries were exact.
@@ -79,13 +92,12 @@ impl BuiltIndex {
         let has_same_columns = current.is_some_and(|table| {
             columns.iter().all(|&id| describe_column(table, id) == describe_column(&self.table, id))
         });
-        if !has_same_columns
-            || self.version.is_some_and(|version| snapshot.get_purged_version(tree) > version)
-        {
-            return Err(create_conflict_error(
-                &self.definition,
-                "was replaced or altered during the build",
-            ));
+        if !has_same_columns {
+            let cause = "was dropped or altered during the build";
+            return Err(create_conflict_error(&self.definition, cause));
+        }
+        if self.has_lost_tombstones(snapshot) {
+            return Err(create_behind_error(&self.definition));
         }
         let options = ScanOptions {
             include_tombstones: self.version.is_some(),
@@ -133,8 +145,11 @@ impl BuiltIndex {
         Ok(())
     }
 
-    /// Makes the entries exact at `snapshot`.
+    /// Makes the entries exact at `snapshot`, from a full scan if its changes cannot be listed.
     async fn update_entries(&mut self, job: &Job, snapshot: &Snapshot) -> Result<()> {
+        if self.has_lost_tombstones(snapshot) {
+            (self.version, self.entry_runs, self.row_runs) = Default::default();
+        }
         let mut scanner = self.scan_changes(snapshot, &*Schema::read_snapshot(snapshot).await?)?;
         let (mut runs, mut changes, mut byte_count, mut row_count) = (Vec::new(), Vec::new(), 0, 0);
         loop {
@@ -190,9 +205,7 @@ impl BuiltIndex {
             .next_page(MAX_FINAL_CHANGE_COUNT + 1)
             .await?;
         if rows.len() > MAX_FINAL_CHANGE_COUNT {
-            let error =
-                create_conflict_error(&self.definition, "changes faster than the build catches up");
-            return Err(error.with_details(serde_json::json!({ "is_behind": true })));
+            return Err(create_behind_error(&self.definition));
         }
         let index = graph.add_index(table, name, columns)?;
         if index.columns != self.get_index()?.columns {

@@ -40,7 +40,9 @@ mod statistics;
 mod verification;
 
 pub use branch::Branch;
-pub use collection::{CollectionOptions, CollectionReport, Collector, PinPolicy};
+pub use collection::{
+    CollectionOptions, CollectionReport, Collector, Inventory, PinPolicy, ReadableVersions,
+};
 pub use compaction::{Compaction, CompactionOptions, CompactionReport, RunTotals};
 pub use error::{Error, ErrorCode, Result};
 pub use format::{

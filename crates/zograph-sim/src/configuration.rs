@@ -135,6 +135,7 @@ fn generate_workload_options(random: &Random) -> WorkloadOptions {
             _ => 0,
         },
         retention_s,
+        has_released_bases: false,
         merge_pairs: pairs[random.choose_item(&[0..1, 1..2, 0..2, 0..2, 0..6])].to_vec(),
         max_think_time_ms: random.choose_item(&[10, 300, 8000]),
         fault_probability: random.choose_item(&[0.0, 0.03, 0.2]),

@@ -8,6 +8,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use zograph::ErrorCode;
+use zograph::branches::OnConflict;
 use zograph_commit::Counter;
 
 use crate::check::{check_collection, check_session, check_storage};
@@ -106,6 +107,7 @@ async fn run_scenario(simulator: Simulator) {
     check_storage(&session).await;
     if session.options.retention_s.is_some() {
         check_collection(&session).await;
+        merge_all_pairs(&session).await;
     }
     check_session(&session, SAMPLED_VERSION_COUNT).await;
     for &counter in Counter::ALL {
@@ -167,6 +169,27 @@ async fn require_job_resolution(session: &Session) {
                     .report_violation(format!("the status of {call:?} is {outcome:?}"));
             }
         }
+    }
+}
+
+/// Uses the merge bases that the last collection has left. Each merge runs in a new process, which
+/// has cached no base, and the check of the history judges its outcome.
+async fn merge_all_pairs(session: &Session) {
+    let store = &session.cluster.store;
+    let mut branches = Vec::from(BRANCHES);
+    branches.retain(|branch| store.get_version(branch) > 0);
+    let mut pairs = Vec::new();
+    for &branch in &branches {
+        pairs.extend(
+            branches.iter().filter(|&&other| other != branch).map(|&other| (branch, other)),
+        );
+    }
+    while !pairs.is_empty() {
+        let (branch, source) = pairs.swap_remove(session.random().sample_index(pairs.len()));
+        let version = store.get_version(source);
+        let change = Change::Merge { source, version, on_conflict: OnConflict::Source };
+        let server = session.cluster.start_batch_process();
+        session.write(&server, branch, &format!("last-merge-{source}"), &change, None).await;
     }
 }
 

@@ -20,7 +20,7 @@ const THROTTLING_DELAY: Duration = Duration::from_millis(200);
 #[derive(Clone)]
 pub(super) struct HeldPin {
     source: String,
-    pin: Pin,
+    pub(super) pin: Pin,
     write_id: String,
 }
 
@@ -93,8 +93,7 @@ impl Collector {
                 None => {}
                 Some(WriteRecord::Fenced) => unused.push(held.clone()),
                 Some(WriteRecord::Committed { version, .. }) => {
-                    let (source, holder) = (&held.source, holder.name().as_str());
-                    if !self.policy.is_version_needed(source, held.pin.version, holder).await? {
+                    if self.state.lock().unneeded_pin_nonces.contains(&held.pin.nonce) {
                         committed.push((held, version));
                     }
                 }

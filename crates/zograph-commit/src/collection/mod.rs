@@ -1,13 +1,15 @@
 //! Garbage collection: fence, then delete.
 //!
 //! 1. `expiry` releases expired pins and raises each branch's bounds by a swap.
-//! 2. `holders` releases the pins that other branches no longer need.
+//! 2. `holders` releases the pins that other branches no longer need, for their files or,
+//!    according to the [`PinPolicy`] and the `inventory` of all branches, for their versions.
 //! 3. `sweep` deletes what is below the bounds and unreachable from the `roots` of one head.
 //!
 //! Every step is safe on its own, so any number of collectors may run, pause or crash.
 
 mod expiry;
 mod holders;
+mod inventory;
 mod job_statuses;
 mod listing;
 mod roots;
@@ -17,12 +19,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use async_trait::async_trait;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use zograph_store::StoreError;
 use zograph_table::OwnerId;
 
+pub use inventory::{Inventory, PinPolicy, ReadableVersions};
 pub(crate) use roots::{RetainedRange, Roots};
 
 use crate::format::{Bounds, StoredHead};
@@ -35,12 +37,9 @@ const MAX_CONCURRENT_RELEASES: usize = 256;
 /// How often a step starts again because another collector has deleted an object that it read.
 const MAX_STEP_RETRIES: usize = 8;
 
-/// Reasons other than its files for which a branch keeps a pin on its source.
-#[async_trait]
-pub trait PinPolicy: Send + Sync {
-    /// Whether `holder` still needs to read `version` of `source`, for example as a merge base.
-    async fn is_version_needed(&self, source: &str, version: u64, holder: &str) -> Result<bool>;
-}
+/// A pin can be needed only because of another, so the policy is asked again after a release.
+/// Pins that are still left after this many rounds wait for the next collection.
+const MAX_RELEASE_ROUNDS: usize = 16;
 
 /// The settings of one collection. Retention is not among them: it is stored with the branch.
 #[derive(Clone, Copy, Debug)]
@@ -92,6 +91,8 @@ struct State {
     held_pins: BTreeMap<String, Vec<HeldPin>>,
     /// Branches that have lost a root, and so may need fewer pins of their own.
     changed_holders: BTreeSet<String>,
+    /// The pins that the policy does not need.
+    unneeded_pin_nonces: BTreeSet<u64>,
     released_pin_nonces: BTreeSet<u64>,
     /// The bounds that a dry run would have raised.
     planned_bounds: BTreeMap<OwnerId, Bounds>,
@@ -109,6 +110,21 @@ enum Step {
 impl Default for CollectionOptions {
     fn default() -> Self {
         Self { dry_run: false, abandoned_write_age: Duration::from_secs(24 * 3600) }
+    }
+}
+
+impl State {
+    fn has_held_pins(&self) -> bool {
+        let mut pins = self.held_pins.values().flatten();
+        pins.any(|held| !self.released_pin_nonces.contains(&held.pin.nonce))
+    }
+
+    /// Returns the holders of `nonces`.
+    fn add_unneeded_pins(&mut self, nonces: &BTreeSet<u64>) -> Vec<String> {
+        self.unneeded_pin_nonces.extend(nonces);
+        let has_added_pin = |pins: &[HeldPin]| pins.iter().any(|it| nonces.contains(&it.pin.nonce));
+        let holders = self.held_pins.iter().filter(|(_, pins)| has_added_pin(pins));
+        holders.map(|(name, _)| name.clone()).collect()
     }
 }
 
@@ -167,11 +183,7 @@ impl Collector {
             None => self.list_names().await?,
         };
         self.run_step(Step::Expire, &names, job).await;
-        let mut holders: BTreeSet<_> = self.state.lock().held_pins.keys().cloned().collect();
-        while !holders.is_empty() {
-            self.run_step(Step::ReleaseHeldPins, &holders, job).await;
-            holders = std::mem::take(&mut self.state.lock().changed_holders);
-        }
+        let policy_result = self.release_unneeded_pins(name, job).await;
         if name.is_none() {
             // Fencing an abandoned fork gives it a head, under which its files can be collected.
             let new_names = &self.list_names().await? - &names;
@@ -183,11 +195,39 @@ impl Collector {
         self.delete_objects(probes, |report| &mut report.deleted_temporary_count).await?;
         let state = self.state.lock();
         let Some((name, error)) = state.failures.first_key_value() else {
+            policy_result.map_err(|error| {
+                Error::new(error.code, format!("cannot tell which pins are needed: {error}"))
+            })?;
             return Ok(CollectionReport { branch_count: names.len() as u64, ..state.report });
         };
         let failure_count = state.failures.len();
         let message = format!("cannot collect branch {name:?} ({failure_count} failed): {error}");
         Err(Error::new(error.code, message))
+    }
+
+    /// After an error of the policy, it releases only the pins of fenced writes.
+    async fn release_unneeded_pins(&self, name: Option<&str>, job: Option<&Job>) -> Result<()> {
+        let mut holders: BTreeSet<_> = self.state.lock().held_pins.keys().cloned().collect();
+        for _ in 0..MAX_RELEASE_ROUNDS {
+            if !self.state.lock().has_held_pins() {
+                break;
+            }
+            job.inspect(|job| job.set_progress("find merge bases", 0, None));
+            let result = self.find_unneeded_pins(name).await;
+            if let Ok(nonces) = &result {
+                holders.extend(self.state.lock().add_unneeded_pins(nonces));
+            }
+            let released_count = self.state.lock().report.released_pin_count;
+            while !holders.is_empty() {
+                self.run_step(Step::ReleaseHeldPins, &holders, job).await;
+                holders = std::mem::take(&mut self.state.lock().changed_holders);
+            }
+            result?;
+            if self.state.lock().report.released_pin_count == released_count {
+                break;
+            }
+        }
+        Ok(())
     }
 
     async fn list_names(&self) -> Result<BTreeSet<String>> {

@@ -80,7 +80,7 @@ fn check_history(session: &Session, logs: &BTreeMap<&'static str, Vec<LogEntry>>
     let (simulator, calls) = (&session.cluster.simulator, session.list_calls());
     let (mut choices, mut fewest_violations) = (Choices::default(), None::<Vec<String>>);
     for replay_index in 0..MAX_REPLAY_COUNT {
-        let timelines = Timelines::new(session.options.retention_s.is_some());
+        let timelines = Timelines::new(session.options.has_released_bases);
         let violations = match timelines.replay_logs(&calls, logs, &mut choices) {
             Ok(timelines) => {
                 let violations = promises::check_calls(session, &calls, &timelines);

@@ -20,8 +20,6 @@ pub(super) struct State {
     pub(super) incarnation: Incarnation,
     /// It includes this version.
     pub(super) ancestry: Ancestry,
-    /// The versions that a fork or a merge of this incarnation has named as its source.
-    pub(super) sources: Ancestry,
     /// The last version that changed each account, including deleted ones.
     pub(super) change_versions: BTreeMap<i64, u64>,
     /// The result of the query that created this version.
@@ -70,23 +68,12 @@ impl State {
             };
             change_versions.extend(is_changed.then_some((key.0, version)));
         }
-        let (incarnation, sources) = (self.incarnation, self.sources.clone());
-        Self { tables, incarnation, ancestry, sources, change_versions, ..Self::default() }
+        Self { tables, incarnation: self.incarnation, ancestry, change_versions, ..Self::default() }
     }
 
     /// Makes `source` an ancestor.
     pub(super) fn add_source(&mut self, source: &Self) {
-        if self.ancestry.get(&source.incarnation) < Some(&source.get_version()) {
-            self.sources.insert(source.incarnation, source.get_version());
-        }
         extend_ancestry(&mut self.ancestry, &source.ancestry);
-    }
-
-    /// Returns whether `other` is a source, and no later version of its branch is an ancestor.
-    pub(super) fn has_latest_source(&self, other: &Self) -> bool {
-        [&self.sources, &self.ancestry]
-            .iter()
-            .all(|versions| versions.get(&other.incarnation) == Some(&other.get_version()))
     }
 
     pub(super) fn check_guard(&self, guard: &Guard) -> Result<(), ErrorCode> {

@@ -167,7 +167,7 @@ impl Timelines {
     }
 
     /// Lists the versions in `common` from which no other descends, those with more ancestors first.
-    pub(super) fn find_merge_bases(&self, common: &Ancestry) -> Vec<&State> {
+    fn find_merge_bases(&self, common: &Ancestry) -> Vec<&State> {
         let latest =
             common.iter().filter_map(|((branch, _), version)| self.get_state(branch, *version));
         let is_ancestor = |state: &State, other: &State| {
@@ -195,7 +195,7 @@ impl Timelines {
     }
 
     /// Lists what the product may know of the base from `max_depth` levels of the merge bases' own
-    /// bases, any of which may have expired. `None` is a base whose schema is unknown.
+    /// bases, none of which may expire. `None` is a base whose schema is unknown.
     fn list_partial_bases(&self, common: &Ancestry, max_depth: usize) -> Vec<Option<Merged>> {
         let mut bases = self.find_merge_bases(common).into_iter();
         let Some(first) = bases.next() else { return Vec::new() };
@@ -205,7 +205,7 @@ impl Timelines {
             let common = intersect_ancestries(&ancestry, &next.ancestry);
             let mut inner_bases = (max_depth.checked_sub(1))
                 .map_or(Vec::new(), |depth| self.list_partial_bases(&common, depth));
-            if self.has_retention || inner_bases.is_empty() {
+            if self.has_released_bases || inner_bases.is_empty() {
                 inner_bases.push(None);
             }
             let mut candidates = Vec::new();

@@ -1,7 +1,6 @@
 //! Every version of every branch, computed from the logged calls.
 
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
 
 use zograph_commit::LogEntry;
 
@@ -22,8 +21,8 @@ pub(super) struct Timelines {
     states: BTreeMap<&'static str, Vec<Option<State>>>,
     /// By branch and write ID.
     commits: BTreeMap<(&'static str, String), Commit>,
-    /// Whether versions can expire during the run.
-    pub(super) has_retention: bool,
+    /// See [`WorkloadOptions`](crate::workload::WorkloadOptions).
+    pub(super) has_released_bases: bool,
 }
 
 /// Enumerates the ways to choose one state for each commit that may have several.
@@ -53,8 +52,8 @@ impl Choices {
 }
 
 impl Timelines {
-    pub(super) fn new(has_retention: bool) -> Self {
-        Self { has_retention, ..Self::default() }
+    pub(super) fn new(has_released_bases: bool) -> Self {
+        Self { has_released_bases, ..Self::default() }
     }
 
     pub(super) fn get_state(&self, branch: &str, version: u64) -> Option<&State> {
@@ -63,17 +62,6 @@ impl Timelines {
 
     pub(super) fn get_commit(&self, branch: &'static str, write_id: &str) -> Option<Commit> {
         self.commits.get(&(branch, write_id.to_owned())).copied()
-    }
-
-    /// Lists the commits that created `versions` of `branch`, in the order of their write IDs.
-    pub(super) fn list_commits(
-        &self,
-        branch: &'static str,
-        versions: RangeInclusive<u64>,
-    ) -> impl Iterator<Item = Commit> {
-        (self.commits.iter())
-            .filter(move |(key, commit)| key.0 == branch && versions.contains(&commit.version))
-            .map(|(_, commit)| *commit)
     }
 
     pub(super) fn count_versions(&self, branch: &str) -> u64 {

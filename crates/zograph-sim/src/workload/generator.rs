@@ -50,6 +50,9 @@ pub struct WorkloadOptions {
     pub merge_pairs: Vec<(&'static str, &'static str)>,
     /// Replaces the default retention, under which nothing expires during a run.
     pub retention_s: Option<u64>,
+    /// Whether a scripted scenario releases the base of several merge bases, as the collector of
+    /// release 0.1.0 did. Only then may a merge be refused for its expiry.
+    pub has_released_bases: bool,
     /// The longest delay between two actions of a client.
     pub max_think_time_ms: u64,
     /// The probability of each client fault: a cancellation, a delay in a proxy, a duplicate.
@@ -64,6 +67,7 @@ impl Default for WorkloadOptions {
             filler_count: 0,
             merge_pairs: Vec::new(),
             retention_s: None,
+            has_released_bases: false,
             max_think_time_ms: 100,
             fault_probability: 0.0,
         }

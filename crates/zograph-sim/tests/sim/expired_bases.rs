@@ -1,5 +1,6 @@
-//! Merges with two merge bases whose own base is unavailable. The checks at the end of each
-//! scenario require that a merge which commits has the result that the whole history gives.
+//! Merges with two merge bases whose own base is past the retention or the depth limit. The checks
+//! at the end of each scenario require that a merge which commits has the result that the whole
+//! history gives.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,13 +25,18 @@ const CREATE_INDEX: Change =
 const DROP_INDEX: Change =
     Change::Statement(Statement::DropIndex { table: Table::Account, column: "label" });
 
-/// Runs `scenario` once for each value of `on_conflict`, with a retention of 0.
+/// Runs `scenario` once for each value of `on_conflict`, with a retention of 0 and a base that
+/// [`expire_fork_point`] releases.
 fn run_with_each_policy<F>(scenario: fn(Arc<Session>, OnConflict) -> F)
 where
     F: Future<Output = ()> + Send + 'static,
 {
     for on_conflict in [OnConflict::Source, OnConflict::Target, OnConflict::Fail] {
-        let workload = WorkloadOptions { retention_s: Some(0), ..WorkloadOptions::default() };
+        let workload = WorkloadOptions {
+            retention_s: Some(0),
+            has_released_bases: true,
+            ..WorkloadOptions::default()
+        };
         run_workload_scenario(1, create_options(1), workload, move |session| {
             scenario(session, on_conflict)
         });
@@ -66,8 +72,8 @@ async fn cross_merge(session: &Session, [main_change, fork_change]: [Change; 2])
     }
 }
 
-/// Collects garbage until the version from which the fork started has expired.
-async fn expire_fork_point(session: &Session) {
+/// Collects garbage until every version that nothing needs has expired.
+async fn collect_garbage(session: &Session) {
     let server = session.cluster.get_server(0);
     for _ in 0..3 {
         sleep(Duration::from_secs(600)).await;
@@ -76,6 +82,18 @@ async fn expire_fork_point(session: &Session) {
         call.await.unwrap().unwrap();
     }
     sleep(Duration::from_secs(600)).await;
+}
+
+/// Releases the version from which the fork started, as the collector of release 0.1.0 did.
+async fn expire_fork_point(session: &Session) {
+    let server = session.cluster.get_server(0);
+    let release = server.call(|database| async move {
+        let main = database.node().get_branch(MAIN)?;
+        let pins = main.read_state().await?.1.list_pins("", None, 10).await?;
+        main.release_pin(pins.iter().find(|pin| pin.version == 4).unwrap()).await
+    });
+    assert!(release.await.unwrap().unwrap());
+    collect_garbage(session).await;
     let outcome = session.read(&session.cluster.start_batch_process(), MAIN, Some(4), None).await;
     assert_eq!(outcome.unwrap().err().map(|error| error.code), Some(VersionExpired));
 }
@@ -86,6 +104,23 @@ async fn merge_fork(session: &Session, on_conflict: OnConflict) -> Option<ErrorC
         (session.cluster.start_batch_process(), session.generate_number().to_string());
     let merge = create_merge(session, FORK, on_conflict);
     get_error_code(session.write(&server, MAIN, &write_id, &merge, None).await)
+}
+
+#[test]
+fn a_collection_keeps_the_bases_of_merge_bases_up_to_the_depth_limit() {
+    for level_count in [1, 8] {
+        let workload = WorkloadOptions { retention_s: Some(0), ..WorkloadOptions::default() };
+        run_workload_scenario(1, create_options(1), workload, move |session| async move {
+            create_fork(&session).await;
+            for level in 1..=level_count {
+                let changes = [create_upsert(1, 10 + level), create_upsert(1, 20 + level)];
+                cross_merge(&session, changes).await;
+                collect_garbage(&session).await;
+            }
+            commit_change(&session, MAIN, DROP_COLUMN).await;
+            assert_eq!(merge_fork(&session, OnConflict::Source).await, None);
+        });
+    }
 }
 
 #[test]

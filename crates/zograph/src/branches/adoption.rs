@@ -117,18 +117,4 @@ impl Database {
             _ = branch.release_pin(&pin.pin).await;
         }
     }
-
-    /// Returns whether `version` of `source` is the latest version that `holder` has forked or
-    /// merged, while both branches exist. Their next merge needs it as its base.
-    pub async fn is_merge_base(&self, source: &str, version: u64, holder: &str) -> Result<bool> {
-        match futures::try_join!(self.open_state(source, None), self.open_state(holder, None)) {
-            Ok((source, holder)) => {
-                let (incarnation, _) = source.lineage.to_ancestor(&source.revision);
-                let ancestor = incarnation.read_ancestor(&holder.snapshot).await?;
-                Ok(ancestor.is_some_and(|ancestor| ancestor.version == version))
-            }
-            Err(error) if error.code == ErrorCode::NotFound => Ok(false),
-            Err(error) => Err(error),
-        }
-    }
 }

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use zograph_commit::{Result, Snapshot, Transaction, format::encode_row};
 use zograph_graph::TableId;
 use zograph_store::deserialize_counter;
-use zograph_table::{KeyRange, ScanOptions, TreeId};
+use zograph_table::{KeyRange, ScanOptions, Scanner, TreeId};
 
 use super::decode_stored;
 use crate::history::Revision;
@@ -83,7 +83,7 @@ impl Lineage {
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct Incarnation {
     pub(super) branch: String,
-    created_version: u64,
+    pub(super) created_version: u64,
 }
 
 impl Incarnation {
@@ -94,13 +94,6 @@ impl Incarnation {
 
     fn encode_key(&self) -> Bytes {
         [ANCESTOR_PREFIX, &encode_row(self)].concat().into()
-    }
-
-    /// Returns the latest version of this incarnation from which `snapshot` descends.
-    pub(super) async fn read_ancestor(&self, snapshot: &Snapshot) -> Result<Option<Ancestor>> {
-        let stored =
-            snapshot.get(LINEAGE_TREE, &self.encode_key()).await?.and_then(|cell| cell.value);
-        stored.map(|stored| decode_stored("ancestor", &stored)).transpose()
     }
 }
 
@@ -140,22 +133,49 @@ impl AncestorUpdate {
     }
 }
 
+/// Reads the foreign elements of a state's version vector.
+pub(super) struct AncestorScanner(Scanner);
+
+impl AncestorScanner {
+    pub(super) fn new(snapshot: &Snapshot) -> Self {
+        let range = KeyRange::with_prefix(ANCESTOR_PREFIX);
+        Self(snapshot.scan(LINEAGE_TREE, range, ScanOptions::default()))
+    }
+
+    /// Returns the next element, with the version of the fork or merge that gave it this value.
+    pub(super) async fn next(&mut self) -> Result<Option<(Incarnation, Ancestor, u64)>> {
+        let Some(entry) = self.0.next().await? else { return Ok(None) };
+        let incarnation = decode_stored("ancestor", &entry.key[ANCESTOR_PREFIX.len()..])?;
+        let ancestor = decode_stored("ancestor", &entry.value.unwrap_or_default())?;
+        Ok(Some((incarnation, ancestor, entry.version)))
+    }
+}
+
 /// A set of commits that includes all their ancestors.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(super) struct Ancestry(BTreeMap<Incarnation, Ancestor>);
 
 impl Ancestry {
     /// Reads the ancestors of a state, given that state itself as `own`.
     pub(super) async fn read(snapshot: &Snapshot, own: (Incarnation, Ancestor)) -> Result<Self> {
-        let range = KeyRange::with_prefix(ANCESTOR_PREFIX);
-        let mut scanner = snapshot.scan(LINEAGE_TREE, range, ScanOptions::default());
-        let mut ancestors = BTreeMap::from([own]);
-        while let Some(entry) = scanner.next().await? {
-            let incarnation = decode_stored("ancestor", &entry.key[ANCESTOR_PREFIX.len()..])?;
-            let ancestor = decode_stored("ancestor", &entry.value.unwrap_or_default())?;
+        let (mut scanner, mut ancestors) = (AncestorScanner::new(snapshot), BTreeMap::from([own]));
+        while let Some((incarnation, ancestor, _)) = scanner.next().await? {
             ancestors.entry(incarnation).or_insert(ancestor);
         }
         Ok(Self(ancestors))
+    }
+
+    /// Adds the commits of `incarnation` up to `ancestor`.
+    pub(super) fn insert(&mut self, incarnation: Incarnation, ancestor: Ancestor) {
+        let known = self.0.entry(incarnation).or_insert(ancestor);
+        *known = ancestor.max(*known);
+    }
+
+    /// Returns whether the set has `version` of the name `branch`.
+    pub(super) fn contains(&self, branch: &str, version: u64) -> bool {
+        let latest = Incarnation { branch: branch.to_owned(), created_version: version };
+        (self.0.range(..=latest).next_back())
+            .is_some_and(|(key, ancestor)| key.branch == branch && ancestor.version >= version)
     }
 
     /// Returns the commits in both sets.

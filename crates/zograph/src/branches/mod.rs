@@ -3,12 +3,14 @@
 //! | Module | Job |
 //! |---|---|
 //! | `lineage`, `state` | Ancestry, merge bases and origins |
+//! | `base_retention` | Which merge bases a collection keeps |
 //! | `adoption`, `lifecycle` | Forks, deletions and restores, which copy no row |
 //! | `candidates`, `diff`, `feed`, `row_history` | What changed between two states |
 //! | `merge` | Three-way merges and reverts |
 
 mod adoption;
 mod api;
+mod base_retention;
 mod candidates;
 mod diff;
 mod feed;

@@ -2,19 +2,11 @@
 
 use std::sync::Arc;
 
-use async_trait::async_trait;
-use zograph_commit::{CollectionOptions, Collector, PinPolicy, Result};
+use zograph_commit::{CollectionOptions, Collector, Result};
 
 use super::jobs::encode_result;
 use super::{CollectRequest, CollectResponse, StartedJob};
 use crate::Database;
-
-#[async_trait]
-impl PinPolicy for Database {
-    async fn is_version_needed(&self, source: &str, version: u64, holder: &str) -> Result<bool> {
-        Ok(source != holder && self.is_merge_base(source, version, holder).await?)
-    }
-}
 
 impl Database {
     /// Deletes the objects that no retained version, pin or running job needs. Any number of

@@ -18,7 +18,7 @@ use crate::{
 };
 
 /// Bounds the number of states that one merge opens. Bases past it count as expired.
-const MAX_RECURSION_DEPTH: usize = 8;
+pub(in crate::branches) const MAX_BASE_DEPTH: usize = 8;
 
 pub(super) enum Base {
     State(State),
@@ -43,9 +43,9 @@ impl Database {
         depth: usize,
     ) -> BoxFuture<'_, Result<Option<Base>>> {
         let open = async move {
-            if depth > MAX_RECURSION_DEPTH {
+            if depth > MAX_BASE_DEPTH {
                 let message =
-                    format!("a merge reads at most {MAX_RECURSION_DEPTH} levels of their bases");
+                    format!("a merge reads at most {MAX_BASE_DEPTH} levels of their bases");
                 return Err(Error::new(ErrorCode::VersionExpired, message));
             }
             let mut states = self.find_merge_bases(&common).await?.into_iter().peekable();
@@ -106,6 +106,16 @@ impl Base {
     /// Returns whether the merge bases have conflicting schemas.
     pub(super) fn has_schema_conflict(&self) -> bool {
         matches!(self, Self::Merged(merged) if merged.has_schema_conflict)
+    }
+
+    /// Returns whether every base of the merge bases was available.
+    pub(super) fn is_complete(&self) -> bool {
+        match self {
+            Self::State(_) => true,
+            Self::Merged(merged) => {
+                merged.left.is_complete() && merged.base.as_ref().is_some_and(Self::is_complete)
+            }
+        }
     }
 
     /// Lists the merge bases. A row that is equal in all of them has that value in this base.

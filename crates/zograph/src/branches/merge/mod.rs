@@ -18,7 +18,7 @@ use std::sync::{Arc, OnceLock};
 
 use zograph_commit::{Error, ErrorCode, Job, JobRequest, JobStart, Result, Transaction};
 
-pub(super) use self::apply::MergePlan;
+pub(super) use self::{apply::MergePlan, base::MAX_BASE_DEPTH};
 use self::{
     apply::{MergeOutcome, is_stale_plan},
     visibility::MergedBranches,

@@ -7,7 +7,7 @@ use zograph_graph::Schema;
 
 use super::{
     Merge, MergeSource,
-    apply::{MergeOutcome, MergePlan},
+    apply::{MergeOutcome, MergePlan, create_stale_plan_error},
     base::Base,
     changes::{KeptSide, MergeStates, SideChanges, TablePlan},
     conflicts::Conflicts,
@@ -16,7 +16,7 @@ use super::{
 };
 use crate::{
     CommitKind, MAIN_BRANCH,
-    branches::{OnConflict, PAGE_KEY_COUNT, adoption::Adoption},
+    branches::{OnConflict, PAGE_KEY_COUNT, adoption::Adoption, lineage::Ancestry, state::State},
     history::Revision,
 };
 
@@ -85,22 +85,54 @@ impl Merge {
         Ok((plan, side.kept.snapshot.clone()))
     }
 
+    /// Opens the target and `version` of the branch `source`, each with its ancestors.
+    async fn open_sides(
+        &self,
+        source: &str,
+        version: Option<u64>,
+    ) -> Result<[(State, Ancestry); 2]> {
+        let open_side = |branch, version| async move {
+            let state = self.database.open_state(branch, version).await?;
+            state.read_ancestry().await.map(|ancestry| (state, ancestry))
+        };
+        Ok(futures::try_join!(open_side(&self.options.branch, None), open_side(source, version))?
+            .into())
+    }
+
+    /// Opens the base whose ancestors are `common`, which were those of the target and `version` of
+    /// `source`. With a short retention, a collector can release it as soon as a concurrent merge
+    /// has replaced it; the plan is then stale.
+    async fn open_base(
+        &self,
+        source: &str,
+        version: Option<u64>,
+        common: Ancestry,
+    ) -> Result<Base> {
+        let base = self.database.open_base(common.clone(), 0).await;
+        let is_unavailable = match &base {
+            Ok(base) => base.as_ref().is_some_and(|base| !base.is_complete()),
+            Err(error) => error.code == ErrorCode::VersionExpired,
+        };
+        if is_unavailable {
+            let [(_, known), (_, merged)] = self.open_sides(source, version).await?;
+            if known.intersect(&merged) != common {
+                return Err(create_stale_plan_error("another merge changed the merge base"));
+            }
+        }
+        base?.ok_or_else(|| {
+            let target = &self.options.branch;
+            let message = format!("branches {target:?} and {source:?} have no common ancestor");
+            Error::new(ErrorCode::Damaged, message)
+        })
+    }
+
     /// Opens the three states, and returns them with a plan that changes nothing yet.
     async fn open_states(&self) -> Result<(MergeStates, MergePlan)> {
         let (database, branch) = (&self.database, &self.options.branch);
-        let open_target = database.open_state(branch, None);
         let (states, kind, source, ancestor_updates) = match &self.source {
             MergeSource::Branch { name, version } => {
-                let (target, source) =
-                    futures::try_join!(open_target, database.open_state(name, *version))?;
-                let (known, merged) =
-                    futures::try_join!(target.read_ancestry(), source.read_ancestry())?;
-                let base =
-                    database.open_base(known.intersect(&merged), 0).await?.ok_or_else(|| {
-                        let message =
-                            format!("branches {branch:?} and {name:?} have no common ancestor");
-                        Error::new(ErrorCode::Damaged, message)
-                    })?;
+                let [(target, known), (source, merged)] = self.open_sides(name, *version).await?;
+                let base = self.open_base(name, *version, known.intersect(&merged)).await?;
                 let revision = source.revision.clone();
                 (
                     MergeStates { base, source, target },
@@ -110,8 +142,10 @@ impl Merge {
                 )
             }
             MergeSource::Revert(version) => {
-                let (target, base) =
-                    futures::try_join!(open_target, database.open_state(branch, Some(*version)))?;
+                let (target, base) = futures::try_join!(
+                    database.open_state(branch, None),
+                    database.open_state(branch, Some(*version))
+                )?;
                 if *version <= target.lineage.created_version {
                     let message = format!(
                         "version {version} is not a commit after the creation of branch {branch:?}"

@@ -4,5 +4,6 @@ mod collection;
 mod compaction;
 mod fixture;
 mod forks;
+mod merge_bases;
 mod retention;
 mod verification;

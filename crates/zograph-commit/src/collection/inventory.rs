@@ -1,0 +1,141 @@
+//! The readable versions of every branch, from which a [`PinPolicy`] decides which pins to keep.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use async_trait::async_trait;
+use futures::{StreamExt, TryStreamExt, stream};
+
+use super::roots::Roots;
+use super::{Collector, MAX_CONCURRENT_BRANCHES, MAX_STEP_RETRIES, retry_while_changing};
+use crate::format::{WRITE_ID_TREE, WriteRecord};
+use crate::{ErrorCode, Pin, PinHolder, Result};
+
+/// Reasons other than its files for which a branch keeps a pin on its source.
+#[async_trait]
+pub trait PinPolicy: Send + Sync {
+    /// Returns the nonces of the committed pins whose versions need not stay readable, for example
+    /// as merge bases. `VersionExpired` means that `inventory` is out of date.
+    async fn list_unneeded_pins(&self, inventory: &Inventory) -> Result<BTreeSet<u64>>;
+}
+
+/// The readable versions of each branch name, including deleted ones.
+pub type Inventory = BTreeMap<String, ReadableVersions>;
+
+/// The versions of one branch name that were readable at one head. Bounds only rise, and only a
+/// readable version can be pinned, so no other existing version becomes readable later.
+pub struct ReadableVersions {
+    /// The oldest version that the bounds retain, or 0 if they retain all.
+    pub min_version: u64,
+    /// Each pin, with the version of the commit of its [`PinHolder::Branch`] if there is one yet.
+    pub pins: Vec<(Pin, Option<u64>)>,
+}
+
+impl Collector {
+    /// Returns the gathered pins that the policy does not need and that are not known as such, or
+    /// none if other collectors keep changing the inventory. `name` is the only collected branch.
+    pub(super) async fn find_unneeded_pins(&self, name: Option<&str>) -> Result<BTreeSet<u64>> {
+        for attempt_index in 0..=MAX_STEP_RETRIES {
+            match self.try_find_unneeded_pins(name).await {
+                Ok(Some(nonces)) => return Ok(nonces),
+                Ok(None) => {}
+                Err(error) if error.code == ErrorCode::VersionExpired => {}
+                // Another collector may have deleted a file of a snapshot in the inventory.
+                Err(error)
+                    if error.code == ErrorCode::Damaged && attempt_index < MAX_STEP_RETRIES =>
+                {
+                    self.node.refresh_snapshots().await;
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(BTreeSet::new())
+    }
+
+    /// Returns `None` if some branch's bounds have risen meanwhile. Heads are read at different
+    /// times, so the inventory could then have a holder from before its bounds rose, but lack a pin
+    /// that another collector has released because they did.
+    async fn try_find_unneeded_pins(&self, name: Option<&str>) -> Result<Option<BTreeSet<u64>>> {
+        if let Some(name) = name {
+            // Keeping a pin is always safe, so other branches are read only to release one.
+            let mut names: BTreeSet<_> = self.state.lock().held_pins.keys().cloned().collect();
+            names.insert(name.to_owned());
+            if self.apply_policy(names).await?.1.is_empty() {
+                return Ok(Some(BTreeSet::new()));
+            }
+        }
+        let (roots, nonces) = self.apply_policy(self.list_names().await?).await?;
+        if nonces.is_empty() {
+            return Ok(Some(nonces));
+        }
+        let get_min_version = |name: &str| {
+            roots.get(name).map_or(0, |roots: &Roots| roots.snapshot.control().bounds.min_version)
+        };
+        let compare_bounds = |name: String| async move {
+            let stored = self.node.get_branch(&name)?.read_head().await?;
+            let version = stored.map_or(0, |stored| stored.head.state.control.bounds.min_version);
+            let is_unchanged = version == get_min_version(&name);
+            Ok((name, is_unchanged))
+        };
+        let comparisons = collect_concurrently(self.list_names().await?, compare_bounds).await?;
+        Ok(comparisons.into_values().all(|is_unchanged| is_unchanged).then_some(nonces))
+    }
+
+    /// Returns the roots of those of `names` that have a head, and the newly unneeded pins.
+    async fn apply_policy(
+        &self,
+        names: BTreeSet<String>,
+    ) -> Result<(BTreeMap<String, Roots>, BTreeSet<u64>)> {
+        let read_roots = |name: String| async move {
+            let branch = self.node.get_branch(&name)?;
+            match retry_while_changing(&branch, || self.read_roots(&branch)).await {
+                Err(error) if error.code == ErrorCode::NotFound => Ok((name, None)),
+                roots => Ok((name, Some(roots?))),
+            }
+        };
+        let roots = collect_concurrently(names, read_roots).await?.into_iter();
+        let roots = roots.filter_map(|(name, roots)| Some((name, roots?))).collect();
+        let nonces = self.policy.list_unneeded_pins(&create_inventory(&roots).await?).await?;
+        let state = self.state.lock();
+        let held_nonces = state.held_pins.values().flatten().map(|held| held.pin.nonce);
+        let is_new =
+            |nonce: &u64| nonces.contains(nonce) && !state.unneeded_pin_nonces.contains(nonce);
+        Ok((roots, held_nonces.filter(is_new).collect()))
+    }
+}
+
+async fn create_inventory(roots: &BTreeMap<String, Roots>) -> Result<Inventory> {
+    let pins = Vec::from_iter(roots.values().flat_map(|roots| &roots.pins));
+    let find_commit = |index: usize| {
+        let pin = pins[index];
+        async move {
+            let mut record = None;
+            if let PinHolder::Branch { name, write_id } = &pin.holder
+                && let Some(holder) = roots.get(name)
+            {
+                record = holder.snapshot.get_row(WRITE_ID_TREE, write_id.as_bytes()).await?;
+            }
+            Ok(match record {
+                Some(WriteRecord::Committed { version, .. }) => (pin.nonce, Some(version)),
+                _ => (pin.nonce, None),
+            })
+        }
+    };
+    let commit_versions = collect_concurrently(0..pins.len(), find_commit).await?;
+    let describe_branch = |(name, roots): (&String, &Roots)| {
+        let pins = roots.pins.iter().map(|pin| (pin.clone(), commit_versions[&pin.nonce]));
+        let min_version = roots.bounds.min_version;
+        (name.clone(), ReadableVersions { min_version, pins: pins.collect() })
+    };
+    Ok(roots.iter().map(describe_branch).collect())
+}
+
+async fn collect_concurrently<T, K: Ord, V, F: Future<Output = Result<(K, V)>>>(
+    items: impl IntoIterator<Item = T>,
+    read_entry: impl Fn(T) -> F,
+) -> Result<BTreeMap<K, V>> {
+    stream::iter(items)
+        .map(read_entry)
+        .buffer_unordered(MAX_CONCURRENT_BRANCHES)
+        .try_collect()
+        .await
+}

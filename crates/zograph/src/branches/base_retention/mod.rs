@@ -1,0 +1,90 @@
+//! Decides which pins of forks and merges the collector keeps as merge bases.
+//!
+//! Any readable version can become a side of a merge, directly or through a fork, so the bases of
+//! every two readable versions are kept, and the bases of those. A base is a version that some
+//! fork or merge has named as its source, so it has a pin, which must only not be released.
+//!
+//! Few versions have to be examined: each branch's oldest retained version, and the pinned ones
+//! before it. Any other version, now or later, descends from some of these *roots* and otherwise
+//! only from versions that the bounds retain. `journal/merge-base-retention.md` has the argument.
+
+mod order;
+mod roots;
+
+use std::collections::BTreeSet;
+
+use async_trait::async_trait;
+use zograph_commit::{Inventory, Pin, PinHolder, PinPolicy, Result};
+
+use self::{order::find_bases, roots::RootIndex};
+use crate::Database;
+
+/// The commit of another branch that holds a pin.
+struct HoldingCommit<'a> {
+    branch: &'a str,
+    version: u64,
+}
+
+/// What a pin is needed for, as far as the inventory alone tells.
+enum PinState<'a> {
+    /// A tag, a client's pin, or the pin of a write that is undecided or has a retained parent.
+    Required,
+    /// The pin of a restore, which adds no ancestor.
+    FilesOnly,
+    /// It is needed if its version is a base.
+    Candidate(HoldingCommit<'a>),
+}
+
+fn classify_pin<'a>(
+    inventory: &Inventory,
+    source: &str,
+    (pin, commit_version): &'a (Pin, Option<u64>),
+) -> PinState<'a> {
+    let (PinHolder::Branch { name, .. }, &Some(version)) = (&pin.holder, commit_version) else {
+        return PinState::Required;
+    };
+    match inventory.get(name) {
+        _ if name == source => PinState::FilesOnly,
+        Some(holder) if version <= holder.min_version => {
+            PinState::Candidate(HoldingCommit { branch: name, version })
+        }
+        _ => PinState::Required,
+    }
+}
+
+#[async_trait]
+impl PinPolicy for Database {
+    async fn list_unneeded_pins(&self, inventory: &Inventory) -> Result<BTreeSet<u64>> {
+        let index = RootIndex::new(inventory);
+        let (mut nonces, mut candidates) = (BTreeSet::new(), Vec::new());
+        let mut required_roots = index.list_oldest_retained_roots();
+        for (source, versions) in inventory {
+            for entry @ (pin, _) in &versions.pins {
+                let root = index.find_root(source, pin.version);
+                match classify_pin(inventory, source, entry) {
+                    PinState::Required => required_roots.extend(root),
+                    PinState::FilesOnly => drop(nonces.insert(pin.nonce)),
+                    PinState::Candidate(commit) => {
+                        let expired_root = root.filter(|_| pin.version < versions.min_version);
+                        candidates.push((pin.nonce, expired_root, commit));
+                    }
+                }
+            }
+        }
+        if candidates.is_empty() {
+            return Ok(nonces);
+        }
+        let ancestries = self.read_root_ancestries(&index).await?;
+        let (ancestors, latest_known) = (ancestries.ancestors, ancestries.latest_known_roots);
+        let find_bases = move || find_bases(&ancestors, &required_roots, &latest_known);
+        let bases = self.store().runtime().run_blocking(find_bases).await;
+        for (nonce, expired_root, HoldingCommit { branch, version }) in candidates {
+            // A version that has not expired is a base together with its own successor.
+            let is_base = expired_root.is_none_or(|root| bases.contains(root));
+            if !is_base || !ancestries.union.contains(branch, version) {
+                nonces.insert(nonce);
+            }
+        }
+        Ok(nonces)
+    }
+}

@@ -1,0 +1,176 @@
+//! Numbers the roots, and reads which of them descend from which.
+
+use std::{collections::BTreeMap, collections::BTreeSet, ops::Range};
+
+use fixedbitset::FixedBitSet;
+use futures::{StreamExt, TryStreamExt, stream};
+use zograph_commit::{ErrorCode, Inventory, Result};
+
+use crate::{
+    Database,
+    branches::lineage::{AncestorScanner, Ancestry, Incarnation, Lineage},
+    history::Revision,
+};
+
+const MAX_CONCURRENT_BRANCHES: usize = 32;
+
+/// The roots of every branch name, numbered in the order of name and version.
+pub(super) struct RootIndex<'a> {
+    /// The numbers of each name's roots. The last is its oldest retained version.
+    ranges: BTreeMap<&'a str, Range<usize>>,
+    /// The version of each root.
+    versions: Vec<u64>,
+}
+
+/// The order of the roots.
+#[derive(Default)]
+pub(super) struct RootAncestries {
+    /// For each root, the roots among its ancestors, itself included.
+    pub(super) ancestors: Vec<FixedBitSet>,
+    /// The roots that are, for some branch, the latest ancestor in another existing branch. A diff
+    /// between the two reads them, even if a later merge has replaced them as the base.
+    pub(super) latest_known_roots: BTreeSet<usize>,
+    /// The ancestors of all roots.
+    pub(super) union: Ancestry,
+}
+
+/// The roots that one version descends from, which tell those of earlier versions too.
+struct AncestorRoots {
+    /// The roots of each incarnation, with the version from which they have been ancestors.
+    ranges: Vec<(Range<usize>, u64)>,
+    /// Before this version, the branch may have descended from only a part of some range.
+    min_version: u64,
+}
+
+impl<'a> RootIndex<'a> {
+    pub(super) fn new(inventory: &'a Inventory) -> Self {
+        let (mut ranges, mut versions) = (BTreeMap::new(), Vec::new());
+        for (name, readable) in inventory.iter().filter(|(_, it)| it.min_version > 0) {
+            let pinned = readable.pins.iter().map(|(pin, _)| pin.version);
+            let expired = pinned.filter(|&version| version < readable.min_version);
+            let start = versions.len();
+            versions.extend(BTreeSet::from_iter(expired.chain([readable.min_version])));
+            ranges.insert(name.as_str(), start..versions.len());
+        }
+        Self { ranges, versions }
+    }
+
+    pub(super) fn list_oldest_retained_roots(&self) -> BTreeSet<usize> {
+        self.ranges.values().map(|range| range.end - 1).collect()
+    }
+
+    pub(super) fn find_root(&self, branch: &str, version: u64) -> Option<usize> {
+        self.select_roots(branch, version, version).next()
+    }
+
+    /// Returns the roots of `branch` from `min_version` to `max_version`, inclusive.
+    fn select_roots(&self, branch: &str, min_version: u64, max_version: u64) -> Range<usize> {
+        let range = self.ranges.get(branch).cloned().unwrap_or_default();
+        let versions = &self.versions[range.clone()];
+        let start = versions.partition_point(|&version| version < min_version);
+        let end = versions.partition_point(|&version| version <= max_version);
+        range.start + start..range.start + end.max(start)
+    }
+}
+
+impl Database {
+    pub(super) async fn read_root_ancestries(
+        &self,
+        index: &RootIndex<'_>,
+    ) -> Result<RootAncestries> {
+        let names = Vec::from_iter(index.ranges.keys().copied());
+        let mut branches = stream::iter(0..names.len())
+            .map(|position| self.read_branch_ancestries(index, names[position]))
+            .buffered(MAX_CONCURRENT_BRANCHES);
+        let (mut ancestries, mut created_versions) = (RootAncestries::default(), BTreeMap::new());
+        let mut latest_known = BTreeSet::new();
+        while let Some(branch) = branches.try_next().await? {
+            ancestries.ancestors.extend(branch.ancestors.into_iter().rev());
+            ancestries.union.extend(&branch.union);
+            latest_known.extend(branch.latest_known);
+            created_versions.extend(branch.retained.map(|it| (it.branch, it.created_version)));
+        }
+        for (name, created_version) in created_versions {
+            let roots = index.select_roots(&name, created_version, u64::MAX);
+            ancestries.latest_known_roots.extend(latest_known.range(roots));
+        }
+        Ok(ancestries)
+    }
+
+    /// Reconstructing a version reads a segment of the log, so a root is opened only if the lineage
+    /// of a later one does not tell its ancestors.
+    async fn read_branch_ancestries(
+        &self,
+        index: &RootIndex<'_>,
+        branch: &str,
+    ) -> Result<BranchAncestries> {
+        let (mut result, mut later) = (BranchAncestries::default(), None::<AncestorRoots>);
+        for root in index.ranges[branch].clone().rev() {
+            let version = index.versions[root];
+            if later.as_ref().is_none_or(|later| version < later.min_version) {
+                let revision = Revision { branch: branch.to_owned(), version };
+                later = self.read_ancestor_roots(index, &revision, &mut result).await?;
+            }
+            let mut ancestors = FixedBitSet::with_capacity(index.versions.len());
+            for (range, since_version) in later.iter().flat_map(|later| &later.ranges) {
+                if *since_version <= version {
+                    ancestors.insert_range(range.clone());
+                }
+            }
+            ancestors.remove_range(root + 1..index.ranges[branch].end);
+            result.ancestors.push(ancestors);
+        }
+        Ok(result)
+    }
+
+    /// Returns `None` if the branch does not exist at `revision`.
+    async fn read_ancestor_roots(
+        &self,
+        index: &RootIndex<'_>,
+        revision: &Revision,
+        result: &mut BranchAncestries,
+    ) -> Result<Option<AncestorRoots>> {
+        let snapshot =
+            match self.get_branch(&revision.branch)?.get_snapshot(Some(revision.version)).await {
+                Err(error) if error.code == ErrorCode::NotFound => return Ok(None),
+                snapshot => snapshot?,
+            };
+        let (own, ancestor) = Lineage::read_snapshot(&snapshot).await?.to_ancestor(revision);
+        let own_roots = index.select_roots(&own.branch, own.created_version, revision.version);
+        let mut roots =
+            AncestorRoots { ranges: vec![(own_roots, 0)], min_version: own.created_version };
+        let is_retained = result.ancestors.is_empty();
+        if is_retained {
+            result.retained = Some(own.clone());
+        }
+        result.union.insert(own, ancestor);
+        let mut scanner = AncestorScanner::new(&snapshot);
+        while let Some((incarnation, ancestor, since_version)) = scanner.next().await? {
+            let Incarnation { branch, created_version } = &incarnation;
+            let range = index.select_roots(branch, *created_version, ancestor.version);
+            if !range.is_empty() {
+                if index.versions[range.start] < ancestor.version {
+                    roots.min_version = roots.min_version.max(since_version);
+                }
+                if is_retained && index.versions[range.end - 1] == ancestor.version {
+                    result.latest_known.push(range.end - 1);
+                }
+                roots.ranges.push((range, since_version));
+            }
+            result.union.insert(incarnation, ancestor);
+        }
+        Ok(Some(roots))
+    }
+}
+
+/// One branch name's part of [`RootAncestries`].
+#[derive(Default)]
+struct BranchAncestries {
+    /// Latest root first.
+    ancestors: Vec<FixedBitSet>,
+    /// The incarnation of the oldest retained version, unless that is a deletion.
+    retained: Option<Incarnation>,
+    /// The roots that are the latest ancestor of that version in their incarnation.
+    latest_known: Vec<usize>,
+    union: Ancestry,
+}

@@ -10,7 +10,7 @@ use zograph_commit::{Error, ErrorCode, Result};
 use zograph_store::Store;
 
 use super::Principal;
-use super::tokens::{SecretHash, hash_secret, read_tokens};
+use super::tokens::{SecretHash, StoredTokens, hash_secret, read_tokens};
 
 /// An older copy is never used, which bounds the delay of a revocation.
 const MAX_AGE: Duration = Duration::from_secs(5);
@@ -32,7 +32,8 @@ pub(crate) struct Authenticator {
 #[derive(Default)]
 struct Cache {
     principals: HashMap<SecretHash, Arc<Principal>>,
-    revision: u64,
+    /// The source of `principals`. Its revision alone repeats if the object is deleted or restored.
+    tokens: StoredTokens,
     /// When the read that returned `principals` started.
     read_time: Option<Instant>,
     /// The time of the last request, while the background task runs.
@@ -93,7 +94,7 @@ impl Authenticator {
         }
         let start_time = Instant::now();
         let result = read_tokens(&self.store).await.map(|tokens| {
-            let is_changed = tokens.revision != self.cache.lock().revision;
+            let is_changed = tokens != self.cache.lock().tokens;
             let entries = tokens
                 .by_name
                 .values()
@@ -101,9 +102,9 @@ impl Authenticator {
             let principals = is_changed.then(|| entries.collect());
             let mut cache = self.cache.lock();
             if let Some(principals) = principals {
-                cache.principals = principals;
+                (cache.principals, cache.tokens) = (principals, tokens);
             }
-            (cache.revision, cache.read_time) = (tokens.revision, Some(start_time));
+            cache.read_time = Some(start_time);
         });
         *last_read = Some((start_time, result.clone()));
         result

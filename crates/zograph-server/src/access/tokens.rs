@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 use zograph_commit::{Error, ErrorCode, Result};
-use zograph_store::Store;
+use zograph_store::{Store, deserialize_counter};
 
 use super::{Grants, read_optional_object, update_object};
 
@@ -74,7 +74,8 @@ pub(super) fn hash_secret(secret: &str) -> SecretHash {
 pub(super) struct StoredTokens {
     /// Makes every body distinct. ETags are content hashes, so with a repeated body a delayed put
     /// could restore a revoked token.
-    pub(super) revision: u64,
+    #[serde(deserialize_with = "deserialize_counter")]
+    revision: u64,
     pub(super) by_name: BTreeMap<String, (SecretHash, Token)>,
 }
 

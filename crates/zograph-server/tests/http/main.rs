@@ -13,3 +13,4 @@ mod operations;
 mod outage;
 mod start_up;
 mod support;
+mod token_storage;

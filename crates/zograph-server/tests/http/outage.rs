@@ -3,15 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::body::{Body, to_bytes};
-use axum::http::Request;
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep};
 use zograph_server::{Service, ServiceOptions};
 use zograph_store::{Runtime, Store};
 
 use crate::backend::DelayedBackend;
-use crate::support::{Reply, wait_until};
+use crate::support::{call_service, wait_until};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -22,23 +20,10 @@ async fn open_service() -> (Service, Arc<DelayedBackend>) {
     (Service::open(store, options).await.unwrap(), backend)
 }
 
-/// Sends a POST of `body`, or a GET if that is null.
-async fn send_request(service: &Service, path: &str, body: Value, token: Option<&str>) -> Reply {
-    let mut request = Request::builder().method(if body.is_null() { "GET" } else { "POST" });
-    if let Some(token) = token {
-        request = request.header("authorization", format!("Bearer {token}"));
-    }
-    let body = if body.is_null() { Body::empty() } else { body.to_string().into() };
-    let response = service.answer_request(request.uri(path).body(body).unwrap(), None).await;
-    let (parts, body) = response.into_parts();
-    let body = serde_json::from_slice(&to_bytes(body, usize::MAX).await.unwrap()).unwrap();
-    Reply { status: parts.status.as_u16(), headers: parts.headers, body }
-}
-
 #[tokio::test(start_paused = true)]
 async fn interrupted_write_names_its_generated_id_and_a_read_is_refused() {
     let (service, backend) = open_service().await;
-    let send = async |path, body| send_request(&service, path, body, None).await;
+    let send = async |path, body| call_service(&service, path, body, None).await;
     backend.set_failing_prefix(Some(""));
     let start = Instant::now();
     let (write, read) = tokio::join!(
@@ -60,9 +45,9 @@ async fn interrupted_write_names_its_generated_id_and_a_read_is_refused() {
 async fn server_that_cannot_see_revocations_stops_accepting_tokens() {
     let (service, backend) = open_service().await;
     let request = json!({"name": "reader", "grants": {"read": ["*"]}});
-    let created = send_request(&service, "/v1/tokens", request, None).await.into_success();
+    let created = call_service(&service, "/v1/tokens", request, None).await.into_success();
     let token = created["secret"].as_str();
-    let read_log = async |token| send_request(&service, "/v1/log", Value::Null, token).await;
+    let read_log = async |token| call_service(&service, "/v1/log", Value::Null, token).await;
     read_log(token).await.into_success();
     backend.set_failing_prefix(Some("access/tokens"));
     // The documented bound on the delay of a revocation.

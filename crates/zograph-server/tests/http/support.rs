@@ -3,13 +3,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::body::{Body, to_bytes};
+use axum::http::Request;
 use reqwest::header::HeaderMap;
 use reqwest::{Method, RequestBuilder};
 use serde_json::{Value, json};
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 use zograph_emulator::Emulator;
-use zograph_server::{Server, ServerOptions};
+use zograph_server::{Server, ServerOptions, Service};
 use zograph_store::{Runtime, S3Backend, Store, StoreOptions};
 
 /// Stops gracefully when it is dropped.
@@ -91,6 +93,24 @@ pub(crate) async fn send_request(request: RequestBuilder) -> Reply {
     let response = request.send().await.unwrap();
     let (status, headers) = (response.status().as_u16(), response.headers().clone());
     Reply { status, headers, body: response.json().await.unwrap() }
+}
+
+/// Sends a POST of `body`, or a GET if that is null, without a socket.
+pub(crate) async fn call_service(
+    service: &Service,
+    path: &str,
+    body: Value,
+    token: Option<&str>,
+) -> Reply {
+    let mut request = Request::builder().method(if body.is_null() { "GET" } else { "POST" });
+    if let Some(token) = token {
+        request = request.header("authorization", format!("Bearer {token}"));
+    }
+    let body = if body.is_null() { Body::empty() } else { body.to_string().into() };
+    let response = service.answer_request(request.uri(path).body(body).unwrap(), None).await;
+    let (parts, body) = response.into_parts();
+    let body = serde_json::from_slice(&to_bytes(body, usize::MAX).await.unwrap()).unwrap();
+    Reply { status: parts.status.as_u16(), headers: parts.headers, body }
 }
 
 impl Reply {

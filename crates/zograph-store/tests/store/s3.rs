@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use proptest::prelude::*;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 use zograph_store::{
@@ -312,4 +313,41 @@ fn refuses_invalid_urls_and_endpoints() {
         assert!(create_error(url, "http://127.0.0.1:0").contains("invalid store URL"), "{url}");
     }
     assert!(create_error("s3://bucket", "localhost:0").contains("AWS_ENDPOINT_URL"));
+}
+
+/// Answers a listing and a batch delete with documents whose bytes in `range` are replaced.
+async fn check_damaged_documents(start: prop::sample::Index, length: usize, replacement: &str) {
+    let listing = format_listing(&["db/a", "db//b", "db/c"], "<IsTruncated>false</IsTruncated>");
+    let deletion = "<DeleteResult><Deleted><Key>db/a</Key></Deleted><Error><Key>db/b</Key>\
+                    <Code>NoSuchKey</Code><Message>m</Message></Error></DeleteResult>";
+    let responses = [listing.split_once("\r\n\r\n").unwrap().1, deletion].map(|document| {
+        let (before, rest) = document.split_at(start.index(document.len()));
+        let after = rest.get(length..).unwrap_or_default();
+        format_response(200, "", &[before, replacement, after].concat())
+    });
+    let server = MockServer::start(responses).await;
+    let backend = server.create_backend();
+    let listed = backend.list_page("", None, 10).await;
+    let deleted = backend.delete(&["a".into(), "b".into()]).await;
+    if length == usize::MAX && replacement.is_empty() {
+        assert!(listed.is_err() && deleted.is_err(), "a truncated document was accepted");
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig {
+        rng_seed: proptest::test_runner::RngSeed::Fixed(1),
+        failure_persistence: None,
+        ..ProptestConfig::default()
+    })]
+
+    #[test]
+    fn a_truncated_document_is_an_error_and_a_damaged_one_causes_no_panic(
+        start: prop::sample::Index,
+        length in prop_oneof![0..20usize, Just(usize::MAX)],
+        replacement in "(|[<>/&é0-9]{1,3}|</?(Error|Code|Key|Contents)>)",
+    ) {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        runtime.block_on(check_damaged_documents(start, length, &replacement));
+    }
 }

@@ -5,7 +5,7 @@ use std::io::Cursor;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value as Json, from_value, json};
 use zograph::load::{Input, LoadContent, LoadOptions, LoadRequest, LoadResources, Source};
-use zograph::{Database, Result};
+use zograph::{Database, Error, ErrorCode, Result};
 
 /// The name of a method of [`Database`], and its request.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -51,7 +51,8 @@ impl Call {
                     "load" => json!(Box::pin(database.load(build_load(&self.request))).await?),
                     "get_job" => json!(database.get_job(self.request.as_str().unwrap()).await?),
                     $(stringify!($method) => {
-                        let request = from_value(self.request.clone()).unwrap();
+                        let request = from_value(self.request.clone())
+                            .map_err(|error| Error::new(ErrorCode::InvalidRequest, error.to_string()))?;
                         json!(Box::pin(database.$method(request)).await?)
                     })*
                     other => panic!("unknown method {other}"),

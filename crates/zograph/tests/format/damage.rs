@@ -6,10 +6,12 @@ use bytes::Bytes;
 use serde_json::json;
 use xxhash_rust::xxh3::xxh3_128;
 use zograph::{Database, NodeOptions, PayloadEvaluator};
-use zograph_commit::format::{Head, Intent, is_system_tree};
-use zograph_commit::{CATALOG_TREE, Evaluator, Result, Transaction, Write};
+use zograph_commit::format::{
+    Head, Intent, JOB_TREE, LOG_TREE, PIN_TREE, SEGMENT_TREE, SETTING_TREE, WRITE_ID_TREE,
+};
+use zograph_commit::{BranchName, CATALOG_TREE, Evaluator, Result, Transaction, Write};
 use zograph_store::{decode_object, encode_object};
-use zograph_table::{KeyRange, ScanOptions};
+use zograph_table::{KeyRange, ScanOptions, TreeId};
 
 use crate::calls::{Call, RecordedCall};
 use crate::fixtures::{create_store, matches_response};
@@ -110,8 +112,9 @@ fn a_malformed_record_causes_no_panic() {
     fuzz_objects(100, |key| key.starts_with("intents/"), false, damage_batch);
 }
 
-/// Evaluates an empty payload by rewriting one row, of any tree, with a damaged key or value.
-struct DamagingEvaluator(Fuzzer);
+/// Evaluates an empty payload by rewriting one row with a damaged key or value: a row of the given
+/// tree, or else of any tree of the graph.
+struct DamagingEvaluator(Fuzzer, Option<TreeId>);
 
 #[async_trait::async_trait]
 impl Evaluator for DamagingEvaluator {
@@ -119,10 +122,10 @@ impl Evaluator for DamagingEvaluator {
         if !payload.is_empty() {
             return PayloadEvaluator.evaluate(payload, transaction).await;
         }
-        let Self(fuzzer) = self;
-        let mut trees = transaction.snapshot().list_trees();
-        trees.retain(|&tree| !is_system_tree(tree));
+        let Self(fuzzer, given_tree) = self;
+        let trees = transaction.snapshot().list_trees();
         let tree = *fuzzer.choose(&[CATALOG_TREE, *fuzzer.choose(&trees), *fuzzer.choose(&trees)]);
+        let tree = given_tree.unwrap_or(tree);
         let mut scanner =
             transaction.snapshot().scan(tree, KeyRange::all(), ScanOptions::default());
         let entries = scanner.next_page(if tree == CATALOG_TREE { 1 } else { 100 }).await?;
@@ -158,10 +161,55 @@ fn a_malformed_row_or_schema_causes_no_panic() {
     calls.extend(latest_calls.map(|call| RecordedCall { call, response: json!({}) }));
     run_cases(200, async |fuzzer| {
         let store = create_store(objects).await;
-        let database =
-            open_database(&store, Arc::new(DamagingEvaluator(fuzzer)), NodeOptions::default());
+        let database = open_database(
+            &store,
+            Arc::new(DamagingEvaluator(fuzzer, None)),
+            NodeOptions::default(),
+        );
         let write = Write { write_id: "damage".into(), ..Write::default() };
         database.node().get_branch("main").unwrap().write(write).await.ok();
         send_calls(&database, &calls, false).await
+    });
+}
+
+#[test]
+fn a_malformed_system_row_causes_no_panic() {
+    let (objects, calls) = get_corpus();
+    let trees = [WRITE_ID_TREE, LOG_TREE, SEGMENT_TREE, PIN_TREE, JOB_TREE, SETTING_TREE];
+    run_cases(100, async |fuzzer| {
+        let evaluator = DamagingEvaluator(fuzzer.clone(), Some(*fuzzer.choose(&trees)));
+        let database = open_database(
+            &create_store(objects).await,
+            Arc::new(evaluator),
+            NodeOptions::default(),
+        );
+        let write = Write { write_id: "damage".into(), ..Write::default() };
+        database.node().get_branch("main").unwrap().write(write).await.ok();
+        send_calls(&database, calls, false).await
+    });
+}
+
+#[test]
+fn a_foreign_key_that_resembles_an_object_changes_no_answer() {
+    let (objects, calls) = get_corpus();
+    let keys: Vec<&String> = objects.keys().collect();
+    run_cases(30, async |fuzzer| {
+        let (store, mut has_foreign_key) = (create_store(objects).await, false);
+        for _ in 0..40 {
+            let key = fuzzer.mutate(fuzzer.choose(&keys).as_bytes());
+            // A valid key under `heads/` would be a damaged branch, which stops a collection.
+            let key = String::from_utf8_lossy(&key).into_owned();
+            if !objects.contains_key(&key) && BranchName::parse_head_key(&key).is_none() {
+                has_foreign_key |= store.put_once(&key, "foreign".into()).await.is_ok();
+            }
+        }
+        let database = open_database(&store, Arc::new(PayloadEvaluator), NodeOptions::default());
+        let collection = Call::new("collect_garbage", json!({"all_branches": true}));
+        collection.send(&database).await.unwrap();
+        let database = open_database(&store, Arc::new(PayloadEvaluator), NodeOptions::default());
+        for RecordedCall { call, response } in calls.iter().filter(|it| it.call.method == "read") {
+            assert_eq!(&call.send(&database).await.unwrap(), response, "{call:?}");
+        }
+        has_foreign_key
     });
 }

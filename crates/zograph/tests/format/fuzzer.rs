@@ -78,6 +78,11 @@ pub(crate) fn append_checksum(mut content: Vec<u8>) -> Bytes {
     content.into()
 }
 
+/// Excuses a panic that the code under test has caught and turned into an error.
+pub(crate) fn forget_caught_panic() {
+    FIRST_PANIC.take();
+}
+
 /// Runs `future` on this thread with a paused clock, and drops the tasks that it leaves.
 pub(crate) fn run_paused<T>(future: impl Future<Output = T>) -> T {
     let mut builder = tokio::runtime::Builder::new_current_thread();

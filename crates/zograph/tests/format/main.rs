@@ -9,5 +9,7 @@ mod damage;
 mod fixtures;
 mod fragments;
 mod fuzzer;
+mod inputs;
 mod messages;
+mod peers;
 mod workload;

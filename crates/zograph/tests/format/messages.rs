@@ -1,4 +1,4 @@
-//! Fuzzing of peer messages, submitted requests, payloads and cursors.
+//! Fuzzing of submitted requests, payloads, cursors, job IDs and the JSON of requests.
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
@@ -7,97 +7,18 @@ use std::time::Duration;
 use async_trait::async_trait;
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
 use bytes::Bytes;
-use parking_lot::Mutex;
 use serde_json::json;
 use zograph::branches::DiffRequest;
 use zograph::{Database, NodeOptions, PayloadEvaluator, Runtime, Store};
 use zograph_commit::format::encode_row;
-use zograph_commit::{Evaluator, Result, Snapshot, Transaction, Transport, TransportError};
+use zograph_commit::{Evaluator, Result, Snapshot, Transaction};
 use zograph_store::ObjectInfo;
 
-use crate::calls::Call;
+use crate::calls::{Call, RecordedCall};
 use crate::damage::get_corpus;
 use crate::fixtures::create_store;
 use crate::fuzzer::{Fuzzer, run_cases, run_paused};
 use crate::workload::{list_writes, open_database};
-
-/// Delivers messages between two databases, and damages some requests and responses.
-struct DamagingTransport {
-    peers: Mutex<Vec<Database>>,
-    fuzzer: Fuzzer,
-    recomputes_checksums: bool,
-    has_damaged: OnceLock<()>,
-}
-
-impl DamagingTransport {
-    fn damage_message(&self, message: Bytes) -> Bytes {
-        if self.fuzzer.draw_below(8) != 0 {
-            return message;
-        }
-        self.has_damaged.get_or_init(|| ());
-        if self.recomputes_checksums {
-            self.fuzzer.mutate_envelope(&message)
-        } else {
-            self.fuzzer.mutate(&message).into()
-        }
-    }
-}
-
-#[async_trait]
-impl Transport for DamagingTransport {
-    async fn call(&self, address: &str, request: Bytes) -> Result<Bytes, TransportError> {
-        let peer =
-            address.parse().ok().and_then(|index: usize| self.peers.lock().get(index).cloned());
-        let (peer, request) = (peer.ok_or(TransportError::Refused)?, self.damage_message(request));
-        let runtime = peer.store().runtime().clone();
-        // A server never cancels a peer's request.
-        let (sender, receiver) = tokio::sync::oneshot::channel();
-        runtime
-            .spawn(async move { sender.send(peer.node().handle_peer_request(request).await) })
-            .detach();
-        Ok(self.damage_message(receiver.await.map_err(|_| TransportError::Failed)?))
-    }
-}
-
-fn fuzz_peer_messages(case_count: u64, recomputes_checksums: bool) {
-    let (_, calls) = get_corpus();
-    run_cases(case_count, async |fuzzer| {
-        let store = Store::in_memory(Runtime::seeded(1));
-        let (peers, has_damaged) = Default::default();
-        let transport =
-            Arc::new(DamagingTransport { peers, fuzzer, recomputes_checksums, has_damaged });
-        let peers = ["0", "1"].map(|address| {
-            let (address, transport) = (Some(address.into()), Some(transport.clone() as _));
-            let options = NodeOptions { address, transport, ..NodeOptions::default() };
-            open_database(&store, Arc::new(PayloadEvaluator), options)
-        });
-        transport.peers.lock().extend(peers.clone());
-        peers[0].create_main().await.unwrap();
-        for write in list_writes() {
-            let result = write.send(transport.fuzzer.choose(&peers)).await;
-            assert!(recomputes_checksums || result.is_ok(), "{write:?}: {result:?}");
-        }
-        for recorded in calls.iter().filter(|recorded| recorded.call.method == "read") {
-            let result = recorded.call.send(&peers[1]).await;
-            assert!(
-                recomputes_checksums || result.as_ref() == Ok(&recorded.response),
-                "{result:?}"
-            );
-        }
-        transport.peers.lock().clear();
-        transport.has_damaged.get().is_some()
-    });
-}
-
-#[test]
-fn a_damaged_peer_message_changes_no_answer() {
-    fuzz_peer_messages(30, false);
-}
-
-#[test]
-fn a_malformed_peer_message_causes_no_panic() {
-    fuzz_peer_messages(100, true);
-}
 
 #[test]
 fn a_malformed_submission_through_the_store_causes_no_panic() {
@@ -217,5 +138,57 @@ fn a_damaged_cursor_is_refused_and_a_malformed_one_causes_no_panic() {
             has_error |= send_cursor(encode_cursor(scope, &position)).await.is_err();
         }
         has_error
+    });
+}
+
+#[test]
+fn a_damaged_job_id_finds_no_other_job() {
+    let (objects, calls) = get_corpus();
+    let RecordedCall { call, response } =
+        calls.iter().find(|it| it.call.method == "get_job").unwrap();
+    let job_id = call.request.as_str().unwrap().as_bytes();
+    run_cases(20, async |fuzzer| {
+        let (database, mut has_error) =
+            (Database::new(create_store(objects).await, NodeOptions::default()), false);
+        for _ in 0..20 {
+            let damaged = json!(String::from_utf8_lossy(&fuzzer.mutate(job_id)));
+            match Call::new("get_job", damaged).send(&database).await {
+                Ok(actual) => assert_eq!(actual["result"], response["result"]),
+                Err(_) => has_error = true,
+            }
+        }
+        has_error
+    });
+}
+
+#[test]
+fn a_malformed_request_causes_no_panic() {
+    let (objects, recorded) = get_corpus();
+    let typed_query = json!({
+        "query": "MATCH (f:File {path: 'a.py'}) SET f.size = size($list) RETURN $list, $day.year",
+        "parameters": {"day": "2026-03-01", "list": [{"a": ["aGk="]}, "NaN", null]},
+        "parameter_types": {"day": "date", "list": [{"a": "bytes"}, "float64", null]},
+        "typed_results": true,
+    });
+    let mut calls = list_writes();
+    calls.extend(std::iter::repeat_n(Call::new("query", typed_query), 10));
+    calls.extend(recorded.iter().map(|it| it.call.clone()));
+    calls.retain(|call| !matches!(&*call.method, "load" | "get_job"));
+    run_cases(40, async |fuzzer| {
+        let (database, mut has_success) =
+            (Database::new(create_store(objects).await, NodeOptions::default()), false);
+        for _ in 0..200 {
+            let Call { method, mut request } = fuzzer.choose(&calls).clone();
+            request
+                .as_object_mut()
+                .unwrap()
+                .retain(|name, _| name != "write_id" || method == "get_write_status");
+            if let Ok(request) =
+                serde_json::from_slice(&fuzzer.mutate(request.to_string().as_bytes()))
+            {
+                has_success |= Call { method, request }.send(&database).await.is_ok();
+            }
+        }
+        has_success
     });
 }

@@ -44,7 +44,7 @@ pub(crate) struct SpillFile {
 }
 
 impl SpillFile {
-    fn open(&self) -> io::Result<Arc<File>> {
+    pub(super) fn open(&self) -> io::Result<Arc<File>> {
         let mut file = self.file.lock();
         match &*file {
             Some(file) => Ok(file.clone()),

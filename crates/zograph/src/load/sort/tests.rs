@@ -1,3 +1,4 @@
+use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 use proptest::prelude::*;
@@ -48,5 +49,18 @@ proptest! {
 
         expected.sort();
         prop_assert!(actual == expected);
+    }
+
+    #[test]
+    fn a_damaged_temporary_file_is_an_error(index: prop::sample::Index, mask in 1..=u8::MAX) {
+        let (spill_file, mut buffer) = (SpillSpace::new(std::env::temp_dir(), 0).create_file(), RecordBuffer::default());
+        (0..100_u64).for_each(|origin| buffer.push(Record { key: &origin.to_be_bytes(), value: None, origin }));
+        let segments = [Arc::new(Segment::from_buffer(&buffer, &spill_file).unwrap())];
+        let (file, mut byte) = (spill_file.open().unwrap(), [0]);
+        let offset = index.index(file.metadata().unwrap().len() as usize) as u64;
+        file.read_exact_at(&mut byte, offset).unwrap();
+        file.write_all_at(&[byte[0] ^ mask], offset).unwrap();
+        let range = split_segments(&segments, 1).remove(0);
+        prop_assert!(Merger::open(&segments, range).is_err());
     }
 }

@@ -1,0 +1,88 @@
+//! Damage to the stored list of tokens, on tokio's paused clock.
+
+use std::time::Duration;
+
+use proptest::prelude::*;
+use proptest::sample::Index;
+use serde_json::{Value, json};
+use zograph_server::{Service, ServiceOptions};
+use zograph_store::{Runtime, Store};
+
+use crate::support::call_service;
+
+const TOKENS_KEY: &str = "access/tokens";
+
+async fn open_service() -> (Service, Store) {
+    let store = Store::in_memory(Runtime::seeded(1));
+    (Service::open(store.clone(), ServiceOptions::default()).await.unwrap(), store)
+}
+
+async fn create_reader(service: &Service) -> String {
+    let request = json!({"name": "reader", "grants": {"read": ["main", "a*?"]}});
+    let created = call_service(service, "/v1/tokens", request, None).await.into_success();
+    created["secret"].as_str().unwrap().to_owned()
+}
+
+#[tokio::test(start_paused = true)]
+async fn list_that_is_deleted_and_written_again_replaces_the_cached_one() {
+    let (service, store) = open_service().await;
+    let get_status = async |secret: &str| {
+        call_service(&service, "/v1/log", Value::Null, Some(secret)).await.status
+    };
+    let old_secret = create_reader(&service).await;
+    assert_eq!(get_status(&old_secret).await, 200);
+    store.delete(vec![TOKENS_KEY.to_owned()]).await.unwrap();
+    let new_secret = create_reader(&service).await;
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    assert_eq!((get_status(&old_secret).await, get_status(&new_secret).await), (401, 200));
+}
+
+/// Replaces the byte at `index` by `replacement`, and sends requests that decode the list.
+async fn check_damage(index: Index, replacement: Vec<u8>, recomputes_checksum: bool) {
+    let (service, store) = open_service().await;
+    let secret = create_reader(&service).await;
+    let original = store.get(TOKENS_KEY).await.unwrap().bytes;
+    let mut bytes = original[..original.len() - if recomputes_checksum { 8 } else { 0 }].to_vec();
+    let index = index.index(bytes.len());
+    bytes.splice(index..=index, replacement);
+    if recomputes_checksum {
+        bytes.extend(xxhash_rust::xxh3::xxh3_64(&bytes).to_le_bytes());
+    }
+    let is_detectable = !recomputes_checksum && bytes != original;
+    store.put_once(TOKENS_KEY, bytes.into()).await.unwrap();
+
+    let unknown_reply = call_service(&service, "/v1/log", Value::Null, Some("unknown")).await;
+    assert_ne!(unknown_reply.status, 200);
+    for reply in [
+        unknown_reply,
+        call_service(&service, "/v1/log", Value::Null, Some(&secret)).await,
+        call_service(&service, "/v1/tokens", Value::Null, None).await,
+        call_service(&service, "/v1/tokens", json!({"name": "other"}), None).await,
+    ] {
+        assert!(!reply.body.to_string().contains("panicked"), "{reply:?}");
+        assert!(!is_detectable || reply.body["error"]["code"] == "damaged", "{reply:?}");
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig {
+        rng_seed: proptest::test_runner::RngSeed::Fixed(1),
+        failure_persistence: None,
+        ..ProptestConfig::default()
+    })]
+
+    #[test]
+    fn damaged_list_is_an_error_and_a_malformed_one_admits_no_unknown_secret(
+        index: Index,
+        // The second is the varint of `u64::MAX`.
+        replacement in prop_oneof![
+            prop::collection::vec(any::<u8>(), 0..3),
+            Just([&[0xff; 9][..], &[1]].concat()),
+        ],
+        recomputes_checksum: bool,
+    ) {
+        let mut builder = tokio::runtime::Builder::new_current_thread();
+        let runtime = builder.enable_time().start_paused(true).build().unwrap();
+        runtime.block_on(check_damage(index, replacement, recomputes_checksum));
+    }
+}

@@ -267,8 +267,21 @@ impl Session {
     }
 
     pub(crate) fn encode_read(&self, group: Group, version: Option<u64>) -> bytes::Bytes {
-        let mut body =
-            json!({"requests": [self.workload.dataset.build_read_request(group, PAGE_SIZE)]});
+        self.encode_distinct_read(group, version, None)
+    }
+
+    /// With a `nonce`, the request also gets an absent symbol, so that it equals no other request.
+    pub(crate) fn encode_distinct_read(
+        &self,
+        group: Group,
+        version: Option<u64>,
+        nonce: Option<u64>,
+    ) -> bytes::Bytes {
+        let mut requests = vec![self.workload.dataset.build_read_request(group, PAGE_SIZE)];
+        requests.extend(nonce.map(
+            |nonce| json!({"op": "get", "table": "Symbol", "key": {"key": format!("~{nonce}")}}),
+        ));
+        let mut body = json!({"requests": requests});
         if let Some(version) = version {
             body["version"] = version.into();
         }
@@ -299,7 +312,10 @@ impl Session {
         response: &Response,
     ) -> bool {
         match response.parse::<ReadResponse<JsonRow>>() {
-            Ok(ReadResponse { version, results }) if results.len() == 1 => {
+            Ok(ReadResponse { version, results })
+                if matches!(&results[..], [_])
+                    || matches!(&results[..], [_, absent] if absent.rows.is_empty()) =>
+            {
                 if !allowed_versions.contains(&version) {
                     self.add_violation(format!(
                         "stale read: version {version} is outside {allowed_versions:?}"

@@ -110,6 +110,7 @@ pub(crate) fn encode_metrics(state: &State) -> Result<String, fmt::Error> {
     let cache_counters = [
         ("cache_hits", "Lookups that the cache answered", cache.hit_count),
         ("cache_misses", "Lookups that needed the disk cache or the store", cache.miss_count),
+        ("response_cache_hits", "Reads answered with a cached response", cache.response_hit_count),
     ];
     for (name, help, value) in node_counters.chain(cache_counters) {
         registry.register(name, help, ConstCounter::new(value));

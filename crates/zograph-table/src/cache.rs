@@ -23,6 +23,7 @@ use zograph_store::StoreError;
 
 use crate::entry::RowRef;
 use crate::format::{Block, BloomFilter, Extent, FragmentIndex};
+use crate::response_cache::ResponseCache;
 use crate::run::Manifest;
 use crate::{Cell, FileId, Result, RunId};
 
@@ -38,6 +39,8 @@ pub struct CacheStatistics {
     pub hit_count: u64,
     /// Blocks, filters, indexes and manifests that were loaded from disk or the store.
     pub miss_count: u64,
+    /// Reads that were answered with a cached response.
+    pub response_hit_count: u64,
     pub entry_count: u64,
     pub used_bytes: u64,
     pub capacity_bytes: u64,
@@ -87,7 +90,7 @@ struct CachedRow {
 }
 
 #[derive(Clone)]
-struct MemoryWeighter;
+pub(crate) struct MemoryWeighter;
 
 impl Weighter<ExtentKey, Item> for MemoryWeighter {
     fn weight(&self, _: &ExtentKey, item: &Item) -> u64 {
@@ -102,9 +105,9 @@ impl Weighter<RowKey, CachedRow> for MemoryWeighter {
 }
 
 /// The hash seed and shard count are fixed, so that a simulation evicts the same on any machine.
-type BoundedMap<K, V> = quick_cache::sync::Cache<K, V, MemoryWeighter, FixedState>;
+pub(crate) type BoundedMap<K, V> = quick_cache::sync::Cache<K, V, MemoryWeighter, FixedState>;
 
-fn create_map<K: Eq + std::hash::Hash, V: Clone>(
+pub(crate) fn create_map<K: Eq + std::hash::Hash, V: Clone>(
     capacity_bytes: u64,
     typical_entry_bytes: u64,
 ) -> BoundedMap<K, V>
@@ -126,10 +129,11 @@ where
     }
 }
 
-/// Decoded extents and single rows, each with a fixed share of one memory budget.
+/// Decoded extents, single rows and responses, each with a fixed share of one memory budget.
 pub(crate) struct Cache {
     extents: BoundedMap<ExtentKey, Item>,
     rows: BoundedMap<RowKey, CachedRow>,
+    pub responses: ResponseCache,
     flights: Mutex<HashMap<ExtentKey, Flight>>,
     hit_count: AtomicU64,
     miss_count: AtomicU64,
@@ -144,6 +148,7 @@ impl Cache {
         Self {
             extents: create_map(extent_bytes, 16 << 10),
             rows: create_map(row_bytes, 384),
+            responses: ResponseCache::new(extent_bytes),
             flights: Mutex::default(),
             hit_count: AtomicU64::new(0),
             miss_count: AtomicU64::new(0),
@@ -223,13 +228,19 @@ impl Cache {
         self.extents.capacity()
     }
 
+    pub(crate) fn release_extent_capacity(&self, byte_count: u64) {
+        self.extents.set_capacity(self.extents.capacity().saturating_sub(byte_count));
+    }
+
     pub(crate) fn get_statistics(&self) -> CacheStatistics {
+        let (response_count, response_bytes, response_capacity) = self.responses.get_usage();
         CacheStatistics {
             hit_count: self.hit_count.load(Relaxed),
             miss_count: self.miss_count.load(Relaxed),
-            entry_count: (self.extents.len() + self.rows.len()) as u64,
-            used_bytes: self.extents.weight() + self.rows.weight(),
-            capacity_bytes: self.extents.capacity() + self.rows.capacity(),
+            response_hit_count: self.responses.hit_count.load(Relaxed),
+            entry_count: (self.extents.len() + self.rows.len() + response_count) as u64,
+            used_bytes: self.extents.weight() + self.rows.weight() + response_bytes,
+            capacity_bytes: self.extents.capacity() + self.rows.capacity() + response_capacity,
         }
     }
 }

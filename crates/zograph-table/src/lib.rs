@@ -16,6 +16,7 @@ mod format;
 mod lookup;
 mod memtable;
 mod merge;
+mod response_cache;
 mod run;
 mod scan;
 mod table_store;

@@ -59,7 +59,7 @@ pub(crate) struct TableStoreState {
 pub struct TableStore(pub(crate) Arc<TableStoreState>);
 
 impl TableStore {
-    /// Uses at most `cache_bytes` for rows, blocks, filters, indexes and manifests.
+    /// Uses at most `cache_bytes` for rows, blocks, filters, indexes, manifests and responses.
     pub fn new(store: Store, cache_bytes: u64) -> Self {
         Self::with_options(store, cache_bytes, TableOptions::default())
     }

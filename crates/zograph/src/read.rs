@@ -4,7 +4,8 @@ use std::ops::ControlFlow;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bytes::Bytes;
-use zograph_commit::{Error, ErrorCode, Result, Snapshot};
+use futures::TryFutureExt;
+use zograph_commit::{Error, ErrorCode, Result, Snapshot, format::encode_row};
 use zograph_graph::{Direction, Schema, run_concurrently};
 use zograph_table::{KeyRange, ScanOptions};
 
@@ -137,14 +138,35 @@ impl ReadRequest {
 async fn read_pages<P: Page>(
     request: &ReadRequest,
     positions: &[Option<PagePosition>],
-    snapshot: Snapshot,
+    snapshot: &Snapshot,
 ) -> Result<P::Response> {
-    let schema = Schema::read_snapshot(&snapshot).await?;
+    let schema = Schema::read_snapshot(snapshot).await?;
     let response_bytes = AtomicUsize::new(0);
-    let reader = Reader { request, snapshot: &snapshot, schema: &schema, response_bytes };
+    let reader = Reader { request, snapshot, schema: &schema, response_bytes };
     let reads =
         (0..positions.len()).map(|index| reader.read_page::<P>(index, positions[index].as_ref()));
     P::build_response(snapshot.version(), run_concurrently(reads).await?)
+}
+
+/// Returns the JSON of [`read_pages`], from the response cache if `is_version_stated`.
+///
+/// The cache needs no invalidation: a branch name and a version identify rows forever, and the
+/// caller got `snapshot` only if the version is readable.
+async fn read_json_pages(
+    request: &ReadRequest,
+    positions: &[Option<PagePosition>],
+    snapshot: Snapshot,
+    is_version_stated: bool,
+) -> Result<Bytes> {
+    let build_response =
+        || read_pages::<JsonPage>(request, positions, &snapshot).map_ok(Bytes::from);
+    // The row cache has single rows, and the latest version changes too soon to be read again.
+    let is_get = |operation: &ReadOperation| matches!(operation, ReadOperation::Get { .. });
+    if !is_version_stated || request.requests.iter().all(is_get) {
+        return build_response().await;
+    }
+    let key = encode_row(&(&request.branch, snapshot.version(), &request.requests));
+    snapshot.tables().get_or_build_response(&key, build_response).await
 }
 
 /// Answers a request that [`Database::read_json`] has forwarded, unless it is of a later release.
@@ -153,8 +175,9 @@ pub(crate) async fn answer_forwarded_read(
     snapshot: Snapshot,
 ) -> Result<Option<Bytes>> {
     let Ok(request) = serde_json::from_slice::<ReadRequest>(payload) else { return Ok(None) };
-    let response = read_pages::<JsonPage>(&request, &request.decode_positions()?, snapshot).await?;
-    Ok(Some(response.into()))
+    let is_version_stated = request.version.is_some() || request.tag.is_some();
+    let positions = request.decode_positions()?;
+    read_json_pages(&request, &positions, snapshot, is_version_stated).await.map(Some)
 }
 
 impl Database {
@@ -162,9 +185,10 @@ impl Database {
     pub async fn read(&self, request: ReadRequest) -> Result<ReadResponse> {
         let branch = self.get_branch(&request.branch)?;
         let (version, positions) = self.resolve_read(&request).await?;
-        branch
-            .read(version, |snapshot| read_pages::<ReadResult>(&request, &positions, snapshot))
-            .await
+        let (request, positions) = (&request, &positions);
+        let read_snapshot =
+            |snapshot| async move { read_pages::<ReadResult>(request, positions, &snapshot).await };
+        branch.read(version, read_snapshot).await
     }
 
     /// Returns the JSON of what [`read`](Self::read) returns, without allocating for each row.
@@ -179,8 +203,9 @@ impl Database {
         {
             return response;
         }
-        let read_snapshot = |snapshot| read_pages::<JsonPage>(&request, &positions, snapshot);
-        branch.read(version, read_snapshot).await.map(Bytes::from)
+        let read_snapshot =
+            |snapshot| read_json_pages(&request, &positions, snapshot, version.is_some());
+        branch.read(version, read_snapshot).await
     }
 
     /// Returns the version that `request` states, if any, and where each of its operations starts.

@@ -36,6 +36,9 @@ pub(crate) struct ReadsOptions {
     /// Read one stated version instead of the latest.
     #[arg(long)]
     stated_version: bool,
+    /// Add a get of a new, absent key to each request, so that it misses the response cache.
+    #[arg(long, requires = "stated_version")]
+    distinct_requests: bool,
     /// Concurrent small commits per second.
     #[arg(long, default_value = "100", value_parser = parse_rate)]
     commit_rate: f64,
@@ -55,6 +58,7 @@ struct VersionReader {
     session: Arc<Session>,
     kind: ReadKind,
     version: u64,
+    has_distinct_requests: bool,
     /// The request for each group, and the hash of its recorded response.
     recorded: RwLock<HashMap<Group, (Bytes, u64)>>,
 }
@@ -62,12 +66,12 @@ struct VersionReader {
 impl VersionReader {
     /// Returns whether the read succeeded, and when its response arrived.
     async fn read_group(self: Arc<Self>, seed: u64) -> (bool, Instant) {
-        let Self { session, kind, version, recorded } = &*self;
+        let Self { session, kind, version, has_distinct_requests, recorded } = &*self;
         let group = session.choose_group(*kind, false, seed);
-        let (body, expected_hash) = match recorded.read().get(&group) {
-            Some((body, hash)) => (body.clone(), Some(*hash)),
-            None => (session.encode_read(group, Some(*version)), None),
-        };
+        let (body, expected_hash) = recorded.read().get(&group).cloned().unzip();
+        let nonce = has_distinct_requests.then_some(seed);
+        let body = (body.filter(|_| nonce.is_none()))
+            .unwrap_or_else(|| session.encode_distinct_read(group, Some(*version), nonce));
         let request =
             session.api.send(Method::POST, "/v1/read", body.clone(), RetryPolicy::default());
         let (result, completed) = (request.await.result, Instant::now());
@@ -140,7 +144,9 @@ pub(crate) async fn run_reads(options: ReadsOptions) -> Result<Report> {
         if options.stated_version {
             let (kind, version) = (options.kind, session.read_latest_version().await?);
             let (session, recorded) = (session.clone(), RwLock::default());
-            reader = Some(Arc::new(VersionReader { session, kind, version, recorded }));
+            let has_distinct_requests = options.distinct_requests;
+            let state = VersionReader { session, kind, version, has_distinct_requests, recorded };
+            reader = Some(Arc::new(state));
         }
         let read_for = async |duration| {
             let schedule = session.create_schedule(options.rate, duration);

@@ -7,4 +7,5 @@ mod fixture;
 mod memtable;
 mod model;
 mod requests;
+mod responses;
 mod runs;

@@ -87,3 +87,37 @@ async fn pages_end_at_their_share_of_the_response() {
     assert_eq!(page["rows"].as_array().unwrap().len(), expected_row_count);
     assert!(page["next_cursor"].is_string());
 }
+
+#[tokio::test(start_paused = true)]
+async fn cached_responses_belong_to_one_branch_version_and_request() {
+    let harness = Harness::create(4).await;
+    let count_hits = || harness.database.node().tables().get_cache_statistics().response_hit_count;
+    // The third read of a request is a hit, which `Harness::read` compares with the stored rows.
+    let read_sizes = async |branch: &str, version: Option<u64>, limit: usize| {
+        let scan = json!({"op": "scan", "table": "File", "limit": limit});
+        let request = json!({"branch": branch, "version": version, "requests": [scan]});
+        harness.read(request.clone()).await?;
+        harness.read(request.clone()).await?;
+        let hit_count = count_hits();
+        let rows = harness.read(request).await?["results"][0]["rows"].take();
+        assert_eq!(count_hits(), hit_count + 1);
+        let sizes = rows.as_array().unwrap().iter().map(|row| row["size"].as_i64().unwrap());
+        zograph::Result::Ok(sizes.collect::<Vec<_>>())
+    };
+    let main_version = harness.commit("main", upsert_files("a", 2, 1)).await;
+    for (branch, size) in [("left", 2), ("right", 3)] {
+        harness.fork(branch, "main").await;
+        harness.commit(branch, upsert_files("a", 2, size)).await;
+        assert_eq!(read_sizes(branch, None, 9).await.unwrap(), [size; 2]);
+        assert_eq!(read_sizes(branch, None, 1).await.unwrap(), [size]);
+    }
+    assert_eq!(read_sizes("main", Some(main_version), 9).await.unwrap(), [1; 2]);
+
+    let deletion_version = harness.delete_branch("left").await;
+    let scan = json!({"op": "scan", "table": "File", "limit": 9});
+    let request = parse(json!({"branch": "left", "version": deletion_version, "requests": [scan]}));
+    assert_error(harness.database.read_json(request).await, zograph::ErrorCode::NotFound, "left");
+    harness.fork("left", "main").await;
+    assert_eq!(read_sizes("left", None, 9).await.unwrap(), [1; 2]);
+    assert_eq!(read_sizes("left", Some(deletion_version - 1), 9).await.unwrap(), [2; 2]);
+}

@@ -102,7 +102,7 @@ async fn cached_responses_belong_to_one_branch_version_and_request() {
         let rows = harness.read(request).await?["results"][0]["rows"].take();
         assert_eq!(count_hits(), hit_count + 1);
         let sizes = rows.as_array().unwrap().iter().map(|row| row["size"].as_i64().unwrap());
-        zograph::Result::Ok(sizes.collect::<Vec<_>>())
+        Ok::<_, zograph::Error>(sizes.collect::<Vec<_>>())
     };
     let main_version = harness.commit("main", upsert_files("a", 2, 1)).await;
     for (branch, size) in [("left", 2), ("right", 3)] {

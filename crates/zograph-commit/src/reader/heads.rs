@@ -52,6 +52,20 @@ impl HeadTracker {
         drop(self.subscribe().wait_for(has_ended).await);
     }
 
+    /// Records the ETag that the store has returned for `bytes`. It need not be a content hash, so
+    /// an in-place copy of the object can change it, and every swap on the old one would be rejected.
+    fn refresh_etag(&self, bytes: &Bytes, etag: &ETag) {
+        self.latest.send_if_modified(|latest| {
+            if let Some(stored) = latest.as_mut().filter(|it| it.etag != *etag && it.bytes == bytes)
+            {
+                let (head, bytes) = (stored.head.clone(), bytes.clone());
+                *stored = Arc::new(StoredHead { head, etag: etag.clone(), bytes });
+            }
+            // The head has not advanced, so no waiter can proceed.
+            false
+        });
+    }
+
     /// Records a head that the store has held.
     pub(crate) fn observe(&self, stored: Arc<StoredHead>) {
         self.latest.send_if_modified(|latest| {
@@ -138,7 +152,10 @@ impl Branch {
         let object = if is_hedged { store.get(key).await } else { store.get_once(key).await };
         *self.0.heads.last_read_latency.lock() = start.elapsed();
         match object {
-            Ok(object) => self.observe_head_object(object.bytes, object.etag),
+            Ok(object) => {
+                self.0.heads.refresh_etag(&object.bytes, &object.etag);
+                self.observe_head_object(object.bytes, object.etag)
+            }
             Err(StoreError::NotFound { .. }) => Ok(()),
             Err(error) => Err(error.into()),
         }

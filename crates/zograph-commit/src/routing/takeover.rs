@@ -119,7 +119,11 @@ impl Branch {
         let bytes = encode_object(&head);
         let put_latency = self.estimate_put_latency();
         for try_index in 0..MAX_SWAP_TRIES {
-            let expected = observed.map(|stored| &stored.etag);
+            // A read since may have found the same head under another ETag.
+            let known = self.0.heads.get_latest();
+            let known =
+                known.as_deref().filter(|known| observed.is_some_and(|it| it.bytes == known.bytes));
+            let expected = known.or(observed).map(|stored| &stored.etag);
             let swap = self.store().swap(self.name().head_key(), bytes.clone(), expected);
             let outcome = timeout(put_latency * 3 * (try_index + 1), swap).await;
             if let Ok(SwapOutcome::Applied(etag)) = outcome {

@@ -37,6 +37,8 @@ struct Shared {
     without_store: Mutex<BTreeSet<usize>>,
     without_peers: Mutex<BTreeSet<usize>>,
     swaps: Mutex<SwapState>,
+    /// Precedes the ETag of every object.
+    etag_prefix: Mutex<String>,
 }
 
 /// The conditional puts of all keys; a cluster that relies on it uses one branch.
@@ -136,6 +138,7 @@ impl Cluster {
             without_store: Mutex::default(),
             without_peers: Mutex::default(),
             swaps: Mutex::default(),
+            etag_prefix: Mutex::default(),
         });
         for index in 0..node_count {
             let connection = Arc::new(Connection { shared: shared.clone(), index });
@@ -173,6 +176,11 @@ impl Cluster {
     /// reading of S3's `ConditionalRequestConflict`.
     pub(crate) fn fail_overlapping_swaps(&self) {
         self.0.swaps.lock().fails_overlapping = true;
+    }
+
+    /// Gives every object a new ETag, as a copy onto itself does where ETags are no content hashes.
+    pub(crate) fn change_etags(&self) {
+        self.0.etag_prefix.lock().push('x');
     }
 
     pub(crate) fn sum_counter(&self, counter: Counter) -> u64 {
@@ -228,7 +236,12 @@ const PUT: (Operation, &str) = (Operation::Put, "put");
 impl Backend for Connection {
     async fn get(&self, key: &str) -> Result<Object, StoreError> {
         let key = key.to_owned();
-        self.delay(GET, async move |shared| shared.objects.get(&key).await).await
+        self.delay(GET, async move |shared| {
+            let mut object = shared.objects.get(&key).await?;
+            object.etag.0.insert_str(0, &shared.etag_prefix.lock());
+            Ok(object)
+        })
+        .await
     }
 
     async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Bytes, StoreError> {
@@ -249,7 +262,13 @@ impl Backend for Connection {
             if shared.swaps.lock().finish_swap(ordinal) {
                 return SwapOutcome::Unknown;
             }
-            shared.objects.put_if(&key, bytes, expected.as_ref()).await
+            let prefix = shared.etag_prefix.lock().clone();
+            let expected = expected
+                .map(|ETag(text)| ETag(text.strip_prefix(&prefix).unwrap_or("stale").into()));
+            match shared.objects.put_if(&key, bytes, expected.as_ref()).await {
+                SwapOutcome::Applied(ETag(text)) => SwapOutcome::Applied(ETag(prefix + &text)),
+                outcome => outcome,
+            }
         })
         .await
     }

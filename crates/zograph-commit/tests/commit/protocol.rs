@@ -228,3 +228,20 @@ async fn hedging_stops_on_a_store_that_fails_overlapping_swaps() -> Result<()> {
     }
     Ok(())
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_new_etag_of_an_unchanged_head_stops_no_write() -> Result<()> {
+    // The committer holds the role, or has given it up.
+    for idle_s in [0, 10] {
+        let cluster = start_cluster(2, true).await?;
+        cluster.get_main(1)?.write(create_write("first", "add k0")).await?;
+        sleep(Duration::from_secs(idle_s)).await;
+        cluster.get_main(1)?.read_head().await?;
+        cluster.change_etags();
+        for (index, version) in [(1, 3), (0, 4)] {
+            let write = create_write(&format!("w{index}"), "add k0");
+            assert_eq!(cluster.get_main(index)?.write(write).await?.version, version);
+        }
+    }
+    Ok(())
+}

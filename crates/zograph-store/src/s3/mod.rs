@@ -2,6 +2,7 @@
 
 mod configuration;
 mod http;
+mod xml;
 
 use std::ops::Range;
 

@@ -7,52 +7,31 @@
 mod api;
 mod index;
 mod parameter;
+mod payload;
 
 use std::sync::{Arc, LazyLock};
 
 pub use api::{QueryRequest, QueryResponse};
-use bytes::Bytes;
 pub use parameter::Parameter;
+pub(crate) use payload::evaluate;
+use payload::{QueryPayload, encode_statement};
 use serde::{Deserialize, Serialize};
-use serde_json::{Map, Value as Json};
+use serde_json::Value as Json;
 use zograph_commit::{Error, ErrorCode, Result, Snapshot, Transaction, compute_digest};
-use zograph_graph::{Graph, check_expected_version};
+use zograph_graph::Graph;
 pub use zograph_query::split_statements;
 use zograph_query::{
     Engine, EngineOptions, Limits, Parameters, QueryOutput, Statement, annotate_list,
 };
 
-use crate::history::CommitDetails;
-use crate::payload::{PayloadKind, decode_payload};
 use crate::write::WriteOptions;
-use crate::{CommitKind, Database, Runtime, WriteResponse};
+use crate::{Database, Runtime, WriteResponse};
 
 /// A result with more rows is converted to JSON on a blocking thread.
 const MAX_INLINE_RESULT_ROWS: usize = 2_048;
 
 /// Shared by all databases of the process, which gives their queries one memory limit.
 static ENGINE: LazyLock<Engine> = LazyLock::new(|| Engine::new(EngineOptions::default()));
-
-/// Stored digests depend on the order of the variants and fields.
-#[derive(Serialize, Deserialize)]
-enum QueryPayload<'a> {
-    Statement(#[serde(borrow)] WriteStatement<'a>),
-    Index(Box<index::BuiltIndex>),
-    /// Only for a request with types, so that the others keep their digests and older committers
-    /// can decode them.
-    TypedStatement {
-        statement: WriteStatement<'a>,
-        types_json: &'a str,
-        typed_results: bool,
-    },
-}
-
-#[derive(Serialize, Deserialize)]
-struct WriteStatement<'a> {
-    text: &'a str,
-    parameters_json: &'a str,
-    expected_version: Option<u64>,
-}
 
 /// The columns, rows and column types of a write, as stored with its commit.
 #[derive(Serialize, Deserialize)]
@@ -71,24 +50,6 @@ fn convert_output(output: QueryOutput, typed_results: bool) -> StoredResult {
     let types = typed_results.then(|| (0..output.columns.len()).map(annotate_column).collect());
     let rows = output.rows.into_iter().map(|row| row.iter().map(|value| value.to_json()).collect());
     StoredResult(output.columns, rows.collect(), types)
-}
-
-/// Returns JSON that does not depend on the order of the keys in `map`.
-fn encode_map(map: Map<String, Json>) -> String {
-    let mut json = Json::Object(map);
-    json.sort_all_objects();
-    json.to_string()
-}
-
-fn decode_map(json: &str) -> Result<Map<String, Json>> {
-    serde_json::from_str(json)
-        .or_else(|error| reject_request(format!("invalid parameters: {error}")))
-}
-
-fn encode_result(result: &StoredResult) -> Result<Bytes> {
-    serde_json::to_vec(result)
-        .map(Bytes::from)
-        .or_else(|error| reject_request(format!("cannot encode the result: {error}")))
 }
 
 /// Returns whether the statement `text` writes, or its syntax error.
@@ -200,17 +161,11 @@ impl Database {
                 "a write applies to the latest version, so it takes no `version`, `tag` or `time`; `expected_version` guards it",
             );
         }
-        let parameters_json = &encode_map(parameters);
-        let body = WriteStatement { text: &query, parameters_json, expected_version };
         // The result of an index is one message, and its job publishes it without types.
-        let has_types = typed_results || !parameter_types.is_empty();
-        let payload = if has_types && statement.get_new_index().is_none() {
-            let types_json = &encode_map(parameter_types);
-            let body = QueryPayload::TypedStatement { statement: body, types_json, typed_results };
-            PayloadKind::Query.encode_payload(&body)
-        } else {
-            PayloadKind::Query.encode_payload(&QueryPayload::Statement(body))
-        };
+        let has_types =
+            (typed_results || !parameter_types.is_empty()) && statement.get_new_index().is_none();
+        let types = has_types.then_some((parameter_types, typed_results));
+        let payload = encode_statement(&query, parameters, expected_version, types);
         let write_id = Some(write_id.unwrap_or_else(|| self.generate_write_id()));
         let options = WriteOptions {
             branch,
@@ -249,39 +204,4 @@ impl Database {
             replayed: Some(replayed),
         })
     }
-}
-
-impl WriteStatement<'_> {
-    async fn execute_statement(
-        &self,
-        types: Option<&Map<String, Json>>,
-        graph: &mut Graph<'_>,
-    ) -> Result<QueryOutput> {
-        let transaction = graph.transaction();
-        check_expected_version(self.expected_version, transaction)?;
-        let (runtime, seed) =
-            (transaction.snapshot().tables().store().runtime().clone(), transaction.get_seed());
-        let parameters = Parameters { values: &decode_map(self.parameters_json)?, types };
-        let statement = ENGINE.prepare(self.text, &runtime).await?;
-        ENGINE.execute(&statement, parameters, graph, Limits::WRITE, seed).await
-    }
-}
-
-/// Evaluates a payload of this module, given without its first byte.
-pub(crate) async fn evaluate(payload: Bytes, transaction: &mut Transaction) -> Result<Bytes> {
-    let mut graph = Graph::open(transaction).await?;
-    let (output, typed_results) = match decode_payload(&payload)? {
-        QueryPayload::Statement(statement) => {
-            (statement.execute_statement(None, &mut graph).await?, false)
-        }
-        QueryPayload::TypedStatement { statement, types_json, typed_results } => {
-            let types = decode_map(types_json)?;
-            (statement.execute_statement(Some(&types), &mut graph).await?, typed_results)
-        }
-        QueryPayload::Index(index) => (Box::pin(index.publish_index(&mut graph)).await?, false),
-    };
-    let result = convert_output(output, typed_results);
-    let tables = graph.finish().await?;
-    CommitDetails::new(CommitKind::Commit, tables).attach(transaction);
-    encode_result(&result)
 }

@@ -31,6 +31,7 @@ const MAX_BRANCH_PAGE_LENGTH: usize = 5_000;
 #[derive(Serialize, Deserialize)]
 pub(super) struct Fork {
     adoption: Adoption,
+    #[serde(deserialize_with = "zograph_store::deserialize_counter")]
     foreign_commit_count: u64,
     source: AncestorUpdate,
 }

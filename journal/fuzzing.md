@@ -50,5 +50,28 @@ run found another; bounding the decoded values covers all sums at once.
 After the last fix, that run of 143,000 cases passed, 100,000 of them on fragments, and so did 300 cases of
 submitted requests.
 
-The header of peer frames has its own test of every flipped bit, in `zograph-server`. Not fuzzed: the token list,
-which is a plain map in the same envelope, and the parsers of load inputs.
+## The second pass
+
+A list of every decoder showed these without a test. The forwarded read was among them, because the peer cases
+called `read`, which never forwards.
+
+| Input | Test | Requirement |
+|---|---|---|
+| Forwarded reads, while the committer loses its peers and resigns | `format/peers.rs` | Every read lies between the acknowledged and the sent increments |
+| Rows of the system trees; foreign object keys | `format/damage.rs` | No panic; after a collection, every answer is unchanged |
+| Job IDs; the JSON of requests, with query text and parameter types | `format/messages.rs` | No other job; no panic |
+| CSV, JSON Lines, Parquet, SCIP; gzip and zstd | `format/inputs.rs` | An error or well-typed rows; an error or the right rows |
+| The token list | `token_storage.rs` of `zograph-server` | `damaged`; with a checksum, no panic and no unknown secret admitted |
+| S3's listings and delete results | `s3.rs` of `zograph-store` | A truncated one is an error |
+| A load's temporary files | `load/sort/tests.rs` | An error |
+
+Peer frames and the disk cache already had tests in their own crates.
+
+| Finding | Fix |
+|---|---|
+| The Parquet library reserved 1 to 8 GiB for a page header of a 2 KB file, in 14 of 100,000 cases | The reader checks each header's sizes against the footer before the library sees it |
+| A fork's commit count overflowed, in 1 of 750 cases of payloads | Bounded when it is decoded, like the other counters |
+| Found by reading: a recreated token list could repeat the cached revision; Parquet page checksums were not verified | The list is compared whole; the library's `crc` feature |
+
+The header check does not bound a file that was built to expand: its footer can agree with its pages, and counts inside
+a page are left to the library. It does not parse the header's nested fields either, which would take a Thrift decoder.

@@ -8,6 +8,7 @@ pub mod cluster;
 mod commands;
 mod demo;
 mod exit_code;
+mod input;
 mod mcp;
 mod output;
 mod process;

@@ -55,7 +55,7 @@ impl Target {
         Ok(positions)
     }
 
-    fn reject_unknown_column(&self, name: &str) -> Error {
+    pub(crate) fn reject_unknown_column(&self, name: &str) -> Error {
         create_invalid_request_error(format!(
             "table {:?} has no column {}; its columns are {}. Rename the column, or pass \
              --ignore-unknown-columns",

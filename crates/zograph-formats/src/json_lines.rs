@@ -1,13 +1,13 @@
 //! JSON Lines: one object per line, converted exactly as the rows of a commit are.
 
-use std::collections::BTreeMap;
+use std::fmt;
 use std::io::{self, Write};
 use std::sync::Arc;
 
-use serde::{Serialize, Serializer};
-use serde_json::value::RawValue;
+use serde::de::{IgnoredAny, MapAccess, Visitor};
+use serde::{Deserializer, Serialize, Serializer};
 use zograph_commit::Result;
-use zograph_graph::{Name, Record, Row, TableSchema, Value};
+use zograph_graph::{Name, Record, Row, TableSchema};
 
 use crate::columns::Target;
 use crate::input::{Chunk, ChunkReader, RowSink};
@@ -40,35 +40,61 @@ struct JsonLinesChunk {
     target: Arc<Target>,
 }
 
+/// Skips the fields that match no column, which may hold JSON that no column type has.
+struct KnownFieldVisitor<'a>(&'a Target);
+
+impl<'de> Visitor<'de> for KnownFieldVisitor<'_> {
+    type Value = Record;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("an object from column names to values")
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<Record, A::Error> {
+        let mut record = Record::default();
+        while let Some(name) = map.next_key::<Name>()? {
+            match self.0.find_column(&name) {
+                Some(_) => record.0.push((name, map.next_value()?)),
+                None => _ = map.next_value::<IgnoredAny>()?,
+            }
+        }
+        Ok(record)
+    }
+}
+
 impl JsonLinesChunk {
     fn parse_record(&self, line: &str) -> serde_json::Result<Record> {
         if !self.target.options.ignore_unknown_columns {
             return serde_json::from_str(line);
         }
-        // An ignored field may hold JSON that no column type has.
-        let fields: BTreeMap<Name, &RawValue> = serde_json::from_str(line)?;
-        let known = fields.into_iter().filter(|field| self.target.find_column(&field.0).is_some());
-        known.map(|(name, json)| Ok((name, serde_json::from_str::<Value>(json.get())?))).collect()
+        let mut deserializer = serde_json::Deserializer::from_str(line);
+        let record = deserializer.deserialize_map(KnownFieldVisitor(&self.target))?;
+        deserializer.end().map(|()| record)
     }
 
     fn parse_row(&self, line: &str) -> Result<Row> {
         let mut record = self.parse_record(line).map_err(|error| {
             let position = format!(" at line {} column {}", error.line(), error.column());
             let reason = error.to_string().replace(&position, "");
+            let remainder = line.get(error.column().saturating_sub(1)..).unwrap_or_default();
+            let is_non_finite = ["NaN", "Infinity"].iter().any(|word| remainder.starts_with(word));
             let advice = match error.is_data() && line.trim_start().starts_with('{') {
+                _ if is_non_finite => {
+                    "; JSON has no NaN or Infinity: quote the word, or write null"
+                }
                 true => "",
                 false => "; JSON Lines has one whole object on each line, as `jq -c` writes it",
             };
             create_invalid_request_error(format!("{reason} (at byte {}){advice}", error.column()))
         })?;
-        if self.target.options.assume_utc {
-            for (name, value) in &mut record.0 {
-                if let Some(position) = self.target.table.find_column(name) {
-                    self.target.add_utc_offset(position, value);
-                }
-            }
+        let table = &self.target.table;
+        for (name, value) in &mut record.0 {
+            let position = self.target.find_column(name);
+            let position = position.ok_or_else(|| self.target.reject_unknown_column(name))?;
+            name.clone_from(&table.columns[position].name);
+            self.target.add_utc_offset(position, value);
         }
-        self.target.table.convert_row(record)
+        table.convert_row(record)
     }
 }
 

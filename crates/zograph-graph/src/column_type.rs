@@ -119,8 +119,11 @@ fn parse_float(text: &str) -> Option<Value> {
         // Zero takes the float parser, which keeps the sign of "-0".
         Ok(integer) if integer != 0 => convert_exactly(integer).map(Value::Float),
         _ => {
-            let finite = text.parse::<f64>().ok().filter(|float| float.is_finite());
-            finite.map(Value::Float).or_else(|| parse_non_finite(text))
+            // The parser also reads `inf` and `nan`, as Python and DuckDB write them. Digits that
+            // overflow to an infinity are refused, and a NaN loses its sign.
+            let float = text.parse::<f64>().ok()?;
+            let has_overflowed = float.is_infinite() && text.contains(|c: char| c.is_ascii_digit());
+            (!has_overflowed).then_some(Value::Float(if float.is_nan() { f64::NAN } else { float }))
         }
     }
 }

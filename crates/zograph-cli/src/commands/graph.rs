@@ -1,9 +1,7 @@
 //! `zograph commit`, `status`, `read`, `log` and `tables`.
 
-use std::io;
 use std::path::{Path, PathBuf};
 
-use anyhow::Context;
 use axum::http::Method;
 use serde::de::DeserializeOwned;
 use zograph::{
@@ -12,8 +10,11 @@ use zograph::{
     WriteStatusRequest,
 };
 
-use super::{BranchArgument, Client, Output, Result, Subcommand, WriteArguments};
+use super::{
+    BranchArgument, Client, Output, Result, SnapshotArguments, Subcommand, WriteArguments,
+};
 use crate::client::IfMissing;
+use crate::input::read_text;
 use crate::output::format_table;
 
 const LOG_PAGE_SIZE: usize = 1_000;
@@ -57,15 +58,8 @@ pub(super) enum Command {
         /// The branch [default: the body's, or main]
         #[arg(long, short, env = "ZOGRAPH_BRANCH")]
         branch: Option<String>,
-        /// Read this version instead of the latest
-        #[arg(long)]
-        version: Option<u64>,
-        /// Read the version with this tag
-        #[arg(long, conflicts_with = "version")]
-        tag: Option<String>,
-        /// Read the version that was the latest at this time, such as 2027-01-07T09:30:00Z
-        #[arg(long, conflicts_with_all = ["version", "tag"])]
-        time: Option<String>,
+        #[command(flatten)]
+        snapshot: SnapshotArguments,
     },
     /// List a branch's commits, newest first
     Log {
@@ -115,7 +109,7 @@ pub(super) async fn run_command(command: Command, client: &Client, output: Outpu
                 WriteStatus::NotCommitted => "not committed".to_owned(),
             })
         }
-        Command::Read { file, branch, version, tag, time } => {
+        Command::Read { file, branch, snapshot: SnapshotArguments { version, tag, time } } => {
             let mut request =
                 read_request(&file, |requests| ReadRequest { requests, ..Default::default() })?;
             request.branch = choose_branch(request.branch, branch)?;
@@ -147,11 +141,7 @@ fn read_request<T: DeserializeOwned, Item: DeserializeOwned>(
     path: &Path,
     wrap_items: impl FnOnce(Vec<Item>) -> T,
 ) -> Result<T> {
-    let (name, text) = match path == Path::new("-") {
-        true => ("stdin".to_owned(), io::read_to_string(io::stdin())),
-        false => (path.display().to_string(), std::fs::read_to_string(path)),
-    };
-    let text = text.with_context(|| format!("cannot read {name}"))?;
+    let (name, text) = read_text(path)?;
     let request = match text.trim_start().starts_with('[') {
         true => serde_json::from_str(&text).map(wrap_items),
         false => serde_json::from_str(&text),

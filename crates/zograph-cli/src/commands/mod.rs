@@ -92,6 +92,20 @@ struct BranchArgument {
     branch: String,
 }
 
+// The version that a command reads.
+#[derive(Args, Clone)]
+struct SnapshotArguments {
+    /// Read this version instead of the latest
+    #[arg(long)]
+    version: Option<u64>,
+    /// Read the version with this tag
+    #[arg(long, conflicts_with = "version")]
+    tag: Option<String>,
+    /// Read the last version committed by this time, such as 2027-01-07T09:30:00Z
+    #[arg(long, conflicts_with_all = ["version", "tag"])]
+    time: Option<String>,
+}
+
 // The options of every write.
 #[derive(Args)]
 struct WriteArguments {

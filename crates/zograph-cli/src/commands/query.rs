@@ -3,7 +3,7 @@
 mod shell;
 
 use std::io::{self, IsTerminal};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use axum::http::Method;
@@ -14,8 +14,11 @@ use zograph::query::{
 use zograph::{ColumnType, ErrorCode, Runtime};
 
 use super::maintenance::jobs::{print_progress, require_success, wait_for_job};
-use super::{BranchArgument, Client, Output, Result, Subcommand, WriteArguments};
+use super::{
+    BranchArgument, Client, Output, Result, SnapshotArguments, Subcommand, WriteArguments,
+};
 use crate::client::IfMissing;
+use crate::input::read_text;
 use crate::output::{escape_controls, format_table};
 
 #[derive(Subcommand)]
@@ -36,15 +39,8 @@ pub(super) enum Command {
         parameters: Vec<(String, Parameter)>,
         #[command(flatten)]
         branch: BranchArgument,
-        /// Read this version instead of the latest
-        #[arg(long)]
-        version: Option<u64>,
-        /// Read the version with this tag
-        #[arg(long, conflicts_with = "version")]
-        tag: Option<String>,
-        /// Read the last version committed by this time, such as 2027-01-07T09:30:00Z
-        #[arg(long, conflicts_with_all = ["version", "tag"])]
-        time: Option<String>,
+        #[command(flatten)]
+        snapshot: SnapshotArguments,
         /// Refuse statements that write
         #[arg(long)]
         read_only: bool,
@@ -75,9 +71,7 @@ pub(super) async fn run_command(command: Command, client: &Client, output: Outpu
         file,
         parameters,
         branch,
-        version,
-        tag,
-        time,
+        snapshot: SnapshotArguments { version, tag, time },
         read_only,
         write,
         expected_version,
@@ -100,13 +94,12 @@ pub(super) async fn run_command(command: Command, client: &Client, output: Outpu
     let guard_error = "--write-id and --expected-version apply to one statement";
     let script = match (statements, file) {
         (Some(statements), _) => statements,
-        (None, Some(file)) => std::fs::read_to_string(&file)
-            .with_context(|| format!("cannot read {}", file.display()))?,
+        (None, Some(file)) => read_text(&file)?.1,
         (None, None) if io::stdin().is_terminal() => {
             ensure!(!is_guarded, guard_error);
             return shell::run_shell(template, client, output).await;
         }
-        (None, None) => io::read_to_string(io::stdin()).context("cannot read stdin")?,
+        (None, None) => read_text(Path::new("-"))?.1,
     };
     let (mut statements, remainder) = split_statements(&script);
     statements.extend((!remainder.is_empty() || statements.is_empty()).then_some(remainder));

@@ -51,6 +51,33 @@ async fn a_parameter_takes_the_type_after_its_name() {
 }
 
 #[tokio::test]
+async fn files_may_start_with_a_byte_order_mark() {
+    let directory = tempfile::tempdir().unwrap();
+    let (store, path) = (directory.path().join("store"), directory.path().join("input"));
+    let run_file = async |arguments: &[&str], bytes: &[u8]| {
+        std::fs::write(&path, bytes).unwrap();
+        run_command(create_command(arguments).arg(&path).arg("--store").arg(&store), "").await
+    };
+    let script = format!("\u{feff}{SCRIPT}");
+    run_file(&["query", "-psize=1", "--file"], script.as_bytes()).await.into_text();
+    let mutations =
+        "\u{feff}[{\"op\": \"insert\", \"table\": \"File\", \"row\": {\"path\": \"é\"}}]";
+    let utf16: Vec<u8> = mutations.encode_utf16().flat_map(u16::to_le_bytes).collect();
+    run_file(&["commit"], &utf16).await.into_text();
+    run_file(&["commit"], b"[\xe9]").await.assert_failure(1, "not valid UTF-8");
+
+    let export_at = async |time: &str| {
+        let mut command = create_command(&["export", "-", "--table=File", "--format=csv"]);
+        run_command(command.args(["--time", time, "--store"]).arg(&store), "").await
+    };
+    assert_eq!(
+        export_at("2999-01-01T00:00:00Z").await.into_text(),
+        "path,size\n\"a;\u{1b}\",1\né,\n"
+    );
+    export_at("yesterday").await.assert_failure(2, "`time` is yesterday");
+}
+
+#[tokio::test]
 async fn a_write_through_servers_takes_effect_once() {
     let cluster = start_cluster(2).await;
     let url = cluster.get_url();

@@ -2,6 +2,7 @@
 
 mod batches;
 mod cells;
+mod page_header;
 mod parquet_reader;
 mod parquet_writer;
 

@@ -16,12 +16,15 @@ use parquet::file::reader::Length;
 use zograph_commit::Result;
 
 use super::batches::decode_batch;
+use super::page_header::check_page_header;
 use crate::columns::Target;
 use crate::input::{Chunk, ChunkReader, RowSink};
 
 const BATCH_ROW_COUNT: usize = 1_024;
 /// Dictionaries and delta encoding hide the decoded size, so a row counts at least this much.
 const MIN_ROW_BYTES: u64 = 64;
+/// A page of this size is accepted even if the footer understates the size of its column.
+const MIN_PAGE_LIMIT_BYTES: i64 = 64 << 20;
 
 /// Reads by offset. The library's reader of a `File` seeks, so threads cannot share it.
 #[derive(Clone)]
@@ -29,11 +32,17 @@ struct SharedFile {
     file: Arc<File>,
     length: u64,
     offset: u64,
+    /// The limit for the page whose header the next read returns. Once the library has the footer,
+    /// it streams only page headers.
+    max_page_bytes: Option<i64>,
 }
 
 impl Read for SharedFile {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         let length = self.file.read_at(buffer, self.offset)?;
+        if let Some(max_bytes) = self.max_page_bytes.take() {
+            check_page_header(&buffer[..length], max_bytes)?;
+        }
         self.offset += length as u64;
         Ok(length)
     }
@@ -88,9 +97,12 @@ pub(crate) struct ParquetReader {
 impl ParquetReader {
     pub(crate) fn open(file: File, target: Target) -> Result<Self> {
         let length = file.metadata().map_err(|error| target.locator.reject_input(error))?.len();
-        let file = SharedFile { file: Arc::new(file), length, offset: 0 };
+        let mut file = SharedFile { file: Arc::new(file), length, offset: 0, max_page_bytes: None };
         let metadata =
             call_decoder(&target, || ArrowReaderMetadata::load(&file, Default::default()))?;
+        let columns = metadata.metadata().row_groups().iter().flat_map(|group| group.columns());
+        let column_sizes = columns.map(|column| column.uncompressed_size());
+        file.max_page_bytes = Some(column_sizes.fold(MIN_PAGE_LIMIT_BYTES, i64::max));
         let names = metadata.schema().fields().iter().map(|field| field.name().as_str());
         let positions =
             target.match_fields(names).map_err(|error| target.locator.reject_input(error))?;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use zograph_commit::Result;
+use zograph_commit::{Error, Result};
 use zograph_graph::{ColumnType, Row, ScalarType, Value};
 
 use super::tokenizer::{Dialect, Field, Tokenizer};
@@ -192,7 +192,7 @@ impl Layout {
                     let original = Value::clone(&value);
                     self.target.add_utc_offset(position, &mut value);
                     if value == original {
-                        Err(error)
+                        Err(add_advice(error, column.column_type, text))
                     } else {
                         table.convert_value(position, value)
                     }
@@ -201,6 +201,20 @@ impl Layout {
         }
         Ok(())
     }
+}
+
+/// Adds the usual remedy to the `error` for a field with `text`, if there is one.
+fn add_advice(mut error: Error, column_type: ColumnType, text: &str) -> Error {
+    const MISSING_VALUE_WORDS: [&str; 8] = ["na", "n/a", "#n/a", "nan", "null", "none", "\\n", "-"];
+    let is_whole_float =
+        text.strip_suffix(".0").is_some_and(|digits| digits.parse::<i64>().is_ok());
+    if MISSING_VALUE_WORDS.iter().any(|word| text.eq_ignore_ascii_case(word)) {
+        error.message += &format!("; if it marks a missing value, pass --null-value '{text}'");
+    } else if is_whole_float && column_type == ScalarType::Int64.into() {
+        error.message +=
+            "; write integers without a decimal point, as pandas does for the type Int64";
+    }
+    error
 }
 
 struct CsvChunk {

@@ -103,3 +103,23 @@ fn an_unnamed_column_is_skipped_only_if_it_has_no_values() {
         assert_eq!(read_unnamed(values, false).unwrap(), expected_rows);
     }
 }
+
+#[test]
+fn a_page_header_cannot_cause_a_huge_allocation() {
+    // The zigzag varint of 2^30.
+    const HUGE: [u8; 5] = [0x80, 0x80, 0x80, 0x80, 0x08];
+    let table = define_table(&[("key", "int64"), ("value", "int64")]);
+    let file = encode_parquet(&create_batch(Arc::new(Int64Array::from(vec![1, 2, 3]))));
+    // After the signature: a dictionary page, 24 bytes before and after compression, 3 values.
+    assert_eq!(file[4..13], [0x15, 4, 0x15, 48, 0x15, 48, 0x4c, 0x15, 6]);
+    for (offset, expected) in
+        [(7, "declares 1073741824 bytes"), (12, "1073741824 values in 24 bytes")]
+    {
+        let mut damaged = file.clone();
+        damaged.splice(offset..=offset, HUGE);
+        assert_refused(
+            read_rows(&table, create_input(damaged, ReadOptions::default())),
+            &[expected],
+        );
+    }
+}

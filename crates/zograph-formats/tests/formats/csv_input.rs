@@ -174,3 +174,27 @@ proptest! {
         prop_assert_eq!(read(chunk_bytes), read(1 << 16));
     }
 }
+
+#[test]
+fn non_finite_floats_have_the_spellings_of_other_programs() {
+    let table = define_table(&[("id", "int64"), ("score", "float64")]);
+    let read_score = |text: &str| {
+        read_rows(&table, create_input(format!("id,score\n1,{text}\n"), ReadOptions::default()))
+    };
+    for (text, expected) in [
+        ("inf", f64::INFINITY),
+        ("-Inf", f64::NEG_INFINITY),
+        ("Infinity", f64::INFINITY),
+        ("nan", f64::NAN),
+        ("-nan", f64::NAN),
+    ] {
+        assert_eq!(read_score(text).unwrap()[0][1], Value::Float(expected), "{text}");
+    }
+    assert_refused(read_score("1e999"), &["expected float64"]);
+}
+
+#[test]
+fn a_refused_number_names_its_usual_remedy() {
+    assert_refused(read_files("path,size\na,N/A\n", json!({})), &["--null-value 'N/A'"]);
+    assert_refused(read_files("path,size\na,12.0\n", json!({})), &["without a decimal point"]);
+}

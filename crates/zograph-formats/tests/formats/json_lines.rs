@@ -33,3 +33,24 @@ fn malformed_lines_name_the_line_and_the_cause() {
         assert_refused(read_files(text, false), expected_parts);
     }
 }
+
+#[test]
+fn names_match_as_in_a_header_with_or_without_ignored_fields() {
+    for ignores in [false, true] {
+        let rows = read_files(r#"{"Path":"a","SIZE":1}"#, ignores);
+        assert_eq!(rows.unwrap(), [vec!["a".into(), 1.into()]]);
+        for text in [r#"{"path":"a","path":"b"}"#, r#"{"path":"a","Path":"b"}"#] {
+            assert_refused(read_files(text, ignores), &["given twice"]);
+        }
+        assert_refused(read_files(r#"{"path":"a"} 1"#, ignores), &["trailing characters"]);
+    }
+    assert_refused(read_files(r#"{"path":"a","note":1}"#, false), &["--ignore-unknown-columns"]);
+}
+
+#[test]
+fn a_bare_non_finite_number_is_refused_with_advice() {
+    for word in ["NaN", "Infinity", "-Infinity"] {
+        let text = format!(r#"{{"path": "é", "size": {word}}}"#);
+        assert_refused(read_files(&text, false), &["line 1", "quote the word"]);
+    }
+}

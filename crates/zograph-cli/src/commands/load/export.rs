@@ -21,7 +21,7 @@ use zograph_store::Runtime;
 use super::arguments::parse_format;
 use crate::client::Client;
 use crate::client::IfMissing;
-use crate::commands::BranchArgument;
+use crate::commands::{BranchArgument, SnapshotArguments};
 use crate::output::{Output, escape_controls, format_table};
 
 /// Lists the files. It is written last, so an interrupted export cannot be loaded by mistake.
@@ -45,12 +45,8 @@ pub(in crate::commands) struct ExportArguments {
     format: Format,
     #[command(flatten)]
     branch: BranchArgument,
-    /// Export this version instead of the latest
-    #[arg(long)]
-    version: Option<u64>,
-    /// Export the version with this tag
-    #[arg(long, conflicts_with = "version")]
-    tag: Option<String>,
+    #[command(flatten)]
+    snapshot: SnapshotArguments,
     /// CSV: put an apostrophe before text that a spreadsheet would evaluate as a formula
     #[arg(long)]
     escape_formulas: bool,
@@ -103,13 +99,10 @@ async fn read_definitions(
     client: &Client,
     arguments: &ExportArguments,
 ) -> Result<(Vec<TableDefinition>, u64)> {
-    let (branch, mut version) = (arguments.branch.branch.clone(), arguments.version);
-    if arguments.tag.is_some() {
-        let request = ReadRequest {
-            branch: branch.clone(),
-            tag: arguments.tag.clone(),
-            ..Default::default()
-        };
+    let branch = arguments.branch.branch.clone();
+    let SnapshotArguments { mut version, tag, time } = arguments.snapshot.clone();
+    if tag.is_some() || time.is_some() {
+        let request = ReadRequest { branch: branch.clone(), tag, time, ..Default::default() };
         version = Some(client.post_json::<ReadResponse>("/v1/read", &request).await?.version);
     }
     let request = TablesRequest { branch, version };

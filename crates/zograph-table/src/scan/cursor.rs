@@ -74,6 +74,19 @@ impl Cursor {
         }
     }
 
+    /// Moves to the next row of the current block or batch; false, without moving, if it has none.
+    #[inline]
+    pub(super) fn advance_in_memory(&mut self) -> bool {
+        match self {
+            Self::Memory(cursor) => {
+                let has_next = cursor.index + 1 < cursor.batch.len();
+                cursor.index += usize::from(has_next);
+                has_next
+            }
+            Self::Run(cursor) => cursor.advance_in_block(),
+        }
+    }
+
     #[inline]
     pub(super) fn get_key(&self) -> &[u8] {
         match self {
@@ -120,10 +133,18 @@ impl MemoryCursor {
 }
 
 impl RunCursor {
+    #[inline]
+    fn advance_in_block(&mut self) -> bool {
+        let Some(rows) = self.rows.as_mut().filter(|rows| rows.indexes.len() > 1) else {
+            return false;
+        };
+        rows.indexes.start += 1;
+        rows.block.keys.advance_key(rows.indexes.start, &mut self.key);
+        true
+    }
+
     fn poll_advance(&mut self, context: &mut Context<'_>) -> Poll<Result<bool>> {
-        if let Some(rows) = self.rows.as_mut().filter(|rows| rows.indexes.len() > 1) {
-            rows.indexes.start += 1;
-            rows.block.keys.advance_key(rows.indexes.start, &mut self.key);
+        if self.advance_in_block() {
             return Poll::Ready(Ok(true));
         }
         self.rows = None;

@@ -31,7 +31,9 @@ impl Merger {
         &mut self,
         context: &mut Context<'_>,
     ) -> Poll<Result<Option<RowRef<'_>>>> {
-        self.advance_cursors(context);
+        if !self.advancing.is_empty() {
+            self.advance_cursors(context);
+        }
         let Self { cursors, positioned, advancing, error } = self;
         match error {
             Some(error) => Poll::Ready(Err(error.clone())),
@@ -56,16 +58,23 @@ impl Merger {
 
     /// Moves past the current row and the rows that it hides. Reads nothing, so that a scan that
     /// stops here does not load the next block.
+    #[inline]
     pub(crate) fn consume_row(&mut self) {
-        let Some(winner) = self.positioned.pop() else { return };
-        self.advancing.push(winner);
-        let key = self.cursors[winner].get_key();
-        while let Some(hidden) = self.positioned.pop_if(|it| self.cursors[*it].get_key() == key) {
-            self.advancing.push(hidden);
+        let Self { cursors, positioned, advancing, .. } = self;
+        let Some(winner) = positioned.pop() else { return };
+        let key = cursors[winner].get_key();
+        while let Some(hidden) = positioned.pop_if(|it| cursors[*it].get_key() == key) {
+            advancing.push(hidden);
+        }
+        if cursors[winner].advance_in_memory() {
+            insert_cursor(positioned, cursors, winner);
+        } else {
+            advancing.push(winner);
         }
     }
 }
 
+#[inline]
 fn insert_cursor(positioned: &mut Vec<usize>, cursors: &[Cursor], index: usize) {
     let sort_key = (cursors[index].get_key(), index);
     let is_later = |&other: &usize| (cursors[other].get_key(), other) > sort_key;

@@ -123,10 +123,23 @@ impl KeyList {
 
     /// Like `slice::binary_search`: the index of `target`, or else of the first greater key.
     pub(crate) fn search(&self, target: &[u8]) -> Result<usize, usize> {
-        let (mut low, mut high) = (0, self.len().div_ceil(RESTART_INTERVAL));
+        self.search_restarts(0, self.len().div_ceil(RESTART_INTERVAL), target)
+    }
+
+    fn get_restart_key(&self, restart: usize) -> &[u8] {
+        self.suffixes.get(restart * RESTART_INTERVAL)
+    }
+
+    /// Like [`search`](Self::search), for a result between the restarts `low` and `high`.
+    fn search_restarts(
+        &self,
+        mut low: usize,
+        mut high: usize,
+        target: &[u8],
+    ) -> Result<usize, usize> {
         while high - low > 1 {
             let middle = low.midpoint(high);
-            if self.suffixes.get(middle * RESTART_INTERVAL) <= target {
+            if self.get_restart_key(middle) <= target {
                 low = middle;
             } else {
                 high = middle;
@@ -150,6 +163,18 @@ impl KeyList {
     /// The number of keys less than `target`.
     pub(crate) fn count_keys_below(&self, target: &[u8]) -> usize {
         self.search(target).unwrap_or_else(|index| index)
+    }
+
+    /// Like [`count_keys_below`](Self::count_keys_below), given that the result is at least
+    /// `start`. The search is exponential, so the end of a short range costs few cache misses.
+    pub(crate) fn find_range_end(&self, start: usize, target: &[u8]) -> usize {
+        let restart_count = self.len().div_ceil(RESTART_INTERVAL);
+        let (mut low, mut step) = (start / RESTART_INTERVAL, 1);
+        while low + step < restart_count && self.get_restart_key(low + step) <= target {
+            (low, step) = (low + step, 2 * step);
+        }
+        let result = self.search_restarts(low, restart_count.min(low + step), target);
+        result.unwrap_or_else(|index| index)
     }
 
     pub(super) fn get_byte_count(&self) -> usize {

@@ -129,7 +129,7 @@ impl BlockReader {
         };
         let start = queued.start_key.as_ref().map_or(0, |key| block.keys.count_keys_below(key));
         let end_key = self.range.end.as_ref().filter(|_| queued.is_last);
-        let end = end_key.map_or(block.keys.len(), |key| block.keys.count_keys_below(key));
+        let end = end_key.map_or(block.keys.len(), |key| block.keys.find_range_end(start, key));
         let rows = BlockRows { block, indexes: start..end, version: queued.version };
         let byte_count = self.policy.get_queued_bytes(&queued.handle);
         self.queue.pop_front();
@@ -178,10 +178,11 @@ impl BlockReader {
             self.index_load = None;
             self.next_entry += 1;
             let start_key = (&range.start).max(&entry.first_key).clone();
-            let end_block = range.end.as_ref().map_or(usize::MAX, |end| {
-                index.block_keys.count_keys_below(end) + usize::from(*end > index.first_key)
-            });
             let start_block = index.block_keys.count_keys_below(&start_key);
+            let end_block = range.end.as_ref().map_or(usize::MAX, |end| {
+                index.block_keys.find_range_end(start_block, end)
+                    + usize::from(*end > index.first_key)
+            });
             self.fragment = Some(OpenFragment {
                 file: entry.fragment.file,
                 remaining_blocks: start_block..end_block.min(index.blocks.len()),
@@ -207,8 +208,13 @@ impl BlockReader {
             return;
         }
         let is_cached = |it: &BlockHandle| tables.0.cache.contains(fragment.file, &it.extent);
-        let mut block_count = 1;
-        if !is_cached(&blocks[0]) {
+        let cached_block = match policy.bypass_cache {
+            true => tables.0.cache.peek(fragment.file, &blocks[0].extent),
+            false => tables.0.cache.get(fragment.file, &blocks[0].extent),
+        };
+        let mut requested_blocks = Vec::new();
+        if cached_block.is_none() {
+            let mut block_count = 1;
             let target_rows =
                 if self.consumed_block_count == 0 { policy.first_row_count } else { 0 };
             let max_bytes = policy.read_ahead_bytes.min(MAX_REQUEST_BYTES);
@@ -223,10 +229,15 @@ impl BlockReader {
                 row_count += u64::from(handle.row_count);
                 block_count += 1;
             }
+            requested_blocks =
+                request_blocks(tables, fragment.file, &blocks[..block_count], policy.bypass_cache);
+        } else if !policy.bypass_cache {
+            tables.0.cache.count_hit();
         }
-        let blocks = &blocks[..block_count];
-        let sources = request_blocks(tables, fragment.file, blocks, policy.bypass_cache);
-        for (&handle, source) in blocks.iter().zip(sources) {
+        let cached_source = cached_block.map(|block| BlockSource::Cache(Load::Ready(block)));
+        for (&handle, source) in
+            blocks.iter().zip(cached_source.into_iter().chain(requested_blocks))
+        {
             fragment.remaining_blocks.start += 1;
             self.queued_bytes += policy.get_queued_bytes(&handle);
             self.queue.push_back(QueuedBlock {
@@ -257,11 +268,6 @@ fn request_blocks(
         let sources = sources.collect();
         tables.fetch_blocks(file, promises);
         return sources;
-    }
-    if let [handle] = blocks
-        && let Some(block) = tables.0.cache.peek(file, &handle.extent)
-    {
-        return vec![BlockSource::Cache(Load::Ready(block))];
     }
     let range = blocks[0].extent.offset..blocks[blocks.len() - 1].extent.get_range().end;
     let reader = tables.clone();

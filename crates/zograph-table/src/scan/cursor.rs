@@ -11,6 +11,8 @@ use crate::{Entry, KeyRange, Memtable, Result, Run, TableStore};
 /// A memtable is read in batches that double between these numbers of keys.
 const MIN_BATCH_KEYS: usize = 16;
 const MAX_BATCH_KEYS: usize = 1024;
+/// Holds a typical edge key without growing.
+const INITIAL_KEY_CAPACITY: usize = 256;
 
 /// A position in one layer. It has a row only after `poll_advance` returned true.
 pub(crate) enum Cursor {
@@ -150,6 +152,7 @@ impl RunCursor {
         self.rows = None;
         while let Some(rows) = ready!(self.reader.poll_block(context))? {
             if !rows.indexes.is_empty() {
+                self.key.reserve(INITIAL_KEY_CAPACITY.saturating_sub(self.key.len()));
                 rows.block.keys.read_key(rows.indexes.start, &mut self.key);
                 self.rows = Some(rows);
                 break;

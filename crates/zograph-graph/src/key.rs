@@ -87,6 +87,7 @@ pub(crate) fn decode_key_value(
         || Some((u64::from_be_bytes(encoded.try_into().ok()?) ^ SIGN_BIT).cast_signed());
     let ColumnType::Scalar(scalar) = column_type else { return None };
     match scalar {
+        ScalarType::String if visitor.try_visit_ascii(encoded.split_last()?.1) => {}
         ScalarType::String => {
             visitor.visit_text(str::from_utf8(&decode_terminated(encoded)?).ok()?)
         }

@@ -4,8 +4,9 @@
 //! the column ID above a 4-bit wire type. Decoders skip unknown IDs and use the default of a
 //! column that has no field, so adding, dropping and renaming a column rewrite no row.
 
+use std::ops::Range;
+
 use bytes::Bytes;
-use smallvec::SmallVec;
 use zograph_commit::Result;
 use zograph_table::encoding::{read_varint, read_zigzag, write_varint, write_zigzag};
 
@@ -16,6 +17,9 @@ use crate::{
 
 /// The values of one row, in the order of [`TableSchema::columns`].
 pub type Row = Vec<Value>;
+
+/// Rows with up to this many columns are decoded without an allocation.
+const INLINE_COLUMN_COUNT: usize = 8;
 
 const WIRE_NULL: u32 = 0;
 const WIRE_VARINT: u32 = 1;
@@ -70,7 +74,12 @@ fn read_scalar(scalar: ScalarType, input: &mut &[u8], visitor: &mut impl RowVisi
             let float = f64::from_le_bytes(input.split_off(..8)?.try_into().ok()?);
             visitor.visit_value(Value::Float(float));
         }
-        ScalarType::String => visitor.visit_text(str::from_utf8(read_slice(input)?).ok()?),
+        ScalarType::String => {
+            let text = read_slice(input)?;
+            if !visitor.try_visit_ascii(text) {
+                visitor.visit_text(str::from_utf8(text).ok()?);
+            }
+        }
         ScalarType::Bytes => visitor.visit_value(Value::Bytes(read_slice(input)?.to_vec())),
     }
     Some(())
@@ -172,9 +181,11 @@ impl TableSchema {
         visitor: &mut impl RowVisitor,
     ) -> Result<()> {
         // The encoding of each column; `None` for one that takes its default.
-        let mut fields: SmallVec<[Option<&[u8]>; 8]> = SmallVec::new();
-        fields.resize(self.columns.len(), None);
-        let fields = &mut fields[..];
+        let (mut inline_fields, mut heap_fields) = ([None; INLINE_COLUMN_COUNT], Vec::new());
+        let fields = inline_fields.get_mut(..self.columns.len()).unwrap_or_else(|| {
+            heap_fields.resize(self.columns.len(), None);
+            &mut heap_fields
+        });
         let store_field = |position: usize, field| {
             fields[position] = Some(field);
             Some(())
@@ -186,16 +197,18 @@ impl TableSchema {
         while !value.is_empty() {
             let (id, body) =
                 read_field(&mut value).ok_or_else(|| self.create_damage_error("row"))?;
-            let mut positions =
-                (next_position..self.columns.len()).chain(self.key_column_count..next_position);
-            if let Some(position) = positions.find(|&position| self.columns[position].id == id) {
+            let find_column =
+                |mut positions: Range<usize>| positions.find(|&it| self.columns[it].id == id);
+            if let Some(position) = find_column(next_position..self.columns.len())
+                .or_else(|| find_column(self.key_column_count..next_position))
+            {
                 fields[position] = Some(body);
                 next_position = position + 1;
             }
         }
         for (position, (column, &mut field)) in self.columns.iter().zip(fields).enumerate() {
             let is_key = position < self.key_column_count;
-            let result = visitor.visit_column(position, field, |visitor| match field {
+            let result = visitor.visit_column(position, column, field, |visitor| match field {
                 Some(field) if is_key => decode_key_value(column.column_type, field, visitor),
                 Some(field) => read_value(column.column_type, field, visitor),
                 None => {

@@ -4,10 +4,11 @@
 use std::ops::Range;
 
 use zograph_commit::{Error, ErrorCode, Result};
-use zograph_graph::{Direction, RowVisitor, TableSchema, Value};
+use zograph_graph::{ColumnSchema, Direction, RowVisitor, TableSchema, Value};
 
 use super::{FIELD_BYTES, Page, estimate_value_bytes};
 
+const SHORT_LABEL_BYTES: usize = 16;
 const INITIAL_CAPACITY: usize = 512;
 /// Up to this capacity the buffer grows eightfold, so that a page of 100 rows is moved only twice.
 const FAST_GROWTH_CAPACITY: usize = 32 << 10;
@@ -16,8 +17,8 @@ const FAST_GROWTH_CAPACITY: usize = 32 << 10;
 /// a read with one operation are never copied.
 pub(crate) struct JsonPage {
     json: Vec<u8>,
-    /// For each column, the text that precedes its value: `{"first":` or `,"other":`.
-    labels: Vec<Vec<u8>>,
+    /// For each column, the first row's text that precedes its value: `{"first":` or `,"other":`.
+    label_ranges: Vec<Range<usize>>,
     /// For an edge table, the previous row's `from` and `to`. A page usually repeats one of them.
     endpoints: Vec<WrittenValue>,
     /// The estimated size of the rows so far; 0 only if there is none.
@@ -28,10 +29,12 @@ pub(crate) struct JsonPage {
 #[derive(Clone, Default)]
 struct WrittenValue {
     encoded: Vec<u8>,
+    /// Includes the label.
     json_range: Range<usize>,
     estimated_bytes: usize,
 }
 
+#[inline]
 fn write_integer(integer: impl itoa::Integer, output: &mut Vec<u8>) {
     output.extend_from_slice(itoa::Buffer::new().format(integer).as_bytes());
 }
@@ -42,28 +45,22 @@ fn write_response_start(version: u64, output: &mut Vec<u8>) {
     output.extend_from_slice(br#","results":["#);
 }
 
-/// Returns whether JSON escapes any byte of `text`.
+/// Returns whether `text` is ASCII that JSON does not escape.
 #[inline]
-fn needs_escapes(text: &[u8]) -> bool {
-    let is_special = |byte: u8| (byte < b' ') | (byte == b'"') | (byte == b'\\');
-    // The fold has no early exit, so it vectorizes. The last chunk overlaps the one before it.
-    let has_special = |chunk: &[u8; 16]| chunk.iter().fold(false, |any, &it| any | is_special(it));
-    match text.last_chunk() {
-        Some(last) => has_special(last) || text.as_chunks().0.iter().any(has_special),
-        None => text.iter().copied().any(is_special),
+fn is_plain_ascii(text: &[u8]) -> bool {
+    // As signed bytes, those above ASCII are negative.
+    let is_special = |byte: u8| (byte.cast_signed() < 0x20) | (byte == b'"') | (byte == b'\\');
+    let Some(last_chunk) = text.last_chunk::<16>() else {
+        return !text.iter().copied().any(is_special);
+    };
+    // One flag per lane and no early exit, so it vectorizes. The last chunk overlaps the others.
+    let mut flags = last_chunk.map(|byte| u8::from(is_special(byte)));
+    for chunk in text.as_chunks::<16>().0 {
+        for (flag, &byte) in flags.iter_mut().zip(chunk) {
+            *flag |= u8::from(is_special(byte));
+        }
     }
-}
-
-/// serde_json examines a string byte by byte, so it writes only those that have escapes.
-#[inline]
-fn write_string(text: &str, output: &mut Vec<u8>) -> serde_json::Result<()> {
-    if needs_escapes(text.as_bytes()) {
-        return serde_json::to_writer(output, text);
-    }
-    output.push(b'"');
-    output.extend_from_slice(text.as_bytes());
-    output.push(b'"');
-    Ok(())
+    flags == [0; 16]
 }
 
 impl JsonPage {
@@ -74,6 +71,33 @@ impl JsonPage {
             self.error = Some(error);
         }
     }
+
+    #[inline]
+    fn write_label(&mut self, position: usize, column: &ColumnSchema) {
+        match self.label_ranges.get(position) {
+            // A copy of constant length needs no call.
+            Some(&Range { start, end })
+                if end - start <= SHORT_LABEL_BYTES
+                    && start + SHORT_LABEL_BYTES <= self.json.len() =>
+            {
+                let json_end = self.json.len() + (end - start);
+                self.json.extend_from_within(start..start + SHORT_LABEL_BYTES);
+                self.json.truncate(json_end);
+            }
+            Some(range) => self.json.extend_from_within(range.clone()),
+            None => self.write_first_label(position, column),
+        }
+    }
+
+    #[inline(never)]
+    fn write_first_label(&mut self, position: usize, column: &ColumnSchema) {
+        let start = self.json.len();
+        self.json.push(if position == 0 { b'{' } else { b',' });
+        let result = serde_json::to_writer(&mut self.json, column.name.as_str());
+        self.keep_error(result);
+        self.json.push(b':');
+        self.label_ranges.push(start..self.json.len());
+    }
 }
 
 impl RowVisitor for JsonPage {
@@ -83,11 +107,23 @@ impl RowVisitor for JsonPage {
         self.keep_error(result);
     }
 
-    #[inline]
     fn visit_text(&mut self, text: &str) {
         self.estimated_bytes += FIELD_BYTES + text.len();
-        let result = write_string(text, &mut self.json);
+        let result = serde_json::to_writer(&mut self.json, text);
         self.keep_error(result);
+    }
+
+    /// One vectorized pass replaces unescaping, UTF-8 validation and serde_json's bytewise scan.
+    #[inline]
+    fn try_visit_ascii(&mut self, text: &[u8]) -> bool {
+        let is_plain = is_plain_ascii(text);
+        if is_plain {
+            self.estimated_bytes += FIELD_BYTES + text.len();
+            self.json.push(b'"');
+            self.json.extend_from_slice(text);
+            self.json.push(b'"');
+        }
+        is_plain
     }
 
     #[inline]
@@ -100,10 +136,10 @@ impl RowVisitor for JsonPage {
     fn visit_column(
         &mut self,
         position: usize,
+        column: &ColumnSchema,
         encoded: Option<&[u8]>,
         decode: impl FnOnce(&mut Self) -> Option<()>,
     ) -> Option<()> {
-        self.json.extend_from_slice(&self.labels[position]);
         // The encoding of a key column is never empty, so the first row matches nothing.
         if let Some(previous) = self.endpoints.get(position)
             && encoded == Some(&previous.encoded)
@@ -113,6 +149,7 @@ impl RowVisitor for JsonPage {
             return Some(());
         }
         let (json_start, previous_bytes) = (self.json.len(), self.estimated_bytes);
+        self.write_label(position, column);
         decode(self)?;
         if let Some(written) = self.endpoints.get_mut(position) {
             encoded?.clone_into(&mut written.encoded);
@@ -129,7 +166,7 @@ impl Page for JsonPage {
     fn new(table: &TableSchema, version: u64, operation_index: usize) -> Self {
         let mut page = Self {
             json: Vec::with_capacity(INITIAL_CAPACITY),
-            labels: Vec::with_capacity(table.columns.len()),
+            label_ranges: Vec::with_capacity(table.columns.len()),
             endpoints: vec![WrittenValue::default(); if table.is_edge() { 2 } else { 0 }],
             estimated_bytes: 0,
             error: None,
@@ -139,16 +176,10 @@ impl Page for JsonPage {
             _ => page.json.push(b','),
         }
         page.json.extend_from_slice(br#"{"rows":["#);
-        for column in &table.columns {
-            let mut label = Vec::with_capacity(column.name.len() + 4);
-            label.push(if page.labels.is_empty() { b'{' } else { b',' });
-            page.keep_error(write_string(&column.name, &mut label));
-            label.push(b':');
-            page.labels.push(label);
-        }
         page
     }
 
+    #[inline]
     fn push_row(
         &mut self,
         table: &TableSchema,
@@ -173,7 +204,7 @@ impl Page for JsonPage {
         let result = serde_json::to_writer(&mut self.json, &next_cursor);
         self.json.push(b'}');
         match self.error.take().or(result.err()) {
-            None => Ok(Self { labels: Vec::new(), endpoints: Vec::new(), ..self }),
+            None => Ok(Self { label_ranges: Vec::new(), endpoints: Vec::new(), ..self }),
             Some(error) => {
                 let message = format!("cannot encode the response: {error}");
                 Err(Error::new(ErrorCode::Unavailable, message))

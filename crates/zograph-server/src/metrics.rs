@@ -27,16 +27,21 @@ type ErrorLabels = (RouteLabels, [(&'static str, String); 1]);
 
 /// The metrics that requests update. Label values come from fixed sets, never from a request.
 pub(crate) struct Metrics {
-    /// The path templates of the OpenAPI document.
-    routes: Vec<&'static str>,
+    /// The paths of the OpenAPI document that have no parameter.
+    fixed_routes: Vec<&'static str>,
+    /// Its other paths.
+    template_routes: Vec<&'static str>,
     durations: Family<RouteLabels, Histogram>,
     errors: Family<ErrorLabels, Counter>,
 }
 
 impl Metrics {
     pub(crate) fn new(document: &'static OpenApi) -> Self {
+        let routes = document.paths.paths.keys().map(String::as_str);
+        let (template_routes, fixed_routes) = routes.partition(|route| route.contains('{'));
         Self {
-            routes: document.paths.paths.keys().map(String::as_str).collect(),
+            fixed_routes,
+            template_routes,
             durations: Family::new_with_constructor(|| Histogram::new(DURATION_BOUNDS_S)),
             errors: Family::default(),
         }
@@ -51,11 +56,9 @@ impl Metrics {
         error_code: Option<ErrorCode>,
         duration: Duration,
     ) {
-        let is_match = |route: &&str| match route.contains('{') {
-            true => matches_template(route, path),
-            false => *route == path,
-        };
-        let route = self.routes.iter().copied().find(is_match).unwrap_or("other");
+        let route = (self.fixed_routes.iter().find(|route| **route == path))
+            .or_else(|| self.template_routes.iter().find(|route| matches_template(route, path)))
+            .map_or("other", |route| route);
         let method = ["POST", "GET", "PUT", "DELETE"].into_iter().find(|name| method == name);
         let labels = [("method", method.unwrap_or("other")), ("route", route)];
         match error_code {

@@ -105,7 +105,6 @@ impl Inbox {
             let branch = &self.committer.branch;
             tracing::info!(branch = %branch.name(), "peers have lost their route to this committer");
             branch.increment_counter(Counter::Resignations);
-            branch.0.role.record_resignation();
             self.committer.begin_release();
         }
         if self.listing_count < MAX_CONCURRENT_LISTINGS {
@@ -167,8 +166,12 @@ async fn receive_submission(committer: Arc<Committer>, key: String) -> Event {
 
 fn admit_submission(committer: &Arc<Committer>, attempt: Attempt) {
     let id = attempt.id;
-    committer.routes.lock().record_request(true);
-    match committer.admit_attempt(attempt, true) {
+    let admission = committer.admit_attempt(attempt, true);
+    // The copy of an attempt that the network has delivered shows a slow committer, not a partition.
+    if matches!(admission, Admission::New(_)) {
+        committer.routes.lock().record_request(true);
+    }
+    match admission {
         Admission::New(_) | Admission::Closed => {}
         Admission::Settled(reply) => echo_reply(committer, id, reply),
         Admission::Duplicate(receiver) => {

@@ -24,9 +24,11 @@ mod sequencer;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, watch};
+use tokio::time::Instant;
 
 pub(crate) use operations::{MaintenanceOperation, RewriteWriter};
 
@@ -44,6 +46,7 @@ use sequencer::{Input, MAX_QUEUED_INPUTS};
 pub(crate) struct Committer {
     branch: Branch,
     epoch: Epoch,
+    start: Instant,
     ledger: Mutex<Ledger>,
     evaluation_queue: Mutex<EvaluationQueue>,
     sequencer: mpsc::Sender<Input>,
@@ -65,6 +68,7 @@ impl Committer {
         let (sequencer, inputs) = mpsc::channel(MAX_QUEUED_INPUTS);
         let committer = Arc::new(Self {
             epoch: stored.head.epoch,
+            start: Instant::now(),
             ledger: Mutex::new(Ledger::new(branch.0.context.options.max_pending_requests)),
             evaluation_queue: Mutex::default(),
             sequencer,
@@ -109,6 +113,10 @@ impl Committer {
 
     pub(crate) fn get_generation(&self) -> u64 {
         self.ledger.lock().get_generation()
+    }
+
+    pub(crate) fn get_age(&self) -> Duration {
+        self.start.elapsed()
     }
 
     pub(crate) fn count_pending(&self) -> usize {

@@ -88,10 +88,12 @@ pub(super) async fn run(
 ) -> EndReason {
     let mut heads = committer.branch.0.heads.subscribe();
     heads.mark_changed();
+    let mut next = stored.head.clone();
+    next.clear_replies();
     let mut publisher = Publisher {
         pipeline: IntentPipeline::new(committer.clone()),
         committer: committer.clone(),
-        next: stored.head.clone(),
+        next,
         current: stored,
         round: None,
         hedging_resumes_at: Instant::now(),

@@ -159,8 +159,8 @@ impl Head {
         self.replies.iter().map(|&(_, tag, reply)| (tag, reply))
     }
 
-    /// Removes the replies of an epoch that has ended. Their senders no longer look for them, and
-    /// hundreds of processes may be polling the head.
+    /// Removes the replies of the previous epoch. Its senders stop looking at the first head of the
+    /// next, and hundreds of processes may be polling the later ones.
     pub(crate) fn clear_replies(&mut self) {
         self.replies.clear();
     }

@@ -5,14 +5,15 @@
 //! has. `journal/read-forwarding.md` has the measurements.
 
 use std::future::pending;
+use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
-use super::ReadAnswer;
+use super::{POLL_INTERVAL, ReadAnswer};
 use crate::format::{Head, Role, StoredHead};
 use crate::peer::{PeerRequest, PeerResponse};
 use crate::{Branch, Counter, Result};
@@ -23,17 +24,17 @@ const RECORDS_PER_READ: i64 = 4;
 /// records, which is about what the change costs.
 const MAX_BALANCE: i64 = 2048;
 
-/// A branch whose committer has answered this recently, and whose log has outgrown the reads by
-/// this many records, has writers that will replace a failed committer. Waiting for that spares the
-/// store hundreds of simultaneous loads of the branch.
+/// A branch whose head has advanced this recently, and whose log has outgrown the reads by this many
+/// records, has writers that will replace a failed committer. Its readers wait for that: hundreds of
+/// simultaneous loads of the branch would stall each successor in turn.
 const BUSY_PERIOD: Duration = Duration::from_secs(10);
 const BUSY_RECORD_COUNT: i64 = 64;
+/// Longer than a takeover, so a process that one committer has not answered for this long is cut off.
 const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(3);
 /// Over this window, processes that have waited in vain spread their loads.
 const FALLBACK_WINDOW: Duration = Duration::from_secs(1);
-const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
-/// While the store is slow, a reader waits for the committer up to this long.
+/// While the store is slow, a reader waits for a silent committer up to this long.
 const CONGESTION_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// How long a process reads locally after a committer was overloaded, or did not answer.
@@ -47,7 +48,11 @@ struct State {
     is_following: bool,
     /// The position up to which `balance` counts the log.
     position: Option<u64>,
-    last_answer: Option<Instant>,
+    sequence: u64,
+    /// When this process last saw the head or the log advance.
+    last_advance: Option<Instant>,
+    /// A committer has answered a read, so the network is a route at all.
+    has_answer: bool,
     suspended_until: Option<Instant>,
 }
 
@@ -55,9 +60,19 @@ struct State {
 pub(crate) struct Forwarder(Mutex<State>);
 
 impl State {
+    fn record_head(&mut self, head: &Head) {
+        if head.sequence > self.sequence {
+            (self.sequence, self.last_advance) = (head.sequence, Some(Instant::now()));
+        }
+        self.record_position(head.state.position);
+    }
+
     fn record_position(&mut self, position: u64) {
         let previous = self.position.unwrap_or(position);
         self.position = Some(previous.max(position));
+        if position > previous {
+            self.last_advance = Some(Instant::now());
+        }
         self.add_cost(-(position.saturating_sub(previous).min(u32::MAX.into()) as i64));
     }
 
@@ -69,24 +84,28 @@ impl State {
     }
 
     /// Counts a read, and returns whether to forward it.
-    fn begin_read(&mut self, position: u64) -> bool {
-        self.record_position(position);
+    fn begin_read(&mut self, head: &Head) -> bool {
+        self.record_head(head);
         self.add_cost(RECORDS_PER_READ);
         !self.is_following && self.suspended_until.is_none_or(|end| Instant::now() > end)
     }
 
-    fn suspend_forwarding(&mut self, duration: Duration) {
-        (self.suspended_until, self.last_answer) = (Some(Instant::now() + duration), None);
+    fn is_busy(&self) -> bool {
+        self.has_answer
+            && self.balance <= -BUSY_RECORD_COUNT
+            && self.last_advance.is_some_and(|time| time.elapsed() < BUSY_PERIOD)
     }
 }
 
 enum Outcome {
     Answer(ReadAnswer),
-    /// The role has moved on, and this is a head that says so.
-    NewHead(Arc<StoredHead>),
     /// No process can be asked.
     NoCommitter,
+    TimedOut,
 }
+
+/// An outcome, or the head whose committer to ask next.
+type Step = ControlFlow<Outcome, Arc<StoredHead>>;
 
 impl Branch {
     /// Has the committer answer a read of `version`, or of the latest state as [`read`](Self::read)
@@ -98,65 +117,49 @@ impl Branch {
         encode_payload: impl FnOnce() -> Option<Bytes>,
     ) -> Option<Result<Bytes>> {
         let options = &self.0.context.options;
-        if !options.forwards_reads || options.transport.is_none() {
-            return None;
-        }
-        let stored = self.0.heads.get_latest()?;
-        let is_busy = {
-            let mut state = self.0.forwarder.0.lock();
-            state.begin_read(stored.head.state.position).then_some(())?;
-            state.last_answer.is_some_and(|time| time.elapsed() < BUSY_PERIOD)
-                && state.balance <= -BUSY_RECORD_COUNT
-        };
-        if !self.can_forward_to(&stored.head, is_busy)
+        if !options.forwards_reads
+            || options.transport.is_none()
             || version.is_some_and(|version| self.find_cached_snapshot(version).is_some())
         {
             return None;
         }
+        let stored = self.0.heads.get_latest()?;
+        let is_forwarding = self.0.forwarder.0.lock().begin_read(&stored.head);
+        if !is_forwarding || !self.can_forward_to(&stored.head) {
+            return None;
+        }
         let payload = encode_payload()?;
-        let time_limit = match is_busy {
-            true => TAKEOVER_TIMEOUT + self.compute_stagger(stored.head.epoch, FALLBACK_WINDOW),
-            false => self.get_peer_read_timeout() * 5,
-        };
-        let exchange = Box::pin(self.ask_committers(stored, version, payload, is_busy));
-        let answer = tokio::select! {
-            biased;
-            answer = exchange => Some(answer?),
-            () = self.wait_for_fallback(time_limit) => None,
-        };
-        let mut state = self.0.forwarder.0.lock();
-        match answer {
-            Some(ReadAnswer::Answered(result)) => {
+        let exchange = async { Ok(self.ask_committers(stored, version, payload).await) };
+        let suspension = match Box::pin(self.limit_read_time(exchange)).await {
+            Err(error) => return Some(Err(error)),
+            Ok(Outcome::Answer(ReadAnswer::Answered(result))) => {
                 self.increment_counter(Counter::ForwardedReads);
                 return Some(result);
             }
-            Some(ReadAnswer::Declined) => {}
-            Some(ReadAnswer::Overloaded) => state.suspend_forwarding(OVERLOAD_SUSPENSION),
-            None => state.suspend_forwarding(TIMEOUT_SUSPENSION),
+            Ok(Outcome::NoCommitter) => return None,
+            Ok(Outcome::Answer(ReadAnswer::Declined)) => None,
+            Ok(Outcome::Answer(ReadAnswer::Overloaded)) => Some(OVERLOAD_SUSPENSION),
+            Ok(Outcome::TimedOut) => Some(TIMEOUT_SUSPENSION),
+        };
+        if let Some(duration) = suspension {
+            self.0.forwarder.0.lock().suspended_until = Some(Instant::now() + duration);
         }
         self.increment_counter(Counter::FailedForwards);
         None
     }
 
-    /// Waits for `time_limit`, and then until the store is fast. If a congested store is what delays
-    /// the committer, the local reads of hundreds of processes would keep it congested.
-    async fn wait_for_fallback(&self, time_limit: Duration) {
-        let wait_for_fast_poll = async {
-            sleep(time_limit).await;
-            while self.poll_head(POLL_INTERVAL).await.is_ok()
-                && self.0.heads.get_last_read_latency() > POLL_INTERVAL / 2
-            {
-                sleep(POLL_INTERVAL).await;
-            }
-        };
-        let _ = timeout(CONGESTION_TIMEOUT, Box::pin(wait_for_fast_poll)).await;
+    fn is_busy(&self) -> bool {
+        self.0.forwarder.0.lock().is_busy()
     }
 
-    fn can_forward_to(&self, head: &Head, is_busy: bool) -> bool {
+    fn can_forward_to(&self, head: &Head) -> bool {
         match head.role {
-            Role::Vacant { is_contended } => is_contended && is_busy,
+            Role::Vacant { is_contended } => is_contended && self.is_busy(),
             Role::Held { .. } => {
-                self.has_remote_committer(head) && (is_busy || !self.0.link.is_failing(head.epoch))
+                let awaits_takeover =
+                    || self.is_busy() && !self.has_timed_out(head, Duration::ZERO);
+                self.can_reach_committer(head)
+                    || self.has_remote_committer(head) && awaits_takeover()
             }
         }
     }
@@ -167,56 +170,88 @@ impl Branch {
         mut stored: Arc<StoredHead>,
         version: Option<u64>,
         payload: Bytes,
-        is_busy: bool,
-    ) -> Option<ReadAnswer> {
-        while self.can_forward_to(&stored.head, is_busy) {
+    ) -> Outcome {
+        loop {
             let request = PeerRequest::Read { version, payload: payload.clone() };
-            let outcome = tokio::select! {
+            let step = tokio::select! {
                 biased;
-                outcome = self.ask_committer(&stored.head, request, is_busy) => outcome,
-                stored = self.wait_for_role_change(&stored.head) => Outcome::NewHead(stored),
+                step = self.ask_committer(&stored.head, request) => step,
+                step = self.watch_committer(&stored.head) => step,
             };
-            match outcome {
-                Outcome::Answer(answer) => return Some(answer),
-                Outcome::NewHead(new_head) => stored = new_head,
-                Outcome::NoCommitter => break,
+            match step {
+                ControlFlow::Break(outcome) => return outcome,
+                ControlFlow::Continue(next) if self.can_forward_to(&next.head) => stored = next,
+                ControlFlow::Continue(next) if next.head.is_held_by(stored.head.epoch) => {
+                    return Outcome::TimedOut;
+                }
+                ControlFlow::Continue(_) => return Outcome::NoCommitter,
             }
         }
-        None
     }
 
-    async fn ask_committer(&self, head: &Head, request: PeerRequest, is_busy: bool) -> Outcome {
+    async fn ask_committer(&self, head: &Head, request: PeerRequest) -> Step {
         match self.call_committer(head, request).await {
             Some(Ok(PeerResponse::Read { answer, position })) => {
                 let mut state = self.0.forwarder.0.lock();
                 state.record_position(position);
-                state.last_answer = Some(Instant::now());
-                return Outcome::Answer(answer);
+                state.has_answer = true;
+                return ControlFlow::Break(Outcome::Answer(answer));
             }
             // An earlier release does not know the request.
-            Some(Ok(PeerResponse::Failed)) => return Outcome::Answer(ReadAnswer::Overloaded),
+            Some(Ok(PeerResponse::Failed)) => {
+                return ControlFlow::Break(Outcome::Answer(ReadAnswer::Overloaded));
+            }
             _ => {}
         }
-        let latest = self.poll_head(POLL_INTERVAL).await.ok().flatten();
-        match latest.filter(|stored| has_role_changed(head, &stored.head)) {
-            Some(stored) => Outcome::NewHead(stored),
-            None if is_busy => pending().await,
-            None => Outcome::NoCommitter,
+        if let Some(stored) = self.poll_role_change(head).await {
+            return ControlFlow::Continue(stored);
+        }
+        if !self.is_busy() {
+            return ControlFlow::Break(Outcome::NoCommitter);
+        }
+        if matches!(head.role, Role::Vacant { .. }) {
+            return pending().await;
+        }
+        // If only the connection has failed, nothing else would end the wait.
+        sleep(POLL_INTERVAL).await;
+        match self.0.heads.get_latest() {
+            Some(stored) => ControlFlow::Continue(stored),
+            None => ControlFlow::Break(Outcome::NoCommitter),
         }
     }
 
-    async fn wait_for_role_change(&self, head: &Head) -> Arc<StoredHead> {
-        loop {
+    /// Returns when the role moves, or when waiting for the committer of `head` is of no more use.
+    async fn watch_committer(&self, head: &Head) -> Step {
+        let start = Instant::now();
+        while !self.has_timed_out(head, start.elapsed()) {
             sleep(POLL_INTERVAL).await;
-            if let Ok(Some(stored)) = self.poll_head(POLL_INTERVAL).await
-                && has_role_changed(head, &stored.head)
-            {
-                return stored;
+            self.ping_committer(head);
+            if let Some(stored) = self.poll_role_change(head).await {
+                return ControlFlow::Continue(stored);
             }
         }
+        ControlFlow::Break(Outcome::TimedOut)
     }
-}
 
-fn has_role_changed(old: &Head, new: &Head) -> bool {
-    new.epoch != old.epoch || new.is_held_by(old.epoch) != old.is_held_by(old.epoch)
+    /// Whether a read that has waited `elapsed` for the committer of `head` should run locally.
+    fn has_timed_out(&self, head: &Head, elapsed: Duration) -> bool {
+        let takeover_timeout = TAKEOVER_TIMEOUT + self.compute_stagger(head.epoch, FALLBACK_WINDOW);
+        let (wait_time, time_limit) = match head.role {
+            _ if !self.is_busy() => (elapsed, self.get_peer_read_timeout() * 5),
+            Role::Vacant { .. } => (elapsed, takeover_timeout),
+            Role::Held { .. } => (self.0.link.get_unanswered_time(head.epoch), takeover_timeout),
+        };
+        // If a congested store is what delays the committer, local reads would keep it congested.
+        let is_store_fast = self.0.heads.get_last_read_latency() <= POLL_INTERVAL / 2;
+        wait_time >= if is_store_fast { time_limit } else { CONGESTION_TIMEOUT }
+    }
+
+    /// Returns the latest head if its role differs from that of `old`.
+    async fn poll_role_change(&self, old: &Head) -> Option<Arc<StoredHead>> {
+        let stored = self.poll_head(POLL_INTERVAL).await.ok()??;
+        self.0.forwarder.0.lock().record_head(&stored.head);
+        let new = &stored.head;
+        (new.epoch != old.epoch || new.is_held_by(old.epoch) != old.is_held_by(old.epoch))
+            .then_some(stored)
+    }
 }

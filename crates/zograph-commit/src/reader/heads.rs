@@ -14,6 +14,10 @@ use crate::format::{Epoch, StoredHead};
 use crate::peer::{PeerRequest, PeerResponse};
 use crate::{Branch, Result};
 
+/// The time between the head reads of a process that waits for a committer. Hundreds of processes
+/// poll one key, and a successor needs about this long to load the branch.
+pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(250);
+
 /// Overlapping head reads start this many times per median GET latency.
 const READS_PER_ROUND_TRIP: u32 = 5;
 
@@ -121,7 +125,7 @@ impl Branch {
     /// hundreds of servers reading one key would exceed the store's request limit.
     pub(crate) async fn read_shared_head(&self) -> Result<Option<Arc<StoredHead>>> {
         let known =
-            self.0.heads.get_latest().filter(|stored| self.can_call_committer(&stored.head));
+            self.0.heads.get_latest().filter(|stored| self.can_reach_committer(&stored.head));
         let Some(known) = known else { return self.read_head().await };
         let create_read = || self.clone().fetch_head_from_committer(known);
         self.0

@@ -88,7 +88,7 @@ impl Branch {
     pub(super) async fn fetch_tail(&self, head: &Head, after_position: u64) -> Result<Vec<Batch>> {
         let last_position = head.state.position;
         // The caller holds the view's lock, which a successor of the committer needs.
-        if self.has_remote_committer(head) && !self.0.link.is_failing(head.epoch) {
+        if self.can_reach_committer(head) {
             let request = PeerRequest::ReadBatches { after_position, last_position };
             // The alternative is a get per intent, by every follower at once.
             let time_limit = self.get_peer_read_timeout() * 5;

@@ -11,9 +11,9 @@ mod view;
 
 use coalescer::Coalescer;
 pub use commits::Commit;
-pub(crate) use forwarded::{ReadAnswer, ReadQuota};
+pub(crate) use forwarded::{ReadAnswer, ReadQuota, wait_for_backlog};
 pub(crate) use forwarder::Forwarder;
-pub(crate) use heads::HeadTracker;
+pub(crate) use heads::{HeadTracker, POLL_INTERVAL};
 pub(crate) use history::HistoryCache;
 pub(crate) use log::{BLOCKING_BATCH_BYTES, decode_batches};
 pub(crate) use view::{Published, View};

@@ -6,10 +6,10 @@ use std::time::Duration;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
+use crate::Branch;
 use crate::format::{Head, StoredHead};
 use crate::peer::{PeerRequest, PeerResponse};
 use crate::request::{Attempt, Reply};
-use crate::{Branch, TransportError};
 
 /// Nearly every reply arrives before this, so a healthy branch is not watched at all.
 const WATCH_DELAY: Duration = Duration::from_millis(300);
@@ -20,21 +20,12 @@ const FIRST_RESEND_DELAY: Duration = Duration::from_secs(4);
 /// A failed call is repeated this soon, because the store is no route while the link seems to work.
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(500);
 
-/// How an attempt's own calls have failed.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum CallFailure {
-    None,
-    /// There is no working network route.
-    Unreachable,
-    /// The committer has probably exited, or its epoch has ended.
-    Gone,
-}
-
 struct Delivery<'a> {
     branch: &'a Branch,
     head: &'a Head,
     attempt: Attempt,
-    failure: watch::Sender<CallFailure>,
+    /// Whether a call of this attempt has failed, or none is possible.
+    has_failed: watch::Sender<bool>,
 }
 
 impl Branch {
@@ -47,14 +38,14 @@ impl Branch {
                 reply => return reply,
             }
         }
-        let failure = watch::Sender::new(CallFailure::None);
-        let delivery = Delivery { branch: self, head: &stored.head, attempt, failure };
+        let has_failed = watch::Sender::new(false);
+        let delivery = Delivery { branch: self, head: &stored.head, attempt, has_failed };
         if delivery.has_epoch_ended() {
             return Reply::NotCommitter;
         }
         let fallback = async {
             if !self.0.link.is_unreachable(stored.head.epoch) {
-                let _ = timeout(WATCH_DELAY, delivery.wait_for(CallFailure::Unreachable)).await;
+                let _ = timeout(WATCH_DELAY, delivery.wait_for_failure()).await;
             }
             Box::pin(delivery.run_fallback()).await
         };
@@ -67,8 +58,8 @@ impl Branch {
 }
 
 impl Delivery<'_> {
-    async fn wait_for(&self, level: CallFailure) {
-        let _ = self.failure.subscribe().wait_for(|failure| *failure >= level).await;
+    async fn wait_for_failure(&self) {
+        let _ = self.has_failed.subscribe().wait_for(|has_failed| *has_failed).await;
     }
 
     fn has_epoch_ended(&self) -> bool {
@@ -83,17 +74,11 @@ impl Delivery<'_> {
             match timeout(resend_delay, self.branch.call_committer(self.head, request)).await {
                 Ok(Some(Ok(PeerResponse::Reply { reply, .. }))) => return reply,
                 Ok(None) => {
-                    self.failure.send_replace(CallFailure::Unreachable);
+                    self.has_failed.send_replace(true);
                     return pending().await;
                 }
-                Ok(Some(response)) => {
-                    let level = match response {
-                        Ok(PeerResponse::NotCommitter) | Err(TransportError::Refused) => {
-                            CallFailure::Gone
-                        }
-                        _ => CallFailure::Unreachable,
-                    };
-                    self.failure.send_modify(|failure| *failure = level.max(*failure));
+                Ok(Some(_)) => {
+                    self.has_failed.send_replace(true);
                     sleep(retry_delay).await;
                     retry_delay *= 2;
                 }
@@ -109,10 +94,10 @@ impl Delivery<'_> {
         let store_route = async {
             tokio::select! {
                 biased;
-                () = self.wait_for(CallFailure::Unreachable) => {}
+                () = self.wait_for_failure() => {}
                 () = watcher.wait_for_store_route() => {}
             }
-            if *self.failure.borrow() == CallFailure::Gone {
+            if self.branch.0.link.is_refused(self.attempt.epoch) {
                 // The usual cause is a stale head, which makes a submission pointless.
                 let _ = self.branch.read_head().await;
                 if self.has_epoch_ended() {

@@ -4,29 +4,30 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use super::watcher::Watcher;
 use crate::format::{Epoch, Head, Role};
-use crate::peer::PeerResponse;
+use crate::peer::{PeerRequest, PeerResponse};
 use crate::{Branch, TransportError};
 
-/// After this long without any response, requests go through the store as well.
+/// After this long without any response, the route counts as failing.
 const RESPONSE_TIMEOUT: Duration = Duration::from_millis(700);
 
 /// Epochs that fail this quickly suggest an overload, which more takeovers and more requests through
-/// the store would prolong. Each doubles the timeouts, up to the limit.
+/// the store would prolong. The second one doubles the timeouts, which still keeps a takeover within
+/// 3 s. They double again only if the store was slow too.
 const SHORT_EPOCH_DURATION: Duration = Duration::from_secs(4);
-const MAX_BACKOFF_EXPONENT: u32 = 2;
 
 const PING_INTERVAL: Duration = Duration::from_millis(250);
+const PING_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 struct LinkState {
     epoch: Epoch,
     /// The newest generation that the committer has reported.
     generation: u64,
-    /// When the first call since the last response was made.
+    /// When the first call since the committer last answered was made.
     unanswered_since: Option<Instant>,
     last_ping: Option<Instant>,
     /// The committer has answered a call.
@@ -39,6 +40,7 @@ struct LinkState {
     /// When this process first used the epoch, if it was waiting for the previous one to end.
     takeover_time: Option<Instant>,
     last_watch: Option<Instant>,
+    has_slow_poll: bool,
     backoff_exponent: u32,
 }
 
@@ -47,7 +49,7 @@ impl LinkState {
         let is_recent = |time: Instant| time.elapsed() < SHORT_EPOCH_DURATION;
         let takeover_time = self.last_watch.is_some_and(is_recent).then(Instant::now);
         let backoff_exponent = match takeover_time.and(self.takeover_time).is_some_and(is_recent) {
-            true => MAX_BACKOFF_EXPONENT.min(self.backoff_exponent + 1),
+            true => (self.backoff_exponent + 1).min(if self.has_slow_poll { 2 } else { 1 }),
             false => 0,
         };
         Self { epoch, takeover_time, backoff_exponent, ..Self::default() }
@@ -100,16 +102,13 @@ impl Link {
         response: &Result<PeerResponse, TransportError>,
     ) {
         let Some(mut state) = self.lock_epoch(epoch) else { return };
-        if response.is_ok() {
-            state.unanswered_since = None;
-        }
         match response {
             Err(TransportError::Failed) => {}
             Err(TransportError::Refused) | Ok(PeerResponse::NotCommitter) => {
                 state.is_refused = true
             }
             Ok(response) => {
-                state.has_responded = true;
+                (state.has_responded, state.unanswered_since) = (true, None);
                 (state.is_refused, state.has_outlived_failure) = (false, false);
                 if let PeerResponse::Reply { generation, .. } = response {
                     state.generation = state.generation.max(*generation);
@@ -129,16 +128,27 @@ impl Link {
     }
 
     /// Whether the last call was refused, or none has been answered for a long time.
-    pub(crate) fn is_failing(&self, epoch: Epoch) -> bool {
+    fn is_failing(&self, epoch: Epoch) -> bool {
         self.lock_epoch(epoch).is_some_and(|state| state.is_failing())
+    }
+
+    /// Whether the committer has probably exited, or its epoch has ended.
+    pub(super) fn is_refused(&self, epoch: Epoch) -> bool {
+        self.lock_epoch(epoch).is_some_and(|state| state.is_refused)
     }
 
     pub(super) fn is_unreachable(&self, epoch: Epoch) -> bool {
         self.lock_epoch(epoch).is_some_and(|state| state.is_unreachable())
     }
 
+    /// For how long the committer has answered no call.
+    pub(crate) fn get_unanswered_time(&self, epoch: Epoch) -> Duration {
+        let start = self.lock_epoch(epoch).and_then(|state| state.unanswered_since);
+        start.map_or(Duration::ZERO, |start| start.elapsed())
+    }
+
     /// Whether the caller should send a ping now; true for one caller per interval.
-    pub(super) fn begin_ping(&self, epoch: Epoch) -> bool {
+    fn begin_ping(&self, epoch: Epoch) -> bool {
         let Some(mut state) = self.lock_epoch(epoch) else { return false };
         let is_due = state.last_ping.is_none_or(|start| start.elapsed() >= PING_INTERVAL);
         if is_due {
@@ -151,6 +161,12 @@ impl Link {
     pub(super) fn record_progress(&self, epoch: Epoch) {
         if let Some(mut state) = self.lock_epoch(epoch) {
             state.has_outlived_failure |= state.is_failing();
+        }
+    }
+
+    pub(super) fn record_slow_poll(&self, epoch: Epoch) {
+        if let Some(mut state) = self.lock_epoch(epoch) {
+            state.has_slow_poll = true;
         }
     }
 
@@ -196,10 +212,27 @@ impl Branch {
         options.transport.is_some() && *address != options.address
     }
 
-    /// Whether the head and the log should be read through the committer that `head` names.
-    pub(crate) fn can_call_committer(&self, head: &Head) -> bool {
-        // An occasional call finds out that the route works again.
-        self.has_remote_committer(head)
-            && (!self.0.link.is_unreachable(head.epoch) || self.0.link.begin_ping(head.epoch))
+    /// Whether `head` names another process as committer, and the route to it works. If the route
+    /// is failing, a ping finds out for a later caller whether it works again.
+    pub(crate) fn can_reach_committer(&self, head: &Head) -> bool {
+        if !self.has_remote_committer(head) {
+            return false;
+        }
+        let is_failing = self.0.link.is_failing(head.epoch);
+        if is_failing {
+            self.ping_committer(head);
+        }
+        !is_failing
+    }
+
+    /// Updates the link in the background, unless that was done recently.
+    pub(crate) fn ping_committer(&self, head: &Head) {
+        if self.0.link.begin_ping(head.epoch) {
+            let (branch, head) = (self.clone(), head.clone());
+            let ping = async move {
+                drop(timeout(PING_TIMEOUT, branch.call_committer(&head, PeerRequest::Ping)).await);
+            };
+            self.runtime().spawn(ping).detach();
+        }
     }
 }

@@ -19,7 +19,8 @@ pub(crate) use role::RoleSlot;
 pub(crate) use shedder::Shedder;
 
 use crate::branch::REQUEST_TIMEOUT;
-use crate::format::{Role, StoredHead};
+use crate::format::{Head, Role, StoredHead};
+use crate::reader::POLL_INTERVAL;
 use crate::request::{Attempt, AttemptId, Reply, Request};
 use crate::{Branch, Counter, Error, ErrorCode, Receipt, Result};
 
@@ -34,6 +35,9 @@ const LOAD_CHECK_VACANCY_COUNT: u32 = 3;
 
 /// Over this window, processes that wait for a busy branch spread their claims.
 const HANDOVER_WINDOW: Duration = Duration::from_millis(300);
+
+/// How long a vacant role is left to the processes that could not reach its last holder.
+const RESIGNATION_PERIOD: Duration = Duration::from_millis(800);
 
 /// Whether a refusal with `code` can be given without consulting the write-ID index, and so says
 /// nothing about earlier attempts.
@@ -162,8 +166,8 @@ impl Branch {
         if let Some(stored) = &latest
             && stored.head.role == (Role::Vacant { is_contended: true })
         {
-            let stagger = self.compute_stagger(stored.head.epoch, HANDOVER_WINDOW);
-            sleep(stagger.max(self.0.role.get_claim_delay())).await;
+            let claim_delay = self.compute_claim_delay(&stored.head);
+            let _ = timeout(claim_delay, self.wait_for_claim(stored.head.sequence)).await;
             latest = self.read_head().await?;
         }
         match &latest {
@@ -172,6 +176,26 @@ impl Branch {
             _ => self.acquire_role(latest).await?,
         }
         Ok(self.0.heads.get_latest())
+    }
+
+    /// A committer resigns when most senders reach it only through the store, which leaves their
+    /// replies in `vacant`. A process that did reach it is on its side of the partition and hears of
+    /// the vacancy first, but as its successor would be just as unreachable.
+    fn compute_claim_delay(&self, vacant: &Head) -> Duration {
+        let stagger = self.compute_stagger(vacant.epoch, HANDOVER_WINDOW);
+        let has_store_senders = vacant.list_replies().next().is_some();
+        match has_store_senders && !self.0.link.is_unreachable(vacant.epoch) {
+            true => RESIGNATION_PERIOD + stagger,
+            false => stagger,
+        }
+    }
+
+    /// Waits until the head has advanced beyond the vacancy at `sequence`.
+    async fn wait_for_claim(&self, sequence: u64) {
+        while !self.has_advanced(sequence) {
+            sleep(POLL_INTERVAL).await;
+            let _ = self.poll_head(POLL_INTERVAL).await;
+        }
     }
 
     fn create_timeout_error(

@@ -32,7 +32,7 @@ const PUT_SPACING: f64 = 0.4;
 const FIRST_POLL_DELAY: f64 = 3.5;
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
-/// Replies grow a head to tens of KB, so during a partition a process polls at most 100 KB a second.
+/// Replies grow a head to tens of KB, so during a partition a larger head is polled less often.
 const POLL_INTERVAL_PER_BYTE: Duration = Duration::from_micros(10);
 const MAX_PARTITION_POLL_INTERVAL: Duration = Duration::from_millis(400);
 
@@ -169,14 +169,18 @@ impl Outbox {
             if let Ok(Some(stored)) = head
                 && std::mem::replace(&mut last_sequence, stored.head.sequence) != last_sequence
             {
-                let mut entries = self.entries.lock();
-                for (tag, reply) in stored.head.list_replies() {
-                    if let Some(entry) = entries.remove(&tag) {
-                        let _ = entry.sender.send((stored.clone(), reply));
-                    }
-                }
+                self.deliver_replies(&stored);
             }
             sleep(interval).await;
+        }
+    }
+
+    pub(super) fn deliver_replies(&self, stored: &Arc<StoredHead>) {
+        let mut entries = self.entries.lock();
+        for (tag, reply) in stored.head.list_replies() {
+            if let Some(entry) = entries.remove(&tag) {
+                let _ = entry.sender.send((stored.clone(), reply));
+            }
         }
     }
 }

@@ -3,8 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 
 use crate::Branch;
 use crate::committer::Committer;
@@ -13,8 +12,6 @@ use crate::observable::Observable;
 
 /// After this time a process exits without releasing its role, and another takes it over.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(10);
-
-const RESIGNATION_PERIOD: Duration = Duration::from_millis(800);
 
 #[derive(Default)]
 enum LocalRole {
@@ -27,7 +24,6 @@ enum LocalRole {
 #[derive(Default)]
 pub(crate) struct RoleSlot {
     role: Observable<LocalRole>,
-    resigned_at: Mutex<Option<Instant>>,
 }
 
 impl LocalRole {
@@ -40,16 +36,6 @@ impl LocalRole {
 }
 
 impl RoleSlot {
-    pub(crate) fn record_resignation(&self) {
-        *self.resigned_at.lock() = Some(Instant::now());
-    }
-
-    /// How much longer this process leaves a vacant role to those that their peers can reach.
-    pub(super) fn get_claim_delay(&self) -> Duration {
-        let resigned_at = *self.resigned_at.lock();
-        resigned_at.map_or(Duration::ZERO, |time| RESIGNATION_PERIOD.saturating_sub(time.elapsed()))
-    }
-
     pub(crate) fn get_committer(&self) -> Option<Arc<Committer>> {
         self.role.borrow().get_committer()
     }

@@ -72,7 +72,7 @@ impl Branch {
         receiver.await.unwrap_or(Ok(()))
     }
 
-    fn has_advanced(&self, sequence: u64) -> bool {
+    pub(super) fn has_advanced(&self, sequence: u64) -> bool {
         self.0.heads.get_latest().is_some_and(|latest| latest.head.sequence > sequence)
     }
 
@@ -96,7 +96,6 @@ impl Branch {
         head.epoch = epoch;
         head.role = Role::Held { address: self.0.context.options.address.clone(), generation: 0 };
         head.next_intent_number = 0;
-        head.clear_replies();
         let Some(stored) = self.swap_first_head(head, observed.as_deref()).await? else {
             self.increment_counter(Counter::FailedSwaps);
             return Ok(false);

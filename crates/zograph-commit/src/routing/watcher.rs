@@ -13,16 +13,12 @@ use super::outbox::Outbox;
 use crate::Branch;
 use crate::format::Head;
 use crate::observable::Observable;
-use crate::peer::PeerRequest;
+use crate::reader::POLL_INTERVAL;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
-/// Hundreds of processes poll one key. A successor needs about this long to load the branch, so
-/// more frequent polls would not end their wait sooner.
-const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// A head read that is slower is overtaken by another. The limit doubles each time.
 const FIRST_POLL_TIMEOUT: Duration = Duration::from_millis(300);
 const MAX_POLL_TIMEOUT: Duration = Duration::from_secs(2);
-const PING_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A committer with pending requests swaps at least every 250 ms plus one put.
 const MIN_STALL_TIMEOUT: Duration = Duration::from_millis(800);
@@ -87,6 +83,10 @@ impl Shared {
             () = self.check_progress() => {}
             () = self.outbox.run(&self.branch, epoch) => {}
         }
+        // The first head of an epoch still has the replies of the previous one.
+        if let Some(stored) = self.branch.0.heads.get_latest() {
+            self.outbox.deliver_replies(&stored);
+        }
         self.has_epoch_ended.send_replace(true);
     }
 
@@ -98,17 +98,9 @@ impl Shared {
 
     /// A ping tells a slow request from a broken route.
     async fn check_link(&self) {
-        let (link, epoch) = (&self.branch.0.link, self.head.epoch);
         loop {
             self.update_route();
-            if link.begin_ping(epoch) {
-                let (branch, head) = (self.branch.clone(), self.head.clone());
-                let ping = async move {
-                    let _ = timeout(PING_TIMEOUT, branch.call_committer(&head, PeerRequest::Ping))
-                        .await;
-                };
-                self.branch.runtime().spawn(ping).detach();
-            }
+            self.branch.ping_committer(&self.head);
             sleep(CHECK_INTERVAL).await;
         }
     }
@@ -124,7 +116,10 @@ impl Shared {
             let read = timeout(poll_timeout, branch.poll_head(CHECK_INTERVAL)).await;
             poll_timeout = match read {
                 Ok(_) => FIRST_POLL_TIMEOUT,
-                Err(_) => MAX_POLL_TIMEOUT.min(poll_timeout * 2),
+                Err(_) => {
+                    branch.0.link.record_slow_poll(epoch);
+                    MAX_POLL_TIMEOUT.min(poll_timeout * 2)
+                }
             };
             if let Ok(Ok(Some(stored))) = read {
                 if !stored.head.is_held_by(epoch) {

@@ -36,6 +36,8 @@ struct Shared {
     /// Nodes whose store requests, or whose messages, are silently lost.
     without_store: Mutex<BTreeSet<usize>>,
     without_peers: Mutex<BTreeSet<usize>>,
+    /// Nodes that reach each other and no other node.
+    partition_side: Mutex<Range<usize>>,
     swaps: Mutex<SwapState>,
     /// Precedes the ETag of every object.
     etag_prefix: Mutex<String>,
@@ -137,6 +139,7 @@ impl Cluster {
             nodes: Mutex::default(),
             without_store: Mutex::default(),
             without_peers: Mutex::default(),
+            partition_side: Mutex::default(),
             swaps: Mutex::default(),
             etag_prefix: Mutex::default(),
         });
@@ -170,6 +173,10 @@ impl Cluster {
     pub(crate) fn disconnect(&self, index: usize, from_store: bool, from_peers: bool) {
         self.0.without_store.lock().extend(from_store.then_some(index));
         self.0.without_peers.lock().extend(from_peers.then_some(index));
+    }
+
+    pub(crate) fn partition_peers(&self, side: Range<usize>) {
+        *self.0.partition_side.lock() = side;
     }
 
     /// Gives a 409 to every conditional put that overlaps another before its effect: the worst
@@ -300,9 +307,10 @@ impl Transport for Connection {
     async fn call(&self, address: &str, request: Bytes) -> Result<Bytes, TransportError> {
         let target: usize = address.parse().map_err(|_| TransportError::Refused)?;
         let is_cut_off = || {
-            [self.index, target]
-                .iter()
-                .any(|index| self.shared.without_peers.lock().contains(index))
+            let side = self.shared.partition_side.lock().clone();
+            let without_peers = self.shared.without_peers.lock();
+            side.contains(&self.index) != side.contains(&target)
+                || [self.index, target].iter().any(|index| without_peers.contains(index))
         };
         if !is_cut_off() {
             let node = self.shared.nodes.lock()[target].clone();

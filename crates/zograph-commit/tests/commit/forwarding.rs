@@ -54,6 +54,59 @@ async fn a_rare_reader_never_loads_the_branch_even_across_a_takeover() -> Result
     Ok(())
 }
 
+/// Reads ten times a second for `duration`, and returns the share of reads that were forwarded.
+async fn measure_forwarded_share(reader: &Branch, duration: Duration) -> Result<f64> {
+    let reads = (0..duration.as_millis() as u64 / 100).map(|index| async move {
+        sleep(Duration::from_millis(index * 100)).await;
+        forward_read(reader, None).await
+    });
+    let answers = futures::future::try_join_all(reads).await?;
+    Ok(answers.iter().flatten().count() as f64 / answers.len() as f64)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rare_reader_waits_through_several_failed_successors() -> Result<()> {
+    let cluster = start_cluster().await?;
+    let reader = cluster.get_main(READER)?;
+    let faults = async {
+        sleep(Duration::from_secs(2)).await;
+        while cluster.sum_counter(Counter::Takeovers) < 4 {
+            for index in 0..READER {
+                if !cluster.get_node(index).get_statistics().committer_branches.is_empty() {
+                    cluster.disconnect(index, true, true);
+                }
+            }
+            sleep(Duration::from_millis(1)).await;
+        }
+    };
+    let reads =
+        async { tokio::join!(measure_forwarded_share(&reader, Duration::from_secs(4)), faults) };
+    tokio::select! {
+        biased;
+        (share, ()) = reads => assert_eq!(share?, 1.0),
+        _ = run_increments(&cluster, 1..READER, 200.0, 8000, 1) => panic!("the writes ended first"),
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reader_that_is_cut_off_reads_locally_until_its_route_returns() -> Result<()> {
+    let cluster = start_cluster().await?;
+    let reader = cluster.get_main(READER)?;
+    let reads = async {
+        assert_eq!(measure_forwarded_share(&reader, Duration::from_secs(2)).await?, 1.0);
+        cluster.partition_peers(READER..READER + 1);
+        let start = tokio::time::Instant::now();
+        assert_eq!(measure_forwarded_share(&reader, Duration::from_secs(8)).await?, 0.0);
+        assert!(start.elapsed() < Duration::from_millis(8100), "the last reads did not wait");
+        cluster.partition_peers(0..0);
+        measure_forwarded_share(&reader, Duration::from_secs(5)).await?;
+        assert_eq!(measure_forwarded_share(&reader, Duration::from_secs(1)).await?, 1.0);
+        Ok(())
+    };
+    tokio::try_join!(run_increments(&cluster, 1..READER, 200.0, 4000, 1), reads).map(drop)
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_committer_without_the_store_answers_no_read_of_the_latest_version() -> Result<()> {
     let cluster = start_cluster().await?;

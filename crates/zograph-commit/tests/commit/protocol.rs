@@ -146,6 +146,50 @@ async fn a_committer_that_its_peers_cannot_reach_hands_the_role_over() -> Result
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_role_moves_to_the_larger_side_of_a_partition() -> Result<()> {
+    for seed in 0..12 {
+        let cluster = Cluster::start(seed, Profile::S3, 40, true, NodeOptions::default()).await?;
+        let fault = async {
+            sleep(Duration::from_secs(1)).await;
+            cluster.partition_peers(0..6);
+        };
+        let (outcomes, ()) = tokio::join!(run_increments(&cluster, 0..40, 300.0, 1500, 1), fault);
+        assert_consecutive(&outcomes?, 2);
+        let is_committer =
+            |index| !cluster.get_node(index).get_statistics().committer_branches.is_empty();
+        assert!((6..40).any(is_committer), "seed {seed}");
+        assert_eq!(cluster.sum_counter(Counter::Claims), 2, "seed {seed}");
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn committers_that_fail_in_quick_succession_are_each_replaced_in_time() -> Result<()> {
+    let cluster = start_cluster(16, true).await?;
+    let faults = async {
+        for _ in 0..5 {
+            sleep(Duration::from_secs(1)).await;
+            let takeover_count = cluster.sum_counter(Counter::Takeovers);
+            let start = tokio::time::Instant::now();
+            for index in 0..16 {
+                if !cluster.get_node(index).get_statistics().committer_branches.is_empty() {
+                    cluster.disconnect(index, true, true);
+                }
+            }
+            while cluster.sum_counter(Counter::Takeovers) == takeover_count {
+                sleep(Duration::from_millis(10)).await;
+            }
+            assert!(start.elapsed() < Duration::from_millis(2400), "{:?}", start.elapsed());
+        }
+    };
+    tokio::select! {
+        biased;
+        () = faults => Ok(()),
+        _ = run_increments(&cluster, 0..16, 200.0, 8000, 1) => panic!("the writes ended first"),
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_successor_does_not_wait_for_the_log_of_the_failed_committer() -> Result<()> {
     for seed in 0..40 {
         let options = NodeOptions::default();

@@ -73,5 +73,8 @@ Peer frames and the disk cache already had tests in their own crates.
 | A fork's commit count overflowed, in 1 of 750 cases of payloads | Bounded when it is decoded, like the other counters |
 | Found by reading: a recreated token list could repeat the cached revision; Parquet page checksums were not verified | The list is compared whole; the library's `crc` feature |
 
+The first version of the header check recognized a dictionary by its field tag, which a version 2 data page with a
+checksum also has. Loading pyarrow's files in 20 combinations of codec, page version and checksum showed that.
+
 The header check does not bound a file that was built to expand: its footer can agree with its pages, and counts inside
 a page are left to the library. It does not parse the header's nested fields either, which would take a Thrift decoder.

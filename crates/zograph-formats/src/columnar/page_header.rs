@@ -4,10 +4,9 @@ use std::io;
 
 use zograph_table::encoding::read_zigzag;
 
-/// Tags of Thrift's compact protocol: the difference to the previous field's ID, then the type.
+/// A tag of Thrift's compact protocol: the difference to the previous field's ID, then the type.
 const NEXT_INTEGER_TAG: u8 = 0x15;
-/// Field 7 after the checksum in field 4, or after field 3 if there is none.
-const DICTIONARY_HEADER_TAGS: [u8; 2] = [0x3c, 0x4c];
+const DICTIONARY_PAGE_TYPE: i64 = 2;
 
 /// Removes the next field from `header`, if it is an integer.
 fn read_integer(header: &mut &[u8]) -> Option<i64> {
@@ -18,9 +17,11 @@ fn read_integer(header: &mut &[u8]) -> Option<i64> {
 /// Returns the uncompressed size of the page, and the number of values if it is a dictionary.
 fn read_sizes(mut header: &[u8]) -> Option<(i64, Option<i64>)> {
     let header = &mut header;
-    let (_page_type, byte_count) = (read_integer(header)?, read_integer(header)?);
+    let (page_type, byte_count) = (read_integer(header)?, read_integer(header)?);
     let (_compressed_size, _checksum) = (read_integer(header)?, read_integer(header));
-    let is_dictionary = DICTIONARY_HEADER_TAGS.contains(header.split_off_first()?);
+    let is_dictionary = page_type == DICTIONARY_PAGE_TYPE;
+    // The tag of the nested header, whose first field is the number of values.
+    header.split_off_first()?;
     Some((byte_count, if is_dictionary { read_integer(header) } else { None }))
 }
 
@@ -37,4 +38,21 @@ pub(super) fn check_page_header(header: &[u8], max_bytes: i64) -> io::Result<()>
         _ => return Ok(()),
     };
     Err(io::Error::other(reason))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_dictionary_needs_a_byte_for_each_value() {
+        // 4 bytes, a checksum and 50 values. Only the page type and the nested header's tag differ.
+        for (page_type, nested_tag, is_valid) in
+            [(0, 0x1c, true), (3, 0x4c, true), (2, 0x3c, false)]
+        {
+            let header = [0x15, page_type * 2, 0x15, 8, 0x15, 8, 0x15, 1, nested_tag, 0x15, 100];
+            assert_eq!(check_page_header(&header, 4).is_ok(), is_valid, "page type {page_type}");
+            assert!(check_page_header(&header, 3).is_err());
+        }
+    }
 }

@@ -4,6 +4,7 @@
 //! Run it with `cargo run --release -p zograph-commit --example latency_model`.
 
 #[path = "../tests/commit/cluster.rs"]
+#[allow(dead_code, reason = "only the tests inject some of its faults")]
 mod cluster;
 
 use std::time::Duration;

@@ -90,10 +90,10 @@ impl Statement {
         self.syntax.is_write()
     }
 
-    /// Returns whether the statement creates a table.
-    pub fn is_table_creation(&self) -> bool {
+    /// Returns whether the statement creates a node table.
+    pub fn is_node_table_creation(&self) -> bool {
         let Body::Schema(statement) = &self.syntax.body else { return false };
-        matches!(statement.change, SchemaChange::CreateTable(_))
+        matches!(&statement.change, SchemaChange::CreateTable(table) if table.endpoints.is_empty())
     }
 
     /// Returns the index of a `CREATE INDEX` statement.

@@ -6,7 +6,7 @@ use axum::http::Method;
 use serde::de::DeserializeOwned;
 use zograph::{
     CommitRequest, Error, ErrorCode, LogRequest, LogResponse, MAIN_BRANCH, Mutation, ReadRequest,
-    ReadResponse, ReadResult, TableInfo, TablesRequest, TablesResponse, WriteStatus,
+    ReadResponse, ReadResult, TableInfo, TableKind, TablesRequest, TablesResponse, WriteStatus,
     WriteStatusRequest,
 };
 
@@ -95,7 +95,7 @@ pub(super) async fn run_command(command: Command, client: &Client, output: Outpu
             request.message = write.message.or(request.message);
             request.expected_version = expected_version.or(request.expected_version);
             if request.branch == MAIN_BRANCH
-                && matches!(request.mutations.first(), Some(Mutation::CreateTable { .. }))
+                && matches!(request.mutations.first(), Some(Mutation::CreateTable(table)) if table.kind == TableKind::Node)
             {
                 client.open_local_database(IfMissing::Create).await?;
             }

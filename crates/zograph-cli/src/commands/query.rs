@@ -9,7 +9,8 @@ use anyhow::{Context, ensure};
 use axum::http::Method;
 use serde_json::Value as Json;
 use zograph::query::{
-    Parameter, QueryRequest, QueryResponse, is_table_creation, is_write_statement, split_statements,
+    Parameter, QueryRequest, QueryResponse, is_node_table_creation, is_write_statement,
+    split_statements,
 };
 use zograph::{ColumnType, ErrorCode, Runtime};
 
@@ -141,7 +142,7 @@ async fn run_statement(
 async fn send_write_query(request: &QueryRequest, client: &Client) -> Result<QueryResponse> {
     if request.branch == zograph::MAIN_BRANCH
         && !request.read_only
-        && is_table_creation(&request.query, &Runtime::system()).await?
+        && is_node_table_creation(&request.query, &Runtime::system()).await?
     {
         client.open_local_database(IfMissing::Create).await?;
     }

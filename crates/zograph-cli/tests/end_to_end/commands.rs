@@ -110,6 +110,12 @@ async fn commands_that_need_a_database_refuse_a_mistyped_store() {
             outcome.assert_failure(4, &format!("no database at {url}"));
         }
     }
+    let edge_table =
+        r#"[{"op": "create_table", "table": "R", "kind": "edge", "from": "A", "to": "A"}]"#;
+    for (command, input) in [("query", "CREATE REL TABLE R(FROM A TO A)"), ("commit", edge_table)] {
+        let arguments = [command, "--store", missing_path.to_str().unwrap()];
+        run_command(&mut create_command(&arguments), input).await.assert_failure(4, "no database");
+    }
     assert!(!missing_path.exists());
 
     let create_table = "CREATE NODE TABLE File(path STRING PRIMARY KEY); MATCH (f:File) RETURN f";

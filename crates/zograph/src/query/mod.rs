@@ -57,9 +57,9 @@ pub async fn is_write_statement(text: &str, runtime: &Runtime) -> Result<bool> {
     Ok(ENGINE.prepare(text, runtime).await?.is_write())
 }
 
-/// Returns whether the statement `text` creates a table, or its syntax error.
-pub async fn is_table_creation(text: &str, runtime: &Runtime) -> Result<bool> {
-    Ok(ENGINE.prepare(text, runtime).await?.is_table_creation())
+/// Returns whether the statement `text` creates a node table, or its syntax error.
+pub async fn is_node_table_creation(text: &str, runtime: &Runtime) -> Result<bool> {
+    Ok(ENGINE.prepare(text, runtime).await?.is_node_table_creation())
 }
 
 impl Database {

@@ -1,7 +1,7 @@
-"""Times point, 1-hop and 2-hop queries on zograph over HTTP and on embedded Kuzu, alternately.
+"""Times an import, and point, 1-hop and 2-hop queries, on zograph and embedded Kuzu, alternately.
 
-Both get the same graph and the same keys, and every pair of answers is compared. zograph is warm
-and reads a stated version. Needs `pip install kuzu` and a release build.
+Both get the same graph and the same keys, and every pair of answers is compared. zograph answers
+over HTTP, warm, at a stated version. Needs `pip install kuzu` and a release build.
 """
 
 import argparse
@@ -9,6 +9,7 @@ import importlib
 import json
 import random
 import re
+import shutil
 import socket
 import statistics
 import subprocess
@@ -21,6 +22,8 @@ from typing import Any
 Rows = list[list[Any]]
 RunQuery = Callable[[str, str], Rows]
 
+RUN_COUNT = 3
+TABLES = ("Symbol", "Calls")
 SCHEMA = [
     "CREATE NODE TABLE Symbol(id STRING PRIMARY KEY, line INT64)",
     "CREATE REL TABLE Calls(FROM Symbol TO Symbol)",
@@ -79,24 +82,29 @@ def write_graph(directory: Path, node_count: int, generator: random.Random) -> l
     return keys
 
 
-def load_kuzu(directory: Path, thread_count: int) -> RunQuery:
+def load_kuzu(directory: Path, thread_count: int) -> tuple[RunQuery, float]:
+    """Imports into a new database. Returns its query function and the import's seconds."""
     kuzu = importlib.import_module("kuzu")
-    connection = kuzu.Connection(kuzu.Database(directory / "kuzu", max_num_threads=thread_count))
+    database_path = Path(tempfile.mkdtemp(dir=directory)) / "kuzu"
+    connection = kuzu.Connection(kuzu.Database(database_path, max_num_threads=thread_count))
     for statement in SCHEMA:
         connection.execute(statement)
-    for table in ("Symbol", "Calls"):
+    start_time = time.perf_counter()
+    for table in TABLES:
         connection.execute(f"COPY {table} FROM '{directory / table}.csv' (header=true)")
-    return lambda text, key: connection.execute(text, {"id": key}).get_all()
+    duration_s = time.perf_counter() - start_time
+    return lambda text, key: connection.execute(text, {"id": key}).get_all(), duration_s
 
 
-def load_zograph(executable: str, directory: Path) -> int:
-    """Returns the version of the load."""
-    options = ["--store", str(directory / "zograph"), "--json"]
+def load_zograph(executable: str, directory: Path, thread_count: int) -> tuple[int, float]:
+    """Imports into a new database. Returns the version of the load and its seconds."""
+    shutil.rmtree(directory / "zograph", ignore_errors=True)
+    options = ["--store", str(directory / "zograph"), "--threads", str(thread_count), "--json"]
     subprocess.check_output([executable, "query", ";".join(SCHEMA), *options])
-    inputs = [f"{table}={directory / table}.csv" for table in ("Symbol", "Calls")]
-    return int(
-        json.loads(subprocess.check_output([executable, "load", *inputs, *options]))["version"]
-    )
+    inputs = [f"{table}={directory / table}.csv" for table in TABLES]
+    start_time = time.perf_counter()
+    output = subprocess.check_output([executable, "load", *inputs, *options])
+    return int(json.loads(output)["version"]), time.perf_counter() - start_time
 
 
 def measure_queries(run_query: RunQuery, text: str, keys: list[str]) -> tuple[float, list[Rows]]:
@@ -114,7 +122,7 @@ def measure_queries(run_query: RunQuery, text: str, keys: list[str]) -> tuple[fl
 
 def compare_systems(systems: list[RunQuery], keys: list[str], generator: random.Random) -> None:
     for name, text in QUERIES.items():
-        for _ in range(3):
+        for _ in range(RUN_COUNT):
             sample = generator.sample(keys, 300)
             (zograph_ms, actual), (kuzu_ms, expected) = (
                 measure_queries(system, text, sample) for system in systems
@@ -135,8 +143,11 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as name:
         directory = Path(name)
         keys = write_graph(directory, arguments.nodes, generator)
-        run_kuzu_query = load_kuzu(directory, arguments.threads)
-        version = load_zograph(arguments.executable, directory)
+        for _ in range(RUN_COUNT):
+            version, zograph_s = load_zograph(arguments.executable, directory, arguments.threads)
+            run_kuzu_query, kuzu_s = load_kuzu(directory, arguments.threads)
+            ratio = zograph_s / kuzu_s
+            print(f"import: zograph {zograph_s:.2f} s, Kuzu {kuzu_s:.2f} s, ratio {ratio:.2f}")
         command = [arguments.executable, "serve", "--store", str(directory / "zograph")]
         command += [
             "--listen",

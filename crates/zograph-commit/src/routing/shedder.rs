@@ -12,9 +12,11 @@ use crate::{Error, ErrorCode, Result};
 /// Authors are hashed to windows, so that a throttled one rarely holds back another.
 const WINDOW_COUNT: usize = 32;
 
-/// How long one throttled reply limits a window. The next requests then probe the committer,
-/// and with hundreds of senders more frequent probes would be an overload of their own.
-const LIMIT_DURATION: Duration = Duration::from_millis(500);
+/// How long one throttled or late reply limits a window.
+const LIMIT_DURATION: Duration = Duration::from_secs(1);
+
+/// After a throttled reply, a limit doubles and grows by this many requests more before it ends.
+const MIN_LIMIT_GROWTH: usize = 16;
 
 /// A committer that has stalled or failed cannot throttle, so this bounds what piles up for it.
 const MAX_LATE_REQUESTS: usize = 4096;
@@ -22,14 +24,24 @@ const MAX_LATE_REQUESTS: usize = 4096;
 /// Well above a takeover. Such a delay means a queue that the committer cannot see, for example in
 /// its network, and hundreds of processes that keep sending would make it permanent.
 const CONGESTION_DELAY: Duration = Duration::from_secs(4);
-const CONGESTION_DURATION: Duration = Duration::from_secs(1);
 const CONGESTION_LIMIT: usize = 4;
+
+/// A bound on the requests in flight that grows with the cube of its age, and then ends.
+///
+/// Under a lasting overload it reaches the committer's capacity slowly, so only a few requests are
+/// throttled there before it is set again. If it only ended, the whole offered load would reach the
+/// committer until the next throttled reply. See `journal/overload.md`.
+#[derive(Clone, Copy)]
+struct Limit {
+    initial_count: usize,
+    final_growth: usize,
+    start: Instant,
+}
 
 #[derive(Clone, Copy, Default)]
 struct Window {
     in_flight: usize,
-    /// The highest `in_flight`, and when that limit ends.
-    limit: Option<(usize, Instant)>,
+    limit: Option<Limit>,
     /// Since when requests have been in flight without any being answered.
     waiting_since: Option<Instant>,
 }
@@ -44,9 +56,17 @@ pub(super) struct Permit<'a> {
     start: Instant,
 }
 
+impl Limit {
+    fn is_reached(&self, in_flight: usize, now: Instant) -> bool {
+        let age = (now - self.start).div_duration_f64(LIMIT_DURATION);
+        let growth = (self.final_growth as f64 * age * age * age) as usize;
+        age < 1.0 && in_flight >= self.initial_count + growth
+    }
+}
+
 impl Window {
     fn check_capacity(&self, late_count: usize, now: Instant) -> Result<()> {
-        let is_full = self.limit.is_some_and(|(limit, end)| self.in_flight >= limit && now < end);
+        let is_full = self.limit.is_some_and(|limit| limit.is_reached(self.in_flight, now));
         let is_stalled = self.in_flight >= CONGESTION_LIMIT
             && self.waiting_since.is_some_and(|start| now > start + CONGESTION_DELAY);
         if is_full || is_stalled || late_count >= MAX_LATE_REQUESTS {
@@ -86,10 +106,12 @@ impl Permit<'_> {
         let window = &mut self.shedder.0.lock()[self.index];
         window.waiting_since = Some(now);
         if is_throttled {
-            window.limit = Some(((window.in_flight * 15 / 16).max(1), now + LIMIT_DURATION));
+            let initial_count = (window.in_flight * 15 / 16).max(1);
+            let final_growth = initial_count + MIN_LIMIT_GROWTH;
+            window.limit = Some(Limit { initial_count, final_growth, start: now });
         } else if now > self.start + CONGESTION_DELAY {
-            let limit = (window.in_flight / 2).max(CONGESTION_LIMIT);
-            window.limit = Some((limit, now + CONGESTION_DURATION));
+            let initial_count = (window.in_flight / 2).max(CONGESTION_LIMIT);
+            window.limit = Some(Limit { initial_count, final_growth: 0, start: now });
         }
     }
 }
@@ -118,7 +140,23 @@ mod tests {
 
         permits.pop().unwrap().record_answer(false);
         assert!(shedder.admit_request(&request, 0).is_err(), "a late answer halves the window");
-        tokio::time::advance(CONGESTION_DURATION).await;
+        tokio::time::advance(LIMIT_DURATION).await;
         assert!(shedder.admit_request(&request, 0).is_ok());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_throttled_window_grows_slowly_before_its_limit_ends() {
+        let (shedder, request) =
+            (Shedder::default(), Request::Write { write: Write::default(), nonce: 0 });
+        let admit_requests =
+            |count| std::iter::from_fn(|| shedder.admit_request(&request, 0).ok()).take(count);
+        let mut permits: Vec<_> = admit_requests(160).collect();
+        permits.pop().unwrap().record_answer(true);
+        permits.clear();
+        for expected_count in [150, 152, 170, 220, 1000] {
+            permits.extend(admit_requests(1000 - permits.len()));
+            assert_eq!(permits.len(), expected_count);
+            tokio::time::advance(LIMIT_DURATION / 4).await;
+        }
     }
 }

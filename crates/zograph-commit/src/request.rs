@@ -148,6 +148,11 @@ impl Request {
         self.get_payload_bytes() <= SMALL_PAYLOAD_BYTES
     }
 
+    /// Whether the committer itself makes the request.
+    pub(crate) fn is_internal(&self) -> bool {
+        matches!(self, Self::Maintenance(operation) if operation.is_internal())
+    }
+
     /// Whether refusing the request under overload would waste a job's work or stall maintenance.
     pub(crate) fn has_priority(&self) -> bool {
         self.get_write().is_none_or(|write| write.job.is_some())

@@ -66,8 +66,9 @@ impl Committer {
     pub(super) fn queue_request(self: &Arc<Self>, queued: QueuedRequest) {
         // The caller may run on another thread pool.
         let pool = &self.branch.0.context.pools.commits;
-        // A large request keeps its worker busy, so the next one must not queue behind it.
-        if !queued.request.is_small() {
+        // A large request keeps its worker busy, so the next one must not queue behind it. The
+        // memtables grow for as long as the two requests of a checkpoint wait.
+        if !queued.request.is_small() || queued.request.is_internal() {
             return pool.spawn(self.clone().evaluate_alone(queued)).detach();
         }
         let mut queue = self.evaluation_queue.lock();

@@ -161,7 +161,7 @@ impl Ledger {
     }
 
     fn find_overload(&self, attempt: &Attempt, author_hash: Option<u64>) -> Option<&'static str> {
-        if matches!(&*attempt.request, Request::Maintenance(operation) if operation.is_internal()) {
+        if attempt.request.is_internal() {
             return None;
         }
         if self.is_backlogged {

@@ -42,7 +42,7 @@ pub(crate) enum RewriteWriter {
 
 impl MaintenanceOperation {
     /// Whether the committer itself makes this request, which it must never throttle.
-    pub(super) fn is_internal(&self) -> bool {
+    pub(crate) fn is_internal(&self) -> bool {
         matches!(
             self,
             Self::Seal

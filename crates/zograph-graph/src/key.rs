@@ -49,8 +49,8 @@ fn encode_terminated(bytes: &[u8], output: &mut Vec<u8>) {
 
 /// Appends the common prefix of the encodings of all values that start with `bytes`.
 pub(crate) fn encode_unterminated(bytes: &[u8], output: &mut Vec<u8>) {
-    // `min` has no early exit, so it vectorizes.
-    if bytes.iter().copied().min().is_none_or(|smallest| smallest > ESCAPE) {
+    // The fold has no early exit, so it vectorizes.
+    if bytes.iter().fold(u8::MAX, |smallest, &byte| smallest.min(byte)) > ESCAPE {
         return output.extend_from_slice(bytes);
     }
     for &byte in bytes {

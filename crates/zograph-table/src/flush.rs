@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use futures::future::{try_join, try_join_all};
 
+use crate::memtable::prefetch_entries;
 use crate::{FileNamer, KeyRange, Memtable, Result, Run, TableStore};
 
 /// A larger memtable gets files of its own, so that it is encoded in parallel with the others.
@@ -45,7 +46,9 @@ impl TableStore {
         let mut writer = self.create_filling_writer(namer, cache_fill_bytes);
         let encode = move || {
             let entries = memtable.sort_entries(&KeyRange::all(), None, version);
-            entries.iter().try_for_each(|entry| writer.push_row(entry.as_row())).map(|()| writer)
+            prefetch_entries(&entries)
+                .try_for_each(|entry| writer.push_row(entry.as_row()))
+                .map(|()| writer)
         };
         self.runtime().run_blocking(encode).await?.finish().await
     }
@@ -61,7 +64,7 @@ impl TableStore {
             let mut outputs = Vec::with_capacity(inputs.len());
             for (index, (memtable, version)) in inputs {
                 let entries = memtable.sort_entries(&KeyRange::all(), None, version);
-                entries.iter().try_for_each(|entry| builder.push(entry.as_row()))?;
+                prefetch_entries(&entries).try_for_each(|entry| builder.push(entry.as_row()))?;
                 builder.finish_fragment()?;
                 outputs.push((index, !entries.is_empty()));
             }

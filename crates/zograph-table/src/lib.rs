@@ -27,7 +27,7 @@ pub use cache::CacheStatistics;
 pub use disk_cache::DiskCache;
 pub use entry::{Cell, Entry, KeyRange, Layer, TreeId};
 pub use file_id::{FileId, FileKind, FileNamer, OwnerId};
-pub use memtable::Memtable;
+pub use memtable::{HashedRow, Memtable, PREFETCH_ROW_COUNT, prefetch_rows};
 pub use merge::TombstonePolicy;
 pub use run::{Run, RunId};
 pub use scan::{ScanOptions, Scanner};

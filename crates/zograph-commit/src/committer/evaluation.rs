@@ -16,7 +16,7 @@ use super::sequencer::Input;
 use crate::branch::REQUEST_TIMEOUT;
 use crate::format::{LogState, Record};
 use crate::request::{AttemptId, Request};
-use crate::state::ReadSet;
+use crate::state::{PreparedRows, ReadSet};
 use crate::{Error, ErrorCode, Receipt, Result, Snapshot, Transaction};
 
 /// With a task per request, a burst would queue thousands of tasks ahead of every step of a swap,
@@ -50,6 +50,7 @@ pub(super) struct Evaluation {
     pub(super) base: LogState,
     pub(super) outcome: Result<Receipt>,
     pub(super) record: Record,
+    pub(super) rows: PreparedRows,
     pub(super) reads: ReadSet,
 }
 
@@ -189,5 +190,8 @@ async fn evaluate_request(
         }
     }
     let (record, reads) = transaction.finish();
-    Evaluation { base, outcome, record, reads }
+    let rows = PreparedRows::from_record(&record).unwrap_or_else(|error| {
+        panic!("a record that this process encoded does not decode: {error}")
+    });
+    Evaluation { base, outcome, record, rows, reads }
 }

@@ -13,7 +13,7 @@ use super::evaluation::{Evaluation, QueuedRequest};
 use crate::branch::REQUEST_TIMEOUT;
 use crate::format::{Edit, Record, StoredHead};
 use crate::request::{AttemptId, Reply, Request};
-use crate::state::{Layout, ReadSet};
+use crate::state::{Layout, PreparedRows, ReadSet};
 use crate::{Counter, Error, ErrorCode, Snapshot};
 
 /// The most inputs that are sequenced before their records are handed to the publisher.
@@ -104,7 +104,8 @@ pub(super) async fn run(
                     sequencer.sequence(queued, evaluation).await
                 }
                 Input::Echo(id, reply) => {
-                    sequencer.append(Record { reply: Some((id, reply)), ..Record::default() })
+                    let record = Record { reply: Some((id, reply)), ..Record::default() };
+                    sequencer.append(record, PreparedRows::default())
                 }
             }
         }
@@ -124,7 +125,7 @@ impl Sequencer {
                 None => return,
             }
         }
-        let Evaluation { mut outcome, mut record, reads, .. } = evaluation;
+        let Evaluation { mut outcome, mut record, rows, reads, .. } = evaluation;
         match &mut outcome {
             Ok(receipt) if record.commit.is_some() => {
                 receipt.version = self.group.snapshot.version() + 1
@@ -141,7 +142,7 @@ impl Sequencer {
         record.reply = queued.came_through_store.then(|| (queued.id, reply.clone()));
         self.group.replies.push((queued.id, reply));
         self.finished.push((queued.request, reads));
-        self.append(record);
+        self.append(record, rows);
     }
 
     /// Returns an evaluation on the current state, or `None` if it continues concurrently.
@@ -163,7 +164,8 @@ impl Sequencer {
             let message =
                 "other commits keep changing what this write reads; send it again, or read less";
             let outcome = Err(Error::new(ErrorCode::Throttled, message));
-            return Some((queued, Evaluation { outcome, record: Record::default(), ..previous }));
+            let (record, rows) = Default::default();
+            return Some((queued, Evaluation { outcome, record, rows, ..previous }));
         }
         if queued.round >= MAX_OPTIMISTIC_ROUNDS {
             let pause = sleep_until(self.next_exclusive_at.min(start + MAX_ROUND_DELAY));
@@ -179,11 +181,9 @@ impl Sequencer {
         None
     }
 
-    fn append(&mut self, record: Record) {
+    fn append(&mut self, record: Record, rows: PreparedRows) {
         let snapshot = &mut self.group.snapshot;
-        if let Err(error) = snapshot.apply(&record) {
-            panic!("a record that this process encoded does not decode: {error}");
-        }
+        snapshot.apply_prepared(&record, rows);
         Layout::apply_deferred_edits(&mut snapshot.layout);
         if record.edits.iter().any(|edit| matches!(edit, Edit::Seal)) {
             *self.committer.sealed.lock() = Some(snapshot.clone());

@@ -1,10 +1,12 @@
 //! The state of a branch in memory: the result of applying its log to a checkpoint.
 
+mod append;
 mod layout;
 mod read_set;
 mod snapshot;
 mod transaction;
 
+pub(crate) use append::PreparedRows;
 pub(crate) use layout::{Layout, compute_order};
 pub(crate) use read_set::ReadSet;
 pub use snapshot::Snapshot;

@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use zograph_table::{
     Cell, FileNamer, KeyRange, Layer, Run, ScanOptions, Scanner, TableStore, TreeId,
@@ -12,8 +11,7 @@ use zograph_table::{
 use super::Layout;
 use crate::Result;
 use crate::format::{
-    Checkpoint, CheckpointTree, CommitInfo, Control, LOG_TREE, LogEntry, LogState, OrderedRun,
-    Record, WRITE_ID_TREE, WriteRecord, decode_row, encode_row, is_system_tree,
+    Checkpoint, CheckpointTree, Control, LogState, OrderedRun, decode_row, is_system_tree,
 };
 
 /// The rows of a branch at one version. Cheap to clone.
@@ -173,44 +171,5 @@ impl Snapshot {
         let entries = self.scan(tree, range, options).next_page(limit).await?;
         let values = entries.into_iter().filter_map(|entry| entry.value);
         values.map(|value| Ok(decode_row("system tree", &value)?)).collect()
-    }
-
-    /// Appends `record`. Clones share the memtables, so only one of them may ever call this.
-    pub(crate) fn apply(&mut self, record: &Record) -> Result<()> {
-        self.state.advance(record);
-        for edit in &record.edits {
-            Layout::apply_edit(&mut self.layout, edit, &self.state);
-        }
-        for changes in &record.changes {
-            let memtable = Layout::open_memtable(&mut self.layout, changes.tree, &self.state);
-            let stamp = self.get_stamp(changes.tree);
-            changes.visit_rows(|key, value| memtable.insert(key, value, stamp))?;
-        }
-        if let Some(commit) = &record.commit {
-            self.index_commit(commit.clone());
-        }
-        Ok(())
-    }
-
-    fn index_commit(&mut self, commit: CommitInfo) {
-        let CommitInfo {
-            write_id, digest, request_nonce, author, message, details, result, ..
-        } = commit;
-        let LogState { position, version, time_ms, .. } = self.state;
-        let mut insert_row = |tree, key, value| {
-            Layout::open_memtable(&mut self.layout, tree, &self.state).insert(
-                key,
-                Some(value),
-                position,
-            );
-        };
-        let decision = WriteRecord::Committed { version, digest, request_nonce, result };
-        insert_row(
-            WRITE_ID_TREE,
-            Bytes::copy_from_slice(write_id.as_bytes()),
-            encode_row(&decision),
-        );
-        let entry = LogEntry { version, position, write_id, author, message, time_ms, details };
-        insert_row(LOG_TREE, LogEntry::encode_key(version), encode_row(&entry));
     }
 }

@@ -1,5 +1,6 @@
 //! An insert-only hash table for one writer and lock-free readers.
 
+use std::hint::black_box;
 use std::sync::OnceLock;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicU64, AtomicUsize};
@@ -12,6 +13,8 @@ const GENERATION_COUNT: usize = 15;
 /// and `position + 1` in its lower half, so growth never reads a key. Superseded generations stay
 /// allocated for the readers that are still in them; together they add a third to the size.
 #[derive(Default)]
+// Readers on other cores must not share a cache line with the counters that the writer updates.
+#[repr(align(64))]
 pub(super) struct HashIndex {
     generations: [OnceLock<Box<[AtomicU64]>>; GENERATION_COUNT],
     current_generation: AtomicUsize,
@@ -32,13 +35,26 @@ impl Slot<'_> {
     }
 }
 
+/// The slot at which a probe starts.
+pub(super) struct HomeSlot<'a>(&'a AtomicU64);
+
+impl HomeSlot<'_> {
+    pub(super) fn prefetch(&self) {
+        black_box(self.0.load(Relaxed));
+    }
+}
+
+/// The upper bits choose the slot, so that growth writes the new generation sequentially.
+fn compute_home_index(slots: &[AtomicU64], hash: u32) -> usize {
+    ((u64::from(hash) * slots.len() as u64) >> 32) as usize
+}
+
 fn allocate_slots(generation: usize) -> Box<[AtomicU64]> {
     (0..INITIAL_SLOT_COUNT << (2 * generation)).map(|_| AtomicU64::new(0)).collect()
 }
 
 fn probe_slots(slots: &[AtomicU64], hash: u32, is_match: impl Fn(u32) -> bool) -> Slot<'_> {
-    // The upper bits choose the slot, so that growth writes the new generation sequentially.
-    let mut index = ((u64::from(hash) * slots.len() as u64) >> 32) as usize;
+    let mut index = compute_home_index(slots, hash);
     loop {
         let word = &slots[index];
         let content = word.load(Acquire);
@@ -54,6 +70,11 @@ impl HashIndex {
     fn get_slots(&self) -> &[AtomicU64] {
         let generation = self.current_generation.load(Acquire);
         self.generations[generation].get_or_init(|| allocate_slots(generation))
+    }
+
+    pub(super) fn get_home(&self, hash: u32) -> HomeSlot<'_> {
+        let slots = self.get_slots();
+        HomeSlot(&slots[compute_home_index(slots, hash)])
     }
 
     /// Finds the slot with `hash` whose position satisfies `is_match`, or else a vacant slot.

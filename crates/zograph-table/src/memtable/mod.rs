@@ -1,19 +1,24 @@
 //! The multi-version, in-memory layer of a tree. See `journal/memtable.md`.
 
 mod hash_index;
+mod prefetch;
 mod sort;
 
 use std::collections::BTreeMap;
 use std::fmt;
 use std::hash::BuildHasher;
 use std::ops::{Bound, Range};
+use std::sync::LazyLock;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicU32, AtomicU64};
 
 use bytes::Bytes;
+use foldhash::fast::RandomState;
 use parking_lot::{Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 use self::hash_index::{HashIndex, Slot};
+pub(crate) use self::prefetch::prefetch_entries;
+pub use self::prefetch::{PREFETCH_ROW_COUNT, prefetch_rows};
 use self::sort::sort_by_key_bytes;
 use crate::{Cell, Entry, KeyRange};
 
@@ -22,6 +27,27 @@ const NO_RECORD: u32 = u32::MAX;
 const SKIP_INTERVAL: u32 = 64;
 /// A record plus its share of the hash index and of the sorted index.
 const RECORD_OVERHEAD_BYTES: usize = size_of::<Record>() + 64;
+
+/// Randomly seeded against hash flooding; no result depends on the hash order.
+static HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::default);
+
+fn hash_key(key: &[u8]) -> u32 {
+    (HASHER.hash_one(key) >> 32) as u32
+}
+
+/// A row with the hash of its key, which another thread than the writer can compute.
+pub struct HashedRow {
+    key: Bytes,
+    value: Option<Bytes>,
+    hash: u32,
+}
+
+impl HashedRow {
+    /// A row, or a tombstone if `value` is `None`.
+    pub fn new(key: Bytes, value: Option<Bytes>) -> Self {
+        Self { hash: hash_key(&key), key, value }
+    }
+}
 
 /// One insert. The links are log positions of other records with the same key.
 struct Record {
@@ -50,8 +76,6 @@ pub struct Memtable {
     /// The number of records that are completely linked and indexed.
     record_count: AtomicU32,
     latest_records: HashIndex,
-    /// Randomly seeded against hash flooding; no result depends on the hash order.
-    hasher: foldhash::fast::RandomState,
     /// Also serializes inserts.
     key_count: Mutex<usize>,
     byte_count: AtomicU64,
@@ -68,15 +92,25 @@ impl Memtable {
     /// Writes a row, or a tombstone if `value` is `None`. `version` must not be less than that of
     /// any earlier insert; among equal versions of one key the last insert wins.
     pub fn insert(&self, key: Bytes, value: Option<Bytes>, version: u64) {
+        self.insert_rows([HashedRow::new(key, value)], version);
+    }
+
+    /// Like [`insert`](Self::insert), for each of `rows` in order.
+    pub fn insert_rows(&self, rows: impl IntoIterator<Item = HashedRow>, version: u64) {
         let mut key_count = self.key_count.lock();
         debug_assert!(version >= self.get_last_version(), "version {version} is out of order");
+        rows.into_iter().for_each(|row| self.append_record(row, version, &mut key_count));
+    }
+
+    fn append_record(&self, row: HashedRow, version: u64, key_count: &mut usize) {
+        let HashedRow { key, value, hash } = row;
         let position = self.record_count.load(Relaxed);
         let byte_count = RECORD_OVERHEAD_BYTES + key.len() + value.as_ref().map_or(0, Bytes::len);
         if value.is_none() {
             self.last_deletion_version.store(version, Relaxed);
         }
         self.latest_records.reserve(*key_count + 1);
-        let slot = self.probe(&key);
+        let slot = self.probe(&key, hash);
         let mut record = Record {
             entry: Entry { key, value, version },
             previous: NO_RECORD,
@@ -241,7 +275,7 @@ impl Memtable {
     }
 
     fn find_entry(&self, key: &[u8], max_version: u64) -> Option<&Entry> {
-        let mut record = self.get_record(self.probe(key).position?);
+        let mut record = self.get_record(self.probe(key, hash_key(key)).position?);
         while record.entry.version > max_version {
             if record.depth == 0 {
                 return None;
@@ -253,8 +287,7 @@ impl Memtable {
         Some(&record.entry)
     }
 
-    fn probe(&self, key: &[u8]) -> Slot<'_> {
-        let hash = (self.hasher.hash_one(key) >> 32) as u32;
+    fn probe(&self, key: &[u8], hash: u32) -> Slot<'_> {
         self.latest_records.probe(hash, |position| self.get_record(position).entry.key == key)
     }
 

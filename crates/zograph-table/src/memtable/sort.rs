@@ -11,6 +11,10 @@ const MAX_COMPARISON_SORT_LENGTH: usize = 32;
 /// The bytes of `key` from `offset`, padded with zeros, and then their count, so that a key sorts
 /// before its extensions.
 fn read_chunk(key: &[u8], offset: usize) -> u128 {
+    // One load instead of a call, so that the cache misses of successive keys overlap.
+    if let Some(bytes) = key[offset..].first_chunk() {
+        return u128::from_be_bytes(*bytes) & !0xff | CHUNK_BYTES as u128;
+    }
     let mut chunk = [0; CHUNK_BYTES + 1];
     let length = (key.len() - offset).min(CHUNK_BYTES);
     chunk[..length].copy_from_slice(&key[offset..offset + length]);

@@ -22,11 +22,14 @@ pub(super) async fn take_checkpoint(committer: Arc<Committer>) {
     let branch = &committer.branch;
     for retry_index in 0.. {
         match write_checkpoint(&committer, &sealed).await {
-            Ok(()) => return branch.increment_counter(Counter::Checkpoints),
+            Ok(()) => break,
             Err(error) => tracing::warn!(branch = %branch.name(), %error, "checkpoint failed"),
         }
         sleep(compute_backoff(branch.runtime(), retry_index, BASE_BACKOFF, MAX_BACKOFF)).await;
     }
+    branch.increment_counter(Counter::Checkpoints);
+    // Usually the last reference to the memtables, and freeing them takes tens of milliseconds.
+    branch.runtime().run_blocking(move || drop(sealed)).await;
 }
 
 /// The seal is already published, so the object's modification time is a time, on the store's own

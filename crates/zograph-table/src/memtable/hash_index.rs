@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize};
 const INITIAL_SLOT_COUNT: usize = 16;
 /// Each generation has four times the slots of the previous one; the last has 2^32.
 const GENERATION_COUNT: usize = 15;
+const SLOTS_PER_PAGE: usize = 4096 / size_of::<AtomicU64>();
 
 /// Maps 32-bit hashes to log positions by linear probing. A slot holds the hash in its upper half
 /// and `position + 1` in its lower half, so growth never reads a key. Superseded generations stay
@@ -50,7 +51,11 @@ fn compute_home_index(slots: &[AtomicU64], hash: u32) -> usize {
 }
 
 fn allocate_slots(generation: usize) -> Box<[AtomicU64]> {
-    (0..INITIAL_SLOT_COUNT << (2 * generation)).map(|_| AtomicU64::new(0)).collect()
+    let slots: Box<[_]> =
+        (0..INITIAL_SLOT_COUNT << (2 * generation)).map(|_| AtomicU64::new(0)).collect();
+    // A new page that is read before it is written faults twice, and interrupts every other core.
+    slots.iter().step_by(SLOTS_PER_PAGE).for_each(|word| word.store(0, Relaxed));
+    slots
 }
 
 fn probe_slots(slots: &[AtomicU64], hash: u32, is_match: impl Fn(u32) -> bool) -> Slot<'_> {

@@ -1,6 +1,7 @@
 //! The multi-version, in-memory layer of a tree. See `journal/memtable.md`.
 
 mod hash_index;
+mod log;
 mod prefetch;
 mod sort;
 
@@ -17,6 +18,7 @@ use foldhash::fast::RandomState;
 use parking_lot::{Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 use self::hash_index::{HashIndex, Slot};
+use self::log::Log;
 pub(crate) use self::prefetch::prefetch_entries;
 pub use self::prefetch::{PREFETCH_ROW_COUNT, prefetch_rows};
 use self::sort::sort_by_key_bytes;
@@ -72,7 +74,7 @@ struct SortedIndex {
 /// is maintained by the scans that need it, so a tree that nobody scans never pays for it.
 #[derive(Default)]
 pub struct Memtable {
-    log: boxcar::Vec<Record>,
+    log: Log<Record>,
     /// The number of records that are completely linked and indexed.
     record_count: AtomicU32,
     latest_records: HashIndex,
@@ -128,7 +130,7 @@ impl Memtable {
         } else {
             *key_count += 1;
         }
-        self.log.push(record);
+        self.log.append(position as usize, record);
         slot.store(position);
         self.byte_count.store(self.get_byte_count() + byte_count as u64, Relaxed);
         self.record_count.store(position + 1, Release);
@@ -291,8 +293,9 @@ impl Memtable {
         self.latest_records.probe(hash, |position| self.get_record(position).entry.key == key)
     }
 
+    #[inline]
     fn get_record(&self, position: u32) -> &Record {
-        &self.log[position as usize]
+        self.log.get_item(position as usize)
     }
 }
 

@@ -2,6 +2,7 @@
 
 use serde_json::json;
 use tokio::time::Instant;
+use zograph::ErrorCode;
 
 use super::fixture::{Cluster, DAY, EIGHT_DAYS, Process};
 use crate::harness::*;
@@ -108,10 +109,55 @@ async fn base_of_a_retained_or_tagged_version_is_kept_for_a_later_fork() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn base_is_kept_while_the_merge_that_brought_it_is_within_a_longer_retention() {
+    let (cluster, writer) = create_cluster(1).await;
+    for branch in ["a", "b"] {
+        writer.fork(branch, "main").await;
+    }
+    writer.set_retention("b", DAY.as_secs()).await;
+    overwrite_row(&writer, "a", "a", 1).await;
+    writer.merge("a", "b", "fail").await.unwrap();
+    overwrite_row(&writer, "a", "a", 2).await;
+    writer.collect_all().await;
+    assert_merges_from_a(&cluster, "b").await;
+}
+
+/// A diff between the two branches finds the changed rows through that version.
+#[tokio::test(start_paused = true)]
+async fn fork_point_is_kept_after_a_merge_until_the_fork_is_deleted() {
+    let (cluster, writer) = create_cluster(1).await;
+    let fork_version = overwrite_row(&writer, "main", "main", 1).await;
+    writer.fork("a", "main").await;
+    overwrite_row(&writer, "a", "a", 1).await;
+    writer.merge("a", "main", "fail").await.unwrap();
+    overwrite_row(&writer, "main", "main", 2).await;
+    writer.collect_all().await;
+    assert_eq!(cluster.start_process().dump("main", Some(fork_version)).await.len(), 1);
+    writer.delete_branch("a").await;
+    writer.collect_all().await;
+    cluster.assert_expired("main", fork_version).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn unreadable_branch_fails_the_collection_and_keeps_its_base() {
+    let (cluster, writer) = create_cluster(1).await;
+    merge_through_main(&writer).await;
+    let collector = cluster.start_process();
+    collector.fail_reads(Some(writer.get_branch("b").name().head_key()));
+    assert_eq!(collector.try_collect_all().await.unwrap_err().code, ErrorCode::Unavailable);
+    assert_merges_from_a(&cluster, "b").await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn collector_paused_at_any_request_keeps_the_base_of_a_concurrent_fork() {
-    for request_count in (1..).step_by(2) {
+    for request_count in 1.. {
         let (cluster, writer) = create_cluster(request_count).await;
-        merge_through_main(&writer).await;
+        for branch in ["a", "b"] {
+            writer.fork(branch, "main").await;
+        }
+        overwrite_row(&writer, "a", "a", 1).await;
+        writer.merge("a", "b", "fail").await.unwrap();
+        overwrite_row(&writer, "a", "a", 2).await;
         let collector = cluster.start_process();
         let mut collection = Box::pin(collector.try_collect_all());
         if !collector.pause_during(request_count, &mut collection).await {

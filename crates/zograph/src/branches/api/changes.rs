@@ -1,0 +1,195 @@
+//! Diffs, the change feed and the history of a row.
+
+use serde::{Deserialize, Serialize};
+use smart_default::SmartDefault;
+use utoipa::{IntoParams, ToSchema};
+use zograph_graph::{Record, TableDefinition};
+
+use crate::{CommitInfo, get_main_branch};
+
+/// The changes between two states. With no `from_` field, these are the changes of `branch`
+/// since its merge base with `main`.
+#[derive(
+    Clone, Debug, SmartDefault, PartialEq, Eq, Serialize, Deserialize, ToSchema, IntoParams,
+)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct DiffRequest {
+    /// The default of `from_branch` and `to_branch`; `main` by default.
+    #[serde(default = "get_main_branch")]
+    #[default(get_main_branch())]
+    pub branch: String,
+    /// The branch of the old state.
+    pub from_branch: Option<String>,
+    /// The version of the old state; the latest by default.
+    #[serde(alias = "from")]
+    pub from_version: Option<u64>,
+    /// A tag, in place of `from_version`.
+    pub from_tag: Option<String>,
+    /// The branch of the new state.
+    pub to_branch: Option<String>,
+    /// The version of the new state; the latest by default.
+    #[serde(alias = "to")]
+    pub to_version: Option<u64>,
+    /// A tag, in place of `to_version`.
+    pub to_tag: Option<String>,
+    /// Replaces the old state by the merge base of the two.
+    #[serde(default)]
+    pub merge_base: bool,
+    /// Only this table.
+    pub table: Option<String>,
+    /// Returns counts in place of rows.
+    #[serde(default)]
+    pub summary: bool,
+    /// The most rows to return; 1,000 by default.
+    pub limit: Option<usize>,
+    /// The `next_cursor` of the previous page.
+    pub cursor: Option<String>,
+}
+
+/// A page of a diff.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct DiffResponse {
+    /// The branch of the old state.
+    pub from_branch: String,
+    /// The version of the old state.
+    pub from_version: u64,
+    /// The branch of the new state.
+    pub to_branch: String,
+    /// The version of the new state.
+    pub to_version: u64,
+    /// The changed definitions; only on the first page.
+    pub schema_changes: Vec<SchemaChange>,
+    /// The counts of this page's changes. The pages of a summary add up.
+    pub tables: Vec<TableChangeCounts>,
+    /// By table name, then key. Empty in a summary.
+    pub changes: Vec<RowChange>,
+    /// Continues the diff; null on the last page.
+    pub next_cursor: Option<String>,
+}
+
+/// The number of changed rows in one table.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct TableChangeCounts {
+    /// The table.
+    pub table: String,
+    /// Rows only in the new state.
+    pub inserted: u64,
+    /// Rows with different values.
+    pub updated: u64,
+    /// Rows only in the old state.
+    pub deleted: u64,
+}
+
+/// A table that was created, dropped or redefined.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SchemaChange {
+    /// The table.
+    pub table: String,
+    /// The old definition; null if the table was created.
+    pub before: Option<TableDefinition>,
+    /// The new definition; null if the table was dropped.
+    pub after: Option<TableDefinition>,
+}
+
+/// A row that was inserted, updated or deleted.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RowChange {
+    /// The version that has `after`.
+    pub version: u64,
+    /// The table.
+    pub table: String,
+    /// The key columns.
+    pub key: Record,
+    /// The old row; null if it was inserted.
+    pub before: Option<Record>,
+    /// The new row; null if it was deleted.
+    pub after: Option<Record>,
+}
+
+/// The next changes of a branch, oldest first.
+#[derive(
+    Clone, Debug, SmartDefault, PartialEq, Eq, Serialize, Deserialize, ToSchema, IntoParams,
+)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct ChangesRequest {
+    /// The branch; `main` by default.
+    #[serde(default = "get_main_branch")]
+    #[default(get_main_branch())]
+    pub branch: String,
+    /// Starts after this version. Without it and `cursor`, starts after the branch's creation.
+    pub after_version: Option<u64>,
+    /// The `next_cursor` of the previous page.
+    pub cursor: Option<String>,
+    /// The most row changes, and the most commits, to return; 1,000 by default.
+    pub limit: Option<usize>,
+    /// Waits up to this many seconds, at most 20, if there is no new commit.
+    #[serde(default)]
+    #[param(format = "uint64")]
+    pub wait_s: u64,
+}
+
+/// A page of the change feed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ChangesResponse {
+    /// By version, then table name, then key. A large commit spans several pages.
+    pub changes: Vec<RowChange>,
+    /// The commits whose changes are now complete. Every commit appears in exactly one page.
+    pub commits: Vec<FeedCommit>,
+    /// Continues the feed, on any server.
+    pub next_cursor: String,
+}
+
+/// One commit of the change feed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct FeedCommit {
+    /// The log entry.
+    #[serde(flatten)]
+    pub commit: CommitInfo,
+    /// The definitions that the commit changed.
+    pub schema_changes: Vec<SchemaChange>,
+}
+
+/// The changes of one row, newest first, through the branch's ancestors.
+#[derive(Clone, Debug, SmartDefault, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct RowHistoryRequest {
+    /// The branch; `main` by default.
+    #[serde(default = "get_main_branch")]
+    #[default(get_main_branch())]
+    pub branch: String,
+    /// The version to start at; the latest by default.
+    pub version: Option<u64>,
+    /// The table.
+    pub table: String,
+    /// The key columns.
+    pub key: Record,
+    /// The most changes to return; 100 by default.
+    pub limit: Option<usize>,
+    /// The `next_cursor` of the previous page.
+    pub cursor: Option<String>,
+}
+
+/// A page of a row's history.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RowHistoryResponse {
+    /// Newest first.
+    pub changes: Vec<RowHistoryEntry>,
+    /// Whether the history ends because older versions have expired or may not be read.
+    pub is_truncated: bool,
+    /// Continues the history; null on the last page.
+    pub next_cursor: Option<String>,
+}
+
+/// One commit that changed a row.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RowHistoryEntry {
+    /// The log entry.
+    #[serde(flatten)]
+    pub commit: CommitInfo,
+    /// The old row; null if it was inserted.
+    pub before: Option<Record>,
+    /// The new row; null if it was deleted.
+    pub after: Option<Record>,
+}

@@ -1,0 +1,139 @@
+//! Forks, deletions, listings and tags.
+
+use serde::{Deserialize, Serialize};
+use smart_default::SmartDefault;
+use utoipa::{IntoParams, ToSchema};
+
+use crate::get_main_branch;
+
+/// Creates a branch from a retained version of another, without copying rows.
+#[derive(Clone, Debug, SmartDefault, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct CreateBranchRequest {
+    /// The name of the new branch.
+    pub branch: String,
+    /// The branch to fork; `main` by default.
+    #[serde(default = "get_main_branch")]
+    #[default(get_main_branch())]
+    pub source: String,
+    /// The version of `source`; the latest by default.
+    pub source_version: Option<u64>,
+    /// A tag of `source`, in place of `source_version`.
+    pub source_tag: Option<String>,
+    /// Makes the write take effect at most once. Generated if absent.
+    pub write_id: Option<String>,
+    /// Shown in the log.
+    pub message: Option<String>,
+}
+
+/// Deletes a branch. Its retained versions, its tags and its forks stay readable.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct DeleteBranchRequest {
+    /// The branch to delete.
+    pub branch: String,
+    /// Refuses the deletion unless the branch is at this version.
+    pub expected_version: Option<u64>,
+    /// Makes the write take effect at most once. Generated if absent.
+    pub write_id: Option<String>,
+    /// Shown in the log.
+    pub message: Option<String>,
+}
+
+/// A page of the branches.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct ListBranchesRequest {
+    /// The most branches to return; 100 by default.
+    pub limit: Option<usize>,
+    /// The `next_cursor` of the previous page.
+    pub cursor: Option<String>,
+}
+
+/// A page of branches.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ListBranchesResponse {
+    /// The branches.
+    pub branches: Vec<BranchInfo>,
+    /// Continues the list; null on the last page.
+    pub next_cursor: Option<String>,
+}
+
+/// One branch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct BranchInfo {
+    /// The name.
+    pub name: String,
+    /// The latest version.
+    pub version: u64,
+}
+
+/// Names a version, which then never expires.
+#[derive(Clone, Debug, SmartDefault, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct CreateTagRequest {
+    /// The branch; `main` by default.
+    #[serde(default = "get_main_branch")]
+    #[default(get_main_branch())]
+    pub branch: String,
+    /// The name, unique within the branch.
+    pub tag: String,
+    /// The version; the latest by default.
+    pub version: Option<u64>,
+    /// While the tag exists, a request with the same ID returns it, even without `version`.
+    pub write_id: Option<String>,
+}
+
+/// Deletes a tag.
+#[derive(
+    Clone, Debug, SmartDefault, PartialEq, Eq, Serialize, Deserialize, ToSchema, IntoParams,
+)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct DeleteTagRequest {
+    /// The branch; `main` by default.
+    #[serde(default = "get_main_branch")]
+    #[default(get_main_branch())]
+    pub branch: String,
+    /// The tag to delete.
+    pub tag: String,
+    /// Refuses the deletion unless the tag names this version.
+    pub expected_version: Option<u64>,
+}
+
+/// A page of a branch's tags.
+#[derive(
+    Clone, Debug, SmartDefault, PartialEq, Eq, Serialize, Deserialize, ToSchema, IntoParams,
+)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct ListTagsRequest {
+    /// The branch; `main` by default.
+    #[serde(default = "get_main_branch")]
+    #[default(get_main_branch())]
+    pub branch: String,
+    /// The most tags to return; 100 by default.
+    pub limit: Option<usize>,
+    /// The `next_cursor` of the previous page.
+    pub cursor: Option<String>,
+}
+
+/// A page of tags.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ListTagsResponse {
+    /// In name order.
+    pub tags: Vec<TagInfo>,
+    /// Continues the list; null on the last page.
+    pub next_cursor: Option<String>,
+}
+
+/// One tag.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct TagInfo {
+    /// The name.
+    pub tag: String,
+    /// The version that it names.
+    pub version: u64,
+}

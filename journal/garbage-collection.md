@@ -39,6 +39,8 @@ of the pinned segment. After merges in both directions, two deleted branches the
 forever. Now a pin protects only the runs added up to its position, and only the holder's versions from
 the pinning commit on count. Every dependency then points to a later pin, so there is no cycle.
 
+**Merge bases** are kept by the same pins; [merge-base-retention.md](merge-base-retention.md) says which.
+
 **Retention is stored in the branch,** not passed to the collector. A cron job with default flags can
 then never shorten it.
 

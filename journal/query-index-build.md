@@ -18,7 +18,7 @@ Only the last was built.
 The hard part of catching up is removing the old entry of a changed row, since the committer has only the new row. The
 payload therefore names the table's runs at the last catch-up, and the committer reads old rows from them. The first
 build, each catch-up and the final step are one function. The final step takes at most 5,000 changed rows; with more it
-refuses, and the job does another round.
+refuses, and the job does another round. If tombstones were dropped meanwhile, that round scans the whole table.
 
 ## Results
 

@@ -74,7 +74,7 @@ None committed a write twice. One, in its own section below, let a merge overwri
 | A committer that was paused and replaced while it loaded refused writes with `damaged`, since its checkpoint was collected | 1 of 16,000 | It reads the head first |
 | A merge that caught up after a concurrent merge refused with conflicts from the earlier base | 1 of 16,000 | Catching up checks the base |
 | A merge that rewrote a table, for a new index, missed the conflict with a concurrent insert of a row that both sides had deleted | 1 of 10,000 | A rewrite lists the source's deletions too |
-| A merge base that one side has only through a third branch is collected, and the merge is `version_expired` | 1 of 4,000 | **Not fixed.** The collector would have to read the lineage of every branch. The manual and the check now state which bases are kept |
+| A merge base that one side has only through a third branch is collected, and the merge is `version_expired` | 1 of 4,000 | The collector reads the lineage of every branch; see [merge-base-retention.md](merge-base-retention.md). At first only the manual and the check were narrowed |
 
 ## Checks that were wrong
 
@@ -82,7 +82,7 @@ None committed a write twice. One, in its own section below, let a merge overwri
 |---|---|---|
 | No job waits forever | A process with a wall clock a day ahead, and no sample of the store's clock, gave a job a deadline a day away. `Store::open` always takes a sample | Processes take the sample. 30% of runs skip it, with clocks wrong by 30 s, since safety must not depend on it |
 | The last collection and status calls succeed at once | The committer's own merges can fill a queue of 1 | They are sent again after `throttled`, and after no other error |
-| A merge is `version_expired` only if its source version can be | The base of a deleted branch is not kept, even if a pin keeps the merged version | Allowed only if the base is past its retention, and its branch was deleted or it is not the latest source of either side |
+| A merge is `version_expired` only if its source version can be | The base of a deleted branch is not kept, even if a pin keeps the merged version | Allowed only if the base is past its retention, and its branch was deleted or it is not the latest source of either side. That hid a broken promise, and the original check is back |
 | An index build is a `conflict` only if the model refuses it | A status call with `cancel` aborts its job, as documented: 1 of 30,000 seeds | Allowed for a job, if such a call was made or a commit landed meanwhile. That was too loose; see [aborted index jobs](#aborted-index-jobs) |
 | The bases of several merge bases expire level by level | With three bases, one of their own can expire while another is kept: 1 of 40,000 seeds | Each expires by itself. The result that this allowed was itself a fault; see below |
 | A deleted intent is not committed | After swaps were hedged earlier, a put that was in flight at the crash restored the intent | The deletion waits for such puts. The assertion is the same |
@@ -110,7 +110,7 @@ column; the schema of the base, taken as the union, which loses a re-created ind
 
 | Option | Outcome |
 |---|---|
-| Keep the bases of bases | Not built. The collector would need the lineage of every branch, and the recursion limit would remain |
+| Keep the bases of bases | [Built later](merge-base-retention.md). The recursion limit remains, and so do the bases that 0.1.0 has collected |
 | Refuse every merge that lacks such a base | Rejected. Two branches could never merge again, although most rows do not need that base |
 | Refuse only where it could matter | Chosen. Such a row is a conflict that `on_conflict` does not resolve, until it is equal on both sides. The two schema cases are `version_expired` |
 
@@ -128,21 +128,22 @@ require that a committed write ID is answered from the write-ID index. It now re
 write ID had not committed before the call, and one of these:
 
 - A status call with `cancel` for that write ID and branch.
-- A commit during the call that drops, alters or replace-loads the table, or that restores, merges,
-  reverts or deletes the branch.
-- A write to the table during the call, after a version that can have expired, so that its
-  tombstones may be purged.
+- A commit during the call after which the model's table is gone or has other columns.
 
 The manual also allows a `conflict` after 32 rounds that each change over 5,000 rows. The check does
 not, since only 5% of the workload's commits change that many.
 
 Seeds 0 to 3,999 pass, but only 3 indexes in them were built by a job, so that is weak evidence. A
-scripted scenario found a fault that the old check would have accepted. **Not fixed:** one row write
-and then a compaction with `drop_tombstones` abort the job with "was replaced or altered during the
-build". The compaction raises the table's purged version above the job's, so the job cannot list the
-deleted rows. Nothing is lost, but the manual does not list this cause. The check rejects it, and a
-random seed can reach it. The scenario is the ignored test
-`a_compaction_that_drops_tombstones_does_not_abort_the_index_job`.
+scripted scenario found a fault that the old check would have accepted. One row write and then a compaction with
+`drop_tombstones` aborted the job. The compaction raises the table's purged version above the job's, so the job
+cannot list the deleted rows. It now discards its runs and scans the table again. A restore or a replacing load
+raises the same version and gets the same treatment, so the check no longer excuses those either. One compaction
+costs at most one more scan, since it purges nothing that was written after it began.
+
+Every other user of the purged version was read for the same fault, and none had it. A load compares the two
+snapshots, a merge plans again, a diff compares layers, and a row's history steps back commit by commit. Schema
+changes run inside the committer. `purges.rs` now has scenarios for a load and a merge job, and each fails if its
+check of the purged version is removed.
 
 ## Can the checks of queries, schemas and merges fail?
 

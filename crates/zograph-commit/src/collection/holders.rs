@@ -83,6 +83,10 @@ impl Collector {
         }
     }
 
+    fn is_unneeded(&self, pin: &Pin) -> bool {
+        self.state.lock().unneeded_pin_nonces.contains(&pin.nonce)
+    }
+
     /// The decisions and the roots come from one head of the holder. A later state of the holder
     /// takes a file only from one of these roots or under a later pin.
     async fn find_unused_pins(&self, holder: &Branch, pins: &[HeldPin]) -> Result<Vec<HeldPin>> {
@@ -90,13 +94,11 @@ impl Collector {
         let (mut unused, mut committed) = (Vec::new(), Vec::new());
         for held in pins {
             match roots.snapshot.get_row(WRITE_ID_TREE, held.write_id.as_bytes()).await? {
-                None => {}
                 Some(WriteRecord::Fenced) => unused.push(held.clone()),
-                Some(WriteRecord::Committed { version, .. }) => {
-                    if self.state.lock().unneeded_pin_nonces.contains(&held.pin.nonce) {
-                        committed.push((held, version));
-                    }
+                Some(WriteRecord::Committed { version, .. }) if self.is_unneeded(&held.pin) => {
+                    committed.push((held, version));
                 }
+                _ => {}
             }
         }
         if committed.is_empty() {

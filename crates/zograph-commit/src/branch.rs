@@ -6,12 +6,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::time::{sleep, timeout};
 use zograph_store::{Runtime, Store};
-use zograph_table::{FileNamer, KeyRange};
+use zograph_table::FileNamer;
 
 use crate::committer::MaintenanceOperation;
-use crate::format::{
-    Bounds, LOG_TREE, LogEntry, StoredHead, WRITE_ID_TREE, WriteRecord, decode_row,
-};
+use crate::format::{Bounds, LogEntry, StoredHead, WRITE_ID_TREE, WriteRecord, decode_row};
 use crate::node::Context;
 use crate::reader::{Forwarder, HeadTracker, View};
 use crate::request::{Request, validate_write_id};
@@ -173,13 +171,9 @@ impl Branch {
         before_version: Option<u64>,
         limit: usize,
     ) -> Result<Vec<LogEntry>> {
-        let range = before_version.map_or_else(KeyRange::all, |version| {
-            KeyRange::all().after(&LogEntry::encode_key(version))
-        });
-        self.read_system_trees(|snapshot| {
-            let range = range.clone();
-            async move { snapshot.scan_rows(LOG_TREE, range, limit).await }
-        })
+        self.read_system_trees(
+            |snapshot| async move { snapshot.read_log(before_version, limit).await },
+        )
         .await
     }
 

@@ -1,8 +1,9 @@
 //! The commit log.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zograph_commit::{
-    Error, ErrorCode, LogEntry, Result, Transaction,
+    Branch, Error, ErrorCode, LogEntry, Result, Snapshot, Transaction,
     format::{decode_row, encode_row},
 };
 use zograph_store::deserialize_counter;
@@ -10,7 +11,9 @@ use zograph_store::deserialize_counter;
 use crate::{
     CommitInfo, CommitKind, Database, LogRequest, LogResponse,
     cursor::{decode_cursor, encode_cursor},
+    forwarding::ReadKind,
     limits::{DEFAULT_LIST_PAGE_LENGTH, resolve_page_length},
+    read::MAX_FORWARDED_ROW_COUNT,
 };
 
 /// One version of one branch, which names one state forever.
@@ -92,15 +95,54 @@ impl CommitInfo {
     }
 }
 
+/// The newest `limit` entries of a log below `before_version`.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct LogRange {
+    /// `None` starts at the latest version, and requires that the branch exists.
+    before_version: Option<u64>,
+    limit: usize,
+}
+
+impl LogRange {
+    async fn read_entries(self, branch: &Branch) -> Result<Vec<LogEntry>> {
+        let Self { before_version, limit } = self;
+        if limit <= MAX_FORWARDED_ROW_COUNT
+            && let Some(answer) = ReadKind::Log.forward_request(branch, None, &self).await
+        {
+            return Ok(decode_row("forwarded log page", &answer?)?);
+        }
+        match before_version {
+            Some(_) => branch.read_log(before_version, limit).await,
+            None => {
+                branch
+                    .read(None, |snapshot| async move { snapshot.read_log(None, limit).await })
+                    .await
+            }
+        }
+    }
+}
+
+/// Answers a range that [`Database::get_log`] has forwarded.
+pub(crate) async fn answer_forwarded_log_read(
+    range: LogRange,
+    snapshot: Snapshot,
+) -> Result<Option<Bytes>> {
+    if range.limit > MAX_FORWARDED_ROW_COUNT {
+        return Ok(None);
+    }
+    Ok(Some(encode_row(&snapshot.read_log(range.before_version, range.limit).await?)))
+}
+
 impl Database {
     /// Returns a page of the log, which ends at the branch's creation unless `ancestors` is set.
     pub async fn get_log(&self, request: LogRequest) -> Result<LogResponse> {
         let limit = resolve_page_length(request.limit, DEFAULT_LIST_PAGE_LENGTH)?;
         let scope = ("log", &request.branch, request.ancestors);
         let mut next = decode_cursor::<Revision>(&scope, request.cursor.as_deref())?;
-        if next.is_none() {
-            let version = self.get_branch(&request.branch)?.get_snapshot(None).await?.version();
-            next = Some(Revision { branch: request.branch.clone(), version });
+        let mut is_first_read = next.is_none();
+        if is_first_read {
+            next = Some(Revision { branch: request.branch.clone(), version: u64::MAX });
         }
         let mut commits = Vec::new();
         while commits.len() < limit
@@ -113,10 +155,10 @@ impl Database {
                 );
                 return Err(Error::new(ErrorCode::Forbidden, message));
             }
-            let handle = self.get_branch(&branch)?;
-            for entry in
-                handle.read_log(Some(version.saturating_add(1)), limit - commits.len()).await?
-            {
+            let before_version =
+                (!std::mem::take(&mut is_first_read)).then(|| version.saturating_add(1));
+            let range = LogRange { before_version, limit: limit - commits.len() };
+            for entry in range.read_entries(&self.get_branch(&branch)?).await? {
                 let commit = describe_commit(&branch, entry)?;
                 next = commit.get_parent(request.ancestors);
                 let is_creation = commit.kind == CommitKind::CreateBranch;

@@ -28,6 +28,7 @@ mod api;
 pub mod branches;
 mod cursor;
 mod database;
+mod forwarding;
 mod history;
 pub mod limits;
 pub mod load;

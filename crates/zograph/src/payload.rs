@@ -7,7 +7,7 @@ use zograph_commit::{
     Error, ErrorCode, Evaluator, Result, Snapshot, Transaction, format::encode_row,
 };
 
-use crate::{CommitKind, branches, history::CommitDetails, load, query, read};
+use crate::{CommitKind, branches, forwarding, history::CommitDetails, load, query};
 
 /// The first byte of a payload, which selects the module that evaluates the rest.
 #[derive(Clone, Copy)]
@@ -67,6 +67,6 @@ impl Evaluator for PayloadEvaluator {
     }
 
     async fn answer_read(&self, payload: Bytes, snapshot: Snapshot) -> Result<Option<Bytes>> {
-        read::answer_forwarded_read(&payload, snapshot).await
+        forwarding::answer_read(&payload, snapshot).await
     }
 }

@@ -12,6 +12,7 @@ use zograph_table::{KeyRange, ScanOptions};
 use crate::{
     Database, ReadOperation, ReadRequest, ReadResponse, ReadResult,
     cursor::{decode_cursor, encode_cursor},
+    forwarding::ReadKind,
     limits::{
         DEFAULT_ROW_PAGE_LENGTH, MAX_READ_OPERATION_COUNT, MAX_RESPONSE_BYTES, resolve_page_length,
     },
@@ -19,7 +20,7 @@ use crate::{
 };
 
 const MAX_FORWARDED_OPERATION_COUNT: usize = 16;
-const MAX_FORWARDED_ROW_COUNT: usize = 2_000;
+pub(crate) const MAX_FORWARDED_ROW_COUNT: usize = 2_000;
 
 /// The version of a paged read, and the last key that it returned.
 type PagePosition = (u64, Bytes);
@@ -169,12 +170,14 @@ async fn read_json_pages(
     snapshot.tables().get_or_build_response(&key, build_response).await
 }
 
-/// Answers a request that [`Database::read_json`] has forwarded, unless it is of a later release.
+/// Answers a request that [`Database::read_json`] has forwarded.
 pub(crate) async fn answer_forwarded_read(
-    payload: &[u8],
+    request: ReadRequest,
     snapshot: Snapshot,
 ) -> Result<Option<Bytes>> {
-    let Ok(request) = serde_json::from_slice::<ReadRequest>(payload) else { return Ok(None) };
+    if !request.is_small() {
+        return Ok(None);
+    }
     let is_version_stated = request.version.is_some() || request.tag.is_some();
     let positions = request.decode_positions()?;
     read_json_pages(&request, &positions, snapshot, is_version_stated).await.map(Some)
@@ -197,9 +200,8 @@ impl Database {
     pub async fn read_json(&self, request: ReadRequest) -> Result<Bytes> {
         let branch = self.get_branch(&request.branch)?;
         let (version, positions) = self.resolve_read(&request).await?;
-        let encode_request = || serde_json::to_vec(&request).ok().map(Bytes::from);
         if request.is_small()
-            && let Some(response) = branch.forward_read(version, encode_request).await
+            && let Some(response) = ReadKind::Rows.forward_request(&branch, version, &request).await
         {
             return response;
         }
@@ -220,28 +222,41 @@ impl Database {
             );
             return Err(Error::new(ErrorCode::LimitExceeded, message));
         }
-        let tag = request.tag.as_deref();
-        let mut version = self.resolve_version(&request.branch, request.version, tag).await?;
-        if version.is_some() && request.time.is_some() {
-            return Err(Error::new(
-                ErrorCode::InvalidRequest,
-                "give only one of `version`, `tag` and `time`",
-            ));
-        }
         let positions = request.decode_positions()?;
-        for &(cursor_version, _) in positions.iter().flatten() {
-            let version = *version.get_or_insert(cursor_version);
-            if version != cursor_version {
-                let message = format!(
-                    "`cursor` reads version {cursor_version}, but the request reads version {version}"
-                );
-                return Err(Error::new(ErrorCode::InvalidRequest, message));
-            }
-        }
-        // A cursor has the version that `time` selected for its first page.
-        if let (None, Some(time)) = (version, &request.time) {
-            version = Some(Box::pin(self.resolve_time(&request.branch, time)).await?);
+        let mut cursor_versions = positions.iter().flatten().map(|position| position.0);
+        let (tag, time) = (request.tag.as_deref(), request.time.as_deref());
+        let first_cursor_version = cursor_versions.clone().next();
+        let version = self
+            .select_version(&request.branch, request.version, tag, time, first_cursor_version)
+            .await?;
+        if let Some(version) = version
+            && let Some(cursor_version) = cursor_versions.find(|other| *other != version)
+        {
+            let message = format!(
+                "`cursor` reads version {cursor_version}, but the request reads version {version}"
+            );
+            return Err(Error::new(ErrorCode::InvalidRequest, message));
         }
         Ok((version, positions))
+    }
+
+    /// Returns the version that a read selects, or `None` for the latest. A cursor has the version
+    /// that `time`, or no selector, gave its first page.
+    pub(crate) async fn select_version(
+        &self,
+        branch: &str,
+        version: Option<u64>,
+        tag: Option<&str>,
+        time: Option<&str>,
+        cursor_version: Option<u64>,
+    ) -> Result<Option<u64>> {
+        match (self.resolve_version(branch, version, tag).await?, time, cursor_version) {
+            (Some(_), Some(_), _) => Err(Error::new(
+                ErrorCode::InvalidRequest,
+                "give only one of `version`, `tag` and `time`",
+            )),
+            (None, Some(time), None) => Box::pin(self.resolve_time(branch, time)).await.map(Some),
+            (version, ..) => Ok(version.or(cursor_version)),
+        }
     }
 }

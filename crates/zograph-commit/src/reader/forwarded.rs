@@ -106,7 +106,11 @@ impl Branch {
 
     /// Reconstructing an earlier version would cost the committer more than it saves the sender.
     async fn find_recent_snapshot(&self, version: Option<u64>) -> Option<Snapshot> {
-        if let Some(snapshot) = version.and_then(|version| self.find_cached_snapshot(version)) {
+        let find_snapshot = |version| {
+            (self.find_cached_snapshot(version))
+                .or_else(|| self.0.view.find_replaced_snapshot(version))
+        };
+        if let Some(snapshot) = version.and_then(find_snapshot) {
             return Some(snapshot);
         }
         let latest = self.synchronize().await.ok()?.snapshot;

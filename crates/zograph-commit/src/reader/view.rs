@@ -1,5 +1,6 @@
 //! The latest published state of a branch that this process holds in memory.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -14,6 +15,10 @@ use crate::{Branch, Counter, Error, ErrorCode, Result, Snapshot};
 /// A follower defers checkpoints and rewrites up to these limits; see `Layout::deferred_edits`.
 const MAX_DEFERRED_EDITS: usize = 64;
 const MAX_DEFERRED_BYTES: u64 = 48 << 20;
+
+/// A committer keeps this much of the states that its checkpoints have replaced, so that it can
+/// answer forwarded reads of a recent version: minutes at 100 commits a second.
+const MAX_REPLACED_BYTES: u64 = 48 << 20;
 
 /// Estimates of the memory of a branch without rows, and of one layer.
 const BRANCH_BYTES: u64 = 16 * 1024;
@@ -42,6 +47,8 @@ enum Appender {
 struct Current {
     published: Option<Published>,
     appender: Appender,
+    /// Earlier states of the local committer with their sizes, newest first.
+    replaced: VecDeque<(Snapshot, u64)>,
 }
 
 #[derive(Default)]
@@ -67,6 +74,14 @@ impl Snapshot {
 }
 
 impl Current {
+    fn retain_replaced(&mut self, snapshot: Snapshot) {
+        let byte_count = BRANCH_BYTES + snapshot.estimate_memory_bytes();
+        self.replaced.push_front((snapshot, byte_count));
+        while self.replaced.iter().map(|entry| entry.1).sum::<u64>() > MAX_REPLACED_BYTES {
+            self.replaced.pop_back();
+        }
+    }
+
     fn find_at_least(&self, position: u64) -> Option<&Published> {
         self.published.as_ref().filter(|published| published.snapshot.position() >= position)
     }
@@ -82,6 +97,15 @@ impl View {
         self.current.borrow().published.as_ref()?.snapshot.rewind(version)
     }
 
+    /// The snapshot of an unexpired `version` that the local committer still has in memory.
+    pub(super) fn find_replaced_snapshot(&self, version: u64) -> Option<Snapshot> {
+        let current = self.current.borrow();
+        if version < current.published.as_ref()?.snapshot.control().bounds.min_version {
+            return None;
+        }
+        current.replaced.iter().find_map(|(snapshot, _)| snapshot.rewind(version))
+    }
+
     pub(crate) fn get_byte_count(&self) -> u64 {
         BRANCH_BYTES + self.byte_count.load(Ordering::Relaxed)
     }
@@ -91,8 +115,12 @@ impl View {
         self.byte_count.store(published.snapshot.estimate_memory_bytes(), Ordering::Relaxed);
         self.current.send_if_modified(|current| {
             let is_appender = current.appender == Appender::Committer(epoch);
-            if is_appender {
-                current.published = Some(published);
+            let min_version = published.snapshot.layout.min_version;
+            if is_appender
+                && let Some(previous) = current.published.replace(published)
+                && previous.snapshot.layout.min_version < min_version
+            {
+                current.retain_replaced(previous.snapshot);
             }
             is_appender
         });
@@ -104,6 +132,7 @@ impl View {
             let is_appender = current.appender == Appender::Committer(epoch);
             if is_appender {
                 current.appender = if is_complete { Appender::Follower } else { Appender::Nobody };
+                current.replaced.clear();
             }
             is_appender
         });
@@ -123,7 +152,11 @@ impl View {
 
     fn replace(&self, published: Published, appender: Appender) {
         self.byte_count.store(published.snapshot.estimate_memory_bytes(), Ordering::Relaxed);
-        self.current.send_replace(Current { published: Some(published), appender });
+        self.current.send_replace(Current {
+            published: Some(published),
+            appender,
+            ..Current::default()
+        });
     }
 }
 

@@ -160,6 +160,18 @@ impl Snapshot {
         Ok(value.map(|value| decode_row("system tree", &value)).transpose()?)
     }
 
+    /// Returns up to `limit` log entries below `before_version`, newest first.
+    pub async fn read_log(
+        &self,
+        before_version: Option<u64>,
+        limit: usize,
+    ) -> Result<Vec<LogEntry>> {
+        let range = before_version.map_or_else(KeyRange::all, |version| {
+            KeyRange::all().after(&LogEntry::encode_key(version))
+        });
+        self.scan_rows(LOG_TREE, range, limit).await
+    }
+
     /// Decodes up to `limit` rows of a system tree.
     pub async fn scan_rows<T: DeserializeOwned>(
         &self,

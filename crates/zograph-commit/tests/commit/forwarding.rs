@@ -123,6 +123,12 @@ async fn a_stated_version_is_forwarded_only_while_the_committer_has_it_in_memory
     assert_eq!(forward_read(&reader, Some(5)).await?, Some(4));
     assert_eq!(forward_read(&reader, Some(500)).await?, None);
     reader.checkpoint().await?;
+    assert_eq!(forward_read(&reader, Some(5)).await?, Some(4));
+
+    cluster.get_node(0).shut_down().await;
+    cluster.get_main(1)?.write(create_write("next", "add k0")).await?;
+    reader.write(create_write("last", "add k0")).await?;
+    assert_eq!(forward_read(&reader, None).await?, Some(13));
     assert_eq!(forward_read(&reader, Some(5)).await?, None);
     Ok(())
 }

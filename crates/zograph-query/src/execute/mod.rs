@@ -103,7 +103,7 @@ impl State {
         graph: &mut Graph<'_>,
         limits: Limits,
     ) -> Result<Vec<Vec<Value>>> {
-        self.scheduler.run_query(limits.timeout, self.run_branches(plan, graph, limits)).await
+        self.scheduler.run_query(limits, self.run_branches(plan, graph, limits)).await
     }
 
     async fn run_branches(

@@ -1,4 +1,4 @@
-//! Cooperative yielding and the time limit.
+//! Cooperative yielding, and the limits of time and work.
 //!
 //! A query shares its threads with commits. It counts its work, and after about a millisecond of
 //! it every part of the query returns `Pending` until the runtime has run other tasks.
@@ -7,11 +7,11 @@ use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::task::{Context, Poll};
-use std::time::Duration;
 
 use tokio::time::Instant;
 
 use crate::error::{Reason, Result};
+use crate::limits::Limits;
 
 /// A unit is about one row in one operator, or 100 to 200 ns.
 const WORK_UNITS_PER_SLICE: usize = 4_096;
@@ -53,12 +53,17 @@ impl Scheduler {
     /// Runs `query`, with a new time slice at each poll.
     pub(super) async fn run_query<T>(
         &self,
-        timeout: Duration,
+        Limits { timeout, work_units, .. }: Limits,
         query: impl Future<Output = Result<T>>,
     ) -> Result<T> {
         let mut query = pin!(query);
+        let mut total_work_units = 0usize;
         let sliced = poll_fn(|context| {
-            self.work_units.store(0, Relaxed);
+            total_work_units = total_work_units.saturating_add(self.work_units.swap(0, Relaxed));
+            if total_work_units > work_units {
+                let message = format!("the query exceeded its limit of {work_units} work units");
+                return Poll::Ready(Reason::LimitExceeded.fail(message));
+            }
             query.as_mut().poll(context)
         });
         tokio::time::timeout_at(Instant::now() + timeout, sliced).await.unwrap_or_else(|_| {

@@ -45,6 +45,43 @@ async fn forwarded_reads_have_the_answers_and_errors_of_local_ones() {
 }
 
 #[tokio::test]
+async fn log_pages_and_cheap_queries_are_forwarded_and_expensive_queries_are_not() {
+    let committer = TestServer::start().await;
+    let table = json!({"mutations": [build_file_table()]});
+    committer.post_json("/v1/commit", table).await.into_success();
+    let cheap_query = json!({
+        "query": "MATCH (f:File) RETURN f.path, $x, $d, 0.1 + 0.2, 0.0 / 0.0",
+        "parameters": {"x": [1, 1.0, "é\n", null], "d": "2027-01-02"},
+        "parameter_types": {"d": "date"},
+        "typed_results": true,
+    });
+    let expensive_query = json!({"query": "UNWIND range(1, 50000) AS n RETURN sum(n)"});
+    // A committer that has been idle for seconds gives the role up, so one attempt may forward less.
+    wait_until(async || {
+        committer.post_json("/v1/commit", build_upsert("a")).await.into_success();
+        let reader = TestServer::start_with(committer.store.clone(), |_| {}).await;
+        let first_page = reader.get_json("/v1/log?limit=1").await.into_success();
+        assert_eq!(first_page, committer.get_json("/v1/log?limit=1").await.into_success());
+        let path = format!("/v1/log?cursor={}", first_page["next_cursor"].as_str().unwrap());
+        let last_page = reader.get_json(&path).await.into_success();
+        assert_eq!(last_page, committer.get_json(&path).await.into_success());
+        let invalid_query = json!({"query": "MATCH (f:Missing) RETURN f"});
+        for (request, status) in
+            [(&cheap_query, 200), (&expensive_query, 200), (&invalid_query, 400)]
+        {
+            let forwarded = reader.post_json("/v1/query", request.clone()).await;
+            let local = committer.post_json("/v1/query", request.clone()).await;
+            assert_eq!((forwarded.status, &forwarded.body), (local.status, &local.body));
+            assert_eq!(forwarded.status, status, "{}", forwarded.body);
+        }
+        let metrics = reader.get_metrics().await;
+        metrics.contains("zograph_forwarded_reads_total 3\n")
+            && metrics.contains("zograph_failed_forwards_total 2\n")
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn overload_refuses_commits_without_effect_and_only_on_its_branch() {
     // Whether one flood outruns the committer depends on how their threads are scheduled.
     wait_until(async || check_flood().await > 0).await;

@@ -1,6 +1,6 @@
 //! Graph queries.
 //!
-//! A read runs in this process. A write is sent to the committer as text and parameters, and runs
+//! A read runs in this process, unless it is forwarded. A write is sent to the committer as text and parameters, and runs
 //! there in a transaction: the committer validates its reads and runs it again after a conflict,
 //! so clients never see one.
 
@@ -12,6 +12,7 @@ mod payload;
 use std::sync::{Arc, LazyLock};
 
 pub use api::{QueryRequest, QueryResponse};
+use bytes::Bytes;
 pub use parameter::Parameter;
 pub(crate) use payload::evaluate;
 use payload::{QueryPayload, encode_statement};
@@ -24,11 +25,15 @@ use zograph_query::{
     Engine, EngineOptions, Limits, Parameters, QueryOutput, Statement, annotate_list,
 };
 
+use crate::forwarding::ReadKind;
 use crate::write::WriteOptions;
 use crate::{Database, Runtime, WriteResponse};
 
 /// A result with more rows is converted to JSON on a blocking thread.
 const MAX_INLINE_RESULT_ROWS: usize = 2_048;
+
+/// A longer statement takes more time to parse and plan than a forwarded query may take to run.
+const MAX_FORWARDED_TEXT_BYTES: usize = 1024;
 
 /// Shared by all databases of the process, which gives their queries one memory limit.
 static ENGINE: LazyLock<Engine> = LazyLock::new(|| Engine::new(EngineOptions::default()));
@@ -60,6 +65,42 @@ pub async fn is_write_statement(text: &str, runtime: &Runtime) -> Result<bool> {
 /// Returns whether the statement `text` creates a node table, or its syntax error.
 pub async fn is_node_table_creation(text: &str, runtime: &Runtime) -> Result<bool> {
     Ok(ENGINE.prepare(text, runtime).await?.is_node_table_creation())
+}
+
+async fn run_read_query(
+    statement: &Arc<Statement>,
+    request: &QueryRequest,
+    snapshot: Snapshot,
+    limits: Limits,
+) -> Result<QueryResponse> {
+    let (version, runtime) = (snapshot.version(), snapshot.tables().store().runtime().clone());
+    let mut transaction = Transaction::read_only(snapshot);
+    let mut graph = Graph::open(&mut transaction).await?;
+    let parameters =
+        Parameters { values: &request.parameters, types: Some(&request.parameter_types) };
+    let output =
+        ENGINE.execute(statement, parameters, &mut graph, limits, runtime.generate_u64()).await?;
+    let typed_results = request.typed_results;
+    let StoredResult(columns, rows, column_types) = match output.rows.len() {
+        ..=MAX_INLINE_RESULT_ROWS => convert_output(output, typed_results),
+        _ => runtime.run_blocking(move || convert_output(output, typed_results)).await,
+    };
+    Ok(QueryResponse { version, columns, rows, column_types, write_id: None, replayed: None })
+}
+
+/// Answers a read that [`Database::query`] has forwarded, if it is cheap. Every error is left to the
+/// sender, whose limits are higher and whose release may differ.
+pub(crate) async fn answer_forwarded_query(
+    request: QueryRequest,
+    snapshot: Snapshot,
+) -> Option<Bytes> {
+    let runtime = snapshot.tables().store().runtime();
+    let statement = ENGINE.prepare(&request.query, runtime).await.ok()?;
+    if statement.is_write() {
+        return None;
+    }
+    let response = run_read_query(&statement, &request, snapshot, Limits::FORWARDED).await.ok()?;
+    serde_json::to_vec(&response).ok().map(Bytes::from)
 }
 
 impl Database {
@@ -101,37 +142,19 @@ impl Database {
         if request.expected_version.is_some() {
             return reject_request("`expected_version` guards a write; a read takes `version`");
         }
-        let runtime = self.store().runtime();
+        let (tag, time) = (request.tag.as_deref(), request.time.as_deref());
         let version =
-            self.resolve_version(&request.branch, request.version, request.tag.as_deref()).await?;
-        let version = match (version, &request.time) {
-            (None, Some(time)) => Some(Box::pin(self.resolve_time(&request.branch, time)).await?),
-            (Some(_), Some(_)) => {
-                return reject_request("give only one of `version`, `tag` and `time`");
-            }
-            (version, None) => version,
-        };
-        let run_statement = |snapshot: Snapshot| async move {
-            let version = snapshot.version();
-            let mut transaction = Transaction::read_only(snapshot);
-            let mut graph = Graph::open(&mut transaction).await?;
-            let output = ENGINE.execute(
-                statement,
-                Parameters { values: &request.parameters, types: Some(&request.parameter_types) },
-                &mut graph,
-                Limits::READ,
-                runtime.generate_u64(),
-            );
-            Ok((version, output.await?))
-        };
-        let (version, output) =
-            self.get_branch(&request.branch)?.read(version, run_statement).await?;
-        let typed_results = request.typed_results;
-        let StoredResult(columns, rows, column_types) = match output.rows.len() {
-            ..=MAX_INLINE_RESULT_ROWS => convert_output(output, typed_results),
-            _ => runtime.run_blocking(move || convert_output(output, typed_results)).await,
-        };
-        Ok(QueryResponse { version, columns, rows, column_types, write_id: None, replayed: None })
+            self.select_version(&request.branch, request.version, tag, time, None).await?;
+        let branch = self.get_branch(&request.branch)?;
+        if request.query.len() <= MAX_FORWARDED_TEXT_BYTES
+            && let Some(answer) = ReadKind::Query.forward_request(&branch, version, request).await
+            && let Ok(response) = serde_json::from_slice(&answer?)
+        {
+            return Ok(response);
+        }
+        branch
+            .read(version, |snapshot| run_read_query(statement, request, snapshot, Limits::READ))
+            .await
     }
 
     async fn write_query(

@@ -198,3 +198,30 @@ impl KeyList {
         is_valid.then_some(Self { prefix_lengths, suffixes })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::{btree_set, vec};
+    use proptest::prelude::*;
+    use proptest::test_runner::RngSeed;
+
+    use super::*;
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..Default::default() })]
+
+        #[test]
+        fn range_end_is_found_from_every_earlier_index(
+            keys in btree_set(vec(0..4u8, 0..7), 0..300),
+            target in vec(0..5u8, 0..7),
+        ) {
+            let mut list = KeyList::default();
+            keys.iter().for_each(|key| list.append_key(key));
+            let expected = keys.range(..target.clone()).count();
+            prop_assert_eq!(list.count_keys_below(&target), expected);
+            for start in 0..=expected {
+                prop_assert_eq!(list.find_range_end(start, &target), expected);
+            }
+        }
+    }
+}

@@ -3,6 +3,7 @@
 
 use std::ops::Range;
 
+use wide::{i8x16, u8x16};
 use zograph_commit::{Error, ErrorCode, Result};
 use zograph_graph::{ColumnSchema, Direction, RowVisitor, TableSchema, Value};
 
@@ -48,19 +49,21 @@ fn write_response_start(version: u64, output: &mut Vec<u8>) {
 /// Returns whether `text` is ASCII that JSON does not escape.
 #[inline]
 fn is_plain_ascii(text: &[u8]) -> bool {
-    // As signed bytes, those above ASCII are negative.
-    let is_special = |byte: u8| (byte.cast_signed() < 0x20) | (byte == b'"') | (byte == b'\\');
-    let Some(last_chunk) = text.last_chunk::<16>() else {
-        return !text.iter().copied().any(is_special);
+    // Explicit SIMD: the compiler vectorized a loop of bytes across chunks, which was slower.
+    let find_special = |chunk: &[u8; 16]| {
+        // As signed bytes, those above ASCII are negative.
+        let bytes = u8x16::new(*chunk).cast_signed();
+        let splat = |byte: u8| i8x16::splat(byte.cast_signed());
+        bytes.simd_lt(splat(b' ')) | bytes.simd_eq(splat(b'"')) | bytes.simd_eq(splat(b'\\'))
     };
-    // One flag per lane and no early exit, so it vectorizes. The last chunk overlaps the others.
-    let mut flags = last_chunk.map(|byte| u8::from(is_special(byte)));
-    for chunk in text.as_chunks::<16>().0 {
-        for (flag, &byte) in flags.iter_mut().zip(chunk) {
-            *flag |= u8::from(is_special(byte));
-        }
-    }
-    flags == [0; 16]
+    // The last chunk overlaps the others, or is padded.
+    let last_chunk = text.last_chunk().copied().unwrap_or_else(|| {
+        let mut padded = [b' '; 16];
+        padded[..text.len()].copy_from_slice(text);
+        padded
+    });
+    let chunks = text.as_chunks().0.iter();
+    chunks.fold(find_special(&last_chunk), |mask, chunk| mask | find_special(chunk)).none()
 }
 
 impl JsonPage {

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use zograph_store::{ETag, decode_object, encode_object};
 
 use crate::format::{EncodedBatch, Epoch, Head, Role};
-use crate::reader::{ReadAnswer, wait_for_backlog};
+use crate::reader::ReadAnswer;
 use crate::request::{Attempt, Reply};
 use crate::{Branch, Result};
 
@@ -153,7 +153,6 @@ async fn answer_request(
             PeerResponse::Acknowledged
         }
         PeerRequest::Read { version, payload } => {
-            wait_for_backlog(&committer).await;
             let read = branch.clone().answer_forwarded_read(version, payload);
             let answer = branch.0.context.pools.reads.spawn(read).await;
             let position =

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use super::Committer;
 use super::decision::decide_request;
@@ -27,14 +27,6 @@ const MAX_WORKER_COUNT: usize = 16;
 const QUEUE_LENGTH_PER_WORKER: usize = 2;
 
 const REQUESTS_PER_YIELD: usize = 8;
-
-/// A successor receives thousands of requests with an empty cache. An evaluation that waits for the
-/// indexes of every run costs several times the CPU of one that finds them cached, so at first only
-/// a few may wait, and each that finishes admits more. `journal/takeover.md` has the measurements.
-const SLOW_START_PERIOD: Duration = Duration::from_secs(1);
-const INITIAL_PARKED_COUNT: usize = 64;
-const SLOW_START_FACTOR: usize = 8;
-const SLOW_START_CHECK_INTERVAL: Duration = Duration::from_millis(5);
 
 /// An admitted attempt that has no record yet.
 pub(super) struct QueuedRequest {
@@ -58,9 +50,6 @@ pub(super) struct Evaluation {
 pub(super) struct EvaluationQueue {
     requests: VecDeque<QueuedRequest>,
     worker_count: usize,
-    /// The evaluations that have been parked, and those of them that have finished.
-    parked_count: usize,
-    finished_count: usize,
 }
 
 impl Committer {
@@ -89,11 +78,11 @@ impl Committer {
         queued: QueuedRequest,
         evaluation: BoxFuture<'static, Evaluation>,
     ) {
-        self.evaluation_queue.lock().parked_count += 1;
+        self.warm_up.record_parking();
         let committer = self.clone();
         let remainder = async move {
             let evaluation = evaluation.await;
-            committer.evaluation_queue.lock().finished_count += 1;
+            committer.warm_up.record_finish();
             let _ = committer.sequencer.send(Input::Evaluated(queued, evaluation)).await;
         };
         self.branch.runtime().spawn(remainder).detach();
@@ -117,9 +106,7 @@ impl Committer {
 
     async fn run_worker(self: Arc<Self>) {
         for request_count in 1.. {
-            while self.is_slow_start_full() {
-                sleep(SLOW_START_CHECK_INTERVAL).await;
-            }
+            self.warm_up.wait_for_slow_start().await;
             // Waiting for the sequencer first keeps the snapshot recent when that is the bottleneck.
             let Ok(permit) = self.sequencer.reserve().await else { return };
             let Some(snapshot) = self.wait_for_snapshot().await else { return };
@@ -132,13 +119,6 @@ impl Committer {
             if request_count % REQUESTS_PER_YIELD == 0 {
                 tokio::task::yield_now().await;
             }
-        }
-    }
-
-    fn is_slow_start_full(&self) -> bool {
-        self.get_age() < SLOW_START_PERIOD && {
-            let queue = self.evaluation_queue.lock();
-            queue.parked_count >= INITIAL_PARKED_COUNT + queue.finished_count * SLOW_START_FACTOR
         }
     }
 

@@ -21,14 +21,13 @@ mod queue_limit;
 mod recent_batches;
 mod routes;
 mod sequencer;
+mod warm_up;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, watch};
-use tokio::time::Instant;
 
 pub(crate) use operations::{MaintenanceOperation, RewriteWriter};
 
@@ -42,11 +41,12 @@ use publisher::EndReason;
 use recent_batches::RecentBatches;
 use routes::RouteMonitor;
 use sequencer::{Input, MAX_QUEUED_INPUTS};
+use warm_up::WarmUp;
 
 pub(crate) struct Committer {
     branch: Branch,
     epoch: Epoch,
-    start: Instant,
+    warm_up: WarmUp,
     ledger: Mutex<Ledger>,
     evaluation_queue: Mutex<EvaluationQueue>,
     sequencer: mpsc::Sender<Input>,
@@ -68,7 +68,7 @@ impl Committer {
         let (sequencer, inputs) = mpsc::channel(MAX_QUEUED_INPUTS);
         let committer = Arc::new(Self {
             epoch: stored.head.epoch,
-            start: Instant::now(),
+            warm_up: WarmUp::start(),
             ledger: Mutex::new(Ledger::new(branch.0.context.options.max_pending_requests)),
             evaluation_queue: Mutex::default(),
             sequencer,
@@ -113,10 +113,6 @@ impl Committer {
 
     pub(crate) fn get_generation(&self) -> u64 {
         self.ledger.lock().get_generation()
-    }
-
-    pub(crate) fn get_age(&self) -> Duration {
-        self.start.elapsed()
     }
 
     pub(crate) fn count_pending(&self) -> usize {

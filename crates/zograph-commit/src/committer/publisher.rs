@@ -283,6 +283,7 @@ impl Publisher {
             let is_backlogged = head.count_tail_intents() > MAX_TAIL_INTENTS
                 || snapshot.layout.count_memtable_bytes() > MAX_MEMTABLE_BYTES;
             let record_count = head.state.position - previous.head.state.position;
+            self.committer.warm_up.record_swap(record_count);
             let mut ledger = self.committer.ledger.lock();
             ledger.is_backlogged = is_backlogged;
             ledger.queue_limit.record_swap(record_count, branch.store().get_median_put_latency());

@@ -9,9 +9,8 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
-use crate::committer::Committer;
 use crate::{Branch, ErrorCode, Result, Snapshot};
 
 /// 4,000 reads a second are about one core. Senders beyond that rate follow the log themselves.
@@ -24,11 +23,6 @@ const MAX_CONCURRENT_READS: usize = 256;
 
 /// A larger answer would delay the replies to commits on the same connection.
 const MAX_ANSWER_BYTES: usize = 1 << 20;
-
-/// A committer of at most this age with more pending requests is still catching up after a takeover.
-const BACKLOG_PERIOD: Duration = Duration::from_millis(2500);
-const BACKLOG_REQUEST_COUNT: usize = 256;
-const BACKLOG_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum ReadAnswer {
@@ -64,15 +58,6 @@ impl ReadQuota {
     }
 }
 
-/// A successor receives the writes and the reads of the whole outage at once, with an empty cache.
-/// The reads would take half of its gets and its CPU, and could make it look stalled.
-pub(crate) async fn wait_for_backlog(committer: &Committer) {
-    while committer.get_age() < BACKLOG_PERIOD && committer.count_pending() > BACKLOG_REQUEST_COUNT
-    {
-        sleep(BACKLOG_CHECK_INTERVAL).await;
-    }
-}
-
 impl Branch {
     pub(crate) async fn answer_forwarded_read(
         self,
@@ -87,6 +72,9 @@ impl Branch {
             let snapshot = self.find_recent_snapshot(version).await.filter(Snapshot::is_live);
             let Some(snapshot) = snapshot else { return Ok(None) };
             let _permit = context.read_quota.permits.acquire().await;
+            if let Some(committer) = self.0.role.get_committer() {
+                committer.wait_for_backlog().await;
+            }
             context.evaluator.answer_read(payload, snapshot).await
         };
         match self.limit_read_time(read).await {

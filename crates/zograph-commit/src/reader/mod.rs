@@ -11,7 +11,7 @@ mod view;
 
 use coalescer::Coalescer;
 pub use commits::Commit;
-pub(crate) use forwarded::{ReadAnswer, ReadQuota, wait_for_backlog};
+pub(crate) use forwarded::{ReadAnswer, ReadQuota};
 pub(crate) use forwarder::Forwarder;
 pub(crate) use heads::{HeadTracker, POLL_INTERVAL};
 pub(crate) use history::HistoryCache;

@@ -11,7 +11,8 @@ use zograph_table::{
 use super::Layout;
 use crate::Result;
 use crate::format::{
-    Checkpoint, CheckpointTree, Control, LogState, OrderedRun, decode_row, is_system_tree,
+    Checkpoint, CheckpointTree, Control, LOG_TREE, LogEntry, LogState, OrderedRun, decode_row,
+    is_system_tree,
 };
 
 /// The rows of a branch at one version. Cheap to clone.

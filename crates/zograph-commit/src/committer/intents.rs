@@ -41,6 +41,7 @@ pub(super) struct UnpublishedBatch {
     shared: Arc<SharedBatch>,
     byte_count: usize,
     time_ms: u64,
+    closed_at: Instant,
     is_durable: bool,
     put_count: u32,
     /// When to put the batch again if it is still not durable.
@@ -103,6 +104,16 @@ impl IntentPipeline {
 
     pub(super) fn is_empty(&self) -> bool {
         self.open_group.is_none() && self.batches.is_empty()
+    }
+
+    pub(super) fn count_records(&self) -> usize {
+        let batches = self.batches.iter().map(|batch| &batch.shared.batch.records);
+        batches.chain(self.open_group.as_ref().map(|group| &group.records)).map(Vec::len).sum()
+    }
+
+    /// The time since the oldest unpublished batch was closed.
+    pub(super) fn get_oldest_age(&self, now: Instant) -> Duration {
+        self.batches.front().map_or(Duration::ZERO, |batch| now - batch.closed_at)
     }
 
     pub(super) fn push_group(&mut self, mut group: Group) {
@@ -185,6 +196,7 @@ impl IntentPipeline {
             shared: Arc::new(SharedBatch { batch, encoded: OnceLock::new() }),
             byte_count,
             time_ms: store.estimate_clock_ms(),
+            closed_at: now,
             is_durable: false,
             put_count: 0,
             repeat_at: now,

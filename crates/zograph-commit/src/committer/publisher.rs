@@ -107,6 +107,7 @@ pub(super) async fn run(
             return EndReason::Abandoned;
         }
         let deadlines = [publisher.start_swap_requests(now), publisher.pipeline.start_puts(now)];
+        publisher.update_publishing_count(now);
         publisher.update_deferred_count(now);
         let wakeup = deadlines.into_iter().flatten().fold(now + TICK_INTERVAL, Instant::min);
         let is_accepting = matches!(publisher.next.role, Role::Held { .. });
@@ -175,6 +176,17 @@ impl Publisher {
         let deadline = round.next_swap_at.min(round.next_probe_at);
         self.round = Some(round);
         Some(deadline)
+    }
+
+    fn update_publishing_count(&self, now: Instant) {
+        let (record_count, age) =
+            (self.pipeline.count_records(), self.pipeline.get_oldest_age(now));
+        let put_latency = self.committer.branch.store().get_median_put_latency();
+        self.committer.ledger.lock().queue_limit.set_publishing_count(
+            record_count,
+            age,
+            put_latency,
+        );
     }
 
     /// Tells the ledger how many records wait only for the store's rate limit.

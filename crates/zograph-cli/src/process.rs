@@ -9,6 +9,9 @@ use tracing_subscriber::EnvFilter;
 
 use crate::commands::Invocation;
 
+/// Starting a thread for each of 32 cores takes longer than a request to a server.
+const REMOTE_CLIENT_THREAD_COUNT: usize = 2;
+
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 enum LogFormat {
     Text,
@@ -18,7 +21,7 @@ enum LogFormat {
 #[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Process options")]
 pub(crate) struct ProcessArguments {
-    /// Worker threads; a server has as many again for commits [default: the number of cores]
+    /// Worker threads; a server has as many again for commits [default: the number of cores, or 2 with --server]
     #[arg(long, env = "ZOGRAPH_THREADS", global = true, value_name = "COUNT")]
     threads: Option<NonZeroUsize>,
     /// Log filter; `info,zograph::request=debug` logs every write [default: info for serve, else warn]
@@ -49,9 +52,13 @@ pub(crate) fn run_until_complete(
         tracing::debug!(%error, "cannot raise the limit of open files");
     }
 
-    let thread_count = arguments.threads.map_or_else(std::thread::available_parallelism, Ok)?;
+    let thread_count = match arguments.threads {
+        Some(thread_count) => thread_count.get(),
+        None if invocation.is_remote_client() => REMOTE_CLIENT_THREAD_COUNT,
+        None => std::thread::available_parallelism()?.get(),
+    };
     let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(thread_count.get())
+        .worker_threads(thread_count)
         .enable_all()
         .build()?;
     let result = runtime.block_on(invocation.run_command());

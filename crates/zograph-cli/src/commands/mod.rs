@@ -151,6 +151,10 @@ impl Invocation {
         self.target.as_ref().is_some_and(|target| target.json)
     }
 
+    pub(crate) fn is_remote_client(&self) -> bool {
+        self.target.as_ref().is_some_and(|target| target.server.is_some())
+    }
+
     pub(crate) fn get_default_log_level(&self) -> &'static str {
         if matches!(self.command, Command::Serve(_)) { "info" } else { "warn" }
     }

@@ -81,7 +81,7 @@ impl StoreArguments {
 pub(super) struct TargetArguments {
     /// URL of a server or load balancer; without it, this process opens --store itself
     #[arg(long, env = "ZOGRAPH_SERVER", global = true, value_name = "URL")]
-    server: Option<String>,
+    pub(super) server: Option<String>,
     /// Bearer token; prefer the variable, since other users can list a process's arguments
     #[arg(long, env = "ZOGRAPH_TOKEN", global = true, hide_env_values = true)]
     token: Option<String>,

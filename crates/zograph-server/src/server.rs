@@ -30,7 +30,7 @@ pub struct ServerOptions {
     pub advertise: Option<String>,
     /// Serves TLS to clients and peers.
     pub tls: Option<TlsIdentity>,
-    /// Further connections wait in the listen backlog. Default: 16,384.
+    /// A further connection closes the oldest one, after its current requests. Default: 16,384.
     pub max_connection_count: usize,
     /// How long the server keeps serving after `/readyz` starts to fail. Default: zero.
     pub shutdown_delay: Duration,

@@ -1,5 +1,6 @@
 //! Accepts connections and serves HTTP/1.1 and HTTP/2 on them.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
@@ -16,8 +17,9 @@ use hyper::body::Incoming;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
+use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
@@ -33,6 +35,33 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Longer than the idle timeouts of common clients and load balancers, so that they close first.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// A connection that is asked to close may be busy for long, so after this time the next is asked.
+const EVICTION_INTERVAL: Duration = Duration::from_millis(10);
+
+/// Limits the number of connections.
+struct ConnectionTable {
+    capacity: Arc<Semaphore>,
+    /// By order of arrival, the tokens that close a connection after its current requests.
+    close_tokens: Mutex<BTreeMap<u64, CancellationToken>>,
+}
+
+impl ConnectionTable {
+    /// At the limit, closes the oldest connections. Otherwise idle ones would keep new clients and
+    /// peers waiting until `IDLE_TIMEOUT`.
+    async fn acquire_permit(&self) -> OwnedSemaphorePermit {
+        loop {
+            if self.capacity.available_permits() == 0
+                && let Some((_, close_token)) = self.close_tokens.lock().pop_first()
+            {
+                close_token.cancel();
+            }
+            let acquisition = timeout(EVICTION_INTERVAL, self.capacity.clone().acquire_owned());
+            if let Ok(Ok(permit)) = acquisition.await {
+                return permit;
+            }
+        }
+    }
+}
 
 /// What the connections of one listener share.
 pub(crate) struct Frontend {
@@ -51,8 +80,11 @@ impl Frontend {
         listener: TcpListener,
         max_connection_count: usize,
     ) {
-        let capacity = Arc::new(Semaphore::new(max_connection_count));
-        while let Ok(permit) = capacity.clone().acquire_owned().await {
+        let table = Arc::new(ConnectionTable {
+            capacity: Arc::new(Semaphore::new(max_connection_count)),
+            close_tokens: Mutex::default(),
+        });
+        for connection_id in 0u64.. {
             let (socket, address) = match listener.accept().await {
                 Ok(accepted) => accepted,
                 Err(error) => {
@@ -61,11 +93,15 @@ impl Frontend {
                     continue;
                 }
             };
-            let frontend = self.clone();
+            let permit = table.acquire_permit().await;
+            let close_token = self.shutdown.child_token();
+            table.close_tokens.lock().insert(connection_id, close_token.clone());
+            let (frontend, table) = (self.clone(), table.clone());
             self.connections.spawn(async move {
-                if let Err(error) = frontend.serve_connection(socket, address).await {
+                if let Err(error) = frontend.serve_connection(socket, address, close_token).await {
                     tracing::trace!(%address, %error, "connection failed");
                 }
+                table.close_tokens.lock().remove(&connection_id);
                 drop(permit);
             });
         }
@@ -75,6 +111,7 @@ impl Frontend {
         self: &Arc<Self>,
         socket: TcpStream,
         address: SocketAddr,
+        close_token: CancellationToken,
     ) -> io::Result<()> {
         socket.set_nodelay(true)?;
         let (stream, binding): (Box<dyn Stream>, _) = match &self.tls {
@@ -99,13 +136,11 @@ impl Frontend {
                 std::future::pending::<()>().await;
             }
         };
-        // A token of its own spares every poll of the connection a lock that all connections share.
-        let shutdown = self.shutdown.child_token();
         tokio::select! {
             biased;
             result = &mut connection => return result.map_err(io::Error::other),
             () = detect_silence => return Err(io::ErrorKind::TimedOut.into()),
-            () = shutdown.cancelled() => connection.as_mut().graceful_shutdown(),
+            () = close_token.cancelled() => connection.as_mut().graceful_shutdown(),
         }
         connection.await.map_err(io::Error::other)
     }

@@ -6,6 +6,8 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use reqwest::{Body, Method};
 use serde_json::json;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 
 use crate::access::create_token;
 use crate::support::{TestServer, create_store, send_request, wait_until};
@@ -82,4 +84,34 @@ async fn request_whose_body_never_ends_is_refused_at_the_timeout() {
     .await;
     let request = server.build_request(Method::POST, "/v1/commit").body(create_stalled_body(1));
     send_request(request).await.assert_error(503, "unavailable", "200ms");
+}
+
+#[tokio::test]
+async fn connection_beyond_the_limit_closes_an_idle_one_but_interrupts_no_request() {
+    let server =
+        TestServer::start_with(create_store(), |options| options.max_connection_count = 2).await;
+    let start_request = async || {
+        let mut stream =
+            TcpStream::connect(server.url.trim_start_matches("http://")).await.unwrap();
+        let head = "POST /v1/read HTTP/1.1\r\nhost: localhost\r\nexpect: 100-continue\r\n\
+                    content-length: 15\r\n\r\n";
+        stream.write_all(head.as_bytes()).await.unwrap();
+        let mut interim_response = [0; 25];
+        stream.read_exact(&mut interim_response).await.unwrap();
+        assert_eq!(&interim_response, b"HTTP/1.1 100 Continue\r\n\r\n");
+        stream
+    };
+    let body = br#"{"requests":[]}"#;
+    let (mut busy, mut idle) = (start_request().await, start_request().await);
+    idle.write_all(body).await.unwrap();
+
+    // Far below the idle timeout.
+    let request = server.build_request(Method::GET, "/readyz").timeout(Duration::from_secs(20));
+    send_request(request).await.into_success();
+    busy.write_all(body).await.unwrap();
+    for mut stream in [busy, idle] {
+        let mut response = String::new();
+        stream.read_to_string(&mut response).await.unwrap();
+        assert!(response.starts_with("HTTP/1.1 200") && response.ends_with("[]}"), "{response}");
+    }
 }

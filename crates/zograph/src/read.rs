@@ -149,7 +149,7 @@ async fn read_pages<P: Page>(
     P::build_response(snapshot.version(), run_concurrently(reads).await?)
 }
 
-/// Returns the JSON of [`read_pages`], from the response cache if `is_version_stated`.
+/// Returns the JSON of [`read_pages`], from the response cache if `request` states a version.
 ///
 /// The cache needs no invalidation: a branch name and a version identify rows forever, and the
 /// caller got `snapshot` only if the version is readable.
@@ -157,12 +157,15 @@ async fn read_json_pages(
     request: &ReadRequest,
     positions: &[Option<PagePosition>],
     snapshot: Snapshot,
-    is_version_stated: bool,
 ) -> Result<Bytes> {
     let build_response =
         || read_pages::<JsonPage>(request, positions, &snapshot).map_ok(Bytes::from);
     // The row cache has single rows, and the latest version changes too soon to be read again.
     let is_get = |operation: &ReadOperation| matches!(operation, ReadOperation::Get { .. });
+    let is_version_stated = request.version.is_some()
+        || request.tag.is_some()
+        || request.time.is_some()
+        || positions.iter().any(Option::is_some);
     if !is_version_stated || request.requests.iter().all(is_get) {
         return build_response().await;
     }
@@ -178,9 +181,8 @@ pub(crate) async fn answer_forwarded_read(
     if !request.is_small() {
         return Ok(None);
     }
-    let is_version_stated = request.version.is_some() || request.tag.is_some();
     let positions = request.decode_positions()?;
-    read_json_pages(&request, &positions, snapshot, is_version_stated).await.map(Some)
+    read_json_pages(&request, &positions, snapshot).await.map(Some)
 }
 
 impl Database {
@@ -205,8 +207,7 @@ impl Database {
         {
             return response;
         }
-        let read_snapshot =
-            |snapshot| read_json_pages(&request, &positions, snapshot, version.is_some());
+        let read_snapshot = |snapshot| read_json_pages(&request, &positions, snapshot);
         branch.read(version, read_snapshot).await
     }
 

@@ -52,7 +52,7 @@ fn is_plain_ascii(text: &[u8]) -> bool {
     // Explicit SIMD: the compiler vectorized a loop of bytes across chunks, which was slower.
     let find_special = |chunk: &[u8; 16]| {
         // As signed bytes, those above ASCII are negative.
-        let bytes = u8x16::new(*chunk).cast_signed();
+        let bytes = u8x16::from_array(*chunk).cast_signed();
         let splat = |byte: u8| i8x16::splat(byte.cast_signed());
         bytes.simd_lt(splat(b' ')) | bytes.simd_eq(splat(b'"')) | bytes.simd_eq(splat(b'\\'))
     };

@@ -71,7 +71,11 @@ Peer frames and the disk cache already had tests in their own crates.
 |---|---|
 | The Parquet library reserved 1 to 8 GiB for a page header of a 2 KB file, in 14 of 100,000 cases | The reader checks each header's sizes against the footer before the library sees it |
 | A fork's commit count overflowed, in 1 of 750 cases of payloads | Bounded when it is decoded, like the other counters |
+| A log entry with a later version than its key made a row's history loop, in 1 of 5,000 cases | An entry of another version is `damaged` |
 | Found by reading: a recreated token list could repeat the cached revision; Parquet page checksums were not verified | The list is compared whole; the library's `crc` feature |
+
+After these fixes, 500,000 cases of load inputs passed, and so did 157,000 of the other tests in `format`, 25,000 of the
+token list and 10,000 of S3's documents.
 
 The first version of the header check recognized a dictionary by its field tag, which a version 2 data page with a
 checksum also has. Loading pyarrow's files in 20 combinations of codec, page version and checksum showed that.

@@ -128,7 +128,10 @@ async fn fork_point_is_kept_after_a_merge_until_the_fork_is_deleted() {
     let (cluster, writer) = create_cluster(1).await;
     let fork_version = overwrite_row(&writer, "main", "main", 1).await;
     writer.fork("a", "main").await;
-    overwrite_row(&writer, "a", "a", 1).await;
+    // After the second compaction, not even the merged version's checkpoint has a file of `main`.
+    for size in [1, 2] {
+        overwrite_row(&writer, "a", "a", size).await;
+    }
     writer.merge("a", "main", "fail").await.unwrap();
     overwrite_row(&writer, "main", "main", 2).await;
     writer.collect_all().await;

@@ -100,11 +100,15 @@ One uncommitted build had a switch for each edit.
 | The latest ancestor is released after a merge | The fork point (*) |
 
 (*) At first no test failed. The paused collector's base was also kept by a version of `main`, and the other two tests
-did not exist.
+did not exist. The first test of the fork point passed without the rule, because shared files kept that version.
 
 The simulation had found the fault in 1 of 4,000 seeds, because few runs merge after a collection has expired anything.
 Every run with a retention now ends with merges of all pairs of branches. Its check also accepted any `conflict` from a
 merge in such a run, which would have hidden a missing base of bases. A list of conflicts must now come from the model.
+
+With these checks, seeds 88,000,000 to 88,019,999 passed on commit `7c933c1`. So did 300 random histories of six branch names,
+on the same collector. They try a merge of every pair
+after each collection, and require that no pin is left once the forks are deleted.
 
 ## Wrong guesses
 

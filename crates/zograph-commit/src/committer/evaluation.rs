@@ -3,11 +3,14 @@
 
 use std::collections::VecDeque;
 use std::panic::AssertUnwindSafe;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use super::Committer;
@@ -26,7 +29,13 @@ const MAX_WORKER_COUNT: usize = 16;
 /// A further worker starts when this many requests per worker are queued.
 const QUEUE_LENGTH_PER_WORKER: usize = 2;
 
-const REQUESTS_PER_YIELD: usize = 8;
+/// A worker yields after this many payload bytes, and counts each request as at least an eighth.
+const BYTES_PER_YIELD: usize = 24 << 10;
+const MIN_REQUEST_BYTES: usize = BYTES_PER_YIELD / 8;
+
+/// A large evaluation that is still waiting after this long, for example for cold blocks, lets the
+/// next one start.
+const LARGE_PERMIT_TIMEOUT: Duration = Duration::from_millis(10);
 
 /// An admitted attempt that has no record yet.
 pub(super) struct QueuedRequest {
@@ -52,14 +61,23 @@ pub(super) struct EvaluationQueue {
     worker_count: usize,
 }
 
+/// One permit per thread. Further large evaluations would only delay each other, the steps of every
+/// swap and the replies, and invalidate each other's reads.
+pub(super) fn create_large_permits() -> Semaphore {
+    Semaphore::new(Handle::try_current().map_or(1, |handle| handle.metrics().num_workers()))
+}
+
 impl Committer {
     pub(super) fn queue_request(self: &Arc<Self>, queued: QueuedRequest) {
         // The caller may run on another thread pool.
         let pool = &self.branch.0.context.pools.commits;
-        // A large request keeps its worker busy, so the next one must not queue behind it. The
-        // memtables grow for as long as the two requests of a checkpoint wait.
-        if !queued.request.is_small() || queued.request.is_internal() {
+        // The memtables grow for as long as the two requests of a checkpoint wait.
+        if queued.request.is_internal() {
             return pool.spawn(self.clone().evaluate_alone(queued)).detach();
+        }
+        // A large request would keep a worker busy, with small ones queued behind it.
+        if !queued.request.is_small() {
+            return pool.spawn(self.clone().evaluate_large(queued)).detach();
         }
         let mut queue = self.evaluation_queue.lock();
         queue.requests.push_back(queued);
@@ -104,19 +122,36 @@ impl Committer {
         }
     }
 
+    async fn evaluate_large(self: Arc<Self>, queued: QueuedRequest) {
+        let permit = self.large_permits.acquire().await;
+        // Lets the thread poll its sockets and timers between two large evaluations.
+        tokio::task::yield_now().await;
+        if self.sequencer.is_closed() {
+            return;
+        }
+        let mut evaluation = pin!(self.clone().evaluate_alone(queued));
+        if timeout(LARGE_PERMIT_TIMEOUT, &mut evaluation).await.is_err() {
+            drop(permit);
+            evaluation.await;
+        }
+    }
+
     async fn run_worker(self: Arc<Self>) {
-        for request_count in 1.. {
+        let mut byte_count = 0;
+        loop {
             self.warm_up.wait_for_slow_start().await;
             // Waiting for the sequencer first keeps the snapshot recent when that is the bottleneck.
             let Ok(permit) = self.sequencer.reserve().await else { return };
             let Some(snapshot) = self.wait_for_snapshot().await else { return };
             let Some(queued) = self.take_request() else { return };
+            byte_count += queued.request.get_payload_bytes().max(MIN_REQUEST_BYTES);
             let mut evaluation = self.evaluate(&queued, snapshot, REQUEST_TIMEOUT);
             match (&mut evaluation).now_or_never() {
                 Some(evaluation) => permit.send(Input::Evaluated(queued, evaluation)),
                 None => self.park_evaluation(queued, evaluation),
             }
-            if request_count % REQUESTS_PER_YIELD == 0 {
+            if byte_count >= BYTES_PER_YIELD {
+                byte_count = 0;
                 tokio::task::yield_now().await;
             }
         }

@@ -19,8 +19,6 @@ const GENERATION_COUNT: usize = 4;
 const GENERATION_BYTES_PER_SLOT: usize = 256;
 const DECISION_BYTES: usize = 112;
 
-const MAX_PENDING_BYTES: usize = 192 << 20;
-
 pub(super) enum Admission {
     /// The caller must evaluate the attempt. The channel closes if the epoch ends first.
     New(oneshot::Receiver<Reply>),
@@ -127,6 +125,7 @@ impl Ledger {
     ) -> Vec<oneshot::Sender<Reply>> {
         let Some(pending) = self.pending.remove(&id) else { return Vec::new() };
         self.pending_bytes -= pending.byte_count;
+        self.queue_limit.record_settled_bytes(pending.byte_count);
         if let Some(hash) = pending.author_hash
             && let Some(count) = self.pending_by_author.get_mut(&hash)
         {
@@ -169,7 +168,8 @@ impl Ledger {
         }
         let factor = if attempt.is_repeated || attempt.request.has_priority() { 2 } else { 1 };
         let free_count = (self.queue_limit.get_limit() * factor).saturating_sub(self.pending.len());
-        if free_count == 0 || self.pending_bytes >= MAX_PENDING_BYTES * factor {
+        let byte_limit = self.queue_limit.get_byte_limit(attempt.request.get_payload_bytes());
+        if free_count == 0 || self.pending_bytes >= byte_limit * factor {
             return Some("the branch's commit queue is full");
         }
         // One author alone gets four fifths of the queue, and always leaves room for the next.

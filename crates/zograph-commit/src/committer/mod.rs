@@ -27,7 +27,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use parking_lot::Mutex;
-use tokio::sync::{Notify, mpsc, watch};
+use tokio::sync::{Notify, Semaphore, mpsc, watch};
 
 pub(crate) use operations::{MaintenanceOperation, RewriteWriter};
 
@@ -49,6 +49,7 @@ pub(crate) struct Committer {
     warm_up: WarmUp,
     ledger: Mutex<Ledger>,
     evaluation_queue: Mutex<EvaluationQueue>,
+    large_permits: Semaphore,
     sequencer: mpsc::Sender<Input>,
     /// The state after every sequenced record, published or not; `None` while it loads.
     speculative: watch::Sender<Option<Snapshot>>,
@@ -71,6 +72,7 @@ impl Committer {
             warm_up: WarmUp::start(),
             ledger: Mutex::new(Ledger::new(branch.0.context.options.max_pending_requests)),
             evaluation_queue: Mutex::default(),
+            large_permits: evaluation::create_large_permits(),
             sequencer,
             speculative: watch::Sender::new(None),
             sealed: Mutex::default(),

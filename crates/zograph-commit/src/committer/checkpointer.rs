@@ -3,42 +3,69 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::TryFutureExt;
+use futures::future::try_join;
+use tokio::sync::oneshot;
 use tokio::time::sleep;
 use zograph_store::{compute_backoff, encode_object};
 use zograph_table::{FileKind, FileNamer, Layer};
 
 use super::{Committer, MaintenanceOperation};
-use crate::format::{Checkpoint, CheckpointRef, Segment};
+use crate::format::{Checkpoint, CheckpointRef, CheckpointTree, Segment};
 use crate::request::Request;
-use crate::{Counter, Result, Snapshot};
+use crate::{Branch, Counter, Result, Snapshot};
 
 const BASE_BACKOFF: Duration = Duration::from_millis(100);
 const MAX_BACKOFF: Duration = Duration::from_secs(5);
 
+/// The runs of every tree at a seal, and the namer of the new ones.
+struct Flush {
+    namer: FileNamer,
+    trees: Vec<CheckpointTree>,
+}
+
 /// Seals the memtables and retries until they are in an installed checkpoint.
 pub(super) async fn take_checkpoint(committer: Arc<Committer>) {
-    let seal = committer.submit_own(Request::Maintenance(MaintenanceOperation::Seal)).await;
-    let (Ok(_), Some(sealed)) = (seal, committer.sealed.lock().take()) else { return };
+    let (sender, receiver) = oneshot::channel();
+    *committer.seal_sender.lock() = Some(sender);
+    let seal = committer.submit_own(Request::Maintenance(MaintenanceOperation::Seal));
     let branch = &committer.branch;
+    // Nothing refers to the runs before the checkpoint does, so they need not wait for the seal's swap.
+    let first_flush = async {
+        let sealed = receiver.await.map_err(drop)?;
+        Ok((flush_memtables(branch, &sealed).await, sealed))
+    };
+    let Ok((_, (mut flush, sealed))) = try_join(seal.map_err(drop), first_flush).await else {
+        return;
+    };
     for retry_index in 0.. {
-        match write_checkpoint(&committer, &sealed).await {
+        match async { write_checkpoint(&committer, &sealed, flush?).await }.await {
             Ok(()) => break,
             Err(error) => tracing::warn!(branch = %branch.name(), %error, "checkpoint failed"),
         }
         sleep(compute_backoff(branch.runtime(), retry_index, BASE_BACKOFF, MAX_BACKOFF)).await;
+        flush = flush_memtables(branch, &sealed).await;
     }
     branch.increment_counter(Counter::Checkpoints);
     // Usually the last reference to the memtables, and freeing them takes tens of milliseconds.
     branch.runtime().run_blocking(move || drop(sealed)).await;
 }
 
-/// The seal is already published, so the object's modification time is a time, on the store's own
-/// clock, by which every earlier version had been superseded. Retention relies on that.
-async fn write_checkpoint(committer: &Arc<Committer>, sealed: &Snapshot) -> Result<()> {
-    let branch = &committer.branch;
+async fn flush_memtables(branch: &Branch, sealed: &Snapshot) -> Result<Flush> {
     let stored = branch.0.heads.get_latest().ok_or_else(|| branch.create_not_found_error())?;
     let namer = FileNamer { owner: branch.name().owner(), sequence: stored.head.sequence };
-    let trees = sealed.flush_trees(&namer, |_| true).await?;
+    Ok(Flush { trees: sealed.flush_trees(&namer, |_| true).await?, namer })
+}
+
+/// The seal is already published, so the object's modification time is a time, on the store's own
+/// clock, by which every earlier version had been superseded. Retention relies on that.
+async fn write_checkpoint(
+    committer: &Arc<Committer>,
+    sealed: &Snapshot,
+    flush: Flush,
+) -> Result<()> {
+    let (branch, Flush { namer, trees }) = (&committer.branch, flush);
+    let stored = branch.0.heads.get_latest().ok_or_else(|| branch.create_not_found_error())?;
     let mut runs = Vec::new();
     for (stored_tree, tree) in trees.iter().zip(sealed.layout.trees.values()) {
         let layers = tree.layers.iter().zip(&tree.orders);

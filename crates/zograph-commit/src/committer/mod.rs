@@ -27,7 +27,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use parking_lot::Mutex;
-use tokio::sync::{Notify, Semaphore, mpsc, watch};
+use tokio::sync::{Notify, Semaphore, mpsc, oneshot, watch};
 
 pub(crate) use operations::{MaintenanceOperation, RewriteWriter};
 
@@ -53,8 +53,8 @@ pub(crate) struct Committer {
     sequencer: mpsc::Sender<Input>,
     /// The state after every sequenced record, published or not; `None` while it loads.
     speculative: watch::Sender<Option<Snapshot>>,
-    /// The state at the last seal, until the checkpointer takes it.
-    sealed: Mutex<Option<Snapshot>>,
+    /// Takes the state at the next seal to the checkpointer.
+    seal_sender: Mutex<Option<oneshot::Sender<Snapshot>>>,
     pub(crate) recent_batches: Mutex<RecentBatches>,
     routes: Mutex<RouteMonitor>,
     unmerged_run_count: AtomicUsize,
@@ -75,7 +75,7 @@ impl Committer {
             large_permits: evaluation::create_large_permits(),
             sequencer,
             speculative: watch::Sender::new(None),
-            sealed: Mutex::default(),
+            seal_sender: Mutex::default(),
             recent_batches: Mutex::default(),
             routes: Mutex::default(),
             unmerged_run_count: AtomicUsize::new(0),

@@ -185,8 +185,10 @@ impl Sequencer {
         let snapshot = &mut self.group.snapshot;
         snapshot.apply_prepared(&record, rows);
         Layout::apply_deferred_edits(&mut snapshot.layout);
-        if record.edits.iter().any(|edit| matches!(edit, Edit::Seal)) {
-            *self.committer.sealed.lock() = Some(snapshot.clone());
+        if record.edits.iter().any(|edit| matches!(edit, Edit::Seal))
+            && let Some(sender) = self.committer.seal_sender.lock().take()
+        {
+            let _ = sender.send(snapshot.clone());
         }
         self.group.byte_count += record.estimate_bytes();
         self.group.records.push(record);

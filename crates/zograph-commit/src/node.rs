@@ -199,7 +199,7 @@ impl Node {
     /// Answers a message that a peer's [`Transport`] sent.
     pub async fn handle_peer_request(&self, request: Bytes) -> Bytes {
         let find_branch = |name: &str| Some(self.branches.lock().by_name.get(name)?.0.clone());
-        peer::handle_request(&request, find_branch).await
+        peer::handle_request(request, find_branch).await
     }
 
     /// Runs `read`, which may use several branches, and repeats it as [`Branch::read`] does if the

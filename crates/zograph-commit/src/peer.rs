@@ -105,10 +105,13 @@ impl Branch {
 }
 
 pub(crate) async fn handle_request(
-    message: &[u8],
+    message: Bytes,
     find_branch: impl FnOnce(&str) -> Option<Branch>,
 ) -> Bytes {
-    let response = match decode_object::<Envelope>("peer request", message) {
+    let envelope = decode_object::<Envelope>("peer request", &message);
+    // A committer holds tens of thousands of these calls, so each keeps as little as it can.
+    drop(message);
+    let response = match envelope {
         Ok(Envelope { branch, epoch, request }) => match find_branch(&branch) {
             Some(branch) => answer_request(&branch, epoch, request).await,
             None => Ok(PeerResponse::NotCommitter),
@@ -139,7 +142,7 @@ async fn answer_request(
         }
         PeerRequest::Ping => PeerResponse::Acknowledged,
         PeerRequest::ReadHead { known_sequence } => {
-            let stored = branch.read_head().await?;
+            let stored = Box::pin(branch.read_head()).await?;
             let newer = stored.filter(|stored| stored.head.sequence > known_sequence);
             PeerResponse::Head(newer.map(|stored| (stored.bytes.clone(), stored.etag.clone())))
         }

@@ -50,7 +50,7 @@ struct Inbox {
     deleted_keys: VecDeque<(Instant, Vec<String>)>,
 }
 
-pub(super) async fn run(committer: Arc<Committer>) {
+pub(super) async fn run_inbox(committer: Arc<Committer>) {
     let start = Instant::now();
     let mut inbox = Inbox {
         committer,

@@ -56,7 +56,7 @@ struct Maintenance {
     overdue_jobs: BTreeMap<JobId, Option<Instant>>,
 }
 
-pub(super) async fn run(committer: Arc<Committer>) {
+pub(super) async fn run_maintenance(committer: Arc<Committer>) {
     let mut maintenance = Maintenance {
         committer: committer.clone(),
         tasks: FuturesUnordered::new(),

@@ -94,17 +94,21 @@ impl Committer {
         let mut guard = EndGuard { committer: self.clone(), end_reason: EndReason::Abandoned };
         let runtime = self.branch.runtime();
         let (group_sender, groups) = mpsc::unbounded_channel();
-        let sequencer =
-            runtime.spawn(sequencer::run(self.clone(), stored.clone(), inputs, group_sender));
-        let inbox = runtime.spawn(inbox::run(self.clone()));
-        let maintenance = runtime.spawn(maintenance::run(self.clone()));
+        let sequencer = runtime.spawn(sequencer::run_sequencer(
+            self.clone(),
+            stored.clone(),
+            inputs,
+            group_sender,
+        ));
+        let inbox = runtime.spawn(inbox::run_inbox(self.clone()));
+        let maintenance = runtime.spawn(maintenance::run_maintenance(self.clone()));
         let stages = async {
             futures::join!(sequencer, inbox, maintenance);
             std::future::pending().await
         };
         guard.end_reason = tokio::select! {
             biased;
-            end_reason = publisher::run(self.clone(), stored, groups) => end_reason,
+            end_reason = publisher::run_publisher(self.clone(), stored, groups) => end_reason,
             end_reason = stages => end_reason,
         };
     }

@@ -81,7 +81,7 @@ struct Publisher {
     requests: FuturesUnordered<Task<Option<(u64, SwapOutcome)>>>,
 }
 
-pub(super) async fn run(
+pub(super) async fn run_publisher(
     committer: Arc<Committer>,
     stored: Arc<StoredHead>,
     mut groups: mpsc::UnboundedReceiver<Group>,

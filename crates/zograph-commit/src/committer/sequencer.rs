@@ -60,7 +60,7 @@ struct Sequencer {
     finished: Vec<(Arc<Request>, ReadSet)>,
 }
 
-pub(super) async fn run(
+pub(super) async fn run_sequencer(
     committer: Arc<Committer>,
     stored: Arc<StoredHead>,
     mut inputs: mpsc::Receiver<Input>,

@@ -26,6 +26,10 @@ pub(crate) const MAX_FORWARDED_ROW_COUNT: usize = 2_000;
 type PagePosition = (u64, Bytes);
 
 impl ReadOperation {
+    fn is_get(&self) -> bool {
+        matches!(self, Self::Get { .. })
+    }
+
     /// Identifies the pages of this read, whatever their `limit`.
     fn get_cursor_scope<'a>(&'a self, branch: &'a str) -> impl serde::Serialize + Sync {
         match self {
@@ -47,6 +51,8 @@ struct Reader<'a> {
     request: &'a ReadRequest,
     snapshot: &'a Snapshot,
     schema: &'a Schema,
+    /// A longer page fails the read with `LimitExceeded`, whatever its `limit`.
+    max_page_length: usize,
     response_bytes: AtomicUsize,
 }
 
@@ -73,7 +79,8 @@ impl Reader<'_> {
                 (self.schema.get_table(table)?, Direction::Outgoing, KeyRange::all(), limit)
             }
         };
-        let limit = resolve_page_length(*limit, DEFAULT_ROW_PAGE_LENGTH)?;
+        let requested_limit = resolve_page_length(*limit, DEFAULT_ROW_PAGE_LENGTH)?;
+        let limit = requested_limit.min(self.max_page_length);
         let range = match position {
             Some((_, last_key)) => range.after(last_key),
             None => range,
@@ -98,6 +105,10 @@ impl Reader<'_> {
         if let Some(last_key) = last_key
             && scanner.visit_entries(|_, _| ControlFlow::Break(())).await?.is_some()
         {
+            if limit < requested_limit {
+                let message = format!("the page has more than {limit} rows");
+                return Err(Error::new(ErrorCode::LimitExceeded, message));
+            }
             let scope = operation.get_cursor_scope(&self.request.branch);
             return page.finish(Some(encode_cursor(&scope, &(version, last_key))));
         }
@@ -122,28 +133,17 @@ impl ReadRequest {
     fn decode_positions(&self) -> Result<Vec<Option<PagePosition>>> {
         self.requests.iter().map(|operation| operation.decode_position(&self.branch)).collect()
     }
-
-    /// Whether the read is cheap enough to run on the branch's committer.
-    fn is_small(&self) -> bool {
-        let count_rows = |operation: &ReadOperation| match operation {
-            ReadOperation::Get { .. } => 1,
-            ReadOperation::Edges { limit, .. } | ReadOperation::Scan { limit, .. } => {
-                resolve_page_length(*limit, DEFAULT_ROW_PAGE_LENGTH).unwrap_or(0)
-            }
-        };
-        self.requests.len() <= MAX_FORWARDED_OPERATION_COUNT
-            && self.requests.iter().map(count_rows).sum::<usize>() <= MAX_FORWARDED_ROW_COUNT
-    }
 }
 
 async fn read_pages<P: Page>(
     request: &ReadRequest,
     positions: &[Option<PagePosition>],
     snapshot: &Snapshot,
+    max_page_length: usize,
 ) -> Result<P::Response> {
     let schema = Schema::read_snapshot(snapshot).await?;
     let response_bytes = AtomicUsize::new(0);
-    let reader = Reader { request, snapshot, schema: &schema, response_bytes };
+    let reader = Reader { request, snapshot, schema: &schema, max_page_length, response_bytes };
     let reads =
         (0..positions.len()).map(|index| reader.read_page::<P>(index, positions[index].as_ref()));
     P::build_response(snapshot.version(), run_concurrently(reads).await?)
@@ -157,32 +157,38 @@ async fn read_json_pages(
     request: &ReadRequest,
     positions: &[Option<PagePosition>],
     snapshot: Snapshot,
+    max_page_length: usize,
 ) -> Result<Bytes> {
-    let build_response =
-        || read_pages::<JsonPage>(request, positions, &snapshot).map_ok(Bytes::from);
+    let build_response = || {
+        read_pages::<JsonPage>(request, positions, &snapshot, max_page_length).map_ok(Bytes::from)
+    };
     // The row cache has single rows, and the latest version changes too soon to be read again.
-    let is_get = |operation: &ReadOperation| matches!(operation, ReadOperation::Get { .. });
     let is_version_stated = request.version.is_some()
         || request.tag.is_some()
         || request.time.is_some()
         || positions.iter().any(Option::is_some);
-    if !is_version_stated || request.requests.iter().all(is_get) {
+    if !is_version_stated || request.requests.iter().all(ReadOperation::is_get) {
         return build_response().await;
     }
     let key = encode_row(&(&request.branch, snapshot.version(), &request.requests));
     snapshot.tables().get_or_build_response(&key, build_response).await
 }
 
-/// Answers a request that [`Database::read_json`] has forwarded.
+/// Answers a request that [`Database::read_json`] has forwarded, unless it has too many rows.
 pub(crate) async fn answer_forwarded_read(
     request: ReadRequest,
     snapshot: Snapshot,
 ) -> Result<Option<Bytes>> {
-    if !request.is_small() {
+    if request.requests.len() > MAX_FORWARDED_OPERATION_COUNT {
         return Ok(None);
     }
     let positions = request.decode_positions()?;
-    read_json_pages(&request, &positions, snapshot).await.map(Some)
+    let page_count = request.requests.iter().filter(|operation| !operation.is_get()).count();
+    let max_page_length = MAX_FORWARDED_ROW_COUNT / page_count.max(1);
+    match read_json_pages(&request, &positions, snapshot, max_page_length).await {
+        Err(error) if error.code == ErrorCode::LimitExceeded => Ok(None),
+        result => result.map(Some),
+    }
 }
 
 impl Database {
@@ -191,8 +197,9 @@ impl Database {
         let branch = self.get_branch(&request.branch)?;
         let (version, positions) = self.resolve_read(&request).await?;
         let (request, positions) = (&request, &positions);
-        let read_snapshot =
-            |snapshot| async move { read_pages::<ReadResult>(request, positions, &snapshot).await };
+        let read_snapshot = |snapshot| async move {
+            read_pages::<ReadResult>(request, positions, &snapshot, usize::MAX).await
+        };
         branch.read(version, read_snapshot).await
     }
 
@@ -202,12 +209,12 @@ impl Database {
     pub async fn read_json(&self, request: ReadRequest) -> Result<Bytes> {
         let branch = self.get_branch(&request.branch)?;
         let (version, positions) = self.resolve_read(&request).await?;
-        if request.is_small()
+        if request.requests.len() <= MAX_FORWARDED_OPERATION_COUNT
             && let Some(response) = ReadKind::Rows.forward_request(&branch, version, &request).await
         {
             return response;
         }
-        let read_snapshot = |snapshot| read_json_pages(&request, &positions, snapshot);
+        let read_snapshot = |snapshot| read_json_pages(&request, &positions, snapshot, usize::MAX);
         branch.read(version, read_snapshot).await
     }
 

@@ -11,7 +11,9 @@ use crate::peer::{PeerRequest, PeerResponse};
 use crate::{Branch, Result, Snapshot};
 
 /// Enough to fetch the intents between two checkpoints in one round trip.
-const MAX_CONCURRENT_FETCHES: usize = 256;
+const MAX_COMMITTER_FETCHES: usize = 256;
+/// Each get in flight needs a connection, and hundreds of readers may load a branch at once.
+const MAX_READER_FETCHES: usize = 32;
 
 /// Batches above this size are encoded and decoded off the async threads.
 pub(crate) const BLOCKING_BATCH_BYTES: usize = 128 * 1024;
@@ -65,7 +67,9 @@ impl Branch {
             self.fetch_intent(intent, std::mem::replace(&mut position, intent.last_position))
         });
         let fetches: Vec<_> = fetches.collect();
-        let batches = stream::iter(fetches).buffered(MAX_CONCURRENT_FETCHES).try_concat().await?;
+        let fetch_limit =
+            if self.0.role.is_claimed() { MAX_COMMITTER_FETCHES } else { MAX_READER_FETCHES };
+        let batches = stream::iter(fetches).buffered(fetch_limit).try_concat().await?;
         if !is_complete(&batches, after_position, last_position) {
             let reason = format!("positions {after_position} to {last_position} have a gap");
             return Err(StoreError::damaged(self.name().format_intent_prefix(), reason).into());

@@ -40,6 +40,11 @@ impl RoleSlot {
         self.role.borrow().get_committer()
     }
 
+    /// Whether this process is the committer, or is trying to become it.
+    pub(crate) fn is_claimed(&self) -> bool {
+        !matches!(*self.role.borrow(), LocalRole::None)
+    }
+
     /// The local committer of `epoch`. It waits if this process is acquiring that epoch, because
     /// others may see the swap before its response arrives.
     pub(crate) async fn find_committer(&self, epoch: Epoch) -> Option<Arc<Committer>> {

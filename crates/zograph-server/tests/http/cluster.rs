@@ -82,6 +82,32 @@ async fn log_pages_and_cheap_queries_are_forwarded_and_expensive_queries_are_not
 }
 
 #[tokio::test]
+async fn a_read_is_forwarded_by_its_row_count_and_not_by_its_limit() {
+    let committer = TestServer::start().await;
+    let upserts =
+        (0..2_500).map(|index| build_upsert(&format!("{index:04}"))["mutations"][0].clone());
+    let mutations: Vec<_> = std::iter::once(build_file_table()).chain(upserts).collect();
+    committer.post_json("/v1/commit", json!({"mutations": mutations})).await.into_success();
+    let scan = |limit: usize, cursor: &Value| json!({"requests": [{"op": "scan", "table": "File", "limit": limit, "cursor": cursor}]});
+    wait_until(async || {
+        committer.post_json("/v1/commit", build_upsert("0000")).await.into_success();
+        let reader = TestServer::start_with(committer.store.clone(), |_| {}).await;
+        let read_page = async |request, row_count| {
+            let response = reader.post_json("/v1/read", request).await.into_success();
+            assert_eq!(response["results"][0]["rows"].as_array().unwrap().len(), row_count);
+            response["results"][0]["next_cursor"].clone()
+        };
+        let cursor = read_page(scan(2_000, &Value::Null), 2_000).await;
+        assert!(read_page(scan(10_000, &cursor), 500).await.is_null());
+        assert!(read_page(scan(10_000, &Value::Null), 2_500).await.is_null());
+        let metrics = reader.get_metrics().await;
+        metrics.contains("zograph_forwarded_reads_total 2\n")
+            && metrics.contains("zograph_failed_forwards_total 1\n")
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn overload_refuses_commits_without_effect_and_only_on_its_branch() {
     // Whether one flood outruns the committer depends on how their threads are scheduled.
     wait_until(async || check_flood().await > 0).await;

@@ -35,8 +35,8 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Longer than the idle timeouts of common clients and load balancers, so that they close first.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
-/// A connection that is asked to close may be busy for long, so after this time the next is asked.
-const EVICTION_INTERVAL: Duration = Duration::from_millis(10);
+/// Bounds the time spent on reconnections while clients want more connections than the limit.
+const EVICTION_INTERVAL: Duration = Duration::from_millis(1);
 
 /// Limits the number of connections.
 struct ConnectionTable {
@@ -50,15 +50,13 @@ impl ConnectionTable {
     /// peers waiting until `IDLE_TIMEOUT`.
     async fn acquire_permit(&self) -> OwnedSemaphorePermit {
         loop {
-            if self.capacity.available_permits() == 0
-                && let Some((_, close_token)) = self.close_tokens.lock().pop_first()
-            {
-                close_token.cancel();
-            }
-            let acquisition = timeout(EVICTION_INTERVAL, self.capacity.clone().acquire_owned());
-            if let Ok(Ok(permit)) = acquisition.await {
+            if let Ok(permit) = self.capacity.clone().try_acquire_owned() {
                 return permit;
             }
+            if let Some((_, close_token)) = self.close_tokens.lock().pop_first() {
+                close_token.cancel();
+            }
+            sleep(EVICTION_INTERVAL).await;
         }
     }
 }

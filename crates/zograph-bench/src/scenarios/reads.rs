@@ -8,6 +8,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use hyper::Method;
 use parking_lot::RwLock;
+use tokio::sync::Semaphore;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{parse_rate, parse_seconds, run_under_commits};
@@ -18,6 +19,10 @@ use crate::open_loop::{Sample, Schedule, run_open_loop};
 use crate::report::Report;
 use crate::session::{ReadKind, Session, SessionOptions};
 use crate::workload::WriteKind;
+
+/// Bounds the requests in flight over HTTP/1.1, where each needs a connection. Without a bound, a
+/// stall opens thousands, and the generator never recovers. The wait is part of the latency.
+const MAX_HTTP1_REQUEST_COUNT: usize = 256;
 
 #[derive(Clone, Debug, clap::Args)]
 pub(crate) struct ReadsOptions {
@@ -59,6 +64,7 @@ struct VersionReader {
     kind: ReadKind,
     version: u64,
     has_distinct_requests: bool,
+    request_capacity: Semaphore,
     /// The request for each group, and the hash of its recorded response.
     recorded: RwLock<HashMap<Group, (Bytes, u64)>>,
 }
@@ -66,15 +72,18 @@ struct VersionReader {
 impl VersionReader {
     /// Returns whether the read succeeded, and when its response arrived.
     async fn read_group(self: Arc<Self>, seed: u64) -> (bool, Instant) {
-        let Self { session, kind, version, has_distinct_requests, recorded } = &*self;
+        let Self { session, kind, version, has_distinct_requests, request_capacity, recorded } =
+            &*self;
         let group = session.choose_group(*kind, false, seed);
         let (body, expected_hash) = recorded.read().get(&group).cloned().unzip();
         let nonce = has_distinct_requests.then_some(seed);
         let body = (body.filter(|_| nonce.is_none()))
             .unwrap_or_else(|| session.encode_distinct_read(group, Some(*version), nonce));
+        let permit = request_capacity.acquire().await;
         let request =
             session.api.send(Method::POST, "/v1/read", body.clone(), RetryPolicy::default());
         let (result, completed) = (request.await.result, Instant::now());
+        drop(permit);
         let Ok(response) = result else { return (false, completed) };
         let hash = xxh3_64(&response.body);
         if response.is_success() && expected_hash == Some(hash) {
@@ -142,11 +151,16 @@ pub(crate) async fn run_reads(options: ReadsOptions) -> Result<Report> {
     run_under_commits(&session, WriteKind::Small, options.commit_rate, async |report| {
         let mut reader = None;
         if options.stated_version {
-            let (kind, version) = (options.kind, session.read_latest_version().await?);
-            let (session, recorded) = (session.clone(), RwLock::default());
-            let has_distinct_requests = options.distinct_requests;
-            let state = VersionReader { session, kind, version, has_distinct_requests, recorded };
-            reader = Some(Arc::new(state));
+            let max_request_count =
+                if options.http1 { MAX_HTTP1_REQUEST_COUNT } else { Semaphore::MAX_PERMITS };
+            reader = Some(Arc::new(VersionReader {
+                session: session.clone(),
+                kind: options.kind,
+                version: session.read_latest_version().await?,
+                has_distinct_requests: options.distinct_requests,
+                request_capacity: Semaphore::new(max_request_count),
+                recorded: RwLock::default(),
+            }));
         }
         let read_for = async |duration| {
             let schedule = session.create_schedule(options.rate, duration);

@@ -23,8 +23,7 @@ follows the log once the balance reaches 2,048, and forwards again at −2,048. 
 reads serves them itself, and read throughput still grows with the number of servers. The committer
 also limits forwarded reads to 4,000 a second, and a sender that it turns away follows the log for 20 s.
 
-Queries are not forwarded, because nothing bounds their cost before they run. Nor are reads of a version
-that the committer would have to reconstruct.
+A version that the committer would have to reconstruct is not forwarded.
 
 ## Measured
 
@@ -44,8 +43,8 @@ edges), 20 s. On `s3`, three alternating runs of each; otherwise one.
 
 **Reads wait for a takeover.** If 400 servers fell back to the store when the committer fails, they
 would fetch a checkpoint and up to 128 intents each, about 50,000 gets, while the takeover needs the
-store. So a reader of a busy branch waits for the successor, for 3 to 4 s at most. With faults on 16
-machines the longest stall of reads was 1.6 s. A server that follows the log has no such stall, which
+store. So a reader of a busy branch waits for the successor. With faults on 16
+machines the slowest read took 3.2 to 4.9 s. A server that follows the log has no such stall, which
 is the reason to use `--no-read-forwarding`.
 
 The committer also spends 0.3 to 0.5 cores and 135 MiB more.
@@ -59,9 +58,33 @@ were slow, so the forwards timed out, which caused more cold loads. The same run
 read p99 of 64 ms. Now a reader falls back only while its own polls of the head are fast, and tries
 the committer again after 3 s. The cold run then had a read p99 of 59 ms. Each is one run.
 
+That timeout of 3 to 4 s per read failed too, whenever the first successor was replaced as well
+([takeover.md](takeover.md#a-successor-with-an-empty-cache)). It now runs per committer, and only while that one answers no ping.
+
+## Queries, log pages and recent versions
+
+At first only reads with a small `limit` were forwarded. One other request per server and checkpoint interval is enough to
+make all 400 fetch the whole log. The history checker's 48 clients, spread over 400 servers on 16 machines at 2,000 commits/s,
+did that: the commit p99 was 12 s without any fault.
+
+| Option | Outcome |
+|---|---|
+| Send expensive reads to a few followers that the committer appoints | Not built. A query may take 20 s, so the sender cannot tell a failed follower by a timeout, and 400 senders would fall back together |
+| Decide by the query's plan | Not built. A one-hop query returns 1 row or a million, by its key |
+| Run it on the committer with a limit on work, and locally if it exceeds that | Chosen. A refused query wastes about 2 ms, which is little beside its own cost |
+| Let the committer reconstruct old versions | Not built. One reader of history would take a core and the link that commits need. It keeps 48 MiB of the states that it had anyway |
+
+| Forwarded | Commit p99, one run each | Store traffic |
+|---|--:|--:|
+| Queries, log pages and recent versions too | 59 s; a second run stalled | Up to 460 MB/s, then 50 MB/s |
+| Also reads with any `limit`, by the rows that they return; a load opens 32 connections, not 256 | **211 ms** | 15 to 95 MB/s |
+| The same, and the checker without forks and compactions | 460 ms | 25 to 205 MB/s |
+
+The first row failed because the checker asks for up to 10,000 rows and gets dozens, so all 400 servers still loaded the branch within
+two seconds. Nobody had checked which requests were being forwarded. The two changes of the second row were not separated. In the last row the
+checkpoints were rarer, so each read of an old version fetched more.
+
 ## What remains
 
-Old versions, log pages, queries, forks and merges still load the branch on the server that receives
-them, which costs up to one checkpoint interval of log: about 4 MB at 2,000 commits/s. With the history
-checker's 48 clients spread over 400 servers at that rate, the store delivered 172 KB per commit, which
-saturated its tunnel. Every write committed, with a p99 of 12 s.
+A read of an old version loads the latest state to find its segment, and then that segment. Forks, merges, tags, times and expensive queries also
+load the branch on the server that receives them.

@@ -95,8 +95,42 @@ the ratio alone was rejected, because with several partitions every successor wo
 At 2,000 commits/s on 16 machines, such a partition started a cascade: seven committers in 22 s, and the run
 never reached its verdict. The replies had grown the head to 34 KB, which about 5,000 polls a second fetched,
 so the store's link was full and every successor looked stalled. Three changes were made together: a new epoch
-drops the replies, a partitioned process polls at most 100 KB a second, and epochs that fail within 4 s double
+drops the replies, a partitioned process polls a larger head less often (every 100 to 400 ms), and epochs that fail within 4 s double
 the timeouts, up to four times. The same run then had one handover, and a slowest write of 4.8 s.
+
+## A successor with an empty cache
+
+One run on 16 machines, at 1,000 commits/s and 1,000 reads/s, still had a write of 7.2 s. The first guess was that a server
+on the resigning committer's own machine had claimed the role. That can happen (a test with 6 of 40 nodes on one side shows
+it), but the next partition reproduced something worse. Twenty seconds after the network had healed, the branch had had eight
+committers and the store was sending up to 480 MB/s. Logs of every swap and samples of each machine showed a loop:
+
+1. The successor received 2,500 writes and as many forwarded reads at once. Its 4 cores were full, and its swaps were up to 0.55 s apart.
+2. Waiters took it for stalled, and replaced it with another cold process.
+3. After 3 to 4 s, 400 readers gave up and loaded the branch, which filled the store's link.
+4. Senders with late replies also used the store, which each successor took for a partition, so it resigned.
+
+| Change | Reason | Slowest write, one run each |
+|---|---|---|
+| None | | No recovery within 30 s |
+| After a resignation, a process that could reach the committer waits 0.8 s before it claims | It hears of the vacancy first, and is as unreachable | 3.6 s (one partition) |
+| A reader's timeout counts only the silence of one committer; a successor's reads wait for its backlog; only a new attempt through the store counts towards a resignation | Steps 3, 1 and 4 | 3.2 s (four faults) |
+| Slow start of cold evaluations; the first head of an epoch keeps the old replies; reads pause again if the backlog returns | Below | 2.6 s (four faults) |
+
+The machines differ in speed by a factor of 2, so the rows rank the changes only roughly, and those within a row were not separated.
+
+**Slow start.** A cold evaluation cost about 550 µs against 250 µs warm. The profile was flat: 2,000 evaluations each waited on a future per key and
+run, through three stages. Now 64 may wait at first, and each that finishes admits 8 more. By itself, on one machine with one
+commit thread, the backlog was published 0.65 s after the swap instead of 0.79 s (means of 10 takeovers each; ranges 0.41 to 0.96 and 0.51 to 1.29).
+
+**Replies.** A resigning committer has answered the oldest writes through the store, but its last head lasted 0.2 s, and
+the senders poll every 0.1 to 0.4 s. Those that missed it started again, and were the slowest writes of the run.
+
+**Reads.** Releasing all waiting reads at once, when the backlog first emptied, delayed the next commits by up to 0.8 s. Each read now checks the backlog
+just before it runs. The threshold includes the size of the last swap, since at 2,000 commits/s a healthy committer always has 300 requests pending.
+
+**Back-off.** Timeouts of four times their length broke the 3 s limit for the fourth failure in a row (3.2 to 3.6 s). The cascades had a slow store, and real
+failures do not, so the second doubling now needs a poll that timed out.
 
 ## Deciding an attempt once
 

@@ -82,7 +82,7 @@ did that: the commit p99 was 12 s without any fault.
 
 The first row failed because the checker asks for up to 10,000 rows and gets dozens, so all 400 servers still loaded the branch within
 two seconds. Nobody had checked which requests were being forwarded. The two changes of the second row were not separated. In the last row the
-checkpoints were rarer, so each read of an old version fetched more.
+checkpoints were probably rarer, so each read of an old version fetched more.
 
 ## What remains
 

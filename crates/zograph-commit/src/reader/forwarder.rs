@@ -34,6 +34,9 @@ const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(3);
 /// Over this window, processes that have waited in vain spread their loads.
 const FALLBACK_WINDOW: Duration = Duration::from_secs(1);
 
+/// For a committer that answers pings and not the read. It exceeds a successor's warm-up.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(8);
+
 /// While the store is slow, a reader waits for a silent committer up to this long.
 const CONGESTION_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -242,8 +245,10 @@ impl Branch {
             Role::Held { .. } => (self.0.link.get_unanswered_time(head.epoch), takeover_timeout),
         };
         // If a congested store is what delays the committer, local reads would keep it congested.
-        let is_store_fast = self.0.heads.get_last_read_latency() <= POLL_INTERVAL / 2;
-        wait_time >= if is_store_fast { time_limit } else { CONGESTION_TIMEOUT }
+        match self.0.heads.get_last_read_latency() <= POLL_INTERVAL / 2 {
+            true => wait_time >= time_limit || elapsed >= ANSWER_TIMEOUT,
+            false => wait_time >= CONGESTION_TIMEOUT,
+        }
     }
 
     /// Returns the latest head if its role differs from that of `old`.

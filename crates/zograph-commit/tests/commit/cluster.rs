@@ -23,7 +23,7 @@ use zograph_table::TreeId;
 
 pub(crate) const COUNTER_TREE: TreeId = TreeId(100);
 
-/// Payloads are `create`, `add KEY` and `insert KEY`.
+/// Payloads are `create`, `add KEY` and `insert KEY`. A read of the key `stalled` never ends.
 struct CounterEvaluator;
 
 struct Shared {
@@ -115,6 +115,9 @@ impl Evaluator for CounterEvaluator {
     }
 
     async fn answer_read(&self, key: Bytes, snapshot: Snapshot) -> Result<Option<Bytes>> {
+        if key == "stalled" {
+            return std::future::pending().await;
+        }
         Ok(snapshot.get(COUNTER_TREE, &key).await?.and_then(|cell| cell.value))
     }
 }

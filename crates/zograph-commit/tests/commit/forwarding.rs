@@ -108,6 +108,20 @@ async fn a_reader_that_is_cut_off_reads_locally_until_its_route_returns() -> Res
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_read_that_a_running_committer_does_not_answer_runs_locally() -> Result<()> {
+    let cluster = start_cluster().await?;
+    let reader = cluster.get_main(READER)?;
+    let read = async {
+        measure_forwarded_share(&reader, Duration::from_secs(2)).await?;
+        let answer = reader.forward_read(None, || Some(Bytes::from_static(b"stalled"))).await;
+        assert!(answer.is_none(), "{answer:?}");
+        assert_eq!(cluster.sum_counter(Counter::FailedForwards), 1);
+        Ok(())
+    };
+    tokio::try_join!(run_increments(&cluster, 1..READER, 200.0, 6000, 1), read).map(drop)
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_committer_without_the_store_answers_no_read_of_the_latest_version() -> Result<()> {
     let cluster = start_cluster().await?;
     assert_eq!(forward_read(&cluster.get_main(READER)?, None).await?, Some(1));

@@ -26,13 +26,27 @@ B-tree.
 
 ## Design
 
-- An append-only log (`boxcar`) holds every insert in version order. Conflict checks and change
+- An append-only log holds every insert in version order. Conflict checks and change
   lists read its suffix.
 - An open-addressing table of atomic words maps a key to its newest record. Readers take no lock
   and write nothing. Growth copies the stored hashes and reads no key.
 - Each record links to the previous one of its key, and to one up to 64 versions back, so an old
   version of a hot row takes about 1/64 of the steps.
 - The sorted index is built by the scans that need it. The writer never touches its lock.
+
+## The serial stage
+
+In a profile of a committer, 44% of the sequencer's time was the probe of an insert: a miss for the
+slot, one for the record and one for the key. Another 10% was the first read of rows that another
+core had encoded. Evaluators now decode and hash the rows, with one hash seed per process. The
+sequencer then reads the slots of up to 32 rows in one loop, then their records, then their keys, so
+that the misses overlap. These are plain loads behind `black_box`, because a prefetch instruction needs
+`unsafe`. The sequencer takes 12.9 µs per commit with that prefetch and 15.9 µs without, one run each.
+
+Page faults and zeroing were a further 11 to 17%. The log's chunks doubled, so the largest came fresh from
+the kernel and was half unused; they now have 64 records each. New pages of the hash index are
+written before they are read, which saves a second fault and a TLB shootdown. A flush prefetches its
+rows in the same way. The gains of these three were not measured separately.
 
 ## What missed
 

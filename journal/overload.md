@@ -110,6 +110,82 @@ a tenth. On 8 cores, with 4 servers and 61,000/s offered, the pool alone gave 5,
 3,500 and 5,200/s: the machine and its generator were saturated, so the gain of the early refusal by itself is
 not known. With 41,000/s offered there, both gave 9,600/s, against 10,300/s at 13,000/s.
 
+## The ceiling, and where the rest went
+
+The figures from here on are from a 32-core virtual machine that ran nothing else, with an overload of
+4 to 7 s, and are single runs unless three are given. Its host withheld between 0 and 15 cores at times,
+which moves a figure by 10% and more.
+
+A sweep with 16 servers of one thread found the ceiling at 17,000 commits/s, not the 13,600 assumed
+before. The rate then fell to 14,900 at 30,000 offered, 12,100 at 61,000 and 10,000 at 131,000. The
+commit thread was busy throughout, so the guess that the queue ran empty was wrong. There were two causes.
+
+**The machine.** A cluster that committed 17,000/s fell to 8,400/s when a second, unrelated cluster on the
+same machine was offered 100,000/s. An offered request costs about 100 µs in the generator and 60 µs in the
+server that refuses it, so 10 times the ceiling occupies over 20 of the 32 virtual cores, which share physical
+cores and caches with the committer. The generator's profile is flat, so it cannot be made much cheaper.
+To separate the product's loss from this, a **control** cluster runs at the same time on the same machine,
+and is offered just over its own ceiling.
+
+**The probes of the senders.** A sender's limit ended 500 ms after a refusal, and its whole offered load
+then reached the committer until the next refusal came back: about 16,000 refusals a second at 131,000
+offered, more than the commits. The limit now grows with the cube of its age, and under a lasting overload
+is set again before it ends.
+
+| Offered | Limit that ends | Limit that grows |
+|--:|--:|--:|
+| 41,000/s | 12,900/s | 14,400/s |
+| 131,000/s | 10,200/s | 12,500/s |
+
+With all changes of this and the next sections, in three alternating runs:
+
+| Offered | Before | After |
+|---|---|---|
+| 22,000/s, alone: the ceiling | | 18,400, 16,500, 19,400 |
+| 38,000/s, alone | | 15,600, 13,100, 14,200: 85, 80 and 73% of that |
+| 38,000/s, against a control at 18,000/s | | 90, 102 and 90% |
+| 141,000/s, against a control at 15,000/s | 65, 66 and 71% | 35, 82 and 112% |
+
+In the run with 35%, the host withheld 15 cores and the generator was 5 s late; in that with 82%, 4 cores
+and 0.5 s. So 90% is reached at twice the ceiling on an equally loaded machine, and is not shown at 10 times.
+
+## An overload of large commits
+
+Replacing a file has a ceiling near 57 commits/s on one thread, so 10 times that leaves the machine
+mostly idle. It collapsed: two runs, at 500 and 700/s, did not end in 65 s. Every large request was a task,
+hundreds of 15 ms each ran ahead of every step of a swap, and the queue held 192 MiB, over ten seconds of work.
+
+| At 700/s offered | Committed | p99 of an answer | Peak memory |
+|---|--:|--:|--:|
+| Only the limit on bytes follows the throughput | Did not end | | |
+| Only one large evaluation per thread starts at a time | 53/s | 16 s | 1,183 MiB |
+| Both | 57/s | 2.5 s | 716 MiB |
+
+Three further runs each committed 54, 57 and 51/s at 80/s offered, 67, 48 and 67/s at 125/s, and 52, 56
+and 55/s at 630/s. Latency was normal 1.9 to 7 s afterwards; with 5 commits in each second, that figure is noisy.
+The minimum of 32 MiB is 2.5 s of this work. A smaller one would let a single write of 16 MiB displace all other large ones.
+
+## 50,000 commits a second
+
+The serial stage was taken for the limit of 39,000 to 45,000/s, and prefetching alone changed nothing.
+Timing the sequencer showed why: it was idle for a third of the overload. The queue's limit followed the
+published rate of the last 500 ms, so after a sudden rise it was 4,096, less than the records that wait for
+the store at full speed. The committer refused with idle cores, and its senders backed off. Those records now
+raise the limit, unless the oldest is older than a full queue.
+
+| 8 servers of 12 threads, 71,000/s offered | Without | With |
+|---|--:|--:|
+| Unpublished records raise the limit | 45,500/s | 57,600/s |
+| [Prefetching](memtable.md#the-serial-stage), after that change | 53,700/s | 57,600/s |
+| A checkpoint's two requests skip the queue | 1,466 MiB | 1,325 MiB |
+| The flush starts before the seal is published | 1,320 MiB, 434 in memtables | 1,156 MiB, 296 in memtables |
+| All changes, three alternating runs | 39,500, 40,500, 42,300/s | 47,400, 55,600, 62,200/s |
+| Their peak memory | 1,456, 1,497, 1,516 MiB | 1,320, 1,357, 1,362 MiB |
+
+A peer's message is also freed once it is decoded, which was not measured by itself. Memory is still
+above 1 GiB at this rate; at 19,000 commits/s it is 740 to 810 MiB. The memtables hold two checkpoint
+durations of log, at about 5 KB per commit, and the cache 256 MiB. The remainder was not attributed.
+
 ## Tried without gain
 
 | Option | Result at 12,000/s |
@@ -117,10 +193,17 @@ not known. With 41,000/s offered there, both gave 9,600/s, against 10,300/s at 1
 | `MIMALLOC_PURGE_DELAY=-1`, to avoid page faults | Worse: fresh pages of the virtual machine were slower than reused ones. This is the run that collapsed |
 | `MIMALLOC_ALLOW_LARGE_OS_PAGES=1` | 436 µs of server CPU per commit against 387, on another machine of the same size |
 
+| Option | Result at 71,000/s offered |
+|---|---|
+| `MIMALLOC_ALLOW_THP=1` | 55,400/s against 40,300 looked like a gain, but the host had withheld fewer cores. Repeated: 54,900 against 57,600 |
+| `MIMALLOC_PURGE_DELAY=50` | 90 to 160 MiB less, but 6 to 7% fewer commits in both runs |
+
 ## Not built
 
 - Applying a group of records to the memtables of different trees in parallel. Validation needs each
   record's rows before the next record, so it would need a second, per-group index.
+- Flushing one memtable on several threads, and a smaller record than 96 bytes. Both would cut the memory at the ceiling.
+- A hint in each reply that the queue is nearly full, in place of refusals. It needs new peer messages.
 
 ## Requests that keep conflicting
 

@@ -55,7 +55,7 @@ the buffers of a compaction. The 1 GiB target has little slack on a server that 
 **The throughput of one branch.** The store is not the limit: its request rate does not depend on the
 commit rate, and 50,000 commits/s are 85 MB/s over several concurrent puts. The sequencer is serial, and
 inserts 17 memtable entries per commit at about three cache misses each. At 100 ns a miss that is 5 µs,
-or 200,000 commits/s; it takes 20 to 25 µs ([overload.md](overload.md)), or 40,000 to 50,000. The
+or 200,000 commits/s; it takes 13 µs ([memtable.md](memtable.md#the-serial-stage)), or 77,000. The
 parallel 250 µs allow 4,000 commits/s per core of the committer. Compare the ceiling with the smaller of
 1 / serial time and 4,000 × cores. Below it, latency should stay that of 100 commits/s plus the transfer
 of an intent: 4 ms at 10,000/s.

@@ -6,7 +6,9 @@ The target for a warm point read or 100-edge page at a stated version is 20,000 
 so 50 µs, with a p99 of 2 ms. A page took 220 µs. Point reads had the throughput, but their p99 was
 11 ms at 22,000 a second.
 
-**Result: pages take about 37% less CPU time and still miss the target**, at about 12,000 a second.
+A [second pass](#second-pass) added a [response cache](response-cache.md), which halves the time of a repeated page.
+
+**Result of the first pass: pages take about 37% less CPU time and still miss the target**, at about 12,000 a second.
 Point reads at 20,000 a second had a p99 of 0.54 ms in the last three runs, and missed 2 ms in 7 of
 the 12 before them.
 
@@ -88,7 +90,7 @@ Fat LTO with one code generation unit took point reads from 31 to 34 µs to 29 t
 9,000 a second from 79 to 85 µs to 73 to 81, over HTTP/1.1. The ranges overlap, and the build is
 slower, so the release profile is unchanged.
 
-A cache of whole responses was not built. It would pass this benchmark, which repeats a few hundred
+A cache of whole responses was not built in this pass. It would pass this benchmark, which repeats a few hundred
 pages of one version, and do nothing for a branch that moves.
 
 ## The p99
@@ -122,3 +124,71 @@ so on this loaded machine it mostly measures interference. It needs a run on an 
 The first profile came from a build with `CARGO_PROFILE_RELEASE_LTO=off`, to save build time. That
 also turns off inlining between the code generation units of one crate: single SIMD intrinsics
 appeared as functions. No figure above is from that build.
+
+## Second pass
+
+### Method and roofline
+
+The same binary took 56 to 120 µs per page within minutes, with the load on the machine's other cores and on
+its host. So all builds ran at once, pinned to one core, and a closed-loop client with six connections sent 900
+requests to each in turn, 120 times. The figures are the medians of each third, and the median ratio of
+neighbouring bursts. One of the servers was an `epoll` loop in C that sends a constant response.
+
+| CPU per request, µs | Point | Page |
+|---|--:|--:|
+| The C server | 26 to 30 | 25 to 30 |
+| zograph before | 45 to 55 | 75 to 98 |
+| zograph after | 41 to 56 | 43 to 50 |
+
+The two columns ran a minute apart. In the quietest minute the C server took 19 and 22 µs. A quarter of the
+kernel's time is the wake-up of the client. zograph makes the same system calls: one `recvfrom`, one `writev`
+and a shared `epoll_wait`.
+
+### Options
+
+Each row is one commit on top of the previous row. The requests nearly all miss the response cache.
+
+| Change | Page, µs | Ratio | Point ratio |
+|---|--:|--:|--:|
+| None | 111, 121, 109 | | |
+| The [response cache](response-cache.md) | 119, 124, 122 | 1.05 | 1.00 |
+| The merge advances within a block without a poll | 108, 114, 110 | 0.93 | |
+| The end of a range is searched from its start; one cache lookup per block | 105, 114, 108 | 1.00 | |
+| One pass over each string instead of three; labels copied from the first row | 110, 111, 111 | 0.99 | 0.99, with the two above |
+| No matched path or original URI in axum; a faster route lookup for metrics | 108, 109, 108 | 1.00 | 1.00 |
+| That one pass in explicit SIMD (`wide`), with unrelated commits | 106, 107, 104 | 0.96 | 0.98 |
+
+Three of these gain nothing measurable. They were kept because they do less work.
+
+- The guess was that instructions dominate. The profile's peaks are loads: the binary searches of each run's index
+  and block (13%), the allocator's free list (6%) and the first touch of each key. The second search of a block,
+  which the third change shortens, probably read lines that the first had loaded.
+- The one pass first used 16 flags in a loop. The compiler vectorized it across chunks, with a transposition, and
+  it took 5% of a page. Only `perf annotate` showed that.
+- The fixed cost has no peak: outside the allocator, `memmove`, `memcmp` and the row cache, no function of the
+  server has 1% of a point read.
+
+Not tried: a compact search index per block, a pool of response buffers, and io_uring.
+
+### Too many connections
+
+At 20,000 requests a second over HTTP/1.1, a stall made the generator open a connection per request, and some
+runs then lasted over a minute. The likely cause was the server's limit of 15,000: idle connections held it, and
+further ones waited in the listen backlog. The server now closes its oldest connection, at most one per
+millisecond, and the generator keeps at most 256 requests in flight.
+
+### Each interface
+
+Median wall time in ms, as the range of three runs, on the emulator without latency. Reads state a version and
+repeat, so pages through a server are cached; the HTTP client does not parse them.
+
+| Interface | Point | Page | Commit of 10 rows |
+|---|--:|--:|--:|
+| Rust, embedded | 0.001 | 0.03 to 0.04 | 1.1 to 1.4 |
+| HTTP, a socket client | 0.10 to 0.17 | 0.13 to 0.16 | 1.6 to 2.7 |
+| Python client | 0.30 to 0.45 | 0.31 to 0.53 | 3.4 to 4.8 |
+| Command with `--server` | 13 to 16 | 14 to 16 | 17 to 18 |
+| Command with `--store` | 26 to 29 | 26 to 30 | 30 to 31 |
+
+`zograph --version` takes 8 to 10 ms of a command. A read with `--server` took 20.5 ms with 32 worker threads
+and 13.6 ms with one, so such a command now starts two.

@@ -113,7 +113,8 @@ a clock.
 
 **A stated version, warm.** No request. 20,000 reads a second leave 50 µs each. A lookup takes 4 µs and a
 scan of 100 entries 34 to 53 µs ([block-cache.md](block-cache.md)), and the rest is the socket, HTTP and
-JSON. A page is about 25 KB of JSON, so the target is 500 MB/s from one core. For rate and p99 together:
+JSON. A page is about 20 KB of JSON, so the target is 400 MB/s from one core. A server that only sends that
+much takes 22 to 32 µs ([read-path.md](read-path.md#second-pass)). For rate and p99 together:
 in an M/M/1 queue the p99 is 4.6 × service time / (1 − utilization), so 2 ms at 20,000/s needs a
 service time under 45 µs, and no pause of the scheduler.
 

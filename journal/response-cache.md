@@ -34,3 +34,16 @@ The benchmark's pages, about 16 MB, all fit in the default 19 MiB, so its hit ra
 a moving branch gain nothing. `--distinct-requests` measures the worst case, and the other changes more than
 repay its 5%. The effect on store requests when the data exceeds the cache was not measured: blocks lose a
 tenth of their space, but a cached page needs none of its blocks.
+
+With `zograph-bench reads --kind page --stated-version --servers 1 --server-threads 1 --commit-rate 0
+--isolate-servers --http1`, alternately, 5 s after a warm-up of 3 s, at a load average of 2 to 11:
+
+| Build and keys | Offered | Served | CPU, µs | p50, ms | p99, ms |
+|---|--:|--:|--:|--:|--:|
+| Before | 9,000/s | 7,100 to 9,000/s | 120, 141, 100 | 224, 544, 0.8 | 433, 1,337, 209 |
+| After, Zipf | 20,000/s | 19,900 to 20,000/s | 44, 46, 38 | 11, 40, 0.4 | 184, 169, 100 |
+| After, `--distinct-requests` | 9,000/s | 8,900 to 9,000/s | 92, 88, 86 | 0.6, 0.5, 0.4 | 193, 124, 94 |
+
+The rate is met for repeated pages, and the p99 of 2 ms is not. While builds ran on the other cores, a cached page
+took 40 to 76 µs, and point reads did not hold 20,000 a second either. The likely cause of the p99 is that the core
+is 77 to 92% busy on a machine whose speed varies by a factor of 2, but that was not isolated.

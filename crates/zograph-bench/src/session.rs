@@ -304,17 +304,19 @@ impl Session {
         })
     }
 
-    /// Records the answer to a read of `group`, and returns whether it succeeded.
+    /// Records the answer to a read of `group`, and returns whether it succeeded. It must have
+    /// `result_count` results, and only the first may have rows.
     pub(crate) fn record_read(
         &self,
         group: Group,
+        result_count: usize,
         allowed_versions: std::ops::RangeInclusive<u64>,
         response: &Response,
     ) -> bool {
         match response.parse::<ReadResponse<JsonRow>>() {
             Ok(ReadResponse { version, results })
-                if matches!(&results[..], [_])
-                    || matches!(&results[..], [_, absent] if absent.rows.is_empty()) =>
+                if results.len() == result_count
+                    && results.iter().skip(1).all(|absent| absent.rows.is_empty()) =>
             {
                 if !allowed_versions.contains(&version) {
                     self.add_violation(format!(
@@ -358,7 +360,7 @@ impl Session {
                 let completed = Instant::now();
                 (
                     result.is_ok_and(|response| {
-                        session.record_read(group, allowed_versions, &response)
+                        session.record_read(group, 1, allowed_versions, &response)
                     }),
                     completed,
                 )

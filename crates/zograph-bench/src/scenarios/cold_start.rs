@@ -67,7 +67,7 @@ async fn measure_starts(
         let allowed_versions = session.get_allowed_versions(None);
         let (url, body) = (format!("{server_url}/v1/read"), session.encode_read(group, None));
         let result = session.api.client.send(Method::POST, url, body, PROXY_TIMEOUT).await;
-        result.is_ok_and(|response| session.record_read(group, allowed_versions, &response))
+        result.is_ok_and(|response| session.record_read(group, 1, allowed_versions, &response))
     };
     let measure_start = async |_| {
         let start = Instant::now();

@@ -89,7 +89,8 @@ impl VersionReader {
         if response.is_success() && expected_hash == Some(hash) {
             return (true, completed);
         }
-        let is_success = session.record_read(group, *version..=*version, &response);
+        let result_count = 1 + usize::from(nonce.is_some());
+        let is_success = session.record_read(group, result_count, *version..=*version, &response);
         if is_success {
             recorded.write().insert(group, (body, hash));
         }

@@ -35,6 +35,17 @@ a conflict. Planning again after any commit to the table would starve. The commi
 since the plan at both versions, and asks for a new plan only if that column differs. It can read the older version only
 until its next checkpoint, so the merging process makes the same check first, just before it submits.
 
+That check took a row that was absent at the planned version for a new one, and compared it with the column's default.
+Simulation seed 2003621, 1 of 100,000, showed the gap: the base had the row with 48, the target had deleted it, and a
+concurrent commit inserted it with the default 7. An earlier commit would have been a conflict; this one lost the column.
+
+| Option | Outcome |
+|---|---|
+| Plan again after any concurrent insert | Not built: it starves on a table with steady inserts |
+| Plan again if the insert covers a tombstone | Not built: a replacing load, as in that seed, leaves none |
+| A set of the deleted keys in the plan | Not built: it is unbounded, and an older committer cannot decode it |
+| **List the target's deleted rows as changes whose source equals their base** | Chosen. The committer finds the base among the changes, and many of them make the merge a job. Rows deleted during the merge are added by the check before it submits |
+
 ## Finding what changed
 
 | Option | Outcome |

@@ -77,6 +77,45 @@ fn a_merge_that_drops_a_column_and_a_concurrent_write_to_it_never_both_commit() 
 }
 
 #[test]
+fn a_merge_that_drops_a_column_compares_a_concurrent_insert_with_the_base() {
+    // `None` deletes the row before the merge. The insert resets the column to its default.
+    for deletion_delay_ms in [None, Some(0), Some(50), Some(100), Some(150)] {
+        for (delay_ms, is_job) in (0..600).step_by(50).flat_map(|ms| [(ms, false), (ms, true)]) {
+            run_scenario(1, create_options(2), move |session| async move {
+                let (table, column) = (Table::Account, COLUMN);
+                let insertion = create_commit([Step::InsertAccount { id: 1, label: 1 }]);
+                let deletion = create_commit([Step::DeleteAccount { id: 1, detach: false }]);
+                for (branch, change) in [
+                    (MAIN, Change::Statement(Statement::AddColumn { table, column })),
+                    (MAIN, insertion.clone()),
+                    (MAIN, create_assignment(1, 10)),
+                    (FORK, Change::Fork { source: MAIN, version: 5 }),
+                    (FORK, Change::Statement(Statement::DropColumn { table, column })),
+                ] {
+                    commit_change(&session, branch, change).await;
+                }
+                if is_job {
+                    let rows = create_commit([Step::Fill { row_count: 5_001, label: 1 }]);
+                    commit_change(&session, FORK, rows).await;
+                }
+                if deletion_delay_ms.is_none() {
+                    commit_change(&session, MAIN, deletion.clone()).await;
+                }
+                let writes = async {
+                    if let Some(deletion_delay_ms) = deletion_delay_ms {
+                        sleep(Duration::from_millis(deletion_delay_ms)).await;
+                        commit_change(&session, MAIN, deletion).await;
+                    }
+                    sleep(Duration::from_millis(delay_ms)).await;
+                    commit_change(&session, MAIN, insertion).await;
+                };
+                futures::join!(merge_fork(&session, OnConflict::Fail), writes);
+            });
+        }
+    }
+}
+
+#[test]
 fn a_merge_whose_base_another_merge_advances_is_planned_again() {
     for delay_ms in (0..400).step_by(25) {
         run_scenario(1, create_options(2), move |session| async move {

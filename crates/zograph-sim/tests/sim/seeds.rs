@@ -7,6 +7,11 @@ use zograph_sim::{run_seed, run_seeds};
 
 const SEED_COUNT: u64 = 200;
 
+const REGRESSION_SEEDS: [u64; 1] = [
+    // A merge dropped a column although a concurrent insert had changed its value from the base's.
+    2_003_621,
+];
+
 #[test]
 fn every_promise_holds_and_every_rare_path_runs() {
     let summary = run_seeds(0..SEED_COUNT, 2, |_, _| {});
@@ -64,6 +69,14 @@ fn every_promise_holds_and_every_rare_path_runs() {
     let missing: Vec<_> =
         events.filter(|event| !summary.event_counts.contains_key(event)).collect();
     assert_eq!(missing, [""; 0]);
+}
+
+/// A change of the schedule can move a seed off its fault, so each also has a scripted scenario.
+#[test]
+fn seeds_that_found_a_fault_pass() {
+    for seed in REGRESSION_SEEDS {
+        assert_eq!(run_seed(seed).violations, [""; 0], "seed {seed}");
+    }
 }
 
 #[test]

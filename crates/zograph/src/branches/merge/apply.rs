@@ -91,7 +91,7 @@ impl MergePlan {
         transaction: &mut Transaction,
     ) -> Result<Bytes> {
         let checked = transaction.snapshot().rewind(self.checked_version);
-        let mut lineage = self.check_target(transaction, checked.as_ref()).await?;
+        let (mut lineage, _) = self.check_target(transaction, checked.as_ref()).await?;
         for update in &self.ancestor_updates {
             update.write(transaction, &mut lineage);
         }
@@ -113,13 +113,13 @@ impl MergePlan {
         Ok(outcome.encode())
     }
 
-    /// Checks what the plan assumes about the target, and returns its lineage. `checked` is the
-    /// snapshot of `checked_version`, if available.
+    /// Checks what the plan assumes about the target, and returns its lineage and the result of
+    /// [`Self::check_drops`]. `checked` is the snapshot of `checked_version`, if available.
     pub(super) async fn check_target(
         &self,
         transaction: &Transaction,
         checked: Option<&Snapshot>,
-    ) -> Result<Lineage> {
+    ) -> Result<(Lineage, ConcurrentRows)> {
         let (lineage, schema) =
             futures::try_join!(Lineage::read(transaction), Schema::read(transaction))?;
         if lineage.created_version != self.created_version {
@@ -133,8 +133,7 @@ impl MergePlan {
                 return Err(create_stale_plan_error("another merge changed the merge base"));
             }
         }
-        self.check_drops(transaction, checked).await?;
-        Ok(lineage)
+        Ok((lineage, self.check_drops(transaction, checked).await?))
     }
 
     fn record_divergence(&self, transaction: &mut Transaction) {
@@ -190,28 +189,40 @@ impl MergePlan {
         Ok(rows)
     }
 
+    /// Returns the changes that the plan or its job has for `keys` of the table `id`.
+    pub(super) async fn find_changes(
+        &self,
+        snapshot: &Snapshot,
+        id: TableId,
+        keys: &[Bytes],
+    ) -> Result<Vec<Option<Change>>> {
+        let runs = self.runs.iter().flat_map(|runs| &runs.changes);
+        let layers: &Vec<_> = &runs.cloned().map(Layer::Run).collect();
+        let plan = self.tables.iter().find(|plan| plan.get_table().id == id);
+        let find_change = |index: usize| async move {
+            if let Some(change) = plan.and_then(|plan| plan.changes.get(&keys[index])) {
+                return Ok(Some(change.clone()));
+            }
+            let key = encode_divergence_key(id, &keys[index]);
+            let stored =
+                snapshot.tables().get(layers, &key, u64::MAX).await?.and_then(|cell| cell.value);
+            stored.map(|stored| decode_stored::<Change>("merge change", &stored)).transpose()
+        };
+        run_concurrently((0..keys.len()).map(find_change)).await
+    }
+
     /// Adds those of `rows` that have to be merged again to the changes of their tables.
     pub(super) async fn add_concurrent_changes(
         &mut self,
         snapshot: &Snapshot,
         rows: &ConcurrentRows,
     ) -> Result<()> {
-        let runs = self.runs.iter().flat_map(|runs| &runs.changes);
-        let layers: &Vec<_> = &runs.cloned().map(Layer::Run).collect();
         for (id, keys) in rows {
-            let Some(plan) = self.tables.iter_mut().find(|plan| plan.get_table().id == *id) else {
+            let Some(index) = self.tables.iter().position(|plan| plan.get_table().id == *id) else {
                 continue;
             };
-            let find_change = |position: usize| async move {
-                let key = encode_divergence_key(*id, &keys[position]);
-                let stored = snapshot
-                    .tables()
-                    .get(layers, &key, u64::MAX)
-                    .await?
-                    .and_then(|cell| cell.value);
-                stored.map(|stored| decode_stored::<Change>("merge change", &stored)).transpose()
-            };
-            let changes = run_concurrently((0..keys.len()).map(find_change)).await?;
+            let changes = self.find_changes(snapshot, *id, keys).await?;
+            let plan = &mut self.tables[index];
             for (key, change) in keys.iter().zip(changes) {
                 if let Some(change) = change.or(plan.is_rewrite.then_some(Change::ABSENT)) {
                     plan.changes.entry(key.clone()).or_insert(change);
@@ -275,6 +286,9 @@ impl MergePlan {
             let table = plan.get_table();
             for (key, change) in &plan.changes {
                 let (kept, job_row) = (kept_rows.next().flatten(), job_rows.next());
+                if change.is_unchanged() && !plan.is_rewrite {
+                    continue;
+                }
                 let (value, is_changed) =
                     plan.merge_change(key, change, kept.as_deref(), &mut conflicts)?;
                 conflicts.resolved_count =

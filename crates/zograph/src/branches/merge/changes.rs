@@ -51,6 +51,11 @@ impl Change {
     pub(super) const ABSENT: Self =
         Self { base: BaseValue::Known(None), value: None, resolved_count: 0 };
 
+    /// Returns whether the applied side has the row of the base.
+    pub(super) fn is_unchanged(&self) -> bool {
+        matches!(&self.base, BaseValue::Known(base) if *base == self.value)
+    }
+
     pub(super) fn count_bytes(&self) -> usize {
         let base = if let BaseValue::Known(Some(value)) = &self.base { value.len() } else { 0 };
         base + self.value.as_ref().map_or(0, Bytes::len)
@@ -65,7 +70,8 @@ pub(super) struct TablePlan {
     /// The kept rows are not valid under the result's definition, or lack an index, so every row
     /// and every index entry is written again.
     pub(super) is_rewrite: bool,
-    /// The changes that the committer merges, by key.
+    /// The changes that the committer merges, by key. If the merge drops a column, they include the
+    /// rows that only the target has deleted, to compare a concurrent insert with its base.
     pub(super) changes: BTreeMap<Bytes, Change>,
 }
 
@@ -90,6 +96,11 @@ impl TablePlan {
 
     pub(super) fn get_table(&self) -> &TableSchema {
         &self.merger.result
+    }
+
+    fn has_dropped_target_column(&self) -> bool {
+        let mut columns = self.merger.tables.target.iter().flat_map(|table| &table.columns);
+        columns.any(|column| self.get_table().find_column_by_id(column.id).is_none())
     }
 
     /// Merges `change` with `kept`, the row on the kept side. Returns the encoded result, and
@@ -169,18 +180,27 @@ impl MergeStates {
         kept_side: KeptSide,
     ) -> Result<SideChanges<'_>> {
         let [applied, kept] = kept_side.arrange([&self.source, &self.target]);
-        let mut paths = Vec::new();
-        for base in self.base.list_states() {
-            paths.push(database.find_change_path(base, applied).await?);
-        }
+        let paths = find_change_paths(database, &self.base, applied).await?;
         let plan_table = |table: &Arc<TableSchema>| {
             let tables =
                 self.get_schemas().map(|schema| schema.find_table_by_id(table.id).cloned());
             TablePlan::new(tables, table, kept_side)
         };
         let tables = schema.list_tables().iter().filter_map(plan_table).collect();
-        Ok(SideChanges { base: &self.base, applied, kept, paths, tables })
+        Ok(SideChanges { base: &self.base, applied, kept, paths, kept_paths: Vec::new(), tables })
     }
+}
+
+async fn find_change_paths(
+    database: &Database,
+    base: &Base,
+    side: &State,
+) -> Result<Vec<ChangePath>> {
+    let mut paths = Vec::new();
+    for state in base.list_states() {
+        paths.push(database.find_change_path(state, side).await?);
+    }
+    Ok(paths)
 }
 
 /// The changes of the applied side since the base.
@@ -189,11 +209,24 @@ pub(super) struct SideChanges<'a> {
     pub(super) applied: &'a State,
     pub(super) kept: &'a State,
     paths: Vec<ChangePath>,
+    /// Empty without [`Self::include_deleted_rows`].
+    kept_paths: Vec<ChangePath>,
     /// The tables of the result that the applied side has.
     pub(super) tables: Vec<TablePlan>,
 }
 
 impl SideChanges<'_> {
+    /// Also lists the rows that the target, which is the kept side, has deleted from a table that
+    /// loses a column.
+    pub(super) async fn include_deleted_rows(&mut self, database: &Database) -> Result<()> {
+        self.kept_paths = find_change_paths(database, self.base, self.kept).await?;
+        Ok(())
+    }
+
+    fn includes_deleted_rows(&self, plan: &TablePlan) -> bool {
+        !self.kept_paths.is_empty() && plan.has_dropped_target_column()
+    }
+
     pub(super) fn scan_keys(&self, plan: &TablePlan) -> KeyScanner {
         let id = plan.get_table().id;
         let scan_table = |state: &State| KeyScanner::scan_table(&state.snapshot, id);
@@ -201,11 +234,26 @@ impl SideChanges<'_> {
             Some(_) => self.paths.iter().map(|path| path.scan_candidates(id, None)).collect(),
             None => vec![scan_table(self.applied)],
         };
+        if self.includes_deleted_rows(plan) {
+            scanners.extend(self.kept_paths.iter().map(|path| path.scan_candidates(id, None)));
+        }
         // A rewrite needs the changes too: the target may yet insert a row that both have deleted.
         if plan.is_rewrite {
             scanners.extend([self.applied, self.kept].map(scan_table));
         }
         KeyScanner::unite(scanners)
+    }
+
+    pub(super) async fn read_change(&self, plan: &TablePlan, key: &[u8]) -> Result<Change> {
+        let id: TableId = plan.get_table().id;
+        let read_base = async {
+            match plan.merger.tables.base {
+                Some(_) => self.base.get_value(id, key).await,
+                None => Ok(BaseValue::Known(None)),
+            }
+        };
+        let (base, value) = futures::try_join!(read_base, self.applied.get_value(id, key))?;
+        Ok(Change { base, value, resolved_count: 0 })
     }
 
     /// Reads the next changes of a table, possibly none. Returns `None` at the end of `keys`.
@@ -216,27 +264,21 @@ impl SideChanges<'_> {
         key_count: usize,
     ) -> Result<Option<Vec<(Bytes, Change)>>> {
         let Some(page) = keys.read_page(key_count).await? else { return Ok(None) };
-        let id: TableId = plan.get_table().id;
-        let read_change = |key: Bytes| async move {
-            let read_base = async {
-                match plan.merger.tables.base {
-                    Some(_) => self.base.get_value(id, &key).await,
-                    None => Ok(BaseValue::Known(None)),
-                }
-            };
-            let (base, value) = futures::try_join!(read_base, self.applied.get_value(id, &key))?;
-            Ok((key, Change { base, value, resolved_count: 0 }))
+        let (keys, includes_deleted_rows) = (&page.keys, self.includes_deleted_rows(plan));
+        let read_listed_change = |index: usize| async move {
+            let key = &keys[index];
+            let change = self.read_change(plan, key).await?;
+            let is_listed = plan.is_rewrite
+                || !change.is_unchanged()
+                || (includes_deleted_rows
+                    && change.value.is_some()
+                    && self.kept.get_value(plan.get_table().id, key).await?.is_none());
+            Ok(is_listed.then(|| (key.clone(), change)))
         };
-        let mut changes = run_sorted_lookups(page.keys.len(), |position| {
-            read_change(page.keys[position].clone())
-        })
-        .await?;
-        changes.retain(|(_, change)| {
-            plan.is_rewrite || change.base != BaseValue::Known(change.value.clone())
-        });
+        let changes = run_sorted_lookups(keys.len(), read_listed_change).await?;
         // Cached pages complete without waiting; other requests need the thread too.
         tokio::task::yield_now().await;
-        Ok(Some(changes))
+        Ok(Some(changes.into_iter().flatten().collect()))
     }
 
     /// Returns whether all tables together have at most `limit` keys to examine.

@@ -5,14 +5,16 @@ use std::{
     sync::Arc,
 };
 
+use bytes::Bytes;
 use zograph_commit::{Error, ErrorCode, Result, Snapshot, Transaction};
 use zograph_graph::{ColumnId, Direction, Row, Schema, TableId, TableSchema, run_sorted_lookups};
 use zograph_table::KeyRange;
 
 use super::{
-    apply::{MergePlan, create_stale_plan_error},
-    changes::{KeptSide, MergeStates, TablePlan},
+    apply::{ConcurrentRows, MergePlan, create_stale_plan_error},
+    changes::{KeptSide, MergeStates, SideChanges, TablePlan},
     conflicts::Sides,
+    planning::exceeds_inline_limit,
     rows::{BaseValue, RowMerger},
 };
 use crate::{
@@ -123,12 +125,14 @@ impl MergePlan {
 
     /// Fails as a stale plan if a commit after `checked_version` has changed what the merge drops;
     /// the next plan finds the conflict. `checked` is the snapshot of that version, if available.
+    ///
+    /// Returns the rows that those commits have deleted from tables that lose a column.
     pub(super) async fn check_drops(
         &self,
         transaction: &Transaction,
         checked: Option<&Snapshot>,
-    ) -> Result<()> {
-        let latest = transaction.snapshot();
+    ) -> Result<ConcurrentRows> {
+        let (latest, mut deleted_rows) = (transaction.snapshot(), Vec::new());
         for (id, column) in self.list_guarded_drops() {
             let table = self.target_schema.get_table_by_id(id)?;
             let tree = table.get_primary_tree();
@@ -143,12 +147,78 @@ impl MergePlan {
                 let check_row = |index: usize| async move {
                     let old = read_row(checked, table, &keys[index]).await?;
                     let new = read_row(latest, table, &keys[index]).await?;
+                    let is_deleted = old.is_some() && new.is_none();
+                    // An earlier check has compared `old` with the base, unless `old` is absent.
+                    let old = match old {
+                        None if new.is_some() && column.is_some() => {
+                            self.read_base_row(latest, table, &keys[index]).await?
+                        }
+                        old => old,
+                    };
                     match is_lost_change(table, column, [old, new]) {
                         true => Err(create_error()),
-                        false => Ok(()),
+                        false => Ok(is_deleted.then(|| keys[index].clone())),
                     }
                 };
-                run_sorted_lookups(keys.len(), check_row).await?;
+                let deleted_keys = run_sorted_lookups(keys.len(), check_row).await?;
+                deleted_rows.push((id, deleted_keys.into_iter().flatten().collect()));
+            }
+        }
+        Ok(deleted_rows)
+    }
+
+    /// Returns the base's row `key`, which the target lacks at `checked_version`, with the columns of
+    /// the target's `table`. The plan has a change for every such row of the base.
+    async fn read_base_row(
+        &self,
+        snapshot: &Snapshot,
+        table: &Arc<TableSchema>,
+        key: &Bytes,
+    ) -> Result<Option<Row>> {
+        let Some(plan) = self.tables.iter().find(|plan| plan.get_table().id == table.id) else {
+            return Ok(None);
+        };
+        let mut changes = self.find_changes(snapshot, table.id, std::slice::from_ref(key)).await?;
+        match changes.pop().flatten().map(|change| change.base) {
+            None => Ok(None),
+            Some(BaseValue::Known(value)) => {
+                let merger = RowMerger { result: Arc::clone(table), ..plan.merger.clone() };
+                merger.convert_row(merger.tables.base.as_deref(), key, value.as_deref())
+            }
+            Some(BaseValue::Ambiguous | BaseValue::Unknown) => {
+                Err(create_stale_plan_error(&format!("table {:?} changed", table.name)))
+            }
+        }
+    }
+
+    /// Adds a change for each of `deleted_rows` that the base has, for [`Self::read_base_row`].
+    pub(super) async fn add_deleted_rows(
+        &mut self,
+        side: &SideChanges<'_>,
+        deleted_rows: &ConcurrentRows,
+    ) -> Result<()> {
+        let (mut row_count, mut byte_count) = (0, 0);
+        for (id, keys) in deleted_rows {
+            let has_id = |plan: &TablePlan| plan.get_table().id == *id;
+            let Some(plan) = side.tables.iter().find(|plan| has_id(plan)) else { continue };
+            let read_change = |index: usize| side.read_change(plan, &keys[index]);
+            let changes = run_sorted_lookups(keys.len(), read_change).await?;
+            for (key, change) in keys.iter().zip(changes) {
+                // The plan or its job already has the rows that the source has changed.
+                if !change.is_unchanged() || change.value.is_none() || plan.is_rewrite {
+                    continue;
+                }
+                row_count += 1;
+                byte_count += key.len() + change.count_bytes();
+                let index = self.tables.iter().position(has_id).unwrap_or_else(|| {
+                    self.tables.push(plan.clone());
+                    self.tables.len() - 1
+                });
+                self.tables[index].changes.insert(key.clone(), change);
+            }
+            // The next plan is a job.
+            if self.runs.is_none() && exceeds_inline_limit(row_count, byte_count) {
+                return Err(create_stale_plan_error("many rows were deleted"));
             }
         }
         Ok(())

@@ -161,12 +161,13 @@ impl MergePlan {
         conflicts.check()
     }
 
-    /// Revalidates the commits that `branch` has taken since `checked`, the snapshot of
+    /// Revalidates the commits that `branch` has taken since the kept side of `side`, which is at
     /// `checked_version`, until few remain.
-    pub(super) async fn catch_up(&mut self, branch: &Branch, mut checked: Snapshot) -> Result<()> {
+    pub(super) async fn catch_up(&mut self, branch: &Branch, side: &SideChanges<'_>) -> Result<()> {
+        let mut checked = side.kept.snapshot.clone();
         for round in 0..MAX_CATCH_UP_COUNT {
             let mut transaction = Transaction::read_only(branch.get_snapshot(None).await?);
-            self.check_target(&transaction, Some(&checked)).await?;
+            let (_, deleted_rows) = self.check_target(&transaction, Some(&checked)).await?;
             let rows = self.list_concurrent_rows(&transaction).await?;
             // The committer can check drops only against a version after its last checkpoint.
             let must_advance = round == 0 && !self.list_guarded_drops().is_empty();
@@ -174,6 +175,7 @@ impl MergePlan {
             if row_count <= MAX_UNCHECKED_ROW_COUNT && !must_advance {
                 break;
             }
+            self.add_deleted_rows(side, &deleted_rows).await?;
             self.add_concurrent_changes(transaction.snapshot(), &rows).await?;
             self.apply_changes(&mut transaction, &rows).await?;
             checked = transaction.snapshot().clone();

@@ -45,6 +45,12 @@ impl Merge {
                 (side, is_adopting) = (target_side, true);
             }
         }
+        // An adopting plan is stale after any commit, and a dry run sees none.
+        let has_concurrent_commits = !is_adopting && !self.is_dry_run;
+        let has_guarded_drops = !plan.list_guarded_drops().is_empty();
+        if has_concurrent_commits && has_guarded_drops {
+            side.include_deleted_rows(database).await?;
+        }
         // The pin protects the adopted files, and the base of the next merge.
         let pin_source = async {
             let Revision { branch, version } = &plan.source;
@@ -70,10 +76,9 @@ impl Merge {
                 }
             }
         }
-        let needs_catch_up = plan.runs.is_some() || !plan.list_guarded_drops().is_empty();
-        if needs_catch_up && !is_adopting && !self.is_dry_run {
+        if has_concurrent_commits && (plan.runs.is_some() || has_guarded_drops) {
             let target = database.get_branch(&self.options.branch)?;
-            plan.catch_up(&target, states.target.snapshot.clone()).await?;
+            plan.catch_up(&target, &side).await?;
         }
         if let Some(snapshot) = pinned_snapshot.filter(|_| is_adopting) {
             let namer = database.get_branch(&self.options.branch)?.create_namer().await?;
@@ -224,14 +229,15 @@ async fn has_fewer_changes(target: &SideChanges<'_>, source: &SideChanges<'_>) -
     }
 }
 
+pub(super) fn exceeds_inline_limit(row_count: usize, byte_count: usize) -> bool {
+    row_count > MAX_INLINE_ROW_COUNT || byte_count > MAX_INLINE_BYTES
+}
+
 /// Returns the tables with their changes, or `None` if those are too many for a payload.
 async fn collect_changes(side: &SideChanges<'_>) -> Result<Option<Vec<TablePlan>>> {
     use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
     let (row_count, byte_count) = (&AtomicUsize::new(0), &AtomicUsize::new(0));
-    let is_too_large = || {
-        row_count.load(Relaxed) > MAX_INLINE_ROW_COUNT
-            || byte_count.load(Relaxed) > MAX_INLINE_BYTES
-    };
+    let is_too_large = || exceeds_inline_limit(row_count.load(Relaxed), byte_count.load(Relaxed));
     let collect_table = |position: usize| async move {
         let mut plan = side.tables[position].clone();
         let mut keys = side.scan_keys(&plan);

@@ -149,6 +149,22 @@ With all changes of this and the next sections, in three alternating runs:
 In the run with 35%, the host withheld 15 cores and the generator was 5 s late; in that with 82%, 4 cores
 and 0.5 s. So 90% is reached at twice the ceiling on an equally loaded machine, and is not shown at 10 times.
 
+## Overload on several machines
+
+To take the generator off the committer's machine, 8 machines offered the load to 16 of 4 cores. Rates are from the servers'
+counters, and these runs were not verified.
+
+| Servers of one thread | Build | 11,000/s offered | 21,000/s | 104,000/s | Moves of the role |
+|--:|---|--:|--:|--:|--:|
+| 16 | With the changes above | About 10,300 | About 9,000 | About 7,300 in the first period | 2, in the second at 104,000/s |
+| 64 | Before them | 10,100 | 7,200 and 6,100 | 1,700 and 750 | 9 |
+| 64 | With them | 8,300 | 4,200 and 9,600 | 4,600 and 3,200 | 3 |
+
+Each row had another committer's machine, and those differ by a factor of 2. At 104,000/s the committer's request thread was at 100%, its commit
+thread at 82%, and the tunnel took another 1.2 of the 4 virtual cores. This shows a fault that one machine had hidden: a saturated committer
+misses its swaps for long enough to be replaced, and its successor is cold and starts with the largest queue. Which task delays the swaps was not
+measured. Not tried: a longer stall timeout in a sender that has just been throttled, and a thread of its own for the publisher.
+
 ## An overload of large commits
 
 Replacing a file has a ceiling near 57 commits/s on one thread, so 10 times that leaves the machine

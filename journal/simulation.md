@@ -201,6 +201,9 @@ pass after those two changes, and so did seeds 100,000 to 109,999 on the code th
 On commit `2c5c172`, which has the fix for expired merge bases and its stricter model, seeds 1,000,000 to
 1,099,999 all passed, in 4 minutes on 64 cores. The check of index jobs was tightened after that run.
 
+On commit `db231e1`, with the kept merge bases and the wider forwarding, one of the seeds 2,000,000 to 2,099,999 failed: 2,003,621
+found a [merge that dropped a column](merge.md) without a conflict.
+
 With queries, schema changes, three-branch merges and forwarded reads, seeds 200,000 to 219,999 all
 passed, after the fixes above, at 100 ms of CPU each. Their checked calls included:
 

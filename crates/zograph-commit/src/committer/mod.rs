@@ -77,7 +77,7 @@ impl Committer {
             speculative: watch::Sender::new(None),
             seal_sender: Mutex::default(),
             recent_batches: Mutex::default(),
-            routes: Mutex::default(),
+            routes: Mutex::new(RouteMonitor::new(stored.head.list_replies().next().is_some())),
             unmerged_run_count: AtomicUsize::new(0),
             publisher_wakeup: Notify::new(),
             maintenance_wakeup: Notify::new(),

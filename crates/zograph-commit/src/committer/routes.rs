@@ -13,8 +13,13 @@ const PEAK_DECAY: f64 = 0.95;
 /// Fewer requests in a window are no evidence, and cost little through the store.
 const MIN_STORE_COUNT: u32 = 8;
 
+/// Senders that cannot reach a successor have turned to the store within this time. Until then it
+/// sees only the backlog of its own side, which is no evidence that it ever served most senders.
+const SETTLING_PERIOD: Duration = Duration::from_secs(3);
+
 #[derive(Default)]
 pub(super) struct RouteMonitor {
+    settles_at: Option<Instant>,
     last_request: Option<Instant>,
     window_start: Option<Instant>,
     network_count: u32,
@@ -23,6 +28,12 @@ pub(super) struct RouteMonitor {
 }
 
 impl RouteMonitor {
+    /// `had_store_senders` says that the previous committer had requests through the store.
+    pub(super) fn new(had_store_senders: bool) -> Self {
+        let settles_at = had_store_senders.then(|| Instant::now() + SETTLING_PERIOD);
+        Self { settles_at, ..Self::default() }
+    }
+
     pub(super) fn record_request(&mut self, came_through_store: bool) {
         self.last_request = Some(Instant::now());
         *(if came_through_store { &mut self.store_count } else { &mut self.network_count }) += 1;
@@ -41,7 +52,12 @@ impl RouteMonitor {
         self.window_start = Some(Instant::now());
         let network_count = std::mem::take(&mut self.network_count);
         let store_count = std::mem::take(&mut self.store_count);
-        self.peak_network_count = (self.peak_network_count * PEAK_DECAY).max(network_count.into());
+        self.peak_network_count *= PEAK_DECAY;
+        if network_count > store_count * 2
+            && self.settles_at.is_none_or(|time| Instant::now() > time)
+        {
+            self.peak_network_count = self.peak_network_count.max(network_count.into());
+        }
         let is_partitioned = store_count >= MIN_STORE_COUNT.max(network_count * 2)
             && self.peak_network_count >= f64::from(MIN_STORE_COUNT.max(network_count * 4));
         if is_partitioned {

@@ -36,8 +36,8 @@ struct Shared {
     /// Nodes whose store requests, or whose messages, are silently lost.
     without_store: Mutex<BTreeSet<usize>>,
     without_peers: Mutex<BTreeSet<usize>>,
-    /// Nodes that reach each other and no other node.
-    partition_side: Mutex<Range<usize>>,
+    /// The nodes of one side reach each other and no other node.
+    partition_sides: Mutex<Vec<Range<usize>>>,
     swaps: Mutex<SwapState>,
     /// Precedes the ETag of every object.
     etag_prefix: Mutex<String>,
@@ -142,7 +142,7 @@ impl Cluster {
             nodes: Mutex::default(),
             without_store: Mutex::default(),
             without_peers: Mutex::default(),
-            partition_side: Mutex::default(),
+            partition_sides: Mutex::default(),
             swaps: Mutex::default(),
             etag_prefix: Mutex::default(),
         });
@@ -179,7 +179,11 @@ impl Cluster {
     }
 
     pub(crate) fn partition_peers(&self, side: Range<usize>) {
-        *self.0.partition_side.lock() = side;
+        self.partition_peers_into(std::iter::once(side));
+    }
+
+    pub(crate) fn partition_peers_into(&self, sides: impl IntoIterator<Item = Range<usize>>) {
+        *self.0.partition_sides.lock() = sides.into_iter().collect();
     }
 
     /// Gives a 409 to every conditional put that overlaps another before its effect: the worst
@@ -310,9 +314,9 @@ impl Transport for Connection {
     async fn call(&self, address: &str, request: Bytes) -> Result<Bytes, TransportError> {
         let target: usize = address.parse().map_err(|_| TransportError::Refused)?;
         let is_cut_off = || {
-            let side = self.shared.partition_side.lock().clone();
+            let sides = self.shared.partition_sides.lock();
             let without_peers = self.shared.without_peers.lock();
-            side.contains(&self.index) != side.contains(&target)
+            sides.iter().any(|side| side.contains(&self.index) != side.contains(&target))
                 || [self.index, target].iter().any(|index| without_peers.contains(index))
         };
         if !is_cut_off() {

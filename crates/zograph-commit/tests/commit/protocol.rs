@@ -164,6 +164,22 @@ async fn the_role_moves_to_the_larger_side_of_a_partition() -> Result<()> {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_role_settles_if_no_side_of_a_partition_has_most_senders() -> Result<()> {
+    for (seed, rate_per_s) in [(1, 90.0), (2, 90.0), (3, 400.0)] {
+        let cluster = Cluster::start(seed, Profile::S3, 12, true, NodeOptions::default()).await?;
+        let fault = async {
+            sleep(Duration::from_secs(3)).await;
+            cluster.partition_peers_into([0..3, 3..6, 6..9, 9..12]);
+        };
+        let writes = run_increments(&cluster, 0..12, rate_per_s, rate_per_s as usize * 25, 1);
+        let (outcomes, ()) = tokio::join!(writes, fault);
+        assert_consecutive(&outcomes?, 2);
+        assert_eq!(cluster.sum_counter(Counter::Resignations), 1, "seed {seed}");
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
 async fn committers_that_fail_in_quick_succession_are_each_replaced_in_time() -> Result<()> {
     let cluster = start_cluster(16, true).await?;
     let faults = async {

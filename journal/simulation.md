@@ -202,7 +202,7 @@ On commit `2c5c172`, which has the fix for expired merge bases and its stricter 
 1,099,999 all passed, in 4 minutes on 64 cores. The check of index jobs was tightened after that run.
 
 On commit `db231e1`, with the kept merge bases and the wider forwarding, one of the seeds 2,000,000 to 2,099,999 failed: 2,003,621
-found a [merge that dropped a column](merge.md) without a conflict.
+found a [merge that dropped a column](merge.md) without a conflict. On commit `7554480`, which has that fix, all of them passed.
 
 With queries, schema changes, three-branch merges and forwarded reads, seeds 200,000 to 219,999 all
 passed, after the fixes above, at 100 ms of CPU each. Their checked calls included:

@@ -132,6 +132,12 @@ just before it runs. The threshold includes the size of the last swap, since at 
 **Back-off.** Timeouts of four times their length broke the 3 s limit for the fourth failure in a row (3.2 to 3.6 s). The cascades had a slow store, and real
 failures do not, so the second doubling now needs a poll that timed out.
 
+**What this broke.** With four machines of three servers all cut off from each other for 38 s, the role never settled: 67 resignations
+on three branches, against 15 before these changes. Each successor's own side delivered its backlog at once, which looked like a majority on the network
+that then fell silent. Since each epoch restarted the readers' timeout, reads took up to 22 s, and 30 failed. A successor of a committer with store senders now
+ignores its first 3 s, and any window counts towards the peak only if most of its requests came over the network. The same partition then had one resignation
+per branch and no failed read. The cost: a partition in those 3 s does not move the role.
+
 ## Deciding an attempt once
 
 A copy of an attempt can arrive by either route after any delay, and must not commit after another

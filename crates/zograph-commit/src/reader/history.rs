@@ -1,12 +1,11 @@
 //! Resolves a version to a snapshot, reconstructing it from a segment of the log if necessary.
 
-use std::collections::VecDeque;
-
 use parking_lot::Mutex;
 use zograph_store::StoreError;
 use zograph_table::{KeyRange, OwnerId};
 
 use super::Published;
+use super::snapshot_list::SnapshotList;
 use crate::format::{Batch, CheckpointRef, IntentIndex, SEGMENT_TREE, Segment};
 use crate::state::Layout;
 use crate::{Branch, Counter, Error, ErrorCode, Result, Snapshot};
@@ -14,9 +13,9 @@ use crate::{Branch, Counter, Error, ErrorCode, Result, Snapshot};
 const MAX_CACHED_BYTES: u64 = 128 << 20;
 const MAX_CACHED_SNAPSHOTS: usize = 256;
 
-/// Reconstructed snapshots of all branches with their sizes, most recently used first.
+/// Reconstructed snapshots of all branches, most recently used first.
 #[derive(Default)]
-pub(crate) struct HistoryCache(Mutex<VecDeque<(OwnerId, Snapshot, u64)>>);
+pub(crate) struct HistoryCache(Mutex<SnapshotList<OwnerId>>);
 
 /// A retained part of the log, and the checkpoint that it starts from.
 pub(super) struct LogRange {
@@ -28,27 +27,20 @@ pub(super) struct LogRange {
 impl HistoryCache {
     fn find_snapshot(&self, owner: OwnerId, version: u64) -> Option<Snapshot> {
         let mut entries = self.0.lock();
-        let mut candidates = entries.iter().enumerate().filter(|(_, entry)| entry.0 == owner);
-        let (index, snapshot) =
-            candidates.find_map(|(index, entry)| Some((index, entry.1.rewind(version)?)))?;
-        entries.make_contiguous()[..=index].rotate_right(1);
+        let (index, snapshot) = entries.find_snapshot(owner, version)?;
+        entries.move_to_front(index);
         Some(snapshot)
     }
 
     fn insert(&self, owner: OwnerId, snapshot: Snapshot) {
         let byte_count = snapshot.estimate_memory_bytes();
         let mut entries = self.0.lock();
-        entries.push_front((owner, snapshot, byte_count));
-        entries.truncate(MAX_CACHED_SNAPSHOTS);
-        while entries.len() > 1
-            && entries.iter().map(|entry| entry.2).sum::<u64>() > MAX_CACHED_BYTES
-        {
-            entries.pop_back();
-        }
+        entries.push_front(owner, snapshot, byte_count);
+        entries.evict_entries(MAX_CACHED_BYTES, 1..=MAX_CACHED_SNAPSHOTS);
     }
 
     pub(crate) fn remove_branch(&self, owner: OwnerId) {
-        self.0.lock().retain(|entry| entry.0 != owner);
+        self.0.lock().remove_entries(owner);
     }
 }
 

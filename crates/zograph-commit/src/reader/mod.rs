@@ -7,6 +7,7 @@ mod forwarder;
 mod heads;
 mod history;
 mod log;
+mod snapshot_list;
 mod view;
 
 use coalescer::Coalescer;

@@ -1,11 +1,11 @@
 //! The latest published state of a branch that this process holds in memory.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use tokio::time::timeout;
 
+use super::snapshot_list::SnapshotList;
 use crate::branch::REQUEST_TIMEOUT;
 use crate::format::{Epoch, StoredHead};
 use crate::observable::Observable;
@@ -47,8 +47,8 @@ enum Appender {
 struct Current {
     published: Option<Published>,
     appender: Appender,
-    /// Earlier states of the local committer with their sizes, newest first.
-    replaced: VecDeque<(Snapshot, u64)>,
+    /// Earlier states of the local committer, newest first.
+    replaced: SnapshotList<()>,
 }
 
 #[derive(Default)]
@@ -76,10 +76,8 @@ impl Snapshot {
 impl Current {
     fn retain_replaced(&mut self, snapshot: Snapshot) {
         let byte_count = BRANCH_BYTES + snapshot.estimate_memory_bytes();
-        self.replaced.push_front((snapshot, byte_count));
-        while self.replaced.iter().map(|entry| entry.1).sum::<u64>() > MAX_REPLACED_BYTES {
-            self.replaced.pop_back();
-        }
+        self.replaced.push_front((), snapshot, byte_count);
+        self.replaced.evict_entries(MAX_REPLACED_BYTES, 0..=usize::MAX);
     }
 
     fn find_at_least(&self, position: u64) -> Option<&Published> {
@@ -103,7 +101,7 @@ impl View {
         if version < current.published.as_ref()?.snapshot.control().bounds.min_version {
             return None;
         }
-        current.replaced.iter().find_map(|(snapshot, _)| snapshot.rewind(version))
+        current.replaced.find_snapshot((), version).map(|(_, snapshot)| snapshot)
     }
 
     pub(crate) fn get_byte_count(&self) -> u64 {
@@ -132,7 +130,7 @@ impl View {
             let is_appender = current.appender == Appender::Committer(epoch);
             if is_appender {
                 current.appender = if is_complete { Appender::Follower } else { Appender::Nobody };
-                current.replaced.clear();
+                current.replaced = SnapshotList::default();
             }
             is_appender
         });

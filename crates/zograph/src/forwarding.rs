@@ -12,6 +12,13 @@ use crate::{history, query, read};
 
 /// Bounds the time in which the committer parses keys and parameters.
 const MAX_PAYLOAD_BYTES: usize = 64 << 10;
+/// The most operations of a forwarded read.
+pub(crate) const MAX_FORWARDED_OPERATION_COUNT: usize = 16;
+/// The most rows in the pages of a forwarded read, and the most entries of a forwarded log page.
+pub(crate) const MAX_FORWARDED_ROW_COUNT: usize = 2_000;
+/// A longer statement takes more time to parse and plan than [`zograph_query::Limits::FORWARDED`]
+/// gives a query to run.
+pub(crate) const MAX_FORWARDED_TEXT_BYTES: usize = 1024;
 
 /// What a forwarded read asks for.
 #[derive(Clone, Copy)]

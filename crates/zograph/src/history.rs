@@ -11,9 +11,8 @@ use zograph_store::deserialize_counter;
 use crate::{
     CommitInfo, CommitKind, Database, LogRequest, LogResponse,
     cursor::{decode_cursor, encode_cursor},
-    forwarding::ReadKind,
+    forwarding::{MAX_FORWARDED_ROW_COUNT, ReadKind},
     limits::{DEFAULT_LIST_PAGE_LENGTH, resolve_page_length},
-    read::MAX_FORWARDED_ROW_COUNT,
 };
 
 /// One version of one branch, which names one state forever.
@@ -139,15 +138,13 @@ impl Database {
     pub async fn get_log(&self, request: LogRequest) -> Result<LogResponse> {
         let limit = resolve_page_length(request.limit, DEFAULT_LIST_PAGE_LENGTH)?;
         let scope = ("log", &request.branch, request.ancestors);
-        let mut next = decode_cursor::<Revision>(&scope, request.cursor.as_deref())?;
-        let mut is_first_read = next.is_none();
-        if is_first_read {
-            next = Some(Revision { branch: request.branch.clone(), version: u64::MAX });
-        }
+        let cursor = decode_cursor::<Revision>(&scope, request.cursor.as_deref())?;
+        let (mut branch, mut version) = match cursor {
+            Some(revision) => (revision.branch, Some(revision.version)),
+            None => (request.branch.clone(), None),
+        };
         let mut commits = Vec::new();
-        while commits.len() < limit
-            && let Some(Revision { branch, version }) = next.take()
-        {
+        loop {
             // Anyone can compute a cursor, so the answer must not depend on whether `branch` exists.
             if !self.is_readable(&branch) {
                 let message = format!(
@@ -155,9 +152,9 @@ impl Database {
                 );
                 return Err(Error::new(ErrorCode::Forbidden, message));
             }
-            let before_version =
-                (!std::mem::take(&mut is_first_read)).then(|| version.saturating_add(1));
+            let before_version = version.map(|version| version.saturating_add(1));
             let range = LogRange { before_version, limit: limit - commits.len() };
+            let mut next = None;
             for entry in range.read_entries(&self.get_branch(&branch)?).await? {
                 let commit = describe_commit(&branch, entry)?;
                 next = commit.get_parent(request.ancestors);
@@ -167,9 +164,16 @@ impl Database {
                     break;
                 }
             }
+            match next {
+                Some(next) if commits.len() < limit => {
+                    (branch, version) = (next.branch, Some(next.version));
+                }
+                _ => {
+                    let next_cursor = next.map(|next| encode_cursor(&scope, &next));
+                    return Ok(LogResponse { commits, next_cursor });
+                }
+            }
         }
-        let next_cursor = next.map(|next| encode_cursor(&scope, &next));
-        Ok(LogResponse { commits, next_cursor })
     }
 
     /// Returns the log entry of one version.

@@ -12,15 +12,12 @@ use zograph_table::{KeyRange, ScanOptions};
 use crate::{
     Database, ReadOperation, ReadRequest, ReadResponse, ReadResult,
     cursor::{decode_cursor, encode_cursor},
-    forwarding::ReadKind,
+    forwarding::{MAX_FORWARDED_OPERATION_COUNT, MAX_FORWARDED_ROW_COUNT, ReadKind},
     limits::{
         DEFAULT_ROW_PAGE_LENGTH, MAX_READ_OPERATION_COUNT, MAX_RESPONSE_BYTES, resolve_page_length,
     },
     page::{JsonPage, Page},
 };
-
-const MAX_FORWARDED_OPERATION_COUNT: usize = 16;
-pub(crate) const MAX_FORWARDED_ROW_COUNT: usize = 2_000;
 
 /// The version of a paged read, and the last key that it returned.
 type PagePosition = (u64, Bytes);

@@ -1,8 +1,8 @@
 //! Graph queries.
 //!
-//! A read runs in this process, unless it is forwarded. A write is sent to the committer as text and parameters, and runs
-//! there in a transaction: the committer validates its reads and runs it again after a conflict,
-//! so clients never see one.
+//! A read runs in this process, unless it is forwarded. A write is sent to the committer as
+//! text and parameters, and runs there in a transaction: the committer validates its reads and runs
+//! it again after a conflict, so clients never see one.
 
 mod api;
 mod index;
@@ -25,15 +25,12 @@ use zograph_query::{
     Engine, EngineOptions, Limits, Parameters, QueryOutput, Statement, annotate_list,
 };
 
-use crate::forwarding::ReadKind;
+use crate::forwarding::{MAX_FORWARDED_TEXT_BYTES, ReadKind};
 use crate::write::WriteOptions;
 use crate::{Database, Runtime, WriteResponse};
 
 /// A result with more rows is converted to JSON on a blocking thread.
 const MAX_INLINE_RESULT_ROWS: usize = 2_048;
-
-/// A longer statement takes more time to parse and plan than a forwarded query may take to run.
-const MAX_FORWARDED_TEXT_BYTES: usize = 1024;
 
 /// Shared by all databases of the process, which gives their queries one memory limit.
 static ENGINE: LazyLock<Engine> = LazyLock::new(|| Engine::new(EngineOptions::default()));

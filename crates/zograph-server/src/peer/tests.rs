@@ -126,8 +126,13 @@ async fn silent_connection_fails_and_the_next_call_reconnects() {
     };
     // The sockets stay open, but nothing passes between them any more.
     let _sockets = relay_call().await;
+    // A paused clock does not wait for sockets, so it is paused only while no byte can arrive.
+    tokio::time::pause();
+    let start = tokio::time::Instant::now();
     let result = transport.call(&relay_address, "b".into()).await;
     assert_eq!(result, Err(TransportError::Failed));
+    assert!(start.elapsed() < super::frames::READ_TIMEOUT + Duration::from_secs(1));
+    tokio::time::resume();
     relay_call().await;
 }
 

@@ -1,6 +1,6 @@
 # Baseline
 
-The tag `baseline` is commit `7926efffe070bf4e3f2d53b150357b5e7a06c283`: the first version in which
+The baseline is commit `7926efffe070bf4e3f2d53b150357b5e7a06c283`: the first version in which
 separate server processes ran the main job. Later versions are measured against it.
 
 ## Method

@@ -80,5 +80,5 @@ token list and 10,000 of S3's documents.
 The first version of the header check recognized a dictionary by its field tag, which a version 2 data page with a
 checksum also has. Loading pyarrow's files in 20 combinations of codec, page version and checksum showed that.
 
-The header check does not bound a file that was built to expand: its footer can agree with its pages, and counts inside
-a page are left to the library. It does not parse the header's nested fields either, which would take a Thrift decoder.
+That check did not bound a file that was built to expand: its footer can agree with its pages, and counts inside a page
+were left to the library. `load-decoding.md` describes what replaced it.

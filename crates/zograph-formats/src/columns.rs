@@ -6,6 +6,7 @@ use zograph_commit::{Error, Result};
 use zograph_graph::{ColumnType, Row, ScalarType, TableSchema, Value};
 
 use crate::location::{Locator, create_invalid_request_error, quote_excerpt};
+use crate::memory::DecodeMemory;
 use crate::options::ReadOptions;
 
 /// What every chunk of one input needs for decoding.
@@ -13,6 +14,7 @@ pub(crate) struct Target {
     pub(crate) table: Arc<TableSchema>,
     pub(crate) locator: Locator,
     pub(crate) options: ReadOptions,
+    pub(crate) memory: Arc<DecodeMemory>,
 }
 
 impl Target {

@@ -16,6 +16,7 @@ use crate::csv::CsvReader;
 use crate::digest::{HashingReader, InputDigest, SharedHasher};
 use crate::json_lines::JsonLinesReader;
 use crate::location::Locator;
+use crate::memory::DecodeMemory;
 use crate::options::{Format, ReadOptions};
 use crate::rows::{self, RowReader};
 use crate::text::TextReader;
@@ -116,11 +117,17 @@ impl Input {
 
     /// Starts reading rows of `table`. May block.
     ///
-    /// Parquet that is not in a plain file is first copied to `temporary_directory`.
-    pub fn open(self, table: Arc<TableSchema>, temporary_directory: &Path) -> Result<InputReader> {
+    /// Parquet that is not in a plain file is first copied to `temporary_directory`. Decoding
+    /// a chunk blocks while other threads hold the `memory` that it needs.
+    pub fn open(
+        self,
+        table: Arc<TableSchema>,
+        temporary_directory: &Path,
+        memory: Arc<DecodeMemory>,
+    ) -> Result<InputReader> {
         let hasher = SharedHasher::default();
         let locator = Locator::for_rows(&self.name);
-        let mut target = Target { table, locator: locator.clone(), options: self.options };
+        let mut target = Target { table, locator: locator.clone(), options: self.options, memory };
         let reject = |error| locator.reject_input(error);
         let bytes = match self.source.attach_hasher(&hasher).map_err(reject)? {
             HashedSource::Bytes(bytes) => bytes,

@@ -104,6 +104,7 @@ impl Chunk for JsonLinesChunk {
         let lines = self.text.get_text(locator)?.split(char::from(self.text.terminator));
         for (line_number, line) in (self.text.first_line_number..).zip(lines) {
             if !line.trim_ascii().is_empty() {
+                let _reservation = self.target.memory.reserve_record(line);
                 let result = self.parse_row(line).and_then(|row| sink(line_number, &row));
                 result.map_err(|error| locator.locate_error(line_number, error))?;
             }

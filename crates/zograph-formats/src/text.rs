@@ -10,9 +10,8 @@ use zograph_commit::{Error, ErrorCode, Result};
 use crate::columns::Target;
 use crate::input::ByteStream;
 use crate::location::{Locator, create_invalid_request_error, quote_excerpt};
+use crate::memory::MAX_RECORD_BYTES;
 
-/// The longest record. It holds the largest row even if JSON escapes every byte of it.
-const MAX_RECORD_BYTES: usize = 8 << 20;
 const MIN_READ_BYTES: usize = 8 << 10;
 /// The buffers of parsed chunks that a reader keeps, to save the page faults of new ones.
 const MAX_SPARE_BUFFER_COUNT: usize = 2;

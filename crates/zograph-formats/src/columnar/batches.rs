@@ -4,14 +4,13 @@ use std::sync::Arc;
 
 use arrow_array::{Array, RecordBatch};
 use arrow_ipc::writer::StreamWriter;
-use zograph_commit::Result;
+use zograph_commit::{Error, ErrorCode, Result};
 use zograph_graph::Value;
 
-use super::cells::create_cell_reader;
+use super::cells::{RowSize, create_cell_reader};
 use crate::columns::{Target, reject_unnamed_value};
 use crate::digest::SharedHasher;
 use crate::input::{BatchStream, Chunk, ChunkReader, RowSink};
-use crate::location::create_invalid_request_error;
 
 /// Hashes the IPC encoding, which unlike the buffers holds only the rows of a sliced batch.
 pub(crate) fn hash_batches(batches: BatchStream, hasher: &SharedHasher) -> BatchStream {
@@ -25,7 +24,8 @@ pub(crate) fn hash_batches(batches: BatchStream, hasher: &SharedHasher) -> Batch
 
 /// Returns the index and the text of the first cell that is neither null nor an empty string.
 fn find_first_value(array: &dyn Array) -> Option<(usize, String)> {
-    let (nulls, reader) = (array.logical_nulls(), create_cell_reader(array, true));
+    let size = RowSize::default();
+    let (nulls, reader) = (array.logical_nulls(), create_cell_reader(array, true, &size));
     let is_valid = |&index: &usize| nulls.as_ref().is_none_or(|nulls| nulls.is_valid(index));
     (0..array.len()).filter(is_valid).find_map(|index| {
         let text = match reader.as_ref().map(|read_cell| read_cell(index)) {
@@ -44,16 +44,17 @@ pub(super) fn decode_batch(
     row_number: &mut u64,
     sink: &mut RowSink<'_>,
 ) -> Result<()> {
-    let Target { table, locator, options } = target;
+    let Target { table, locator, options, .. } = target;
     let name_column = |position: usize, reason: String| {
         format!("column {:?} of table {:?}: {reason}", table.columns[position].name, table.name)
     };
     let names = batch.schema_ref().fields().iter().map(|field| field.name().as_str());
     let positions = target.match_fields(names).map_err(|error| locator.reject_input(error))?;
+    let size = RowSize::default();
     let mut readers = Vec::new();
     for (field_index, (array, position)) in batch.columns().iter().zip(positions).enumerate() {
         if let Some(position) = position {
-            let reader = create_cell_reader(array, options.assume_utc);
+            let reader = create_cell_reader(array, options.assume_utc, &size);
             let reject = |reason| locator.reject_input(name_column(position, reason));
             readers.push((position, reader.map_err(reject)?));
         } else if !options.ignore_unknown_columns
@@ -66,8 +67,15 @@ pub(super) fn decode_batch(
     let mut row = target.create_default_row();
     for index in 0..batch.num_rows() {
         let mut decode_row = || {
+            size.reset();
             for &(position, ref read_cell) in &readers {
-                let reject = |reason| create_invalid_request_error(name_column(position, reason));
+                let reject = |reason| {
+                    let code = match size.is_exceeded() {
+                        true => ErrorCode::LimitExceeded,
+                        false => ErrorCode::InvalidRequest,
+                    };
+                    Error::new(code, name_column(position, reason))
+                };
                 let mut value = read_cell(index).map_err(reject)?;
                 target.add_utc_offset(position, &mut value);
                 row[position] = table.convert_value(position, value)?;

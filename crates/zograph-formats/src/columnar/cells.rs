@@ -1,5 +1,6 @@
 //! Reads the cells of an Arrow array as values, exactly or not at all.
 
+use std::cell::Cell;
 use std::fmt::Display;
 
 use arrow_array::cast::AsArray;
@@ -12,18 +13,47 @@ use arrow_array::{Array, ArrayAccessor, ArrowPrimitiveType, GenericListArray, Of
 use arrow_schema::{DataType, TimeUnit};
 use zograph_graph::Value;
 
+use crate::memory::MAX_RECORD_BYTES;
+
 const MILLISECONDS_PER_DAY: i64 = 86_400_000;
+/// What a list element adds to the size of a record, besides its text or bytes.
+const ELEMENT_BYTES: usize = 4;
 
 /// Returns the value at an index, or the reason why no value represents it.
 pub(super) type CellReader<'a> = Box<dyn Fn(usize) -> Result<Value, String> + 'a>;
 
+/// The bytes that the cells of one row have copied. A dictionary or a view can repeat a large
+/// value in any number of list elements and columns.
+#[derive(Default)]
+pub(super) struct RowSize(Cell<usize>);
+
+impl RowSize {
+    pub(super) fn reset(&self) {
+        self.0.set(0);
+    }
+
+    pub(super) fn is_exceeded(&self) -> bool {
+        self.0.get() > MAX_RECORD_BYTES
+    }
+
+    fn add_bytes(&self, byte_count: usize) -> Result<(), String> {
+        self.0.set(self.0.get().saturating_add(byte_count));
+        match self.is_exceeded() {
+            true => Err(format!("the record is longer than the limit of {MAX_RECORD_BYTES} bytes")),
+            false => Ok(()),
+        }
+    }
+}
+
 /// Returns a reader of `array`, or the reason why its type is not supported.
-pub(super) fn create_cell_reader(
-    array: &dyn Array,
+pub(super) fn create_cell_reader<'a>(
+    array: &'a dyn Array,
     assume_utc: bool,
-) -> Result<CellReader<'_>, String> {
-    let to_string = |text: &str| Ok(text.into());
-    let to_bytes = |bytes: &[u8]| Ok(Value::Bytes(bytes.to_vec()));
+    size: &'a RowSize,
+) -> Result<CellReader<'a>, String> {
+    let to_string = |text: &str| size.add_bytes(text.len()).map(|()| text.into());
+    let to_bytes =
+        |bytes: &[u8]| size.add_bytes(bytes.len()).map(|()| Value::Bytes(bytes.to_vec()));
     let read_valid: CellReader<'_> = match array.data_type() {
         DataType::Null => Box::new(|_| Ok(Value::Null)),
         DataType::Boolean => map_cells(array.as_boolean(), |flag| Ok(flag.into())),
@@ -63,16 +93,19 @@ pub(super) fn create_cell_reader(
             TimeUnit::Microsecond => read_timestamps::<TimestampMicrosecondType>(array, 1_000),
             TimeUnit::Nanosecond => read_timestamps::<TimestampNanosecondType>(array, 1),
         },
-        DataType::List(_) => read_lists(array.as_list::<i32>(), assume_utc)?,
-        DataType::LargeList(_) => read_lists(array.as_list::<i64>(), assume_utc)?,
+        DataType::List(_) => read_lists(array.as_list::<i32>(), assume_utc, size)?,
+        DataType::LargeList(_) => read_lists(array.as_list::<i64>(), assume_utc, size)?,
         DataType::FixedSizeList(_, length) => {
-            let read_element = create_cell_reader(array.as_fixed_size_list().values(), assume_utc)?;
+            let read_element =
+                create_cell_reader(array.as_fixed_size_list().values(), assume_utc, size)?;
             let length = *length as usize;
-            Box::new(move |index| collect_list(&read_element, index * length..(index + 1) * length))
+            Box::new(move |index| {
+                collect_list(&read_element, index * length..(index + 1) * length, size)
+            })
         }
         DataType::Dictionary(..) => {
             let dictionary = array.as_any_dictionary();
-            let read_value = create_cell_reader(dictionary.values(), assume_utc)?;
+            let read_value = create_cell_reader(dictionary.values(), assume_utc, size)?;
             let has_values = !dictionary.values().is_empty();
             let keys = if has_values { dictionary.normalized_keys() } else { Vec::new() };
             Box::new(move |index| read_value(keys[index]))
@@ -123,20 +156,23 @@ fn convert_date(milliseconds: i64) -> Result<Value, String> {
     date.ok_or_else(|| format!("the date of {milliseconds} ms is not a 32-bit count of whole days"))
 }
 
-fn read_lists<O: OffsetSizeTrait>(
-    lists: &GenericListArray<O>,
+fn read_lists<'a, O: OffsetSizeTrait>(
+    lists: &'a GenericListArray<O>,
     assume_utc: bool,
-) -> Result<CellReader<'_>, String> {
-    let read_element = create_cell_reader(lists.values(), assume_utc)?;
+    size: &'a RowSize,
+) -> Result<CellReader<'a>, String> {
+    let read_element = create_cell_reader(lists.values(), assume_utc, size)?;
     let offsets = lists.value_offsets();
     Ok(Box::new(move |index| {
-        collect_list(&read_element, offsets[index].as_usize()..offsets[index + 1].as_usize())
+        collect_list(&read_element, offsets[index].as_usize()..offsets[index + 1].as_usize(), size)
     }))
 }
 
 fn collect_list(
     read_element: &CellReader<'_>,
     indexes: std::ops::Range<usize>,
+    size: &RowSize,
 ) -> Result<Value, String> {
+    size.add_bytes(indexes.len().saturating_mul(ELEMENT_BYTES))?;
     indexes.map(read_element).collect::<Result<_, _>>().map(Value::List)
 }

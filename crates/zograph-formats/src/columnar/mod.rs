@@ -2,7 +2,10 @@
 
 mod batches;
 mod cells;
-mod page_header;
+mod footer;
+mod page_codec;
+mod page_content;
+mod pages;
 mod parquet_reader;
 mod parquet_writer;
 

@@ -2,74 +2,32 @@
 
 use std::fmt::Display;
 use std::fs::File;
-use std::io::{self, BufReader, Read};
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use parquet::arrow::ProjectionMask;
-use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ParquetRecordBatchReaderBuilder};
+use parquet::arrow::arrow_reader::ParquetRecordBatchReader;
+use parquet::arrow::{FieldLevels, ProjectionMask, parquet_to_arrow_field_levels};
 use parquet::errors::ParquetError;
-use parquet::file::reader::Length;
-use zograph_commit::Result;
+use parquet::file::FOOTER_SIZE;
+use parquet::file::metadata::{FooterTail, ParquetMetaData, RowGroupMetaData};
+use parquet::file::reader::ChunkReader as _;
+use zograph_commit::{Error, ErrorCode, Result};
 
 use super::batches::decode_batch;
-use super::page_header::check_page_header;
+use super::footer::decode_footer;
+use super::pages::{Account, Interruption, RowGroupPages};
 use crate::columns::Target;
 use crate::input::{Chunk, ChunkReader, RowSink};
 
-const BATCH_ROW_COUNT: usize = 1_024;
+/// A power of two, like every smaller number of rows that a batch may have.
+const MAX_BATCH_ROW_COUNT: usize = 1_024;
 /// Dictionaries and delta encoding hide the decoded size, so a row counts at least this much.
 const MIN_ROW_BYTES: u64 = 64;
-/// A page of this size is accepted even if the footer understates the size of its column.
-const MIN_PAGE_LIMIT_BYTES: i64 = 64 << 20;
-
-/// Reads by offset. The library's reader of a `File` seeks, so threads cannot share it.
-#[derive(Clone)]
-struct SharedFile {
-    file: Arc<File>,
-    length: u64,
-    offset: u64,
-    /// The limit for the page whose header the next read returns. Once the library has the footer,
-    /// it streams only page headers.
-    max_page_bytes: Option<i64>,
-}
-
-impl Read for SharedFile {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let length = self.file.read_at(buffer, self.offset)?;
-        if let Some(max_bytes) = self.max_page_bytes.take() {
-            check_page_header(&buffer[..length], max_bytes)?;
-        }
-        self.offset += length as u64;
-        Ok(length)
-    }
-}
-
-impl Length for SharedFile {
-    fn len(&self) -> u64 {
-        self.length
-    }
-}
-
-impl parquet::file::reader::ChunkReader for SharedFile {
-    type T = BufReader<Self>;
-
-    fn get_read(&self, offset: u64) -> Result<Self::T, ParquetError> {
-        Ok(BufReader::new(Self { offset, ..self.clone() }))
-    }
-
-    fn get_bytes(&self, offset: u64, length: usize) -> Result<Bytes, ParquetError> {
-        if offset.saturating_add(length as u64) > self.length {
-            return Err(ParquetError::EOF(format!("{length} bytes at offset {offset}")));
-        }
-        let mut bytes = vec![0; length];
-        self.file.read_exact_at(&mut bytes, offset)?;
-        Ok(bytes.into())
-    }
-}
+/// A decoded footer takes less than this many times its size.
+const FOOTER_EXPANSION_FACTOR: usize = 32;
+const LIMIT_ADVICE: &str = "or raise --memory-mib of a load with --store";
 
 /// Runs a call into the Parquet library, which panics on some damaged files.
 fn call_decoder<T, E: Display>(target: &Target, call: impl FnOnce() -> Result<T, E>) -> Result<T> {
@@ -81,11 +39,98 @@ fn call_decoder<T, E: Display>(target: &Target, call: impl FnOnce() -> Result<T,
     Err(target.locator.reject_input(format!("the file is not valid Parquet: {reason}")))
 }
 
+/// Returns the footer of a file of `file_length` bytes, unless it has more than `max_bytes`.
+fn read_footer(file: &File, file_length: u64, max_bytes: usize, target: &Target) -> Result<Bytes> {
+    let tail_offset = file_length.saturating_sub(FOOTER_SIZE as u64);
+    let length = call_decoder(target, || {
+        let tail = FooterTail::try_from(&file.get_bytes(tail_offset, FOOTER_SIZE)?[..])?;
+        match tail.metadata_length() {
+            _ if tail.is_encrypted_footer() => Err(ParquetError::NYI("an encrypted footer".into())),
+            length if length as u64 > tail_offset => {
+                Err(ParquetError::EOF(format!("a footer of {length} bytes")))
+            }
+            length => Ok(length),
+        }
+    })?;
+    if length > max_bytes {
+        let mut error = target.locator.reject_input(format!(
+            "the footer has {length} bytes, and the limit is {max_bytes}; write fewer row groups, \
+             {LIMIT_ADVICE}"
+        ));
+        error.code = ErrorCode::LimitExceeded;
+        return Err(error);
+    }
+    call_decoder(target, || file.get_bytes(tail_offset - length as u64, length))
+}
+
 struct OpenFile {
-    file: SharedFile,
-    metadata: ArrowReaderMetadata,
-    projection: ProjectionMask,
+    file: Arc<File>,
+    file_length: u64,
+    metadata: ParquetMetaData,
+    levels: FieldLevels,
     target: Target,
+}
+
+impl OpenFile {
+    /// Passes the rows of `row_group` to `sink`, and advances `row_number` past them.
+    ///
+    /// The library cannot change the size of its batches, and a thread must not wait for memory
+    /// while it holds some. So an [`Interruption`] starts the row group again. Each one shrinks the
+    /// batches or adds half to the reservation, so there are few.
+    fn decode_row_group(
+        &self,
+        row_group: &RowGroupMetaData,
+        row_number: &mut u64,
+        sink: &mut RowSink<'_>,
+    ) -> Result<()> {
+        let Self { file, file_length, metadata, levels, target } = self;
+        let (first_row_number, limit_bytes) = (*row_number, target.memory.limit_bytes);
+        let (mut batch_row_count, mut reserved_bytes) = (MAX_BATCH_ROW_COUNT, 0);
+        loop {
+            let account = &Account::new(target.memory.reserve(reserved_bytes), batch_row_count);
+            let pages =
+                RowGroupPages { file, file_length: *file_length, metadata, row_group, account };
+            let mut decode_batches = || {
+                let mut batches = call_decoder(target, || {
+                    let row_count = batch_row_count;
+                    ParquetRecordBatchReader::try_new_with_row_groups(
+                        levels, &pages, row_count, None,
+                    )
+                })?;
+                let mut repeated_row_count = (*row_number - first_row_number) as usize;
+                while let Some(batch) = call_decoder(target, || batches.next().transpose())? {
+                    let offset = repeated_row_count.min(batch.num_rows());
+                    repeated_row_count -= offset;
+                    let batch = batch.slice(offset, batch.num_rows() - offset);
+                    decode_batch(target, &batch, row_number, sink)?;
+                }
+                Ok(())
+            };
+            let result = decode_batches();
+            let interruption = account.lock().interruption.take();
+            match interruption {
+                None => return result,
+                Some(Interruption::LargeRows { batch_row_count: row_count }) => {
+                    batch_row_count = row_count;
+                }
+                Some(Interruption::OutOfMemory { byte_count, .. }) if byte_count <= limit_bytes => {
+                    reserved_bytes = byte_count.saturating_add(byte_count / 2);
+                }
+                // A smaller batch has smaller arrays, and refers to fewer pages.
+                Some(Interruption::OutOfMemory { .. }) if batch_row_count > 1 => {
+                    batch_row_count = batch_row_count.div_ceil(32);
+                }
+                Some(Interruption::OutOfMemory { byte_count, cause }) => {
+                    let message = format!(
+                        "decoding needs at least {byte_count} bytes at once, and the limit is \
+                         {limit_bytes}: {cause}; write smaller pages or row groups, {LIMIT_ADVICE}"
+                    );
+                    let error = Error::new(ErrorCode::LimitExceeded, message);
+                    return Err(target.locator.locate_error(*row_number, error));
+                }
+            }
+        }
+    }
 }
 
 pub(crate) struct ParquetReader {
@@ -96,22 +141,26 @@ pub(crate) struct ParquetReader {
 
 impl ParquetReader {
     pub(crate) fn open(file: File, target: Target) -> Result<Self> {
-        let length = file.metadata().map_err(|error| target.locator.reject_input(error))?.len();
-        let mut file = SharedFile { file: Arc::new(file), length, offset: 0, max_page_bytes: None };
-        let metadata =
-            call_decoder(&target, || ArrowReaderMetadata::load(&file, Default::default()))?;
-        let columns = metadata.metadata().row_groups().iter().flat_map(|group| group.columns());
-        let column_sizes = columns.map(|column| column.uncompressed_size());
-        file.max_page_bytes = Some(column_sizes.fold(MIN_PAGE_LIMIT_BYTES, i64::max));
-        let names = metadata.schema().fields().iter().map(|field| field.name().as_str());
+        let file_length =
+            file.metadata().map_err(|error| target.locator.reject_input(error))?.len();
+        let max_footer_bytes = target.memory.limit_bytes / FOOTER_EXPANSION_FACTOR;
+        let footer = read_footer(&file, file_length, max_footer_bytes, &target)?;
+        let (metadata, fields) =
+            call_decoder(&target, || decode_footer(&footer, max_footer_bytes))?;
+        let names = fields.iter().map(|field| field.name().as_str());
         let positions =
             target.match_fields(names).map_err(|error| target.locator.reject_input(error))?;
         // Without the option, an unmatched field is unnamed, and is read to check that it is empty.
         let is_read =
             |&index: &usize| positions[index].is_some() || !target.options.ignore_unknown_columns;
         let read_fields = (0..positions.len()).filter(is_read);
-        let projection = ProjectionMask::roots(metadata.parquet_schema(), read_fields);
-        let file = Arc::new(OpenFile { file, metadata, projection, target });
+        let schema = metadata.file_metadata().schema_descr();
+        let projection = ProjectionMask::roots(schema, read_fields);
+        let levels = call_decoder(&target, || {
+            parquet_to_arrow_field_levels(schema, projection, Some(&fields))
+        })?;
+        let file =
+            Arc::new(OpenFile { file: Arc::new(file), file_length, metadata, levels, target });
         Ok(Self { file, next_row_group: 0, row_count: 0 })
     }
 }
@@ -120,7 +169,7 @@ impl ChunkReader for ParquetReader {
     fn read_chunk(&mut self, target_bytes: usize) -> Result<Option<Box<dyn Chunk>>> {
         let (start, first_row_number) = (self.next_row_group, self.row_count.saturating_add(1));
         let mut free_bytes = target_bytes as u64;
-        for row_group in &self.file.metadata.metadata().row_groups()[start..] {
+        for row_group in &self.file.metadata.row_groups()[start..] {
             let row_count = row_group.num_rows().unsigned_abs();
             let byte_count = row_group.total_byte_size().unsigned_abs();
             self.row_count = self.row_count.saturating_add(row_count);
@@ -145,17 +194,8 @@ struct ParquetChunk {
 
 impl Chunk for ParquetChunk {
     fn decode_rows(self: Box<Self>, sink: &mut RowSink<'_>) -> Result<()> {
-        let OpenFile { file, metadata, projection, target } = &*self.file;
-        let builder =
-            ParquetRecordBatchReaderBuilder::new_with_metadata(file.clone(), metadata.clone())
-                .with_row_groups(self.row_groups.clone().collect())
-                .with_projection(projection.clone())
-                .with_batch_size(BATCH_ROW_COUNT);
-        let mut batches = call_decoder(target, || builder.build())?;
         let mut row_number = self.first_row_number;
-        while let Some(batch) = call_decoder(target, || batches.next().transpose())? {
-            decode_batch(target, &batch, &mut row_number, sink)?;
-        }
-        Ok(())
+        let mut row_groups = self.file.metadata.row_groups()[self.row_groups].iter();
+        row_groups.try_for_each(|group| self.file.decode_row_group(group, &mut row_number, sink))
     }
 }

@@ -234,8 +234,13 @@ impl Chunk for CsvChunk {
             let Some(record) = tokenizer.read_record(&mut fields).map_err(locate)? else {
                 return Ok(());
             };
+            let reservation = target.memory.reserve_record(record);
             if self.layout.parse_record(record, &fields, &mut row).map_err(locate)? {
                 sink(line_number, &row).map_err(locate)?;
+            }
+            if reservation.is_some() {
+                // Frees the values while their memory is still reserved.
+                row = target.create_default_row();
             }
         }
     }

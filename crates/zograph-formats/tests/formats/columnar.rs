@@ -9,7 +9,7 @@ use zograph_graph::Value;
 
 use crate::*;
 
-fn create_batch(values: ArrayRef) -> RecordBatch {
+pub(crate) fn create_batch(values: ArrayRef) -> RecordBatch {
     let keys = Int32Array::from_iter_values(0..values.len() as i32);
     RecordBatch::try_from_iter([("value", values), ("key", Arc::new(keys))]).unwrap()
 }

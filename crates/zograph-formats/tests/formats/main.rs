@@ -5,6 +5,7 @@
 mod columnar;
 mod csv_input;
 mod json_lines;
+mod memory;
 mod round_trip;
 
 use std::io::Cursor;
@@ -12,7 +13,7 @@ use std::sync::Arc;
 
 use serde_json::json;
 use zograph_commit::Result;
-use zograph_formats::{Input, ReadOptions, Source};
+use zograph_formats::{DecodeMemory, Input, ReadOptions, Source};
 use zograph_graph::{Row, Schema, TableSchema};
 
 /// Returns a node table whose key is the first of `columns`. A `?` after a type makes it nullable.
@@ -32,13 +33,17 @@ pub fn create_input(bytes: impl Into<Vec<u8>>, options: ReadOptions) -> Input {
     Input { name: "input".into(), source, options }
 }
 
+pub fn create_memory() -> Arc<DecodeMemory> {
+    DecodeMemory::new(64 << 20)
+}
+
 /// Returns every row with its record number.
 pub fn read_numbered_rows(
     table: &Arc<TableSchema>,
     input: Input,
     chunk_bytes: usize,
 ) -> Result<Vec<(u64, Row)>> {
-    let mut reader = input.open(table.clone(), &std::env::temp_dir())?;
+    let mut reader = input.open(table.clone(), &std::env::temp_dir(), create_memory())?;
     let mut rows = Vec::new();
     while let Some(chunk) = reader.read_chunk(chunk_bytes)? {
         chunk.decode_rows(&mut |number, row| {

@@ -74,7 +74,7 @@ impl Default for LoadContent {
     }
 }
 
-/// What a load may use of its machine. None of it affects the result.
+/// What a load may use of its machine. None of it affects the rows that it commits.
 #[derive(Clone, Debug, SmartDefault)]
 pub struct LoadResources {
     /// The number of threads that work at once; by default one per core.
@@ -83,6 +83,11 @@ pub struct LoadResources {
     /// The memory for reading, sorting and merging; 1 GiB by default.
     #[default(1 << 30)]
     pub memory_bytes: usize,
+    /// The most that the threads take for Parquet pages and long records, which they decode whole.
+    /// A Parquet file that needs more at once is refused. By default 768 MiB, which is as much as
+    /// fits the default `memory_bytes`.
+    #[default(768 << 20)]
+    pub decode_memory_bytes: usize,
     /// Where sorted rows are kept until they are uploaded; by default `TMPDIR`.
     #[default(std::env::temp_dir())]
     pub temporary_directory: PathBuf,

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use zograph_commit::{Error, ErrorCode, Result, Snapshot};
-use zograph_formats::Locator;
+use zograph_formats::{DecodeMemory, Locator};
 use zograph_graph::Schema;
 use zograph_store::{Runtime, Task};
 use zograph_table::{FileNamer, Run, RunWriter};
@@ -44,6 +44,7 @@ pub(super) struct LoadContext {
     pub(super) schema: Arc<Schema>,
     pub(super) namer: FileNamer,
     pub(super) budget: MemoryBudget,
+    pub(super) decode_memory: Arc<DecodeMemory>,
     pub(super) temporary_directory: PathBuf,
     pub(super) progress: Arc<LoadProgress>,
     /// One permit for each key range in progress.
@@ -69,6 +70,7 @@ impl LoadContext {
             base,
             namer,
             budget,
+            decode_memory: DecodeMemory::new(resources.decode_memory_bytes),
             progress,
             range_permits: Semaphore::new(budget.range_count),
             upload_permits: Arc::new(Semaphore::new(

@@ -113,8 +113,9 @@ impl InputCursor {
     fn read_chunk(mut self) -> Result<Option<(PendingChunk, Self)>> {
         let context = &self.context;
         if let Some(input) = self.unopened.take() {
-            let directory = &context.temporary_directory;
-            let reader = self.reader.insert(input.open(self.table.table.clone(), directory)?);
+            let (table, memory) = (self.table.table.clone(), context.decode_memory.clone());
+            let reader =
+                self.reader.insert(input.open(table, &context.temporary_directory, memory)?);
             context.register_input(self.index, reader.get_locator().clone());
         }
         let Some(reader) = &mut self.reader else { return Ok(None) };

@@ -8,7 +8,7 @@ use scip::types::{Document, Index, Metadata, Occurrence, Relationship, SymbolInf
 use serde_json::json;
 use zograph::{Result, Value};
 use zograph_formats::scip::ScipIndex;
-use zograph_formats::{Format, Input, Source, WriteOptions, create_table_writer};
+use zograph_formats::{DecodeMemory, Format, Input, Source, WriteOptions, create_table_writer};
 use zograph_graph::{Row, Schema, TableSchema};
 
 use crate::fuzzer::{forget_caught_panic, run_cases};
@@ -59,7 +59,11 @@ fn create_input(bytes: Vec<u8>) -> Input {
 
 /// Returns the rows, and checks that each has the types of `table`.
 fn read_rows(table: &Arc<TableSchema>, bytes: Vec<u8>) -> Result<Vec<Row>> {
-    let mut reader = create_input(bytes).open(table.clone(), &std::env::temp_dir())?;
+    let mut reader = create_input(bytes).open(
+        table.clone(),
+        &std::env::temp_dir(),
+        DecodeMemory::new(64 << 20),
+    )?;
     let mut rows = Vec::new();
     while let Some(chunk) = reader.read_chunk(200)? {
         chunk.decode_rows(&mut |_, row| {

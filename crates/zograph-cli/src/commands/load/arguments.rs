@@ -222,6 +222,7 @@ impl LoadArguments {
         let resources = LoadResources {
             thread_count: given.thread_count.map_or(default.thread_count, usize::from),
             memory_bytes: (load_mib as usize) << 20,
+            decode_memory_bytes: ((given.memory_mib as usize) << 20) / 4 * 3,
             temporary_directory: given.temporary_directory.unwrap_or(default.temporary_directory),
         };
         let WriteArguments { write_id, message } = self.write;

@@ -1,0 +1,86 @@
+//! The memory that the threads of a load share for decoding.
+//!
+//! The size of a chunk does not bound it: a Parquet page is decompressed whole, and a record's
+//! values can be many times as large as their encoding.
+
+use std::sync::Arc;
+
+use parking_lot::{Condvar, Mutex};
+use zograph_graph::Value;
+
+/// The longest record. It holds the largest row even if JSON escapes every byte of it.
+pub(crate) const MAX_RECORD_BYTES: usize = 8 << 20;
+/// The values of a shorter text record fit the buffers of a thread.
+const MIN_RESERVED_RECORD_BYTES: usize = 64 << 10;
+
+/// A number of bytes that threads reserve and release.
+///
+/// One thread alone may take all of them. Several take two thirds together, which leaves room for
+/// the buffers that their rows fill. A thread waits only while it holds no reservation, so threads
+/// cannot deadlock.
+#[derive(Debug)]
+pub struct DecodeMemory {
+    pub(crate) limit_bytes: usize,
+    reserved_bytes: Mutex<usize>,
+    released: Condvar,
+}
+
+impl DecodeMemory {
+    /// Creates a pool of `limit_bytes`. A Parquet row group that alone needs more is refused.
+    pub fn new(limit_bytes: usize) -> Arc<Self> {
+        Arc::new(Self { limit_bytes, reserved_bytes: Mutex::new(0), released: Condvar::new() })
+    }
+
+    /// Returns whether a thread may hold `byte_count` bytes while the others hold `other_bytes`.
+    fn has_room(&self, byte_count: usize, other_bytes: usize) -> bool {
+        let limit_bytes =
+            if other_bytes == 0 { self.limit_bytes } else { self.limit_bytes / 3 * 2 };
+        byte_count.saturating_add(other_bytes) <= limit_bytes
+    }
+
+    /// Blocks until `byte_count` bytes are free, or the whole pool if it is smaller.
+    pub(crate) fn reserve(self: &Arc<Self>, byte_count: usize) -> Reservation {
+        let byte_count = byte_count.min(self.limit_bytes);
+        let mut reserved_bytes = self.reserved_bytes.lock();
+        while !self.has_room(byte_count, *reserved_bytes) {
+            self.released.wait(&mut reserved_bytes);
+        }
+        *reserved_bytes += byte_count;
+        Reservation { memory: self.clone(), byte_count }
+    }
+
+    /// Reserves the memory of the values in a long text `record`: a list element takes two bytes
+    /// of text, and a vector can have twice the capacity that it needs.
+    pub(crate) fn reserve_record(self: &Arc<Self>, record: &str) -> Option<Reservation> {
+        let is_long = record.len() >= MIN_RESERVED_RECORD_BYTES;
+        is_long.then(|| self.reserve(record.len() * size_of::<Value>()))
+    }
+}
+
+/// Bytes of a [`DecodeMemory`], which are released on drop.
+pub(crate) struct Reservation {
+    memory: Arc<DecodeMemory>,
+    byte_count: usize,
+}
+
+impl Reservation {
+    /// Grows to at least `byte_count` bytes without blocking. Returns false if too few are free.
+    pub(crate) fn try_grow(&mut self, byte_count: usize) -> bool {
+        if byte_count > self.byte_count {
+            let mut reserved_bytes = self.memory.reserved_bytes.lock();
+            let other_bytes = *reserved_bytes - self.byte_count;
+            if !self.memory.has_room(byte_count, other_bytes) {
+                return false;
+            }
+            (*reserved_bytes, self.byte_count) = (other_bytes + byte_count, byte_count);
+        }
+        true
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        *self.memory.reserved_bytes.lock() -= self.byte_count;
+        self.memory.released.notify_all();
+    }
+}

@@ -46,6 +46,13 @@ and several take half together.
 encodings, load to the same rows. Spark's two with `lz4` had been refused: Hadoop puts several blocks in a frame, and the
 library expects one.
 
+Ordinary files cost about the same. CPU seconds for a load of 4 M rows, in three alternating runs of development builds:
+
+| File | Before | After |
+|---|--:|--:|
+| pyarrow's defaults | 8.7, 9.0, 8.8 | 9.1, 8.6, 9.8 |
+| DuckDB, version 2 with zstd | 9.9, 9.2, 9.7 | 10.1, 9.6, 10.5 |
+
 ## Not bounded by this
 
 - A footer is limited for each file, and not charged to the pool: a reader that holds memory while it waits for the threads

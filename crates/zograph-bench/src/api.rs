@@ -129,6 +129,10 @@ impl Api {
         Self { cluster, client }
     }
 
+    pub(crate) fn with_token(&self, token: &str) -> Self {
+        Self { cluster: self.cluster.clone(), client: Arc::new(self.client.with_token(token)) }
+    }
+
     /// Sends one request to one server, and resends the same bytes to other servers.
     pub(crate) async fn send(
         &self,

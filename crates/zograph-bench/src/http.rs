@@ -69,6 +69,12 @@ impl HttpClient {
         }
     }
 
+    /// Returns a client that sends another bearer `token` over the same connections.
+    pub(crate) fn with_token(&self, token: &str) -> Self {
+        let authorization = Some(format!("Bearer {token}"));
+        Self { pools: self.pools.clone(), next_pool: AtomicUsize::new(0), authorization }
+    }
+
     pub(crate) async fn send(
         &self,
         method: Method,

@@ -208,12 +208,21 @@ impl Session {
     }
 
     pub(crate) async fn send_write(&self, write: Write, policy: RetryPolicy) -> WriteResult {
+        self.send_write_through(&self.api, write, policy).await
+    }
+
+    async fn send_write_through(
+        &self,
+        api: &Api,
+        write: Write,
+        policy: RetryPolicy,
+    ) -> WriteResult {
         let body = self.workload.encode_commit(
             "main",
             &write.format_id(),
             &self.workload.generate_changes(write),
         );
-        self.record_exchange(write, self.api.send(Method::POST, "/v1/commit", body, policy).await)
+        self.record_exchange(write, api.send(Method::POST, "/v1/commit", body, policy).await)
     }
 
     pub(crate) async fn run_writes(
@@ -222,10 +231,21 @@ impl Session {
         schedule: Schedule,
         policy: RetryPolicy,
     ) -> Vec<Sample<WriteResult>> {
+        self.run_writes_through([self.api.clone()].into(), kind, schedule, policy).await
+    }
+
+    /// Sends each write through a random one of `apis`.
+    pub(crate) async fn run_writes_through(
+        self: &Arc<Self>,
+        apis: Arc<[Api]>,
+        kind: WriteKind,
+        schedule: Schedule,
+        policy: RetryPolicy,
+    ) -> Vec<Sample<WriteResult>> {
         let session = self.clone();
         run_open_loop(schedule, move |seed| {
-            let session = session.clone();
-            async move { session.send_write(Write { kind, seed }, policy).await }
+            let (session, api) = (session.clone(), apis[seed as usize % apis.len()].clone());
+            async move { session.send_write_through(&api, Write { kind, seed }, policy).await }
         })
         .await
     }

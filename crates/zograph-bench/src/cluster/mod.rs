@@ -1,5 +1,6 @@
 //! The system under test: server processes, a store, and the network links between them.
 
+mod affinity;
 mod emulator;
 mod options;
 mod process;

@@ -108,46 +108,14 @@ impl VersionReader {
     }
 }
 
-/// Gives each server `thread_count` of the allowed cores, and this process the rest. Otherwise the
-/// scheduler often wakes a server on the core of the generator thread that sent the request.
-#[cfg(target_os = "linux")]
-fn isolate_servers(session: &Session, thread_count: usize) -> Result<()> {
-    use rustix::thread::{CpuSet, Pid, sched_getaffinity, sched_setaffinity};
-
-    let allowed = sched_getaffinity(None)?;
-    let mut cores: Vec<_> = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect();
-    let pin_process = |process_id: u32, cores: &[usize]| {
-        let mut set = CpuSet::new();
-        cores.iter().for_each(|&core| set.set(core));
-        for thread in std::fs::read_dir(format!("/proc/{process_id}/task"))? {
-            let thread_id = Pid::from_raw(thread?.file_name().to_string_lossy().parse()?);
-            match sched_setaffinity(thread_id, &set) {
-                // The thread has exited since the listing.
-                Err(rustix::io::Errno::SRCH) => {}
-                result => result?,
-            }
-        }
-        Ok(())
-    };
-    for server in session.cluster().read_server_usage() {
-        let message = "--isolate-servers needs more cores than server threads";
-        anyhow::ensure!(cores.len() > thread_count, message);
-        pin_process(server.process_id, &cores.split_off(cores.len() - thread_count))?;
-    }
-    pin_process(std::process::id(), &cores)
-}
-
-#[cfg(not(target_os = "linux"))]
-fn isolate_servers(_: &Session, _: usize) -> Result<()> {
-    anyhow::bail!("--isolate-servers requires Linux")
-}
-
 pub(crate) async fn run_reads(options: ReadsOptions) -> Result<Report> {
     let peak_rate = if options.http1 { 0.0 } else { options.rate + options.commit_rate };
     let session = Session::start(&options.session, &[], peak_rate).await?;
     if let Some(count) = options.session.cluster.server_threads.filter(|_| options.isolate_servers)
     {
-        isolate_servers(&session, count)?;
+        // Otherwise the scheduler often wakes a server on the core of the thread that sent the request.
+        let server_indexes: Vec<_> = (0..session.cluster().get_server_count()).collect();
+        session.cluster().isolate_servers(&server_indexes, count)?;
     }
     run_under_commits(&session, WriteKind::Small, options.commit_rate, async |report| {
         let mut reader = None;

@@ -46,6 +46,13 @@ impl TakeoverCounters {
     }
 }
 
+/// The number of times that any server has become a committer; NaN if one does not answer.
+pub(super) async fn count_epochs(cluster: &Cluster) -> f64 {
+    let mut counts = cluster.read_metric_of_all("zograph_takeovers_total").await;
+    counts.extend(cluster.read_metric_of_all("zograph_claims_total").await);
+    counts.into_iter().map(|count| count.unwrap_or(f64::NAN)).sum()
+}
+
 pub(super) fn add_takeovers(report: &mut Report, cycles: &[FaultCycle]) {
     let ratios = cycles.iter().map(|cycle| cycle.failed_swap_count / cycle.takeover_count.max(1.0));
     report.add_number("max_failed_swaps_per_takeover", ratios.fold(0.0, f64::max));

@@ -13,12 +13,24 @@ use rustls::{
 };
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
-use tokio_rustls::{TlsAcceptor, TlsConnector};
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 /// A TCP or TLS connection.
-pub(crate) trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
+pub(crate) trait Stream: AsyncRead + AsyncWrite + Send + Unpin {
+    fn get_socket_mut(&mut self) -> &mut TcpStream;
+}
 
-impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
+impl Stream for TcpStream {
+    fn get_socket_mut(&mut self) -> &mut TcpStream {
+        self
+    }
+}
+
+impl Stream for TlsStream<TcpStream> {
+    fn get_socket_mut(&mut self) -> &mut TcpStream {
+        self.get_mut().0
+    }
+}
 
 /// A value that only the two ends of one TLS session know (RFC 9266). All zeros without TLS.
 #[derive(Clone, Copy, Default)]
@@ -58,7 +70,7 @@ impl TlsIdentity {
     ) -> io::Result<(Box<dyn Stream>, ChannelBinding)> {
         let stream = self.0.accept(socket).await?;
         let binding = export_binding(stream.get_ref().1)?;
-        Ok((Box::new(stream), binding))
+        Ok((Box::new(TlsStream::from(stream)), binding))
     }
 }
 
@@ -76,7 +88,7 @@ pub(crate) async fn connect_to_peer(
     let server_name = ServerName::from(socket.peer_addr()?.ip());
     let stream = TlsConnector::from(Arc::new(config)).connect(server_name, socket).await?;
     let binding = export_binding(stream.get_ref().1)?;
-    Ok((Box::new(stream), binding))
+    Ok((Box::new(TlsStream::from(stream)), binding))
 }
 
 /// Accepts any certificate. A server's certificate names the public endpoint, not the address

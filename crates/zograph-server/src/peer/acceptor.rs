@@ -1,16 +1,19 @@
 //! The answering side of peer connections.
 
 use std::io;
+use std::os::fd::AsFd;
 use std::sync::Arc;
 
 use axum::extract::Request;
 use axum::response::Response;
 use bytes::Bytes;
-use futures::FutureExt;
 use futures::future::BoxFuture;
-use hyper::upgrade::OnUpgrade;
+use futures::{FutureExt, StreamExt};
+use hyper::upgrade::{OnUpgrade, Upgraded};
 use hyper_util::rt::TokioIo;
-use tokio::io::AsyncRead;
+use hyper_util::server::conn::auto;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, Join};
+use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::timeout;
@@ -22,7 +25,7 @@ use super::frames::{
     Frame, FrameReader, QueuedFrame, READ_TIMEOUT, get_permit_count, write_frames,
 };
 use super::handshake::{PeerSecret, Proofs, answer_upgrade};
-use crate::tls::ChannelBinding;
+use crate::tls::{ChannelBinding, Stream};
 
 /// Connections are not read while the running calls of all peers occupy this many bytes.
 const MAX_RUNNING_BYTES: usize = 512 << 20;
@@ -84,35 +87,52 @@ impl PeerAcceptor {
 
     async fn serve_connection(&self, upgrade: OnUpgrade, proofs: Proofs) -> io::Result<()> {
         let authenticate = async {
-            let mut stream = TokioIo::new(upgrade.await.map_err(io::Error::other)?);
+            let mut stream = adopt_stream(upgrade.await.map_err(io::Error::other)?)?;
             proofs.verify_client(&mut stream).await.map(|()| stream)
         };
-        let (reader, writer) = tokio::io::split(timeout(READ_TIMEOUT, authenticate).await??);
-        let mut reader = FrameReader::new(reader);
+        let (reader, writer) = timeout(READ_TIMEOUT, authenticate).await??.into_inner();
         // Holds at most one reply per call, and closes after the last call's reply.
         let (replies, mut queue) = mpsc::unbounded_channel();
+        let (calls, call_queue) = futures::channel::mpsc::unbounded();
         let read = async {
-            let dispatch = self.dispatch_calls(&mut reader, replies);
-            self.shutdown.run_until_cancelled(dispatch).await.unwrap_or(Ok(()))
+            let read = self.read_calls(FrameReader::new(reader), calls);
+            self.shutdown.run_until_cancelled(read).await.unwrap_or(Ok(()))
         };
-        tokio::try_join!(read, write_frames(writer, &mut queue)).map(drop)
+        let transfer = async { tokio::try_join!(read, write_frames(writer, &mut queue)) };
+        // With a task per call, thousands of them would queue ahead of every step of a swap.
+        // A call outlives its connection, so the handler is never cancelled midway.
+        let answer = call_queue.for_each_concurrent(None, move |(frame, permit): QueuedFrame| {
+            let (call_id, replies) = (frame.call_id, replies.clone());
+            (self.handler)(frame.payload).map(move |payload| {
+                let _ = replies.send((Frame { call_id, payload }, None));
+                drop(permit);
+            })
+        });
+        // The future keeps the sender of the replies until it is dropped.
+        tokio::join!(async move { answer.await }, transfer).1.map(drop)
     }
 
-    async fn dispatch_calls(
+    async fn read_calls(
         &self,
-        reader: &mut FrameReader<impl AsyncRead + Unpin>,
-        replies: mpsc::UnboundedSender<QueuedFrame>,
+        mut reader: FrameReader<impl AsyncRead + Unpin>,
+        calls: futures::channel::mpsc::UnboundedSender<QueuedFrame>,
     ) -> io::Result<()> {
         loop {
-            let Frame { call_id, payload } = reader.read_frame().await?;
-            let permit = self.capacity.clone().acquire_many_owned(get_permit_count(&payload)).await;
-            let reply = (self.handler)(payload);
-            let replies = replies.clone();
-            // A call outlives its connection, so the handler is never cancelled midway.
-            tokio::spawn(async move {
-                let _ = replies.send((Frame { call_id, payload: reply.await }, None));
-                drop(permit);
-            });
+            let frame = reader.read_frame().await?;
+            let permit = self.capacity.clone().acquire_many_owned(get_permit_count(&frame.payload));
+            let _ = calls.unbounded_send((frame, permit.await.ok()));
         }
     }
+}
+
+/// Registers the connection's socket with the calling task's runtime. Otherwise each call would
+/// first wake a thread of the runtime that accepted it, and wait if that one is busy.
+fn adopt_stream(upgraded: Upgraded) -> io::Result<Join<impl AsyncRead, impl AsyncWrite>> {
+    let parts = auto::upgrade::downcast::<TokioIo<Box<dyn Stream>>>(upgraded)
+        .map_err(|_| io::Error::other("the upgraded connection is not a TCP or TLS stream"))?;
+    let mut stream = parts.io.into_inner();
+    let socket = stream.get_socket_mut();
+    *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
+    let (reader, writer) = tokio::io::split(stream);
+    Ok(tokio::io::join(io::Cursor::new(parts.read_buf).chain(reader), writer))
 }

@@ -14,7 +14,7 @@ use axum::body::Body;
 use axum::http::{HeaderMap, Request, Response, StatusCode, header};
 use hyper::upgrade::Upgraded;
 use hyper_util::rt::TokioIo;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::OnceCell;
 use zograph_store::Store;
@@ -77,7 +77,10 @@ impl Proofs {
     }
 
     /// Reads the client's proof, the first bytes after the upgrade.
-    pub(super) async fn verify_client(&self, stream: &mut TokioIo<Upgraded>) -> io::Result<()> {
+    pub(super) async fn verify_client(
+        &self,
+        stream: &mut (impl AsyncRead + Unpin),
+    ) -> io::Result<()> {
         let mut proof = [0; 32];
         stream.read_exact(&mut proof).await?;
         verify_proof(self.client, proof)

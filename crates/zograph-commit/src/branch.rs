@@ -13,7 +13,7 @@ use crate::format::{Bounds, LogEntry, StoredHead, WRITE_ID_TREE, WriteRecord, de
 use crate::node::Context;
 use crate::reader::{Forwarder, HeadTracker, View};
 use crate::request::{Request, validate_write_id};
-use crate::routing::{Link, RoleSlot, Shedder};
+use crate::routing::{Link, RetryPacer, RoleSlot, Shedder};
 use crate::{BranchName, Counter, Error, ErrorCode, Receipt, Result, Snapshot, Write};
 
 /// Leaves the HTTP layer time to answer within 25 s.
@@ -42,6 +42,7 @@ pub(crate) struct BranchState {
     pub(crate) role: RoleSlot,
     pub(crate) link: Link,
     pub(crate) shedder: Shedder,
+    pub(crate) retry_pacer: RetryPacer,
 }
 
 /// A handle to one branch name. Cheap to clone. Dropping a call's future is safe, though a write
@@ -61,6 +62,7 @@ impl Branch {
             role: RoleSlot::default(),
             link: Link::default(),
             shedder: Shedder::default(),
+            retry_pacer: RetryPacer::default(),
         }))
     }
 

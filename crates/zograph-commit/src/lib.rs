@@ -35,6 +35,7 @@ mod reader;
 mod request;
 mod retention;
 mod routing;
+mod shares;
 mod state;
 mod statistics;
 mod verification;

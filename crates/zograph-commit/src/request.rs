@@ -11,6 +11,7 @@ use crate::committer::MaintenanceOperation;
 use crate::format::{Epoch, JobId};
 use crate::jobs::JobOperation;
 use crate::pins::PinOperation;
+use crate::shares::AuthorHash;
 use crate::{Error, ErrorCode, Result, Snapshot, Transaction};
 
 /// The limit on the length of a write ID.
@@ -137,6 +138,11 @@ impl Request {
             Self::Write { write, .. } => Some(write),
             _ => None,
         }
+    }
+
+    /// `None` if the request is not a write.
+    pub(crate) fn hash_author(&self) -> Option<AuthorHash> {
+        self.get_write().map(|write| AuthorHash::new(write.author.as_deref()))
     }
 
     pub(crate) fn get_payload_bytes(&self) -> usize {

@@ -1,7 +1,6 @@
 //! Evaluates requests concurrently, each on a recent snapshot, so that parsing and cold reads use
 //! all cores and delay no other request.
 
-use std::collections::VecDeque;
 use std::panic::AssertUnwindSafe;
 use std::pin::pin;
 use std::sync::Arc;
@@ -15,10 +14,12 @@ use tokio::time::timeout;
 
 use super::Committer;
 use super::decision::decide_request;
+use super::fair_queue::FairQueue;
 use super::sequencer::Input;
 use crate::branch::REQUEST_TIMEOUT;
 use crate::format::{LogState, Record};
 use crate::request::{AttemptId, Request};
+use crate::shares::AuthorHash;
 use crate::state::{PreparedRows, ReadSet};
 use crate::{Error, ErrorCode, Receipt, Result, Snapshot, Transaction};
 
@@ -57,7 +58,8 @@ pub(super) struct Evaluation {
 
 #[derive(Default)]
 pub(super) struct EvaluationQueue {
-    requests: VecDeque<QueuedRequest>,
+    /// By author, so that a client that fills the queue waits behind its own requests only.
+    requests: FairQueue<Option<AuthorHash>, QueuedRequest>,
     worker_count: usize,
 }
 
@@ -80,9 +82,9 @@ impl Committer {
             return pool.spawn(self.clone().evaluate_large(queued)).detach();
         }
         let mut queue = self.evaluation_queue.lock();
-        queue.requests.push_back(queued);
+        queue.requests.push_item(queued.request.hash_author(), queued);
         if queue.worker_count < MAX_WORKER_COUNT
-            && queue.requests.len() > queue.worker_count * QUEUE_LENGTH_PER_WORKER
+            && queue.requests.count_items() > queue.worker_count * QUEUE_LENGTH_PER_WORKER
         {
             queue.worker_count += 1;
             drop(queue);
@@ -160,7 +162,7 @@ impl Committer {
     /// The worker must end if there is none.
     fn take_request(&self) -> Option<QueuedRequest> {
         let mut queue = self.evaluation_queue.lock();
-        let queued = queue.requests.pop_front();
+        let queued = queue.requests.pop_item();
         queue.worker_count -= usize::from(queued.is_none());
         queued
     }

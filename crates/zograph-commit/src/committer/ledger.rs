@@ -8,10 +8,10 @@ use std::collections::{BTreeMap, HashMap, VecDeque};
 
 use tokio::sync::oneshot;
 use tokio::time::Instant;
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::queue_limit::QueueLimit;
 use crate::request::{Attempt, AttemptId, Reply, Request};
+use crate::shares::{AuthorHash, QUEUE_FULL_MESSAGE, is_below_mean, is_large_share};
 use crate::{Error, ErrorCode};
 
 const GENERATION_COUNT: usize = 4;
@@ -31,13 +31,13 @@ pub(super) enum Admission {
 struct Pending {
     waiters: Vec<oneshot::Sender<Reply>>,
     byte_count: usize,
-    author_hash: Option<u64>,
+    author_hash: Option<AuthorHash>,
 }
 
 pub(super) struct Ledger {
     pending: BTreeMap<AttemptId, Pending>,
     pending_bytes: usize,
-    pending_by_author: HashMap<u64, usize>,
+    pending_by_author: HashMap<AuthorHash, usize>,
     pub(super) queue_limit: QueueLimit,
     /// Newest first.
     decisions: VecDeque<HashMap<AttemptId, Reply>>,
@@ -100,8 +100,7 @@ impl Ledger {
         if !matches!(**request, Request::Maintenance(_)) {
             self.last_request = Instant::now();
         }
-        let author = request.get_write().and_then(|write| write.author.as_ref());
-        let author_hash = author.map(|author| xxh3_64(author.as_bytes()));
+        let author_hash = request.hash_author();
         if let Some(cause) = self.find_overload(attempt, author_hash) {
             // Remembered, so that no other copy of the attempt commits after this refusal.
             let reply = Reply::Decided(Err(Error::new(ErrorCode::Throttled, cause)));
@@ -159,7 +158,11 @@ impl Ledger {
         self.pending.clear();
     }
 
-    fn find_overload(&self, attempt: &Attempt, author_hash: Option<u64>) -> Option<&'static str> {
+    fn find_overload(
+        &self,
+        attempt: &Attempt,
+        author_hash: Option<AuthorHash>,
+    ) -> Option<&'static str> {
         if attempt.request.is_internal() {
             return None;
         }
@@ -167,16 +170,25 @@ impl Ledger {
             return Some("the branch's checkpoints have fallen behind its commits");
         }
         let factor = if attempt.is_repeated || attempt.request.has_priority() { 2 } else { 1 };
-        let free_count = (self.queue_limit.get_limit() * factor).saturating_sub(self.pending.len());
         let byte_limit = self.queue_limit.get_byte_limit(attempt.request.get_payload_bytes());
-        if free_count == 0 || self.pending_bytes >= byte_limit * factor {
-            return Some("the branch's commit queue is full");
+        if self.pending_bytes >= byte_limit * factor {
+            return Some("the branch's commit queue has no room for a write of this size");
         }
-        // One author alone gets four fifths of the queue, and always leaves room for the next.
-        let author_count = author_hash.and_then(|hash| self.pending_by_author.get(&hash));
-        author_count
-            .is_some_and(|&count| count >= free_count * 4)
-            .then_some("this client has used its share of the branch's commit queue")
+        let (limit, total_count) = (self.queue_limit.get_limit(), self.pending.len());
+        let own_count = author_hash.and_then(|hash| self.pending_by_author.get(&hash).copied());
+        let own_count = own_count.unwrap_or(0);
+        if is_large_share(own_count, limit) {
+            // One author alone gets four fifths of the queue, and always leaves room for the next.
+            let free_count = (limit * factor).saturating_sub(total_count);
+            let message = "this client has used its share of the branch's commit queue";
+            return (own_count >= free_count * 4).then_some(message);
+        }
+        // Those who did not fill the queue are not refused for it, also when its limit has fallen.
+        let capacity = match is_below_mean(own_count, self.pending_by_author.len(), total_count) {
+            true => self.queue_limit.get_max_limit() * (factor + 1),
+            false => limit * factor,
+        };
+        (total_count >= capacity).then_some(QUEUE_FULL_MESSAGE)
     }
 
     fn record_decision(&mut self, id: AttemptId, reply: Reply) {

@@ -10,6 +10,7 @@
 mod checkpointer;
 mod decision;
 mod evaluation;
+mod fair_queue;
 mod inbox;
 mod intents;
 mod ledger;
@@ -77,7 +78,7 @@ impl Committer {
             speculative: watch::Sender::new(None),
             seal_sender: Mutex::default(),
             recent_batches: Mutex::default(),
-            routes: Mutex::new(RouteMonitor::new(stored.head.list_replies().next().is_some())),
+            routes: Mutex::new(RouteMonitor::new(stored.head.has_replies())),
             unmerged_run_count: AtomicUsize::new(0),
             publisher_wakeup: Notify::new(),
             maintenance_wakeup: Notify::new(),

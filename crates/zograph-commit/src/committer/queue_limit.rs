@@ -62,6 +62,10 @@ impl QueueLimit {
         limit + self.deferred_count
     }
 
+    pub(super) fn get_max_limit(&self) -> usize {
+        self.max_limit + self.deferred_count
+    }
+
     /// The queued payload bytes at which a request with `payload_bytes` is refused.
     pub(super) fn get_byte_limit(&self, payload_bytes: usize) -> usize {
         if payload_bytes <= MAX_COUNTED_PAYLOAD_BYTES { MAX_BYTE_LIMIT } else { self.byte_limit }

@@ -159,6 +159,11 @@ impl Head {
         self.replies.iter().map(|&(_, tag, reply)| (tag, reply))
     }
 
+    /// Whether requests have recently come through the store.
+    pub(crate) fn has_replies(&self) -> bool {
+        !self.replies.is_empty()
+    }
+
     /// Removes the replies of the previous epoch. Its senders stop looking at the first head of the
     /// next, and hundreds of processes may be polling the later ones.
     pub(crate) fn clear_replies(&mut self) {

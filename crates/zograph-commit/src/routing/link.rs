@@ -15,8 +15,8 @@ use crate::{Branch, TransportError};
 const RESPONSE_TIMEOUT: Duration = Duration::from_millis(700);
 
 /// Epochs that fail this quickly suggest an overload, which more takeovers and more requests through
-/// the store would prolong. The second one doubles the timeouts, which still keeps a takeover within
-/// 3 s. They double again only if the store was slow too.
+/// the store would prolong. The second one doubles the timeouts, which adds up to 1 s to a
+/// takeover. They double again only if the store was slow too.
 const SHORT_EPOCH_DURATION: Duration = Duration::from_secs(4);
 
 const PING_INTERVAL: Duration = Duration::from_millis(250);

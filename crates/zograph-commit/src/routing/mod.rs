@@ -3,6 +3,7 @@
 mod delivery;
 mod link;
 mod outbox;
+mod retries;
 mod role;
 mod shedder;
 mod takeover;
@@ -15,6 +16,7 @@ use tokio::time::{Instant, sleep, timeout};
 use zograph_store::compute_backoff;
 
 pub(crate) use link::Link;
+pub(crate) use retries::RetryPacer;
 pub(crate) use role::RoleSlot;
 pub(crate) use shedder::Shedder;
 
@@ -78,8 +80,7 @@ impl Branch {
         let Ok(outcome) = timeout(REQUEST_TIMEOUT, attempts).await else {
             return Err(self.create_timeout_error(&request, may_have_effect, last_error));
         };
-        permit
-            .record_answer(outcome.as_ref().is_err_and(|error| error.code == ErrorCode::Throttled));
+        permit.record_answer(outcome.as_ref().err());
         outcome
     }
 
@@ -115,16 +116,24 @@ impl Branch {
                 }
                 Err(error) => Err(error),
             };
+            let is_throttled = matches!(&outcome, Err(error) if error.code == ErrorCode::Throttled);
+            if !is_throttled {
+                self.0.retry_pacer.record_answer();
+            }
             match outcome {
                 Err(error) if is_repeated && is_inconclusive(error.code) => {
                     *last_error = Some(error)
                 }
-                Err(error) if error.code == ErrorCode::Throttled && request.waits_for_queue() => {
+                Err(error) if is_throttled && request.waits_for_queue() => {
                     *last_error = Some(error)
                 }
                 outcome => return outcome,
             }
-            sleep(compute_backoff(self.runtime(), failure_count, BASE_BACKOFF, MAX_BACKOFF)).await;
+            let backoff = compute_backoff(self.runtime(), failure_count, BASE_BACKOFF, MAX_BACKOFF);
+            match is_throttled && !request.has_priority() {
+                true => self.0.retry_pacer.wait_for_turn(backoff).await,
+                false => sleep(backoff).await,
+            }
             failure_count += 1;
         }
     }
@@ -183,8 +192,7 @@ impl Branch {
     /// the vacancy first, but as its successor would be just as unreachable.
     fn compute_claim_delay(&self, vacant: &Head) -> Duration {
         let stagger = self.compute_stagger(vacant.epoch, HANDOVER_WINDOW);
-        let has_store_senders = vacant.list_replies().next().is_some();
-        match has_store_senders && !self.0.link.is_unreachable(vacant.epoch) {
+        match vacant.has_replies() && !self.0.link.is_unreachable(vacant.epoch) {
             true => RESIGNATION_PERIOD + stagger,
             false => stagger,
         }

@@ -1,16 +1,14 @@
 //! Refuses writes locally while the committer is throttling or late, so that overload costs it no CPU.
 
+use std::collections::HashMap;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::request::Request;
+use crate::shares::{AuthorHash, is_below_mean, is_large_share, is_queue_full};
 use crate::{Error, ErrorCode, Result};
-
-/// Authors are hashed to windows, so that a throttled one rarely holds back another.
-const WINDOW_COUNT: usize = 32;
 
 /// How long one throttled or late reply limits a window.
 const LIMIT_DURATION: Duration = Duration::from_secs(1);
@@ -19,6 +17,7 @@ const LIMIT_DURATION: Duration = Duration::from_secs(1);
 const MIN_LIMIT_GROWTH: usize = 16;
 
 /// A committer that has stalled or failed cannot throttle, so this bounds what piles up for it.
+/// Authors with a small share of those requests may add as many again.
 const MAX_LATE_REQUESTS: usize = 4096;
 
 /// Well above a takeover. Such a delay means a queue that the committer cannot see, for example in
@@ -46,30 +45,76 @@ struct Window {
     waiting_since: Option<Instant>,
 }
 
+/// A refusal limits its author only, unless many small shares have filled the committer's queue.
 #[derive(Default)]
-pub(crate) struct Shedder(Mutex<[Window; WINDOW_COUNT]>);
+struct Windows {
+    total: Window,
+    /// Those with a request in flight, or with a limit that had not ended at their last release.
+    by_author: HashMap<AuthorHash, Window>,
+}
+
+#[derive(Default)]
+pub(crate) struct Shedder(Mutex<Windows>);
 
 /// One request in flight.
 pub(super) struct Permit<'a> {
     shedder: &'a Shedder,
-    index: usize,
+    author: AuthorHash,
     start: Instant,
 }
 
-impl Limit {
-    fn is_reached(&self, in_flight: usize, now: Instant) -> bool {
-        let age = (now - self.start).div_duration_f64(LIMIT_DURATION);
-        let growth = (self.final_growth as f64 * age * age * age) as usize;
-        age < 1.0 && in_flight >= self.initial_count + growth
+impl Window {
+    /// A limit does not end while no answer arrives. Otherwise the whole offered load would pile up
+    /// during a takeover, and reach the successor at once.
+    fn get_limit(&self, now: Instant) -> Option<usize> {
+        let Limit { initial_count, final_growth, start } = self.limit?;
+        let age = (now - start).div_duration_f64(LIMIT_DURATION).min(1.0);
+        let limit = initial_count + (final_growth as f64 * age * age * age) as usize;
+        let last_answer = self.waiting_since.filter(|_| !self.is_stalled(now)).unwrap_or(now);
+        (last_answer < start + LIMIT_DURATION).then_some(limit)
+    }
+
+    fn is_stalled(&self, now: Instant) -> bool {
+        self.waiting_since.is_some_and(|start| now > start + CONGESTION_DELAY)
+    }
+
+    fn is_full(&self, now: Instant) -> bool {
+        self.get_limit(now).is_some_and(|limit| self.in_flight >= limit)
+    }
+
+    fn is_unused(&self, now: Instant) -> bool {
+        self.in_flight == 0 && self.get_limit(now).is_none()
+    }
+
+    fn add_request(&mut self, now: Instant) {
+        self.in_flight += 1;
+        self.waiting_since.get_or_insert(now);
+    }
+
+    fn remove_request(&mut self) {
+        self.in_flight -= 1;
+        self.waiting_since = self.waiting_since.filter(|_| self.in_flight > 0);
+    }
+
+    fn record_refusal(&mut self, now: Instant) {
+        let initial_count = (self.in_flight * 15 / 16).max(1);
+        let final_growth = initial_count + MIN_LIMIT_GROWTH;
+        self.limit = Some(Limit { initial_count, final_growth, start: now });
     }
 }
 
-impl Window {
-    fn check_capacity(&self, late_count: usize, now: Instant) -> Result<()> {
-        let is_full = self.limit.is_some_and(|limit| limit.is_reached(self.in_flight, now));
-        let is_stalled = self.in_flight >= CONGESTION_LIMIT
-            && self.waiting_since.is_some_and(|start| now > start + CONGESTION_DELAY);
-        if is_full || is_stalled || late_count >= MAX_LATE_REQUESTS {
+impl Windows {
+    fn check_capacity(&self, author: AuthorHash, late_count: usize, now: Instant) -> Result<()> {
+        let Self { total, by_author } = self;
+        let own = by_author.get(&author).copied().unwrap_or_default();
+        let late_factor = if is_large_share(own.in_flight, MAX_LATE_REQUESTS) { 1 } else { 2 };
+        // Otherwise the authors that send most often would take every slot that becomes free.
+        let has_reserve = is_below_mean(own.in_flight, by_author.len(), total.in_flight);
+        if own.is_full(now)
+            || (own.is_stalled(now) && own.in_flight >= CONGESTION_LIMIT)
+            || (total.is_full(now) && !has_reserve)
+            || late_count >= MAX_LATE_REQUESTS * late_factor
+        {
             let message = "the branch's commit queue is full, or is not moving";
             return Err(Error::new(ErrorCode::Throttled, message));
         }
@@ -77,50 +122,54 @@ impl Window {
     }
 }
 
-fn select_window(author: Option<&str>) -> usize {
-    xxh3_64(author.unwrap_or_default().as_bytes()) as usize % WINDOW_COUNT
-}
-
 impl Shedder {
     /// Returns the error that [`admit_request`](Self::admit_request) would return for a plain write of `author`.
     pub(super) fn check_capacity(&self, author: Option<&str>, late_count: usize) -> Result<()> {
-        self.0.lock()[select_window(author)].check_capacity(late_count, Instant::now())
+        self.0.lock().check_capacity(AuthorHash::new(author), late_count, Instant::now())
     }
 
     pub(super) fn admit_request(&self, request: &Request, late_count: usize) -> Result<Permit<'_>> {
-        let index = select_window(request.get_write().and_then(|write| write.author.as_deref()));
-        let window = &mut self.0.lock()[index];
-        let now = Instant::now();
+        let author = request.hash_author().unwrap_or_else(|| AuthorHash::new(None));
+        let (mut windows, now) = (self.0.lock(), Instant::now());
         if !request.has_priority() {
-            window.check_capacity(late_count, now)?;
+            windows.check_capacity(author, late_count, now)?;
         }
-        window.in_flight += 1;
-        window.waiting_since.get_or_insert(now);
-        Ok(Permit { shedder: self, index, start: now })
+        windows.total.add_request(now);
+        windows.by_author.entry(author).or_default().add_request(now);
+        Ok(Permit { shedder: self, author, start: now })
     }
 }
 
 impl Permit<'_> {
-    pub(super) fn record_answer(self, is_throttled: bool) {
+    pub(super) fn record_answer(self, error: Option<&Error>) {
         let now = Instant::now();
-        let window = &mut self.shedder.0.lock()[self.index];
-        window.waiting_since = Some(now);
-        if is_throttled {
-            let initial_count = (window.in_flight * 15 / 16).max(1);
-            let final_growth = initial_count + MIN_LIMIT_GROWTH;
-            window.limit = Some(Limit { initial_count, final_growth, start: now });
+        let Windows { total, by_author } = &mut *self.shedder.0.lock();
+        let own = by_author.entry(self.author).or_default();
+        (own.waiting_since, total.waiting_since) = (Some(now), Some(now));
+        if error.is_some_and(is_queue_full) {
+            total.record_refusal(now);
+        } else if error.is_some_and(|error| error.code == ErrorCode::Throttled) {
+            own.record_refusal(now);
         } else if now > self.start + CONGESTION_DELAY {
-            let initial_count = (window.in_flight / 2).max(CONGESTION_LIMIT);
-            window.limit = Some(Limit { initial_count, final_growth: 0, start: now });
+            let initial_count = (own.in_flight / 2).max(CONGESTION_LIMIT);
+            own.limit = Some(Limit { initial_count, final_growth: 0, start: now });
         }
     }
 }
 
 impl Drop for Permit<'_> {
     fn drop(&mut self) {
-        let window = &mut self.shedder.0.lock()[self.index];
-        window.in_flight -= 1;
-        window.waiting_since = window.waiting_since.filter(|_| window.in_flight > 0);
+        let now = Instant::now();
+        let Windows { total, by_author } = &mut *self.shedder.0.lock();
+        let own = by_author.entry(self.author).or_default();
+        own.remove_request();
+        if own.is_unused(now) {
+            by_author.remove(&self.author);
+        }
+        total.remove_request();
+        if total.in_flight == 0 {
+            by_author.retain(|_, own| !own.is_unused(now));
+        }
     }
 }
 
@@ -138,10 +187,17 @@ mod tests {
         tokio::time::advance(CONGESTION_DELAY * 2).await;
         assert!(shedder.admit_request(&request, 0).is_err());
 
-        permits.pop().unwrap().record_answer(false);
+        permits.pop().unwrap().record_answer(None);
         assert!(shedder.admit_request(&request, 0).is_err(), "a late answer halves the window");
+        permits.clear();
+        let admit_requests = || (0..10).filter_map(|_| shedder.admit_request(&request, 0).ok());
+        permits.extend(admit_requests());
         tokio::time::advance(LIMIT_DURATION).await;
-        assert!(shedder.admit_request(&request, 0).is_ok());
+        permits.extend(admit_requests());
+        assert_eq!(permits.len(), 4, "the limit lasts while no answer arrives");
+        permits.pop().unwrap().record_answer(None);
+        permits.extend(admit_requests());
+        assert_eq!(permits.len(), 13);
     }
 
     #[tokio::test(start_paused = true)]
@@ -151,12 +207,16 @@ mod tests {
         let admit_requests =
             |count| std::iter::from_fn(|| shedder.admit_request(&request, 0).ok()).take(count);
         let mut permits: Vec<_> = admit_requests(160).collect();
-        permits.pop().unwrap().record_answer(true);
+        permits.pop().unwrap().record_answer(Some(&Error::new(ErrorCode::Throttled, "")));
         permits.clear();
-        for expected_count in [150, 152, 170, 220, 1000] {
+        for expected_count in [150, 152, 170, 220, 316, 316] {
             permits.extend(admit_requests(1000 - permits.len()));
             assert_eq!(permits.len(), expected_count);
             tokio::time::advance(LIMIT_DURATION / 4).await;
         }
+        permits.pop().unwrap().record_answer(None);
+        assert_eq!(admit_requests(1000).collect::<Vec<_>>().len(), 1000);
+        drop(permits);
+        assert!(shedder.0.lock().by_author.is_empty());
     }
 }

@@ -3,5 +3,6 @@
 mod cluster;
 mod forwarding;
 mod names;
+mod overload;
 mod protocol;
 mod transaction;

@@ -1,0 +1,100 @@
+//! More writes than a queue of 256 can take, which is about 2,000 a second.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::time::{Instant, sleep, sleep_until};
+use zograph_commit::{Counter, ErrorCode, NodeOptions, Result, Write};
+use zograph_emulator::Profile;
+
+use crate::cluster::{Cluster, create_write};
+
+const NODE_COUNT: usize = 5;
+
+async fn start_cluster() -> Result<Cluster> {
+    let options = NodeOptions { max_pending_requests: 256, ..NodeOptions::default() };
+    Cluster::start(7, Profile::S3, NODE_COUNT, true, options).await
+}
+
+/// Sends `rate` writes a second for `duration_s` through every node but the first, the committer.
+/// Returns the latency of each write that commits, and the message of each refusal.
+async fn offer_writes(
+    cluster: &Cluster,
+    authors: &[Option<String>],
+    rate: u32,
+    duration_s: u32,
+) -> Vec<Result<Duration, String>> {
+    let start = Instant::now();
+    let send_write = async |index: u32| {
+        let scheduled = start + Duration::from_secs(1) * index / rate;
+        sleep_until(scheduled).await;
+        let random = cluster.runtime().generate_u64();
+        let author = authors[index as usize % authors.len()].clone();
+        let write = Write { author, ..create_write(&random.to_string(), &format!("add {random}")) };
+        let branch = cluster.get_main(1 + random as usize % (NODE_COUNT - 1)).unwrap();
+        let outcome = branch.write(write).await;
+        outcome.map(|_| scheduled.elapsed()).map_err(|error| {
+            assert_eq!(error.code, ErrorCode::Throttled, "{error}");
+            error.message
+        })
+    };
+    tokio::task::unconstrained(join_all((0..rate * duration_s).map(send_write))).await
+}
+
+/// The throttled replies of the committer, as opposed to the refusals that cost it nothing.
+fn count_committer_refusals(cluster: &Cluster, outcomes: &[Result<Duration, String>]) -> usize {
+    let is_local = |message: &&String| message.contains("is not moving");
+    let local_count = outcomes.iter().filter_map(|it| it.as_ref().err()).filter(is_local).count();
+    cluster.sum_counter(Counter::Throttled) as usize - local_count
+}
+
+#[tokio::test(start_paused = true)]
+async fn clients_that_overload_a_branch_do_not_starve_another() -> Result<()> {
+    let list_authors = |count| (0..count).map(|index| Some(format!("heavy-{index}"))).collect();
+    for heavy_authors in [vec![None], list_authors(1), list_authors(3), list_authors(12)] {
+        let (cluster, light_authors) = (start_cluster().await?, [Some("light".to_owned())]);
+        let (heavy, light) = tokio::join!(
+            offer_writes(&cluster, &heavy_authors, 10_000, 3),
+            offer_writes(&cluster, &light_authors, 10, 3),
+        );
+        let commit_count = heavy.iter().flatten().count();
+        assert!((3000..10_000).contains(&commit_count), "{commit_count} of {heavy_authors:?}");
+        assert!(light.iter().all(Result::is_ok), "{light:?} beside {heavy_authors:?}");
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn senders_refuse_most_of_an_overload_of_many_clients() -> Result<()> {
+    let cluster = start_cluster().await?;
+    let authors: Vec<_> = (0..3000).map(|index| Some(format!("agent-{index}"))).collect();
+    let outcomes = offer_writes(&cluster, &authors, 20_000, 2).await;
+    let commit_count = outcomes.iter().flatten().count();
+    let refusal_count = count_committer_refusals(&cluster, &outcomes);
+    assert!(commit_count > 2000 && refusal_count < commit_count, "{commit_count}, {refusal_count}");
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_takeover_under_overload_does_not_flood_the_successor() -> Result<()> {
+    // The committer fails during the overload, or before it has refused any write.
+    for (failure_delay_ms, max_latency_s) in [(1000, 3), (0, 10)] {
+        let cluster = start_cluster().await?;
+        let fail_committer = async {
+            sleep(Duration::from_millis(failure_delay_ms)).await;
+            cluster.disconnect(0, true, true);
+        };
+        let ((), outcomes) =
+            tokio::join!(fail_committer, offer_writes(&cluster, &[None], 10_000, 4));
+        assert_eq!(cluster.sum_counter(Counter::Takeovers), 1);
+        let commit_count = outcomes.iter().flatten().count();
+        let refusal_count = count_committer_refusals(&cluster, &outcomes);
+        assert!(
+            refusal_count < commit_count * 2,
+            "{commit_count} commits, {refusal_count} refusals"
+        );
+        let max_latency = outcomes.iter().flatten().max().unwrap();
+        assert!(*max_latency < Duration::from_secs(max_latency_s), "{max_latency:?}");
+    }
+    Ok(())
+}

@@ -3,6 +3,7 @@
 mod delivery;
 mod link;
 mod outbox;
+mod probe;
 mod retries;
 mod role;
 mod shedder;
@@ -74,6 +75,9 @@ impl Branch {
             .shedder
             .admit_request(&request, self.0.link.count_late_requests())
             .inspect_err(|_| self.record_shed_write())?;
+        if permit.needs_probe {
+            self.start_probe();
+        }
         let mut may_have_effect = false;
         let mut last_error = None;
         let attempts = self.repeat_attempts(&request, &mut may_have_effect, &mut last_error);

@@ -6,6 +6,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use super::probe::LinkProbe;
 use crate::request::Request;
 use crate::shares::{AuthorHash, is_below_mean, is_large_share, is_queue_full};
 use crate::{Error, ErrorCode, Result};
@@ -51,6 +52,7 @@ struct Windows {
     total: Window,
     /// Those with a request in flight, or with a limit that had not ended at their last release.
     by_author: HashMap<AuthorHash, Window>,
+    probe: LinkProbe,
 }
 
 #[derive(Default)]
@@ -61,6 +63,8 @@ pub(super) struct Permit<'a> {
     shedder: &'a Shedder,
     author: AuthorHash,
     start: Instant,
+    /// Whether the holder must start a probe of the link.
+    pub(super) needs_probe: bool,
 }
 
 impl Window {
@@ -105,14 +109,14 @@ impl Window {
 
 impl Windows {
     fn check_capacity(&self, author: AuthorHash, late_count: usize, now: Instant) -> Result<()> {
-        let Self { total, by_author } = self;
+        let Self { total, by_author, probe } = self;
         let own = by_author.get(&author).copied().unwrap_or_default();
         let late_factor = if is_large_share(own.in_flight, MAX_LATE_REQUESTS) { 1 } else { 2 };
         // Otherwise the authors that send most often would take every slot that becomes free.
         let has_reserve = is_below_mean(own.in_flight, by_author.len(), total.in_flight);
         if own.is_full(now)
             || (own.is_stalled(now) && own.in_flight >= CONGESTION_LIMIT)
-            || (total.is_full(now) && !has_reserve)
+            || (!has_reserve && (total.is_full(now) || probe.is_congested(total.in_flight, now)))
             || late_count >= MAX_LATE_REQUESTS * late_factor
         {
             let message = "the branch's commit queue is full, or is not moving";
@@ -136,14 +140,23 @@ impl Shedder {
         }
         windows.total.add_request(now);
         windows.by_author.entry(author).or_default().add_request(now);
-        Ok(Permit { shedder: self, author, start: now })
+        let in_flight = windows.total.in_flight;
+        let needs_probe = windows.probe.record_request(in_flight, now);
+        Ok(Permit { shedder: self, author, start: now, needs_probe })
+    }
+
+    pub(super) fn end_ping(&self) {
+        self.0.lock().probe.end_ping();
     }
 }
 
 impl Permit<'_> {
     pub(super) fn record_answer(self, error: Option<&Error>) {
         let now = Instant::now();
-        let Windows { total, by_author } = &mut *self.shedder.0.lock();
+        let Windows { total, by_author, probe } = &mut *self.shedder.0.lock();
+        if error.is_none() {
+            probe.record_commit(now);
+        }
         let own = by_author.entry(self.author).or_default();
         (own.waiting_since, total.waiting_since) = (Some(now), Some(now));
         if error.is_some_and(is_queue_full) {
@@ -160,7 +173,7 @@ impl Permit<'_> {
 impl Drop for Permit<'_> {
     fn drop(&mut self) {
         let now = Instant::now();
-        let Windows { total, by_author } = &mut *self.shedder.0.lock();
+        let Windows { total, by_author, .. } = &mut *self.shedder.0.lock();
         let own = by_author.entry(self.author).or_default();
         own.remove_request();
         if own.is_unused(now) {
@@ -204,8 +217,10 @@ mod tests {
     async fn a_throttled_window_grows_slowly_before_its_limit_ends() {
         let (shedder, request) =
             (Shedder::default(), Request::Write { write: Write::default(), nonce: 0 });
+        let admit_request = || shedder.admit_request(&request, 0).ok();
+        // The link answers every ping at once.
         let admit_requests =
-            |count| std::iter::from_fn(|| shedder.admit_request(&request, 0).ok()).take(count);
+            |count| std::iter::from_fn(admit_request).take(count).inspect(|_| shedder.end_ping());
         let mut permits: Vec<_> = admit_requests(160).collect();
         permits.pop().unwrap().record_answer(Some(&Error::new(ErrorCode::Throttled, "")));
         permits.clear();
@@ -218,5 +233,24 @@ mod tests {
         assert_eq!(admit_requests(1000).collect::<Vec<_>>().len(), 1000);
         drop(permits);
         assert!(shedder.0.lock().by_author.is_empty());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_overdue_ping_stops_the_growth_beyond_the_recent_commits() {
+        let request = Request::Write { write: Write::default(), nonce: 0 };
+        for (commit_count, expected_count) in [(0, 100), (50, 100), (500, 532)] {
+            let shedder = Shedder::default();
+            let admit_requests =
+                |count| std::iter::from_fn(|| shedder.admit_request(&request, 0).ok()).take(count);
+            let mut permits: Vec<_> = admit_requests(100).collect();
+            assert_eq!(permits.iter().filter(|permit| permit.needs_probe).count(), 1);
+            permits.truncate(10);
+            admit_requests(commit_count).for_each(|permit| permit.record_answer(None));
+            tokio::time::advance(Duration::from_millis(200)).await;
+            permits.extend(admit_requests(1000));
+            assert_eq!(permits.len(), expected_count);
+            shedder.end_ping();
+            assert!(shedder.admit_request(&request, 0).is_ok());
+        }
     }
 }

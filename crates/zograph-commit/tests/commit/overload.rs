@@ -9,11 +9,11 @@ use zograph_emulator::Profile;
 
 use crate::cluster::{Cluster, create_write};
 
-const NODE_COUNT: usize = 5;
+const SERVER_COUNT: usize = 5;
 
 async fn start_cluster() -> Result<Cluster> {
     let options = NodeOptions { max_pending_requests: 256, ..NodeOptions::default() };
-    Cluster::start(7, Profile::S3, NODE_COUNT, true, options).await
+    Cluster::start(7, Profile::S3, SERVER_COUNT, true, options).await
 }
 
 /// Sends `rate` writes a second for `duration_s` through every node but the first, the committer.
@@ -31,7 +31,7 @@ async fn offer_writes(
         let random = cluster.runtime().generate_u64();
         let author = authors[index as usize % authors.len()].clone();
         let write = Write { author, ..create_write(&random.to_string(), &format!("add {random}")) };
-        let branch = cluster.get_main(1 + random as usize % (NODE_COUNT - 1)).unwrap();
+        let branch = cluster.get_main(1 + random as usize % (SERVER_COUNT - 1)).unwrap();
         let outcome = branch.write(write).await;
         outcome.map(|_| scheduled.elapsed()).map_err(|error| {
             assert_eq!(error.code, ErrorCode::Throttled, "{error}");
@@ -78,7 +78,7 @@ async fn senders_refuse_most_of_an_overload_of_many_clients() -> Result<()> {
 #[tokio::test(start_paused = true)]
 async fn a_takeover_under_overload_does_not_flood_the_successor() -> Result<()> {
     // The committer fails during the overload, or before it has refused any write.
-    for (failure_delay_ms, max_latency_s) in [(1000, 3), (0, 10)] {
+    for (failure_delay_ms, max_latency_s) in [(1000, 3), (0, 4)] {
         let cluster = start_cluster().await?;
         let fail_committer = async {
             sleep(Duration::from_millis(failure_delay_ms)).await;

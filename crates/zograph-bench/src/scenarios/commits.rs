@@ -2,7 +2,7 @@
 
 use std::num::NonZeroUsize;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 
@@ -33,6 +33,9 @@ pub(crate) struct CommitsOptions {
     /// Seconds of load before the measurement. These commits are verified too.
     #[arg(long, default_value = "3", value_parser = parse_seconds)]
     warm_up: Duration,
+    /// Unix time in seconds at which the measurement starts, so that several generators agree.
+    #[arg(long)]
+    start_time: Option<u64>,
     /// What each commit writes.
     #[arg(long, value_enum, default_value = "small")]
     kind: WriteKind,
@@ -80,6 +83,8 @@ pub(crate) async fn run_commits(options: CommitsOptions) -> Result<Report> {
         overload_clients =
             Some(OverloadClients::connect(&session, options.overload_client_count.get()).await?);
     }
+    // A longer pause after the warm-up would let the committer give up its role.
+    wait_for_start(options.start_time, options.warm_up + Duration::from_secs(2)).await?;
     warm_up(&session, kind, rate, read_rate, options.warm_up).await;
     if let Some(core_count) = options.committer_cores {
         let committer = find_committer(session.cluster()).await?;
@@ -89,6 +94,7 @@ pub(crate) async fn run_commits(options: CommitsOptions) -> Result<Report> {
     let mut report = Report::default();
     let meter = Meter::start(session.cluster()).await;
     let epoch_count = count_epochs(session.cluster()).await;
+    wait_for_start(options.start_time, Duration::ZERO).await?;
     let start = Instant::now();
     let write_schedule = session.create_schedule(rate, duration);
     let read_schedule = session.create_schedule(read_rate, duration);
@@ -113,6 +119,15 @@ pub(crate) async fn run_commits(options: CommitsOptions) -> Result<Report> {
     }
     meter.finish(session.cluster(), "commit", commit_count, &mut report).await;
     session.finish(report).await
+}
+
+/// Waits until `lead_time` before `start_time`, if there is one.
+async fn wait_for_start(start_time: Option<u64>, lead_time: Duration) -> Result<()> {
+    let Some(start_time) = start_time else { return Ok(()) };
+    let end = Duration::from_secs(start_time).saturating_sub(lead_time);
+    let delay = end.checked_sub(UNIX_EPOCH.elapsed()?);
+    tokio::time::sleep(delay.context("--start-time is too early for the warm-up")?).await;
+    Ok(())
 }
 
 async fn find_committer(cluster: &Cluster) -> Result<usize> {

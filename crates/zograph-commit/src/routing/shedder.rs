@@ -11,11 +11,14 @@ use crate::request::Request;
 use crate::shares::{AuthorHash, is_below_mean, is_large_share, is_queue_full};
 use crate::{Error, ErrorCode, Result};
 
-/// How long one throttled or late reply limits a window.
-const LIMIT_DURATION: Duration = Duration::from_secs(1);
+/// A limit grows by half in this time, and ends after it if no request is in flight.
+const GROWTH_PERIOD: Duration = Duration::from_secs(1);
 
-/// After a throttled reply, a limit doubles and grows by this many requests more before it ends.
-const MIN_LIMIT_GROWTH: usize = 16;
+/// Each of hundreds of senders probes with this many more requests, however small its share is.
+const MIN_GROWTH: usize = 3;
+
+/// By this age, in growth periods, a limit has grown 14-fold without a refusal, and ends.
+const MAX_LIMIT_AGE: f64 = 3.0;
 
 /// A committer that has stalled or failed cannot throttle, so this bounds what piles up for it.
 /// Authors with a small share of those requests may add as many again.
@@ -34,7 +37,6 @@ const CONGESTION_LIMIT: usize = 4;
 #[derive(Clone, Copy)]
 struct Limit {
     initial_count: usize,
-    final_growth: usize,
     start: Instant,
 }
 
@@ -68,14 +70,15 @@ pub(super) struct Permit<'a> {
 }
 
 impl Window {
-    /// A limit does not end while no answer arrives. Otherwise the whole offered load would pile up
+    /// A limit stops growing when no answer arrives. Otherwise the whole offered load would pile up
     /// during a takeover, and reach the successor at once.
     fn get_limit(&self, now: Instant) -> Option<usize> {
-        let Limit { initial_count, final_growth, start } = self.limit?;
-        let age = (now - start).div_duration_f64(LIMIT_DURATION).min(1.0);
-        let limit = initial_count + (final_growth as f64 * age * age * age) as usize;
+        let Limit { initial_count, start } = self.limit?;
         let last_answer = self.waiting_since.filter(|_| !self.is_stalled(now)).unwrap_or(now);
-        (last_answer < start + LIMIT_DURATION).then_some(limit)
+        let age = (now.min(last_answer + GROWTH_PERIOD) - start).div_duration_f64(GROWTH_PERIOD);
+        let max_age = if self.in_flight == 0 { 1.0 } else { MAX_LIMIT_AGE };
+        let growth = (initial_count / 2 + MIN_GROWTH) as f64 * age * age * age;
+        (age < max_age).then_some(initial_count + growth as usize)
     }
 
     fn is_stalled(&self, now: Instant) -> bool {
@@ -91,6 +94,7 @@ impl Window {
     }
 
     fn add_request(&mut self, now: Instant) {
+        self.limit = self.limit.filter(|_| !self.is_unused(now));
         self.in_flight += 1;
         self.waiting_since.get_or_insert(now);
     }
@@ -102,8 +106,7 @@ impl Window {
 
     fn record_refusal(&mut self, now: Instant) {
         let initial_count = (self.in_flight * 15 / 16).max(1);
-        let final_growth = initial_count + MIN_LIMIT_GROWTH;
-        self.limit = Some(Limit { initial_count, final_growth, start: now });
+        self.limit = Some(Limit { initial_count, start: now });
     }
 }
 
@@ -165,7 +168,7 @@ impl Permit<'_> {
             own.record_refusal(now);
         } else if now > self.start + CONGESTION_DELAY {
             let initial_count = (own.in_flight / 2).max(CONGESTION_LIMIT);
-            own.limit = Some(Limit { initial_count, final_growth: 0, start: now });
+            own.limit = Some(Limit { initial_count, start: now });
         }
     }
 }
@@ -203,14 +206,8 @@ mod tests {
         permits.pop().unwrap().record_answer(None);
         assert!(shedder.admit_request(&request, 0).is_err(), "a late answer halves the window");
         permits.clear();
-        let admit_requests = || (0..10).filter_map(|_| shedder.admit_request(&request, 0).ok());
-        permits.extend(admit_requests());
-        tokio::time::advance(LIMIT_DURATION).await;
-        permits.extend(admit_requests());
-        assert_eq!(permits.len(), 4, "the limit lasts while no answer arrives");
-        permits.pop().unwrap().record_answer(None);
-        permits.extend(admit_requests());
-        assert_eq!(permits.len(), 13);
+        tokio::time::advance(GROWTH_PERIOD).await;
+        permits.extend((0..100).map(|_| shedder.admit_request(&request, 0).unwrap()));
     }
 
     #[tokio::test(start_paused = true)]
@@ -224,13 +221,18 @@ mod tests {
         let mut permits: Vec<_> = admit_requests(160).collect();
         permits.pop().unwrap().record_answer(Some(&Error::new(ErrorCode::Throttled, "")));
         permits.clear();
-        for expected_count in [150, 152, 170, 220, 316, 316] {
-            permits.extend(admit_requests(1000 - permits.len()));
+        // Without answers, the growth stops.
+        for expected_count in [150, 159, 228, 228] {
+            permits.extend(admit_requests(5000 - permits.len()));
             assert_eq!(permits.len(), expected_count);
-            tokio::time::advance(LIMIT_DURATION / 4).await;
+            tokio::time::advance(GROWTH_PERIOD / 2).await;
         }
-        permits.pop().unwrap().record_answer(None);
-        assert_eq!(admit_requests(1000).collect::<Vec<_>>().len(), 1000);
+        for expected_count in [774, 1368, 5000] {
+            permits.pop().unwrap().record_answer(None);
+            permits.extend(admit_requests(5000 - permits.len()));
+            assert_eq!(permits.len(), expected_count);
+            tokio::time::advance(GROWTH_PERIOD / 2).await;
+        }
         drop(permits);
         assert!(shedder.0.lock().by_author.is_empty());
     }

@@ -199,9 +199,27 @@ impl Branch {
                 if control.get_checkpoint_position() >= position {
                     return Ok(());
                 }
-                sleep(self.store().get_median_put_latency().max(POLL_INTERVAL / 10)).await;
+                self.wait_for_next_poll().await;
             }
         }
+    }
+
+    /// Waits a bounded time for a checkpoint that has started, and returns the state after it.
+    pub(crate) async fn read_state_after_checkpoint(&self) -> Result<Snapshot> {
+        let (_, mut snapshot) = self.read_state().await?;
+        let sealed_position = snapshot.control().sealed_position;
+        for _ in 0..POLLS_PER_CHECKPOINT_REQUEST {
+            if snapshot.control().get_checkpoint_position() >= sealed_position {
+                break;
+            }
+            self.wait_for_next_poll().await;
+            (_, snapshot) = self.read_state().await?;
+        }
+        Ok(snapshot)
+    }
+
+    async fn wait_for_next_poll(&self) {
+        sleep(self.store().get_median_put_latency().max(POLL_INTERVAL / 10)).await;
     }
 
     /// Raises the collector's fence as far towards `bounds` as open jobs allow, and returns it.

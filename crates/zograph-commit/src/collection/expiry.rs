@@ -52,8 +52,8 @@ impl Collector {
         if !self.options.dry_run {
             // Aborts the jobs of crashed processes, which would hold the bounds back.
             branch.list_running_jobs().await?;
-            let (_, snapshot) = branch.read_state().await?;
-            if has_superseded_states_in_tail(&snapshot) {
+            // A needless second checkpoint would leave the first one stored for a further retention.
+            if has_superseded_states_in_tail(&branch.read_state_after_checkpoint().await?) {
                 branch.checkpoint().await?;
             }
         }

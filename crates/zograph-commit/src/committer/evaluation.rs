@@ -14,12 +14,11 @@ use tokio::time::timeout;
 
 use super::Committer;
 use super::decision::decide_request;
-use super::fair_queue::FairQueue;
+use super::request_queue::RequestQueue;
 use super::sequencer::Input;
 use crate::branch::REQUEST_TIMEOUT;
 use crate::format::{LogState, Record};
 use crate::request::{AttemptId, Request};
-use crate::shares::AuthorHash;
 use crate::state::{PreparedRows, ReadSet};
 use crate::{Error, ErrorCode, Receipt, Result, Snapshot, Transaction};
 
@@ -58,8 +57,7 @@ pub(super) struct Evaluation {
 
 #[derive(Default)]
 pub(super) struct EvaluationQueue {
-    /// By author, so that a client that fills the queue waits behind its own requests only.
-    requests: FairQueue<Option<AuthorHash>, QueuedRequest>,
+    requests: RequestQueue<QueuedRequest>,
     worker_count: usize,
 }
 
@@ -70,7 +68,8 @@ pub(super) fn create_large_permits() -> Semaphore {
 }
 
 impl Committer {
-    pub(super) fn queue_request(self: &Arc<Self>, queued: QueuedRequest) {
+    /// `has_small_share` lets a small request pass those of the clients that have filled the queue.
+    pub(super) fn queue_request(self: &Arc<Self>, queued: QueuedRequest, has_small_share: bool) {
         // The caller may run on another thread pool.
         let pool = &self.branch.0.context.pools.commits;
         // The memtables grow for as long as the two requests of a checkpoint wait.
@@ -82,7 +81,7 @@ impl Committer {
             return pool.spawn(self.clone().evaluate_large(queued)).detach();
         }
         let mut queue = self.evaluation_queue.lock();
-        queue.requests.push_item(queued.request.hash_author(), queued);
+        queue.requests.push_item(queued, has_small_share);
         if queue.worker_count < MAX_WORKER_COUNT
             && queue.requests.count_items() > queue.worker_count * QUEUE_LENGTH_PER_WORKER
         {

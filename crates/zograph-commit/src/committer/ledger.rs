@@ -76,6 +76,18 @@ impl Ledger {
         self.pending.len()
     }
 
+    fn count_pending_of(&self, author_hash: Option<AuthorHash>) -> usize {
+        author_hash.and_then(|hash| self.pending_by_author.get(&hash).copied()).unwrap_or(0)
+    }
+
+    /// Whether the author holds clearly less of the queue than the others. True for a request
+    /// that is not a write.
+    pub(super) fn has_small_share(&self, author_hash: Option<AuthorHash>) -> bool {
+        let (own_count, author_count) =
+            (self.count_pending_of(author_hash), self.pending_by_author.len());
+        author_hash.is_none() || is_below_mean(own_count, author_count, self.pending.len())
+    }
+
     /// Whether every admitted attempt is answered and no other will be admitted.
     pub(super) fn is_drained(&self) -> bool {
         self.is_closed && self.pending.is_empty()
@@ -175,8 +187,7 @@ impl Ledger {
             return Some("the branch's commit queue has no room for a write of this size");
         }
         let (limit, total_count) = (self.queue_limit.get_limit(), self.pending.len());
-        let own_count = author_hash.and_then(|hash| self.pending_by_author.get(&hash).copied());
-        let own_count = own_count.unwrap_or(0);
+        let own_count = self.count_pending_of(author_hash);
         if is_large_share(own_count, limit) {
             // One author alone gets four fifths of the queue, and always leaves room for the next.
             let free_count = (limit * factor).saturating_sub(total_count);
@@ -184,7 +195,7 @@ impl Ledger {
             return (own_count >= free_count * 4).then_some(message);
         }
         // Those who did not fill the queue are not refused for it, also when its limit has fallen.
-        let capacity = match is_below_mean(own_count, self.pending_by_author.len(), total_count) {
+        let capacity = match self.has_small_share(author_hash) {
             true => self.queue_limit.get_max_limit() * (factor + 1),
             false => limit * factor,
         };

@@ -10,7 +10,6 @@
 mod checkpointer;
 mod decision;
 mod evaluation;
-mod fair_queue;
 mod inbox;
 mod intents;
 mod ledger;
@@ -20,6 +19,7 @@ mod operations;
 mod publisher;
 mod queue_limit;
 mod recent_batches;
+mod request_queue;
 mod routes;
 mod sequencer;
 mod warm_up;
@@ -161,7 +161,10 @@ impl Committer {
         if attempt.epoch != self.epoch {
             return Admission::Closed;
         }
-        let admission = self.ledger.lock().admit_attempt(&attempt);
+        let (has_small_share, admission) = {
+            let mut ledger = self.ledger.lock();
+            (ledger.has_small_share(attempt.request.hash_author()), ledger.admit_attempt(&attempt))
+        };
         match &admission {
             Admission::New(_) => {
                 let queued = QueuedRequest {
@@ -170,7 +173,7 @@ impl Committer {
                     came_through_store,
                     round: 0,
                 };
-                self.queue_request(queued);
+                self.queue_request(queued, has_small_share);
             }
             Admission::Settled(Reply::Expired) => {
                 self.branch.increment_counter(Counter::ExpiredAttempts)

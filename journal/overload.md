@@ -162,8 +162,67 @@ counters, and these runs were not verified.
 
 Each row had another committer's machine, and those differ by a factor of 2. At 104,000/s the committer's request thread was at 100%, its commit
 thread at 82%, and the tunnel took another 1.2 of the 4 virtual cores. This shows a fault that one machine had hidden: a saturated committer
-misses its swaps for long enough to be replaced, and its successor is cold and starts with the largest queue. Which task delays the swaps was not
-measured. Not tried: a longer stall timeout in a sender that has just been throttled, and a thread of its own for the publisher.
+misses its swaps for long enough to be replaced, and its successor is cold and starts with the largest queue. The next section has the causes.
+
+## A committer with one core
+
+To reproduce that on one machine, the benchmark reserves one core for the committer, which lowers the ceiling to about 6,000/s,
+and measures the ceiling and its multiples in one run. These are single runs of 4 to 16 s on a shared machine, where the
+rate of one build varied between 4,400 and 8,100/s, so the stalls and refusals say more than the rates.
+
+**Swaps behind peer calls.** Every peer call was a task, so a batch of replies woke thousands of them ahead of each step of a swap.
+The sockets of peers also belonged to the HTTP threads' reactor: that thread took a tenth of the core for 130 requests a second.
+Each connection now runs its calls in one task, and its socket moves to the commit pool. The two were measured only together.
+
+| 64 servers, 8,000 to 60,000/s offered | Committed | Longest stall | Moves of the role |
+|---|--:|--:|--:|
+| Before | 3,200 to 6,300/s | 290 to 880 ms | 1 in three runs |
+| After | 4,400 to 6,100/s | 170 to 620 ms | 0 in one run |
+
+Two evaluation workers instead of 16 cut the stall from 150-250 to 140-160 ms, but also a fifth of the rate, so 16 stay. A thread
+for the publisher was not built: its heartbeats would hide a committer whose other thread hangs.
+
+**Starvation.** Nobody had measured a second client. At 300/s beside 60,000/s, a third of its writes were refused and its p99 was 6 s.
+The committer's limit fell below what the first client held, all waited in one queue, and one client in 32 shared the first one's window in every sender.
+
+| Design | The light client | Status calls beside 1,000 busy clients |
+|---|---|---|
+| One list | A third refused, p99 6 s | At most 1.9 s |
+| A list per client, served in turn (commit `f22209c`) | None refused, p99 0.6 s | **Half timed out after 22 s**: they had one turn in 1,001 |
+| Two lists served in turn, one for small shares | None refused, p99 0.3 s with two cores | At most 0.6 s |
+
+The independent check found the fault of the second design. A window per client is no use against thousands of clients with one write
+each, so a refusal now says whether its cause is the client or the sum, and the sender has a window for each.
+
+**A takeover under overload.** A sender's limit ended after 1 s without a refusal, and a paused committer refuses nothing. The whole load
+piled up, and none of it could be refused afterwards, because its outcome was unknown. Each of those writes then retried on a timer of its own.
+
+| 32 servers, 70,000/s offered, paused committer | Committed | p99 of an answer | Unknown outcomes |
+|---|--:|--:|--:|
+| Pauses during the overload | 1,700/s | 25 s | 116,000 |
+| The limit lasts while no answer arrives | 6,200/s | 2.5 s | 0 |
+| With that, a pause just before the overload | 2,200/s | 19 s | 0 |
+| An answer releases the next retry | 5,400/s | 10 s | 0 |
+
+A limit that did not even grow without answers failed a test on a store that takes one write a second. It now grows for 1 s after each answer.
+
+**The first second.** With all of that, 64 machines of one core still collapsed at 32,000/s, 16 times their ceiling: nothing committed for
+20 s, and 124,000 outcomes were unknown. Senders had no limit before their first refusal. The likely cause, which was not measured, is
+that the burst filled the committer's tunnel, through which its store requests pass too. A sender now pings when it has more
+in flight than its recent commits justify, and stops growing while the ping is late. The same run then had no unknown outcome
+and no takeover. Rejected without a run: a fixed initial window, which makes a burst on a healthy branch take five commit latencies, and a
+limit on late requests, which refuses 200 workers whose large commits are merely slow.
+
+**Too many probes.** That committer refused 2,800 requests a second for 1,700 commits: 256 windows each grew by their size plus 16
+within a second, and its refusals came back late. Four busy loops on the committer's core reproduced it.
+
+| Growth of a limit of n in its first second | Committed, two runs | Refusals by the committer |
+|---|--:|--:|
+| n + 16, then no limit | 1,170 and 1,310/s | 14,000 and 16,300 |
+| n / 2 + 3, and on with the cube for 3 s | 2,320 and 2,100/s | 10,000 and 9,700 |
+
+What remains is the committer's own share of the refusals. One costs about 50 µs, nearly all in HTTP/2 and the kernel, with a flat profile.
+At 15 times the ceiling on 16 servers, that took 26% of the committer's core. `docs/performance.md` has the results.
 
 ## An overload of large commits
 

@@ -63,8 +63,9 @@ of an intent: 4 ms at 10,000/s.
 **Overload.** A refusal needs no store request. If it costs r and a commit c on the committer's cores,
 offering k times the ceiling leaves the share (1 − k r / c) / (1 − r / c) for commits. To keep 90% at
 k = 10, r must be below c / 90, about 3 µs, which is less than reading a request from a socket. So the
-target can be met only if the senders refuse, on other cores. Recovery takes the 600 ms of queued
-work plus the 500 ms for which a refused sender holds back: compare with 1.1 s.
+target can be met only if the senders refuse, on other cores. The committer's own server still refuses its
+share: with N servers, k r / (N c) of its time. At r = 50 µs and c = 170 µs, 90% needs N above 30, or cores to spare.
+Recovery takes the 600 ms of queued work, and a limit no longer binds once the load has fallen: compare with 1 s.
 
 **No connections between servers.** Put the request, list, get it, put the intent, swap, get the head:
 3 P + L + 2 G, or 267 ms and 491 ms. Overlapping listings and polls see an effect before its response

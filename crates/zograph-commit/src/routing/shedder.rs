@@ -206,7 +206,10 @@ mod tests {
         permits.pop().unwrap().record_answer(None);
         assert!(shedder.admit_request(&request, 0).is_err(), "a late answer halves the window");
         permits.clear();
-        tokio::time::advance(GROWTH_PERIOD).await;
+        permits.extend((0..100).filter_map(|_| shedder.admit_request(&request, 0).ok()));
+        assert_eq!(permits.len(), CONGESTION_LIMIT);
+        tokio::time::advance(GROWTH_PERIOD.mul_f64(MAX_LIMIT_AGE)).await;
+        permits.pop().unwrap().record_answer(None);
         permits.extend((0..100).map(|_| shedder.admit_request(&request, 0).unwrap()));
     }
 

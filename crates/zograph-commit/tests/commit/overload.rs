@@ -98,3 +98,22 @@ async fn a_takeover_under_overload_does_not_flood_the_successor() -> Result<()> 
     }
     Ok(())
 }
+
+#[tokio::test(start_paused = true)]
+async fn status_calls_pass_the_queued_writes_of_many_clients() -> Result<()> {
+    let cluster = Cluster::start(7, Profile::S3, 1, true, NodeOptions::default()).await?;
+    let branch = cluster.get_main(0)?;
+    let writes = (0..3000).map(|index| {
+        let author = Some(format!("agent-{}", index % 1000));
+        branch.write(Write { author, ..create_write(&index.to_string(), "add k") })
+    });
+    // Each call fences its write only if it is evaluated first, although it is queued later.
+    let write_ids: Vec<_> = (2900..3000).map(|index| index.to_string()).collect();
+    let statuses = write_ids.iter().map(|write_id| branch.resolve_write(write_id, false));
+    let calls = futures::future::join(join_all(writes), join_all(statuses));
+    let (outcomes, _) = tokio::task::unconstrained(calls).await;
+    let codes = outcomes.into_iter().map(|outcome| outcome.err().map(|error| error.code));
+    let expected_codes = (0..3000).map(|index| (index >= 2900).then_some(ErrorCode::WriteIdFenced));
+    assert!(codes.eq(expected_codes));
+    Ok(())
+}

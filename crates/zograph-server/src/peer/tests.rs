@@ -9,6 +9,7 @@ use futures::future::join_all;
 use proptest::prelude::*;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
 use tokio::sync::{Barrier, mpsc};
 use tokio_util::task::AbortOnDropHandle;
 use zograph_commit::{Transport, TransportError};
@@ -16,6 +17,7 @@ use zograph_store::{Runtime, Store};
 
 use super::frames::{Frame, FrameReader, write_frames};
 use super::{PeerAcceptor, PeerSecret, PeerTransport};
+use crate::commit_pool::CommitPool;
 use crate::http::connection::Frontend;
 use crate::{Service, ServiceOptions, TlsIdentity};
 
@@ -31,13 +33,18 @@ impl Peer {
         tls: Option<TlsIdentity>,
         handler: impl Fn(Bytes) -> F + Send + Sync + 'static,
     ) -> Self {
+        Self::start_on(Handle::current(), tls, handler).await
+    }
+
+    /// Accepts connections on the calling task's runtime, and answers calls on `runtime`.
+    async fn start_on<F: Future<Output = Bytes> + Send + 'static>(
+        runtime: Handle,
+        tls: Option<TlsIdentity>,
+        handler: impl Fn(Bytes) -> F + Send + Sync + 'static,
+    ) -> Self {
         let store = Store::in_memory(Runtime::system());
         let service = Service::open(store.clone(), ServiceOptions::default()).await.unwrap();
-        let acceptor = PeerAcceptor::new(
-            PeerSecret::new(store.clone()),
-            tokio::runtime::Handle::current(),
-            handler,
-        );
+        let acceptor = PeerAcceptor::new(PeerSecret::new(store.clone()), runtime, handler);
         let (listener, address) = bind_listener().await;
         let (peers, (connections, shutdown)) = (Some(acceptor.clone()), Default::default());
         let frontend = Arc::new(Frontend { service, peers, tls, connections, shutdown });
@@ -71,6 +78,19 @@ async fn concurrent_calls_get_their_own_replies() {
     let calls = requests.iter().map(|request| transport.call(&peer.address, request.clone()));
     let replies: Vec<_> = join_all(calls).await.into_iter().map(Result::unwrap).collect();
     assert!(replies == requests);
+}
+
+#[tokio::test]
+async fn calls_are_answered_while_the_accepting_runtime_is_blocked() {
+    let pool = CommitPool::start().unwrap();
+    let peer = Peer::start_on(pool.get_handle(), None, |request| async { request }).await;
+    let transport = Arc::new(peer.create_transport());
+    let start_call = || {
+        let (transport, address) = (transport.clone(), peer.address.clone());
+        pool.get_handle().spawn(async move { transport.call(&address, "call".into()).await })
+    };
+    start_call().await.unwrap().unwrap();
+    assert_eq!(futures::executor::block_on(start_call()).unwrap(), Ok("call".into()));
 }
 
 #[tokio::test]

@@ -224,6 +224,15 @@ within a second, and its refusals came back late. Four busy loops on the committ
 What remains is the committer's own share of the refusals. One costs about 50 µs, nearly all in HTTP/2 and the kernel, with a flat profile.
 At 15 times the ceiling on 16 servers, that took 26% of the committer's core. `docs/performance.md` has the results.
 
+| Against the code before this section | Before | After |
+|---|--:|--:|
+| 64 machines at 2,800, 4,500 and 22,000/s offered; one run before, means of three after | 1,910, 170 and 0/s, 12 moves of the role | 2,120, 1,940 and 1,980/s, none |
+| 16 servers, two cores, 125,000/s offered, three alternating runs | 10,000, 9,900, 9,700/s | 12,200, 11,400, 10,000/s |
+| The other client's p99 in those | 2.8, 2.5, 1.9 s | 0.3, 0.3, 0.5 s |
+| The ceiling on 32 cores, three alternating runs | 50,400, 47,900, 41,300/s | 57,300, 48,400, 53,800/s |
+
+The ceiling's ranges overlap, so that is no shown gain.
+
 ## An overload of large commits
 
 Replacing a file has a ceiling near 57 commits/s on one thread, so 10 times that leaves the machine

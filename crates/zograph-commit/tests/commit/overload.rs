@@ -31,8 +31,8 @@ async fn offer_writes(
         let random = cluster.runtime().generate_u64();
         let author = authors[index as usize % authors.len()].clone();
         let write = Write { author, ..create_write(&random.to_string(), &format!("add {random}")) };
-        let branch = cluster.get_main(1 + random as usize % (SERVER_COUNT - 1)).unwrap();
-        let outcome = branch.write(write).await;
+        let server_index = 1 + random as usize % (SERVER_COUNT - 1);
+        let outcome = async { cluster.get_main(server_index)?.write(write).await }.await;
         outcome.map(|_| scheduled.elapsed()).map_err(|error| {
             assert_eq!(error.code, ErrorCode::Throttled, "{error}");
             error.message

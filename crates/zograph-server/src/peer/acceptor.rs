@@ -108,8 +108,10 @@ impl PeerAcceptor {
                 drop(permit);
             })
         });
-        // The future keeps the sender of the replies until it is dropped.
-        tokio::join!(async move { answer.await }, transfer).1.map(drop)
+        #[expect(clippy::redundant_async_block, reason = "without it, rustc cannot prove `Send`")]
+        let answer = async move { answer.await };
+        // `join!` drops `answer` when it completes, which closes the queue of replies.
+        tokio::join!(answer, transfer).1.map(drop)
     }
 
     async fn read_calls(

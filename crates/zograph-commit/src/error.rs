@@ -82,7 +82,7 @@ impl From<StoreError> for Error {
             StoreError::NotFound { .. }
             | StoreError::Damaged { .. }
             | StoreError::UnsupportedFormat { .. } => ErrorCode::Damaged,
-            StoreError::Unavailable { .. } => ErrorCode::Unavailable,
+            StoreError::Unavailable { .. } | StoreError::Denied { .. } => ErrorCode::Unavailable,
             StoreError::Configuration { .. } => ErrorCode::InvalidRequest,
         };
         Self::new(code, error.to_string())

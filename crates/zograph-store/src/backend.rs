@@ -61,20 +61,19 @@ pub enum SwapOutcome {
     /// The condition was false (412, or 404 for the key). This request never takes effect.
     Rejected,
     /// The store asked for a lower rate (429, 503). Treat it as `Unknown`, and back off.
-    Throttled,
-    /// The put may have taken effect, or may do so later (timeout, 5xx, 409).
-    Unknown,
+    Throttled(StoreError),
+    /// The put failed with this error. It, or a copy that an intermediary sent, may have taken
+    /// effect or may do so later. That holds for every error, 403 included.
+    Unknown(StoreError),
 }
 
 impl SwapOutcome {
     /// Returns whether the put was applied, or an error if the outcome is not definite.
-    pub(crate) fn check_definite(&self, key: &str) -> Result<bool> {
+    pub fn check_definite(&self) -> Result<bool> {
         match self {
             Self::Applied(_) => Ok(true),
             Self::Rejected => Ok(false),
-            Self::Throttled | Self::Unknown => Err(StoreError::unavailable(format!(
-                "the conditional put of {key} has the outcome {self:?}"
-            ))),
+            Self::Throttled(error) | Self::Unknown(error) => Err(error.clone()),
         }
     }
 }

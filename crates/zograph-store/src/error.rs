@@ -22,7 +22,11 @@ pub enum StoreError {
     /// The request failed or timed out. A put or delete may still take effect.
     #[error("the store is unavailable: {message}")]
     Unavailable { message: String },
-    /// The store URL, the credentials, the bucket or the key is invalid.
+    /// The store refused the credentials or the access (401, 403, `EACCES`, `EROFS`). `message` has
+    /// the store's own code and text. An earlier copy of a put or delete may still take effect.
+    #[error("the store denied access: {message}")]
+    Denied { message: String },
+    /// The store URL, the bucket or the key is invalid, or the store lacks a required feature.
     #[error("invalid store configuration: {message}")]
     Configuration { message: String },
 }
@@ -43,6 +47,11 @@ impl StoreError {
         Self::Unavailable { message: message.into() }
     }
 
+    /// Creates a `Denied` error.
+    pub fn denied(message: impl Into<String>) -> Self {
+        Self::Denied { message: message.into() }
+    }
+
     /// Creates a `Configuration` error.
     pub fn configuration(message: impl Into<String>) -> Self {
         Self::Configuration { message: message.into() }
@@ -51,5 +60,13 @@ impl StoreError {
     /// Returns whether sending the same request again can succeed.
     pub fn is_transient(&self) -> bool {
         matches!(self, Self::Unavailable { .. })
+    }
+
+    /// Returns whether the error describes the object. Any other error says nothing about it.
+    pub fn describes_object(&self) -> bool {
+        matches!(
+            self,
+            Self::NotFound { .. } | Self::Damaged { .. } | Self::UnsupportedFormat { .. }
+        )
     }
 }

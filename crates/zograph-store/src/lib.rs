@@ -9,6 +9,7 @@ mod clock;
 mod codec;
 mod directory;
 mod error;
+mod error_log;
 mod hedge;
 mod key;
 mod latency;

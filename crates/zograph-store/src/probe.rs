@@ -75,7 +75,7 @@ impl Store {
     /// The condition is false for every copy of the request, so hedges and retries are safe.
     async fn check_rejection(&self, key: &str, etag: Option<&ETag>, header: &str) -> Result<()> {
         let create_request = || async {
-            self.shared.backend.put_if(key, PROBE_CONTENT, etag).await.check_definite(key)
+            self.shared.backend.put_if(key, PROBE_CONTENT, etag).await.check_definite()
         };
         match self.shared.swaps.send_reliably(key, 0, create_request).await {
             Ok(false) => Ok(()),
@@ -83,9 +83,7 @@ impl Store {
                 "the store ignores the {header} put condition, so concurrent commits would \
                  overwrite each other"
             ))),
-            Err(error) => Err(StoreError::unavailable(format!(
-                "cannot confirm that the store supports the {header} put condition ({error})"
-            ))),
+            Err(error) => Err(error),
         }
     }
 

@@ -7,11 +7,13 @@ use std::pin::pin;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::budget::Budget;
+use crate::error_log::ErrorLog;
 use crate::latency::LatencyEstimator;
 use crate::{OperationStatistics, Result, Runtime, StoreError, compute_backoff, run_hedged};
 
@@ -35,6 +37,7 @@ const MAX_BULK_IN_FLIGHT: usize = 64;
 pub(crate) struct RequestSender {
     pub(crate) latency: LatencyEstimator,
     pub(crate) statistics: Mutex<OperationStatistics>,
+    pub(crate) errors: ErrorLog,
     interactive_permits: Semaphore,
     bulk_permits: Semaphore,
     success_count: AtomicU64,
@@ -46,6 +49,7 @@ pub(crate) struct RequestSender {
 
 impl RequestSender {
     pub(crate) fn new(
+        operation: &'static str,
         runtime: Runtime,
         initial_median: Duration,
         max_in_flight: usize,
@@ -54,6 +58,7 @@ impl RequestSender {
         Self {
             latency: LatencyEstimator::new(initial_median),
             statistics: Mutex::default(),
+            errors: ErrorLog::new(operation),
             interactive_permits: Semaphore::new(max_in_flight),
             bulk_permits: Semaphore::new(MAX_BULK_IN_FLIGHT),
             success_count: AtomicU64::new(0),
@@ -133,8 +138,9 @@ impl RequestSender {
                 })
             };
             // Without a common timeout, each late hedge would extend the call by its own.
-            run_with_timeout(key, byte_count, run_hedged(start_attempt(), delay, start_hedge))
-                .await?
+            let attempts = run_hedged(start_attempt(), delay, start_hedge).map(Ok);
+            let result = run_with_timeout(key, byte_count, attempts).await;
+            result.inspect_err(|error| self.errors.record_error(error))??
         } else {
             start_attempt().await?
         };
@@ -159,7 +165,10 @@ impl RequestSender {
                 self.retry_budget.record_success();
                 self.statistics.lock().byte_count += if result.is_ok() { byte_count } else { 0 };
             }
-            Err(_) => self.statistics.lock().error_count += 1,
+            Err(error) => {
+                self.statistics.lock().error_count += 1;
+                self.errors.record_error(error);
+            }
         }
         match result {
             Err(error) if error.is_transient() => Err(error),

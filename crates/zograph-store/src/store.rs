@@ -6,13 +6,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::sync::OnceCell;
+use tokio::time::Instant;
 
 use crate::backend::MAX_KEYS_PER_REQUEST;
 use crate::clock::StoreClock;
 use crate::key::{check_key, check_prefix};
 use crate::request::RequestSender;
 use crate::{
-    Backend, ETag, MemoryBackend, Object, ObjectInfo, Result, Runtime, StoreStatistics, SwapOutcome,
+    Backend, ETag, MemoryBackend, Object, ObjectInfo, Result, Runtime, StoreError, StoreStatistics,
+    SwapOutcome,
 };
 
 /// Callers derive polling intervals and takeover delays from the medians. A pause or a stall
@@ -42,20 +44,20 @@ impl Store {
     /// Wraps `backend` without sending a request.
     pub fn new(backend: Arc<dyn Backend>, runtime: Runtime) -> Self {
         let is_hedged = backend.benefits_from_hedging();
-        let create_sender = |initial_median_ms, max_in_flight, is_hedged| {
+        let create_sender = |operation, initial_median_ms, max_in_flight, is_hedged| {
             let initial_median = Duration::from_millis(initial_median_ms);
-            RequestSender::new(runtime.clone(), initial_median, max_in_flight, is_hedged)
+            RequestSender::new(operation, runtime.clone(), initial_median, max_in_flight, is_hedged)
         };
         let shared = Shared {
             backend,
             clock: StoreClock::default(),
             condition_check: OnceCell::new(),
-            gets: create_sender(20, 512, is_hedged),
-            puts: create_sender(50, 512, is_hedged),
-            swaps: create_sender(50, 512, is_hedged),
-            lists: create_sender(40, 64, is_hedged),
+            gets: create_sender("get", 20, 512, is_hedged),
+            puts: create_sender("put", 50, 512, is_hedged),
+            swaps: create_sender("swap", 50, 512, is_hedged),
+            lists: create_sender("list", 40, 64, is_hedged),
             // Nothing waits for a delete on a latency-critical path.
-            deletes: create_sender(50, 16, false),
+            deletes: create_sender("delete", 50, 16, false),
             runtime,
         };
         Self { shared: Arc::new(shared) }
@@ -123,19 +125,21 @@ impl Store {
     /// Sends exactly one conditional put: `If-Match: expected`, or `If-None-Match: *` for `None`.
     pub async fn swap(&self, key: &str, bytes: Bytes, expected: Option<&ETag>) -> SwapOutcome {
         if let Err(error) = check_key(key) {
-            tracing::error!(%error, "conditional put not sent");
-            return SwapOutcome::Unknown;
+            return SwapOutcome::Unknown(error);
         }
         let Shared { backend, swaps, .. } = &*self.shared;
         let byte_count = bytes.len() as u64;
-        let mut outcome = SwapOutcome::Unknown;
+        let mut is_throttled = false;
         let request = async {
-            outcome = backend.put_if(key, bytes, expected).await;
-            outcome.check_definite(key)
+            let outcome = backend.put_if(key, bytes, expected).await;
+            is_throttled = matches!(outcome, SwapOutcome::Throttled(_));
+            outcome.check_definite().map(|_| outcome)
         };
-        // The result only feeds the statistics: `outcome` stays `Unknown` after a timeout.
-        let _ = swaps.send_once(key, byte_count, request).await;
-        outcome
+        match swaps.send_once(key, byte_count, request).await {
+            Ok(outcome) => outcome,
+            Err(error) if is_throttled => SwapOutcome::Throttled(error),
+            Err(error) => SwapOutcome::Unknown(error),
+        }
     }
 
     /// Lists every key that starts with `prefix`, in ascending order. It is never partial.
@@ -197,6 +201,17 @@ impl Store {
     /// Returns a text that tells this store from a copy of its objects; see [`Backend::get_location`].
     pub fn get_location(&self) -> String {
         self.shared.backend.get_location()
+    }
+
+    /// Returns an error that a request got at or after `start`, to explain a timeout of the caller.
+    ///
+    /// It prefers an error that is not transient, then the latest. A missing key does not count.
+    pub fn find_error_since(&self, start: Instant) -> Option<StoreError> {
+        let Shared { gets, puts, swaps, lists, deletes, .. } = &*self.shared;
+        let errors = [gets, puts, swaps, lists, deletes]
+            .into_iter()
+            .flat_map(|sender| sender.errors.list_errors_since(start));
+        errors.max_by_key(|(time, error)| (!error.is_transient(), *time)).map(|(_, error)| error)
     }
 
     /// Returns the request counters.

@@ -158,7 +158,7 @@ async fn receive_submission(committer: Arc<Committer>, key: String) -> Event {
         Ok(attempts) => {
             attempts.into_iter().for_each(|attempt| admit_submission(&committer, attempt))
         }
-        Err(error) if error.is_transient() => return Event::Received(key, false),
+        Err(error) if !error.describes_object() => return Event::Received(key, false),
         Err(error) => tracing::debug!(%error, "cannot read a submitted request"),
     }
     Event::Received(key, true)

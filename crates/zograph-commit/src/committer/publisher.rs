@@ -256,7 +256,7 @@ impl Publisher {
         self.committer.branch.increment_counter(Counter::UnknownSwaps);
         let now = Instant::now();
         round.next_probe_at = now;
-        if matches!(outcome, SwapOutcome::Unknown) {
+        if matches!(outcome, SwapOutcome::Unknown(_)) {
             round.unknown_count += 1;
             if round.unknown_count > 1 {
                 self.hedging_resumes_at = now + HEDGING_SUSPENSION;
@@ -265,7 +265,7 @@ impl Publisher {
                 round.next_swap_at = round.retry_at;
             }
         }
-        if matches!(outcome, SwapOutcome::Throttled) {
+        if matches!(outcome, SwapOutcome::Throttled(_)) {
             // Some stores accept one write per key and second: try again soon, but not at once.
             round.next_swap_at = now + TICK_INTERVAL;
             self.throttled_at = Some(now);

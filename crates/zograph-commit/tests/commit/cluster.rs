@@ -272,9 +272,11 @@ impl Backend for Connection {
         let (key, expected) = (key.to_owned(), expected.cloned());
         let admission = self.shared.swaps.lock().admit_swap(self.shared.profile);
         self.delay(PUT, async move |shared| {
-            let Some(ordinal) = admission else { return SwapOutcome::Throttled };
+            let Some(ordinal) = admission else {
+                return SwapOutcome::Throttled(StoreError::unavailable("injected 429"));
+            };
             if shared.swaps.lock().finish_swap(ordinal) {
-                return SwapOutcome::Unknown;
+                return SwapOutcome::Unknown(StoreError::unavailable("injected 500"));
             }
             let prefix = shared.etag_prefix.lock().clone();
             let expected = expected

@@ -33,11 +33,12 @@ pub(crate) async fn update_object<T: Clone + PartialEq + Serialize + Deserialize
     key: &str,
     mut update: impl FnMut(Option<T>) -> Result<T>,
 ) -> Result<T> {
-    let mut code = ErrorCode::Throttled;
+    // The error of the last swap that may still take effect.
+    let mut swap_error = None;
     for attempt in 0..MAX_SWAP_ATTEMPTS {
         let (current, etag) = match read_optional_object::<T>(store, key).await {
             Ok(stored) => stored.unzip(),
-            Err(_) if code == ErrorCode::OutcomeUnknown => break,
+            Err(_) if swap_error.is_some() => break,
             Err(error) => return Err(error),
         };
         let updated = update(current.clone())?;
@@ -47,10 +48,14 @@ pub(crate) async fn update_object<T: Clone + PartialEq + Serialize + Deserialize
         match store.swap(key, encode_object(&updated), etag.as_ref()).await {
             SwapOutcome::Applied(_) => return Ok(updated),
             SwapOutcome::Rejected => {}
-            SwapOutcome::Throttled | SwapOutcome::Unknown => code = ErrorCode::OutcomeUnknown,
+            SwapOutcome::Throttled(error) | SwapOutcome::Unknown(error) => swap_error = Some(error),
         }
         tokio::time::sleep(compute_backoff(store.runtime(), attempt, MIN_BACKOFF, MAX_BACKOFF))
             .await;
     }
-    Err(Error::new(code, format!("the store did not confirm the update of {key}")))
+    let message = format!("the store did not confirm the update of {key}");
+    Err(match swap_error {
+        Some(error) => Error::new(ErrorCode::OutcomeUnknown, format!("{message}: {error}")),
+        None => Error::new(ErrorCode::Throttled, message),
+    })
 }

@@ -64,7 +64,7 @@ impl Backend for DelayedBackend {
     async fn put_if(&self, key: &str, bytes: Bytes, expected: Option<&ETag>) -> SwapOutcome {
         sleep(PUT_LATENCY).await;
         if self.check_key(key).is_err() {
-            return SwapOutcome::Unknown;
+            return SwapOutcome::Unknown(StoreError::unavailable("outage"));
         }
         if self.ignores_conditions {
             let current = self.objects.get(key).await.ok().map(|object| object.etag);

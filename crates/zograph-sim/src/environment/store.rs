@@ -257,7 +257,7 @@ impl SimulatedStore {
         let is_limited = self.profile.get_parameters().key_writes_per_second.is_some();
         let last_swap = self.state.lock().last_swaps.get(key).copied();
         if is_limited && last_swap.is_some_and(|time| time.elapsed() < Duration::from_secs(1)) {
-            return SwapOutcome::Throttled;
+            return SwapOutcome::Throttled(create_error(Failure::Throttled));
         }
         let outcome = self.memory.put_if(key, bytes.clone(), expected).await;
         if matches!(outcome, SwapOutcome::Applied(_)) {
@@ -346,8 +346,8 @@ impl Backend for StoreClient {
             store.apply_swap(&key, &bytes, expected.as_ref()).await
         });
         response.await.unwrap_or_else(|failure| match failure {
-            Failure::Error => SwapOutcome::Unknown,
-            Failure::Throttled => SwapOutcome::Throttled,
+            Failure::Error => SwapOutcome::Unknown(create_error(failure)),
+            Failure::Throttled => SwapOutcome::Throttled(create_error(failure)),
         })
     }
 

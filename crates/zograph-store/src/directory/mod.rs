@@ -36,7 +36,11 @@ impl DirectoryBackend {
         let open_files = move || {
             let files = Files::open(&root, files_runtime);
             files.and_then(|files| Ok((files, root.metadata()?.ino()))).map_err(|error| {
-                StoreError::configuration(format!("cannot use the directory {root:?}: {error}"))
+                let message = format!("cannot use the directory {root:?}: {error}");
+                match is_denial(&error) {
+                    true => StoreError::denied(message),
+                    false => StoreError::configuration(message),
+                }
             })
         };
         let (files, root_inode) = runtime.run_blocking(open_files).await?;
@@ -53,11 +57,10 @@ impl DirectoryBackend {
         self.runtime.run_blocking(move || operation(&files, &owned_key)).await.map_err(|error| {
             let message = format!("{}: {error}", self.files.root.join(key).display());
             match error.kind() {
-                ErrorKind::PermissionDenied
-                | ErrorKind::ReadOnlyFilesystem
-                | ErrorKind::IsADirectory
-                | ErrorKind::NotADirectory
-                | ErrorKind::CrossesDevices => StoreError::configuration(message),
+                _ if is_denial(&error) => StoreError::denied(message),
+                ErrorKind::IsADirectory | ErrorKind::NotADirectory | ErrorKind::CrossesDevices => {
+                    StoreError::configuration(message)
+                }
                 _ => StoreError::unavailable(message),
             }
         })
@@ -67,6 +70,10 @@ impl DirectoryBackend {
         check_key(key)?;
         self.run_operation(key, move |files, key| files.write_object(key, &bytes, &condition)).await
     }
+}
+
+fn is_denial(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem)
 }
 
 #[async_trait]
@@ -100,10 +107,7 @@ impl Backend for DirectoryBackend {
         match self.write_object(key, bytes, Condition::HasETag(expected.cloned())).await {
             Ok(true) => SwapOutcome::Applied(etag),
             Ok(false) => SwapOutcome::Rejected,
-            Err(error) => {
-                tracing::warn!(%error, "a conditional put failed");
-                SwapOutcome::Unknown
-            }
+            Err(error) => SwapOutcome::Unknown(error),
         }
     }
 

@@ -12,7 +12,7 @@ use futures::{StreamExt, TryStreamExt};
 use object_store::aws::AmazonS3;
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
-use object_store::{GetOptions, ObjectMeta, ObjectStore, PutMode, UpdateVersion};
+use object_store::{GetOptions, ObjectMeta, ObjectStore, PutMode, PutResult, UpdateVersion};
 
 use self::http::{StatusError, find_status, iterate_sources};
 use crate::backend::{MAX_KEYS_PER_REQUEST, check_range};
@@ -25,9 +25,8 @@ use crate::{
 const MAX_RESERVED_BYTES: u64 = 256 << 20;
 
 /// Codes of S3, KMS and STS that have status 400 or 403, although a new request can succeed.
-const TRANSIENT_CODES: [&str; 11] = [
+const TRANSIENT_CODES: [&str; 9] = [
     "BadDigest",
-    "ExpiredToken",
     "IDPCommunicationError",
     "IncompleteBody",
     "KMS.ThrottlingException",
@@ -36,8 +35,19 @@ const TRANSIENT_CODES: [&str; 11] = [
     "RequestTimeout",
     "Throttling",
     "ThrottlingException",
-    "TokenRefreshRequired",
     "XAmzContentSHA256Mismatch",
+];
+
+/// Codes that refuse the credentials or the access with a status other than 401 or 403. A batch
+/// delete reports its errors with status 200.
+const DENIAL_CODES: [&str; 7] = [
+    "AccessDenied",
+    "ExpiredToken",
+    "ExpiredTokenException",
+    "InvalidIdentityToken",
+    "InvalidToken",
+    "KMS.AccessDeniedException",
+    "TokenRefreshRequired",
 ];
 
 /// One prefix of an S3 bucket.
@@ -88,16 +98,17 @@ impl S3Backend {
                 )))
             }
             (403, "AccessDenied") if operation == "GET" => {
-                StoreError::configuration(describe(&format_args!(
+                StoreError::denied(describe(&format_args!(
                     "{response}; without s3:ListBucket, S3 also answers this for a missing key"
                 )))
             }
-            (200, code) if code != "AccessDenied" => StoreError::unavailable(describe(response)),
+            (_, code) if DENIAL_CODES.contains(&code) => StoreError::denied(describe(response)),
             (501, _) => StoreError::configuration(describe(response)),
-            (404 | 408 | 409 | 429 | 500.., _) => StoreError::unavailable(describe(response)),
+            (200 | 404 | 408 | 409 | 429 | 500.., _) => StoreError::unavailable(describe(response)),
             (_, code) if TRANSIENT_CODES.contains(&code) => {
                 StoreError::unavailable(describe(response))
             }
+            (401 | 403 | 407, _) => StoreError::denied(describe(response)),
             _ => StoreError::configuration(describe(response)),
         }
     }
@@ -173,29 +184,28 @@ impl Backend for S3Backend {
     }
 
     async fn put_if(&self, key: &str, bytes: Bytes, expected: Option<&ETag>) -> SwapOutcome {
-        let Ok(path) = self.build_path(key) else { return SwapOutcome::Unknown };
+        let path = match self.build_path(key) {
+            Ok(path) => path,
+            Err(error) => return SwapOutcome::Unknown(error),
+        };
         let mode = expected.map_or(PutMode::Create, |ETag(etag)| {
             PutMode::Update(UpdateVersion { e_tag: Some(etag.clone()), version: None })
         });
         let error = match self.client.put_opts(&path, bytes.into(), mode.into()).await {
-            Ok(result) => {
-                return result.e_tag.map(ETag).map_or(SwapOutcome::Unknown, SwapOutcome::Applied);
+            Ok(PutResult { e_tag: Some(etag), .. }) => return SwapOutcome::Applied(ETag(etag)),
+            Ok(_) => {
+                let message = format!("the response to PUT {key} has no ETag header");
+                return SwapOutcome::Unknown(StoreError::configuration(message));
             }
             Err(error) => error,
         };
+        let convert_error = || self.convert_error("conditional PUT", key, &error);
         match find_status(&error).map(|response| (response.status, response.code.as_str())) {
             Some((412, _) | (404, "NoSuchKey")) => SwapOutcome::Rejected,
             // Some stores answer a false `If-None-Match` as they would for a GET.
             Some((304, _)) if expected.is_none() => SwapOutcome::Rejected,
-            Some((429 | 503, _)) => SwapOutcome::Throttled,
-            _ => {
-                // The outcome has no room for the cause, so a permanent one is logged.
-                match self.convert_error("conditional PUT", key, &error) {
-                    error if error.is_transient() => tracing::debug!(%error, "unknown outcome"),
-                    error => tracing::warn!(%error, "the store refused a conditional put"),
-                }
-                SwapOutcome::Unknown
-            }
+            Some((429 | 503, _)) => SwapOutcome::Throttled(convert_error()),
+            _ => SwapOutcome::Unknown(convert_error()),
         }
     }
 

@@ -25,13 +25,13 @@ async fn swap_with_resend(
     bytes: Bytes,
     etag: Option<&ETag>,
 ) -> SwapOutcome {
-    for _ in 0..max_send_count {
+    for _ in 1..max_send_count {
         match store.swap(key, bytes.clone(), etag).await {
-            SwapOutcome::Unknown => {}
+            SwapOutcome::Unknown(_) => {}
             outcome => return outcome,
         }
     }
-    SwapOutcome::Unknown
+    store.swap(key, bytes, etag).await
 }
 
 async fn check_random_operations(store: &Store, max_send_count: usize) {

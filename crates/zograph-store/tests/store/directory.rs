@@ -119,7 +119,7 @@ async fn a_removed_directory_is_not_an_empty_store() {
     fs::rename(&root, directory.path().join("moved")).unwrap();
     assert!(store.get_once("head").await.unwrap_err().is_transient());
     assert!(store.list("").await.unwrap_err().is_transient());
-    assert_eq!(store.swap("head", "first".into(), None).await, SwapOutcome::Unknown);
+    assert!(matches!(store.swap("head", "first".into(), None).await, SwapOutcome::Unknown(_)));
     assert!(!root.exists());
 }
 

@@ -76,8 +76,8 @@ impl Backend for FaultyBackend {
     }
 
     async fn put_if(&self, key: &str, bytes: Bytes, expected: Option<&ETag>) -> SwapOutcome {
-        if self.run_step().await.is_err() {
-            return SwapOutcome::Unknown;
+        if let Err(error) = self.run_step().await {
+            return SwapOutcome::Unknown(error);
         }
         let current = self.memory.get(key).await.ok().map(|object| object.etag);
         let is_ignored = self.ignored_condition == Some(expected.is_some());

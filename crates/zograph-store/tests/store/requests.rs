@@ -79,7 +79,7 @@ async fn a_missing_key_is_not_retried() {
 async fn single_requests_are_never_resent() {
     for step in [Fail(1), Succeed(STALL_MS)] {
         let store = create_store(move |_| step).await;
-        assert_eq!(store.swap("new", "value".into(), None).await, SwapOutcome::Unknown);
+        assert!(matches!(store.swap("new", "value".into(), None).await, SwapOutcome::Unknown(_)));
         assert!(store.put_once("new", "value".into()).await.unwrap_err().is_transient());
         assert!(store.get_once("key").await.unwrap_err().is_transient());
         let statistics = store.get_statistics();

@@ -8,7 +8,7 @@ use proptest::prelude::*;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 use zograph_store::{
-    Backend, ETag, Runtime, S3Backend, StoreError, StoreOptions, SwapOutcome, Task,
+    Backend, ETag, Runtime, S3Backend, Store, StoreError, StoreOptions, SwapOutcome, Task,
 };
 
 /// Returns `AWS_*` variables with the dummy keys that `scripts/with-minio` configures.
@@ -91,28 +91,28 @@ fn format_listing(keys: &[&str], trailer: &str) -> String {
 
 #[tokio::test]
 async fn a_conditional_put_is_one_request_with_an_exact_outcome() {
-    use SwapOutcome::{Applied, Rejected, Throttled, Unknown};
     let cases = [
-        (format_response(200, "etag: \"new\"\r\n", ""), Applied(ETag("\"new\"".into()))),
-        (format_response(200, "", ""), Unknown),
-        (format_error(412, "PreconditionFailed"), Rejected),
-        (format_error(404, "NoSuchKey"), Rejected),
-        (format_error(404, "NoSuchBucket"), Unknown),
-        (format_error(409, "ConditionalRequestConflict"), Unknown),
-        (format_error(403, "AccessDenied"), Unknown),
-        (format_error(500, "InternalError"), Unknown),
-        (format_error(503, "SlowDown"), Throttled),
-        (format_error(429, "TooManyRequests"), Throttled),
-        (format_response(303, "location: /other\r\n", ""), Unknown),
-        (format_response(307, "location: /other\r\n", ""), Unknown),
-        (String::new(), Unknown),
+        (format_response(200, "etag: \"new\"\r\n", ""), r#"Applied(ETag("\"new\""))"#),
+        (format_response(200, "", ""), "Unknown("),
+        (format_error(412, "PreconditionFailed"), "Rejected"),
+        (format_error(404, "NoSuchKey"), "Rejected"),
+        (format_error(404, "NoSuchBucket"), "Unknown(Configuration"),
+        (format_error(409, "ConditionalRequestConflict"), "Unknown(Unavailable"),
+        (format_error(403, "AccessDenied"), "Unknown(Denied"),
+        (format_error(400, "ExpiredToken"), "Unknown(Denied"),
+        (format_error(500, "InternalError"), "Unknown(Unavailable"),
+        (format_error(503, "SlowDown"), "Throttled("),
+        (format_error(429, "TooManyRequests"), "Throttled("),
+        (format_response(303, "location: /other\r\n", ""), "Unknown("),
+        (format_response(307, "location: /other\r\n", ""), "Unknown("),
+        (String::new(), "Unknown(Unavailable"),
     ];
     let old_etag = ETag("\"old\"".into());
     for (response, expected) in cases {
         for (etag, header) in [(None, "if-none-match: *"), (Some(&old_etag), "if-match: \"old\"")] {
             let server = MockServer::start([response.clone()]).await;
             let outcome = server.create_backend().put_if("a=1/head", "body".into(), etag).await;
-            assert_eq!(outcome, expected, "{response:?}");
+            assert!(format!("{outcome:?}").starts_with(expected), "{response:?}: {outcome:?}");
             let requests = server.requests.lock();
             assert_eq!(requests.len(), 1, "{response:?}");
             assert!(requests[0].starts_with("put /bucket/db/a%3d1/head "), "{requests:?}");
@@ -134,7 +134,7 @@ async fn only_no_such_key_means_a_missing_object() {
         (format_error(404, "NoSuchKey"), "object key does not exist"),
         (format_error(404, "NoSuchBucket"), "configuration: the bucket bucket does not exist"),
         (format_response(404, "", "<html>no route</html>"), "unavailable"),
-        (format_error(403, "AccessDenied"), "configuration: GET s3://bucket/db/key: HTTP 403"),
+        (format_error(403, "AccessDenied"), "denied access: GET s3://bucket/db/key: HTTP 403"),
         (format_error(301, "PermanentRedirect"), "set AWS_REGION"),
         (format_error(400, "AuthorizationHeaderMalformed"), "set AWS_REGION"),
         (format_error(400, "RequestTimeout"), "unavailable"),
@@ -153,6 +153,31 @@ async fn only_no_such_key_means_a_missing_object() {
         let error = server.create_backend().get("key").await.unwrap_err();
         assert!(error.to_string().contains(expected), "{error}");
         assert_eq!(server.requests.lock().len(), 1, "{error}");
+    }
+}
+
+#[tokio::test]
+async fn every_operation_reports_a_denial_with_the_code_and_message_of_the_store() {
+    for (status, code) in
+        [(403, "AccessDenied"), (403, "InvalidAccessKeyId"), (400, "ExpiredToken"), (401, "Other")]
+    {
+        let body =
+            format!("<Error><Code>{code}</Code><Message>text of the store</Message></Error>");
+        let server = MockServer::start(vec![format_response(status, "", &body); 5]).await;
+        let store = Store::new(Arc::new(server.create_backend()), Runtime::system());
+        let start = tokio::time::Instant::now();
+        let errors = [
+            store.get_once("key").await.unwrap_err(),
+            store.put_once("key", "body".into()).await.unwrap_err(),
+            store.swap("key", "body".into(), None).await.check_definite().unwrap_err(),
+            store.delete(vec!["key".into()]).await.unwrap_err(),
+            server.create_backend().list_page("", None, 1).await.unwrap_err(),
+            store.find_error_since(start).unwrap(),
+        ];
+        for error in errors {
+            let StoreError::Denied { message } = &error else { panic!("{code}: {error:?}") };
+            assert!(message.contains(code) && message.contains("text of the store"), "{message}");
+        }
     }
 }
 
@@ -235,7 +260,7 @@ async fn a_missing_key_of_a_batch_delete_is_no_error_and_hides_none() {
                 "<DeleteResult>{missing}{}</DeleteResult>",
                 format_entry("db/b", "AccessDenied")
             ),
-            Some("configuration"),
+            Some("denied access"),
         ),
         (format!("<DeleteResult>{missing}"), Some("not a complete DeleteResult")),
         ("<html></html>".to_owned(), Some("not a complete DeleteResult")),

@@ -189,9 +189,9 @@ impl Engine {
             let message = Box::pin(apply_schema_statement(change, graph)).await?;
             return Ok(QueryOutput::from_message(&message));
         }
-        self.run_query(statement, parameters, graph, limits, seed).await.map_err(|error| {
-            error.restore_offset(&statement.syntax.source).into_error(&statement.text)
-        })
+        self.run_query(statement, parameters, graph, limits, seed)
+            .await
+            .map_err(|error| error.into_error(&statement.text))
     }
 
     async fn run_query(
@@ -224,8 +224,7 @@ impl Engine {
             }
             operator_rows = Some(state.list_operator_rows());
         }
-        let (columns, rows) =
-            describe_plan(&plan, &statement.syntax.source.text, operator_rows.as_deref());
+        let (columns, rows) = describe_plan(&plan, &statement.text, operator_rows.as_deref());
         Ok(QueryOutput { columns, rows })
     }
 

@@ -1,11 +1,10 @@
 //! Query errors, with a machine-readable reason and a position in the query text.
 
-use open_cypher::Span;
 use serde::Serialize;
 use serde_json::{Value as Json, json};
 use zograph_commit::{Error, ErrorCode};
 
-use crate::parse::Source;
+use crate::parse::ast::Span;
 
 pub(crate) type Result<T, E = QueryError> = std::result::Result<T, E>;
 
@@ -109,12 +108,6 @@ impl QueryError {
 
     pub(crate) fn with_details(mut self, details: Json) -> Self {
         self.0.error = self.0.error.with_details(details);
-        self
-    }
-
-    /// Makes the offset refer to the user's text.
-    pub(crate) fn restore_offset(mut self, source: &Source) -> Self {
-        self.0.offset = self.0.offset.map(|offset| source.restore_offset(offset));
         self
     }
 

@@ -6,16 +6,12 @@ pub(crate) const MEBIBYTE: usize = 1 << 20;
 
 /// Bytes of query text.
 pub(crate) const MAX_TEXT_BYTES: usize = MEBIBYTE;
-/// Tokens in a statement. The parser's time is quadratic in this number.
-pub(crate) const MAX_TOKENS: usize = 16_384;
+/// Tokens in a statement. The binder copies its scope, so its time can be quadratic in this number.
+pub(crate) const MAX_TOKENS: usize = 24_576;
 /// Nesting of brackets in the text, and of lists and maps in a value.
 pub(crate) const MAX_NESTING: usize = 64;
-/// Nesting of pattern comprehensions and pattern predicates, which the parser parses repeatedly.
-pub(crate) const MAX_PATTERN_NESTING: usize = 4;
 /// `UNION` operators in a statement.
 pub(crate) const MAX_UNIONS: usize = 128;
-/// Upper bound of the syntax tree's height, estimated from tokens: the tree is dropped recursively.
-pub(crate) const MAX_SYNTAX_DEPTH: usize = 4_096;
 /// Height of an expression, in which a chain of `AND` or `OR` is one level.
 pub(crate) const MAX_EXPRESSION_DEPTH: usize = 128;
 /// Nodes and relationships in the patterns of one `MATCH`.

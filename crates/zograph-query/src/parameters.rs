@@ -1,11 +1,11 @@
 //! The values of a statement's `$name`s.
 
 use itertools::Itertools;
-use open_cypher::Span;
 use serde_json::{Map, Value as Json};
 use zograph_graph::ScalarType;
 
 use crate::error::{Reason, Result, WithSpan};
+use crate::parse::ast::Span;
 use crate::value::Value;
 
 /// The parameters of one execution.

@@ -1,15 +1,12 @@
 //! Binding of aggregate functions and their grouping keys.
 
-use open_cypher::Span;
-use open_cypher::ast::visit::{Visitor, walk_expr};
-use open_cypher::ast::{self, Expr, ExprKind};
-
-use super::calls::{check_argument_count, join_name};
+use super::calls::check_argument_count;
 use super::computed::Computed;
-use super::projection::{Items, is_distinct};
+use super::projection::Items;
 use super::{Binder, Scope, Variable};
 use crate::error::{Reason, Result};
 use crate::function::aggregate::AggregateFunction;
+use crate::parse::ast::{self, Expr, ExprKind, Span};
 use crate::plan::order::ignore_duplicates;
 use crate::plan::{Aggregate, Expression, Operator, Slot, Step};
 use crate::types::Type;
@@ -27,24 +24,8 @@ pub(super) struct Aggregation {
 
 /// Whether `expression` calls an aggregate function outside a subquery.
 pub(super) fn has_aggregate(expression: &Expr) -> bool {
-    struct AggregateFinder(bool);
-    impl<'a> Visitor<'a> for AggregateFinder {
-        fn visit_query(&mut self, _: &'a ast::Query) {}
-
-        fn visit_expr(&mut self, expression: &'a Expr) {
-            match &expression.kind {
-                ExprKind::Function(call)
-                    if AggregateFunction::find_by_name(&join_name(&call.name)).is_some() =>
-                {
-                    self.0 = true
-                }
-                _ => walk_expr(self, expression),
-            }
-        }
-    }
-    let mut finder = AggregateFinder(false);
-    finder.visit_expr(expression);
-    finder.0
+    matches!(&expression.kind, ExprKind::Call(call) if AggregateFunction::find_by_name(&call.name).is_some())
+        || expression.list_operands().into_iter().any(has_aggregate)
 }
 
 impl Binder<'_> {
@@ -100,10 +81,10 @@ impl Binder<'_> {
     pub(super) fn bind_aggregate(
         &mut self,
         function: AggregateFunction,
-        call: &ast::FunctionInvocation,
+        call: &ast::FunctionCall,
         span: Span,
     ) -> Result<Expression> {
-        let name = join_name(&call.name);
+        let name = &call.name;
         let Some(mut aggregation) = self.aggregation.take() else {
             return Reason::InvalidAggregation.fail_at(
                 span,
@@ -114,17 +95,16 @@ impl Binder<'_> {
             return Reason::NestedAggregation.fail_at(span, "an aggregate cannot contain another");
         }
         let expected_count = function.get_argument_count();
-        check_argument_count(&name, call.arguments.len(), (expected_count, expected_count), span)?;
-        let arguments =
-            call.arguments.iter().filter(|argument| argument.kind != ExprKind::Wildcard);
+        let argument_count = call.arguments.len() + usize::from(call.has_wildcard);
+        check_argument_count(name, argument_count, (expected_count, expected_count), span)?;
         let Some(input_scope) = aggregation.input_scope.clone() else {
-            self.bind_expressions(arguments)?;
+            self.bind_expressions(&call.arguments)?;
             return Reason::InvalidAggregation
                 .fail_at(span, "an aggregate in ORDER BY must also be in the projection");
         };
         let scope = std::mem::replace(&mut self.scope, input_scope);
         self.aggregation = Some(Aggregation { is_in_argument: true, ..Aggregation::default() });
-        let arguments = self.bind_expressions(arguments)?;
+        let arguments = self.bind_expressions(&call.arguments)?;
         self.scope = scope;
         if let Some(argument) = arguments.iter().find(|argument| argument.is_random()) {
             return Reason::NonConstantExpression
@@ -143,10 +123,10 @@ impl Binder<'_> {
             .map(|argument| self.assign_slot(argument, None, &mut aggregation.arguments).slot)
             .collect();
         let variable = Variable { slot: self.allocator.create_slot(None), value_type };
-        let is_distinct = is_distinct(call.quantifier.as_ref());
+
         aggregation.aggregates.push(Aggregate {
             function,
-            is_distinct,
+            is_distinct: call.is_distinct,
             arguments,
             output: variable.slot,
             span,

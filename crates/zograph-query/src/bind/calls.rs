@@ -1,19 +1,13 @@
 //! Binding of function calls and procedure calls.
 
-use open_cypher::Span;
-use open_cypher::ast::{self, ExprKind};
-
 use super::expression::merge_types;
 use super::{Binder, reject_unsupported};
 use crate::error::{Reason, Result};
 use crate::function::aggregate::AggregateFunction;
 use crate::function::{find_function, is_unsupported_function};
+use crate::parse::ast::{self, ExprKind, Span};
 use crate::plan::{Expression, Kind, Operation, Operator, Slot, Step};
 use crate::types::Type;
-
-pub(super) fn join_name(name: &ast::QualifiedName) -> String {
-    name.parts.iter().map(|part| part.kind.text.as_str()).collect::<Vec<_>>().join(".")
-}
 
 pub(super) fn check_argument_count(
     name: &str,
@@ -34,21 +28,21 @@ pub(super) fn check_argument_count(
 impl Binder<'_> {
     pub(super) fn bind_function_call(
         &mut self,
-        call: &ast::FunctionInvocation,
+        call: &ast::FunctionCall,
         span: Span,
     ) -> Result<Expression> {
-        let name = join_name(&call.name);
-        if let Some(function) = AggregateFunction::find_by_name(&name) {
+        let name = call.name.as_str();
+        if let Some(function) = AggregateFunction::find_by_name(name) {
             return self.bind_aggregate(function, call, span);
         }
-        if let Some(quantifier) = &call.quantifier {
+        if call.is_distinct {
             return Reason::InvalidAggregation
-                .fail_at(quantifier.span, format!("{name}() is not an aggregate function"));
+                .fail_at(span, format!("{name}() is not an aggregate function"));
         }
         let lower_case_name = name.to_ascii_lowercase();
         match (lower_case_name.as_str(), call.arguments.as_slice()) {
             ("coalesce", arguments) => {
-                check_argument_count(&name, arguments.len(), (1, usize::MAX), span)?;
+                check_argument_count(name, arguments.len(), (1, usize::MAX), span)?;
                 let operands = self.bind_expressions(arguments)?;
                 let value_type = merge_types(&operands);
                 return Ok(Expression::new(Kind::Coalesce, operands, value_type, span));
@@ -70,7 +64,7 @@ impl Binder<'_> {
             }
             _ => {}
         }
-        let Some(function) = find_function(&name) else {
+        let Some(function) = find_function(name) else {
             if is_unsupported_function(&lower_case_name) {
                 let message = format!(
                     "{name}() is not supported: the only temporal types are date() and timestamp()"
@@ -80,7 +74,7 @@ impl Binder<'_> {
             return Reason::UnknownFunction.fail_at(span, format!("there is no function {name}()"));
         };
         check_argument_count(
-            &name,
+            name,
             call.arguments.len(),
             (function.required_count, function.parameters.len()),
             span,
@@ -107,16 +101,12 @@ impl Binder<'_> {
         span: Span,
         operators: &mut Vec<Operator>,
     ) -> Result<Vec<(String, Slot)>> {
-        let (ast::CallTarget::Procedure { name, arguments }, false) = (&call.target, call.optional)
-        else {
-            return reject_unsupported(span, "this form of CALL");
-        };
-        let name = join_name(name);
+        let ast::CallClause { name, arguments, yields, predicate } = call;
         let procedure = self
             .options
             .procedures
             .iter()
-            .find(|procedure| procedure.name.eq_ignore_ascii_case(&name));
+            .find(|procedure| procedure.name.eq_ignore_ascii_case(name));
         let Some(procedure) = procedure.cloned() else {
             return Reason::ProcedureNotFound
                 .fail_at(span, format!("there is no procedure {name}()"));
@@ -125,7 +115,7 @@ impl Binder<'_> {
         let arguments = match arguments {
             Some(arguments) => {
                 check_argument_count(
-                    &name,
+                    name,
                     arguments.len(),
                     (parameters.len(), parameters.len()),
                     span,
@@ -143,32 +133,24 @@ impl Binder<'_> {
                     .fail_at(span, "a CALL within a query needs an argument list");
             }
         };
-        let yields = call.yield_clause.as_ref().filter(|yields| !yields.all);
+
         let (mut columns, mut outputs) = (Vec::new(), Vec::new());
-        for item in yields.iter().flat_map(|yields| &yields.items) {
-            let ast::ProjectionItemKind::Expression {
-                expression: ast::Node { kind: ExprKind::Variable(column), .. },
-                alias,
-            } = &item.kind
-            else {
-                return Reason::UnexpectedSyntax.fail_at(item.span, "expected a column name");
-            };
-            let Some(position) =
-                procedure.columns.iter().position(|other| *other == column.kind.text)
+        for (column, alias) in yields {
+            let Some(position) = procedure.columns.iter().position(|other| *other == column.text)
             else {
                 let message = format!(
                     "{name}() has no column `{}`; it has {}",
-                    column.kind.text,
+                    column.text,
                     procedure.columns.join(", ")
                 );
                 return Reason::UndefinedVariable.fail_at(column.span, message);
             };
             let variable = alias.as_ref().unwrap_or(column);
             let slot = self.declare_new_variable(variable, Type::Any)?;
-            columns.push((variable.kind.text.clone(), slot));
+            columns.push((variable.text.clone(), slot));
             outputs.push((position, slot));
         }
-        if yields.is_none() && is_standalone {
+        if yields.is_empty() && is_standalone {
             for (position, column) in procedure.columns.iter().enumerate() {
                 let slot = self.declare_variable(column, Type::Any);
                 columns.push((column.clone(), slot));
@@ -176,7 +158,7 @@ impl Binder<'_> {
             }
         }
         self.add_operator(operators, Step::Call { procedure, arguments, outputs }, span);
-        if let Some(predicate) = yields.and_then(|yields| yields.where_clause.as_ref()) {
+        if let Some(predicate) = predicate {
             let filter = Step::Filter(self.bind_predicate(predicate)?);
             self.add_operator(operators, filter, predicate.span);
         }

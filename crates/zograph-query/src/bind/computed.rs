@@ -1,9 +1,8 @@
 //! Recognizes a repetition of an expression that a projection has already computed.
 
-use open_cypher::ast::{Expr, ExprKind};
-use open_cypher::{Span, Token, TokenKind};
-
 use super::{Binder, Variable};
+use crate::parse::Token;
+use crate::parse::ast::{Expr, ExprKind, Span};
 use crate::plan::Slot;
 
 /// An expression whose value is in a slot. A repetition of its text reads that slot.
@@ -28,14 +27,13 @@ impl Binder<'_> {
             return None;
         }
         let tokens = self.get_tokens(expression.span);
-        let get_text = |token: &Token| token.text(&self.syntax.source.text).unwrap_or_default();
+        let get_text = |token: &Token| token.span.get_text(self.text);
         let is_same = |computed: &&Computed| {
             let others = self.get_tokens(computed.span);
             others.len() == tokens.len()
                 && tokens.iter().zip(others).enumerate().all(|(position, (token, other))| {
-                    let is_call = tokens
-                        .get(position + 1)
-                        .is_some_and(|next| next.kind == TokenKind::LeftParen);
+                    let is_call =
+                        tokens.get(position + 1).is_some_and(|next| get_text(next) == "(");
                     get_text(token) == get_text(other)
                         || is_call && get_text(token).eq_ignore_ascii_case(get_text(other))
                 })

@@ -2,45 +2,18 @@
 
 use std::sync::Arc;
 
-use open_cypher::Span;
-use open_cypher::ast::{
-    self, BinaryOperator as Operator, Expr, ExprKind, IsPredicate, LiteralKind, UnaryOperator,
-};
 use serde_json::json;
 use zograph_graph::ScalarType;
 
-use super::literal::convert_literal;
-use super::{Binder, Variable, check_type, reject_unsupported};
+use super::{Binder, Variable, check_type};
 use crate::error::{Reason, Result};
-use crate::limits::MAX_EXPRESSION_DEPTH;
+use crate::parse::ast::{self, BinaryOperator as Operator, Expr, ExprKind, Span, UnaryOperator};
+
 use crate::parameters::ParameterUse;
+use crate::parse::{check_expression_depth, find_named_float};
 use crate::plan::{Expression, Kind, Operation};
 use crate::types::{Kinds, Type};
 use crate::value::Value;
-
-fn is_comparison(operator: Operator) -> bool {
-    use Operator::{Equal, Greater, GreaterEqual, Less, LessEqual, NotEqual};
-    matches!(operator, Equal | NotEqual | Less | LessEqual | Greater | GreaterEqual)
-}
-
-/// Splits a left-nested chain of operators without recursion. Parentheses end the chain.
-fn flatten_chain(
-    mut expression: &Expr,
-    is_member: impl Fn(Operator) -> bool,
-) -> (Vec<&Expr>, Vec<Operator>) {
-    let (mut operands, mut operators) = (Vec::new(), Vec::new());
-    while let ExprKind::Binary { left, operator, right } = &expression.kind
-        && is_member(operator.kind)
-    {
-        operands.push(&**right);
-        operators.push(operator.kind);
-        expression = left;
-    }
-    operands.push(expression);
-    operands.reverse();
-    operators.reverse();
-    (operands, operators)
-}
 
 pub(super) fn merge_types<'a>(expressions: impl IntoIterator<Item = &'a Expression>) -> Type {
     expressions
@@ -50,21 +23,12 @@ pub(super) fn merge_types<'a>(expressions: impl IntoIterator<Item = &'a Expressi
 }
 
 impl Binder<'_> {
-    pub(super) fn enter_expression(&mut self, span: Span) -> Result<()> {
-        self.expression_depth += 1;
-        if self.expression_depth > MAX_EXPRESSION_DEPTH {
-            let message =
-                format!("the expression is more than {MAX_EXPRESSION_DEPTH} operators deep");
-            return Reason::LimitExceeded.fail_at(span, message);
-        }
-        Ok(())
-    }
-
     pub(super) fn bind_expression(&mut self, expression: &Expr) -> Result<Expression> {
         if let Some(variable) = self.find_computed(expression) {
             return Ok(self.read_variable(variable, expression.span));
         }
-        self.enter_expression(expression.span)?;
+        self.expression_depth += 1;
+        check_expression_depth(self.expression_depth, expression.span)?;
         let bound = self.bind_expression_kind(expression)?;
         self.expression_depth -= 1;
         Ok(bound)
@@ -98,8 +62,11 @@ impl Binder<'_> {
     pub(super) fn bind_variable(&mut self, name: &ast::Name) -> Result<Expression> {
         match self.find_variable(name)? {
             Some(variable) => Ok(self.read_variable(variable, name.span)),
-            None => Reason::UndefinedVariable
-                .fail_at(name.span, format!("the variable `{}` is not defined", name.kind.text)),
+            None => match find_named_float(&name.text) {
+                Some(float) => Ok(Expression::from_value(float, name.span)),
+                None => Reason::UndefinedVariable
+                    .fail_at(name.span, format!("the variable `{}` is not defined", name.text)),
+            },
         }
     }
 
@@ -126,40 +93,64 @@ impl Binder<'_> {
     fn bind_expression_kind(&mut self, expression: &Expr) -> Result<Expression> {
         let span = expression.span;
         match &expression.kind {
-            ExprKind::Literal(literal) => Ok(Expression::from_value(convert_literal(&literal.kind, false, span)?, span)),
+            ExprKind::Literal(value) => Ok(Expression::from_value(value.clone(), span)),
             ExprKind::Variable(name) => self.bind_variable(name),
-            ExprKind::Parameter(parameter) => {
-                let (ast::ParameterName::Named(name) | ast::ParameterName::Positional(name)) = &parameter.name else { return reject_unsupported(span, "this parameter") };
-                Ok(self.bind_parameter(name, span))
-            }
+            ExprKind::Parameter(name) => Ok(self.bind_parameter(name, span)),
             ExprKind::Parenthesized(inner) => self.bind_expression(inner),
             ExprKind::List(elements) => self.bind_list(elements, span),
             ExprKind::Map(entries) => self.bind_map(entries, span),
-            ExprKind::MapProjection(projection) => self.bind_map_projection(projection, span),
-            ExprKind::Unary { operator, operand } => self.bind_unary(operator.kind, operand, span),
-            ExprKind::Binary { operator, .. } => self.bind_binary(operator.kind, expression),
-            ExprKind::Is { expression, negated, predicate } => self.bind_test(expression, *negated, predicate, span),
-            ExprKind::Property { expression, key } => {
-                let subject = self.bind_expression(expression)?;
+            ExprKind::MapProjection { subject, items } => {
+                self.bind_map_projection(subject, items, span)
+            }
+            ExprKind::Unary(operator, operand) => self.bind_unary(*operator, operand, span),
+            ExprKind::Binary(operator, operands) => self.bind_binary(*operator, operands, span),
+            ExprKind::Connective { is_conjunction, operands } => {
+                self.bind_connective(*is_conjunction, operands, span)
+            }
+            ExprKind::Comparison { operators, operands } => {
+                self.bind_comparison(operators, operands, span)
+            }
+            ExprKind::IsNull { subject, is_negated } => {
+                let operation = Operation::IsNull { is_negated: *is_negated };
+                let operands = vec![self.bind_expression(subject)?];
+                Ok(Expression::from_operation(operation, operands, Type::Boolean, span))
+            }
+            ExprKind::HasLabels(subject, labels) => {
+                let operands = vec![self.bind_typed(subject, Kinds::ENTITY)?];
+                let operation = Operation::InTables(self.bind_labels(Some(labels), None)?);
+                Ok(Expression::from_operation(operation, operands, Type::Boolean, span))
+            }
+            ExprKind::Property(subject, key) => {
+                let subject = self.bind_expression(subject)?;
                 self.bind_property(subject, key, span)
             }
-            ExprKind::Index { expression, index } | ExprKind::DynamicProperty { expression, key: index } => {
-                let operands = self.bind_expressions([&**expression, index])?;
-                let value_type = operands[0].value_type.get_element_type();
-                Ok(Expression::from_operation(Operation::Index, operands, value_type, span))
-            }
-            ExprKind::Slice { expression, lower, upper } => self.bind_slice(expression, [lower, upper], span),
-            ExprKind::Function(call) => self.bind_function_call(call, span),
+            ExprKind::Index(operands) => self.bind_index(operands, span),
+            ExprKind::Slice { list, bounds } => self.bind_slice(list, bounds, span),
+            ExprKind::Call(call) => self.bind_function_call(call, span),
             ExprKind::Case(case) => self.bind_case(case, span),
-            ExprKind::ListComprehension(comprehension) => self.bind_comprehension(comprehension, span),
-            ExprKind::QuantifiedPredicate(quantified) => self.bind_quantifier(quantified, span),
+            ExprKind::Comprehension { head, predicate, projection } => {
+                self.bind_comprehension(head, predicate.as_deref(), projection.as_deref(), span)
+            }
+            ExprKind::Quantifier { quantifier, head, predicate } => {
+                self.bind_quantifier(*quantifier, head, predicate, span)
+            }
             ExprKind::Reduce(reduce) => self.bind_reduce(reduce, span),
-            ExprKind::PatternComprehension(comprehension) => self.bind_pattern_comprehension(comprehension, span),
-            ExprKind::Subquery(subquery) => self.bind_subquery(subquery, span),
-            ExprKind::Pattern(_) => Reason::UnexpectedSyntax
-                .fail_at(span, "a pattern is allowed only as a predicate; use EXISTS { }, COUNT { } or a pattern comprehension"),
-            _ => Reason::UnexpectedSyntax.fail_at(span, "expected an expression"),
+            ExprKind::PatternComprehension(comprehension) => {
+                self.bind_pattern_comprehension(comprehension, span)
+            }
+            ExprKind::Subquery(kind, query) => self.bind_subquery(*kind, query, span),
+            ExprKind::Pattern(_) => {
+                let advice = "use EXISTS { }, COUNT { } or a pattern comprehension";
+                let message = format!("a pattern is allowed only as a predicate; {advice}");
+                Reason::UnexpectedSyntax.fail_at(span, message)
+            }
         }
+    }
+
+    fn bind_index(&mut self, operands: &[Expr; 2], span: Span) -> Result<Expression> {
+        let operands = self.bind_expressions(operands)?;
+        let value_type = operands[0].value_type.get_element_type();
+        Ok(Expression::from_operation(Operation::Index, operands, value_type, span))
     }
 
     fn bind_list(&mut self, elements: &[Expr], span: Span) -> Result<Expression> {
@@ -179,40 +170,40 @@ impl Binder<'_> {
         })
     }
 
-    fn bind_map(&mut self, entries: &[ast::MapEntry], span: Span) -> Result<Expression> {
-        let keys = entries.iter().map(|entry| entry.key.kind.text.as_str().into()).collect();
-        let operands = self.bind_expressions(entries.iter().map(|entry| &entry.value))?;
+    fn bind_map(&mut self, entries: &[(ast::Name, Expr)], span: Span) -> Result<Expression> {
+        let keys = entries.iter().map(|(key, _)| key.text.as_str().into()).collect();
+        let operands = self.bind_expressions(entries.iter().map(|(_, value)| value))?;
         Ok(Expression::from_operation(Operation::Map(keys), operands, Type::Map, span))
     }
 
     fn bind_map_projection(
         &mut self,
-        projection: &ast::MapProjection,
+        subject: &Expr,
+        items: &[ast::MapProjectionItem],
         span: Span,
     ) -> Result<Expression> {
-        use ast::MapProjectionItemKind as Item;
+        use ast::MapProjectionItem as Item;
         // The subject is bound to a local once, so that its properties do not repeat it.
-        let subject = self.bind_typed(&projection.base, Kinds::MAP_OR_ENTITY)?;
+        let subject = self.bind_typed(subject, Kinds::MAP_OR_ENTITY)?;
         let local = Variable {
             slot: self.allocator.create_slot(None),
             value_type: subject.value_type.clone(),
         };
         let mut operands = vec![self.read_variable(local.clone(), span)];
         let (mut keys, mut includes_all) = (Vec::<Arc<str>>::new(), false);
-        for item in &projection.items {
-            let (key, value) = match &item.kind {
+        for item in items {
+            let (key, value) = match item {
                 Item::AllProperties => {
                     includes_all = true;
                     continue;
                 }
                 Item::Property(key) => {
-                    (key, self.bind_property(operands[0].clone(), key, item.span)?)
+                    (key, self.bind_property(operands[0].clone(), key, key.span)?)
                 }
                 Item::Variable(name) => (name, self.bind_variable(name)?),
-                Item::Entry(entry) => (&entry.key, self.bind_expression(&entry.value)?),
-                _ => return reject_unsupported(item.span, "this item"),
+                Item::Entry(key, value) => (key, self.bind_expression(value)?),
             };
-            keys.push(key.kind.text.as_str().into());
+            keys.push(key.text.as_str().into());
             operands.push(value);
         }
         let map = Expression::from_operation(
@@ -231,7 +222,7 @@ impl Binder<'_> {
         span: Span,
     ) -> Result<Expression> {
         check_type(&subject, Kinds::MAP_OR_ENTITY)?;
-        let name = key.kind.text.as_str();
+        let name = key.text.as_str();
         if let Some(tables) =
             subject.value_type.get_tables().filter(|_| !self.options.allows_unknown_names)
         {
@@ -261,51 +252,50 @@ impl Binder<'_> {
         operand: &Expr,
         span: Span,
     ) -> Result<Expression> {
-        if operator == UnaryOperator::Minus
-            && let ExprKind::Literal(literal) = &operand.kind
-            && matches!(literal.kind, LiteralKind::Integer(_) | LiteralKind::Float(_))
-        {
-            return Ok(Expression::from_value(convert_literal(&literal.kind, true, span)?, span));
-        }
         let (operation, operand) = match operator {
             UnaryOperator::Not => (Operation::Not, self.bind_predicate(operand)?),
             UnaryOperator::Minus => (Operation::Negate, self.bind_typed(operand, Kinds::NUMBER)?),
             UnaryOperator::Plus => (Operation::Plus, self.bind_typed(operand, Kinds::NUMBER)?),
-            _ => return reject_unsupported(span, "this operator"),
         };
         let value_type =
             if operator == UnaryOperator::Not { Type::Boolean } else { operand.value_type.clone() };
         Ok(Expression::from_operation(operation, vec![operand], value_type, span))
     }
 
-    fn bind_binary(&mut self, operator: Operator, expression: &Expr) -> Result<Expression> {
-        let span = expression.span;
-        if matches!(operator, Operator::And | Operator::Or) {
-            let (operands, _) = flatten_chain(expression, |other| other == operator);
-            let operands = operands
-                .into_iter()
-                .map(|operand| self.bind_predicate(operand))
-                .collect::<Result<_>>()?;
-            let kind = Kind::Connective { is_conjunction: operator == Operator::And };
-            return Ok(Expression::new(kind, operands, Type::Boolean, span));
-        }
-        if is_comparison(operator) {
-            let (operands, operators) = flatten_chain(expression, is_comparison);
-            let operation = if operators.len() == 1 {
-                Operation::Binary(operator)
-            } else {
-                Operation::Chain(operators)
-            };
-            let mut operands = self.bind_expressions(operands)?;
-            self.convert_compared_values(&mut operands);
-            return Ok(Expression::from_operation(operation, operands, Type::Boolean, span));
-        }
-        let ExprKind::Binary { left, right, .. } = &expression.kind else {
-            return reject_unsupported(span, "this operator");
+    fn bind_connective(
+        &mut self,
+        is_conjunction: bool,
+        operands: &[Expr],
+        span: Span,
+    ) -> Result<Expression> {
+        let operands = operands.iter().map(|it| self.bind_predicate(it)).collect::<Result<_>>()?;
+        Ok(Expression::new(Kind::Connective { is_conjunction }, operands, Type::Boolean, span))
+    }
+
+    fn bind_comparison(
+        &mut self,
+        operators: &[Operator],
+        operands: &[Expr],
+        span: Span,
+    ) -> Result<Expression> {
+        let operation = match operators {
+            [operator] => Operation::Binary(*operator),
+            _ => Operation::Chain(operators.to_vec()),
         };
+        let mut operands = self.bind_expressions(operands)?;
+        self.convert_compared_values(&mut operands);
+        Ok(Expression::from_operation(operation, operands, Type::Boolean, span))
+    }
+
+    fn bind_binary(
+        &mut self,
+        operator: Operator,
+        [left, right]: &[Expr; 2],
+        span: Span,
+    ) -> Result<Expression> {
         let mut operands = match operator {
             Operator::Xor => vec![self.bind_predicate(left)?, self.bind_predicate(right)?],
-            _ => self.bind_expressions([&**left, right])?,
+            _ => self.bind_expressions([left, right])?,
         };
         let value_type = infer_binary_type(operator, &operands)?;
         if operator == Operator::In {
@@ -314,32 +304,14 @@ impl Binder<'_> {
         Ok(Expression::from_operation(Operation::Binary(operator), operands, value_type, span))
     }
 
-    fn bind_test(
-        &mut self,
-        subject: &Expr,
-        is_negated: bool,
-        predicate: &IsPredicate,
-        span: Span,
-    ) -> Result<Expression> {
-        let (operation, subject) = match predicate {
-            IsPredicate::Null => (Operation::IsNull { is_negated }, self.bind_expression(subject)?),
-            IsPredicate::Label(labels) if !is_negated => {
-                let subject = self.bind_typed(subject, Kinds::ENTITY)?;
-                (Operation::InTables(self.bind_labels(Some(labels), None)?), subject)
-            }
-            _ => return reject_unsupported(span, "this IS predicate"),
-        };
-        Ok(Expression::from_operation(operation, vec![subject], Type::Boolean, span))
-    }
-
     fn bind_slice(
         &mut self,
         list: &Expr,
-        bounds: [&Option<Box<Expr>>; 2],
+        bounds: &[Option<Box<Expr>>; 2],
         span: Span,
     ) -> Result<Expression> {
         let mut operands = vec![self.bind_typed(list, Kinds::LIST)?];
-        for (bound, default) in bounds.into_iter().zip([0, i64::MAX]) {
+        for (bound, default) in bounds.iter().zip([0, i64::MAX]) {
             operands.push(match bound {
                 Some(bound) => self.bind_expression(bound)?,
                 None => Expression::from_value(Value::Integer(default), span),
@@ -349,28 +321,27 @@ impl Binder<'_> {
         Ok(Expression::from_operation(Operation::Slice, operands, value_type, span))
     }
 
-    fn bind_case(&mut self, case: &ast::CaseExpression, span: Span) -> Result<Expression> {
-        let has_subject = case.operand.is_some();
-        let mut operands = self.bind_expressions(case.operand.as_deref())?;
+    fn bind_case(&mut self, case: &ast::Case, span: Span) -> Result<Expression> {
+        let has_subject = case.subject.is_some();
+        let mut operands = self.bind_expressions(&case.subject)?;
         let mut value_type = Type::Null;
-        for alternative in &case.alternatives {
-            for value in &alternative.when {
+        for (values, result) in &case.alternatives {
+            for value in values {
                 operands.push(if has_subject {
                     self.bind_expression(value)?
                 } else {
                     self.bind_predicate(value)?
                 });
             }
-            operands.push(self.bind_expression(&alternative.then)?);
+            operands.push(self.bind_expression(result)?);
             value_type = value_type.merge(merge_types(operands.last()));
         }
-        operands.push(match &case.else_expression {
+        operands.push(match &case.default {
             Some(result) => self.bind_expression(result)?,
             None => Expression::from_value(Value::Null, span),
         });
         let value_type = value_type.merge(merge_types(operands.last()));
-        let value_counts =
-            case.alternatives.iter().map(|alternative| alternative.when.len()).collect();
+        let value_counts = case.alternatives.iter().map(|(values, _)| values.len()).collect();
         Ok(Expression::new(Kind::Case { has_subject, value_counts }, operands, value_type, span))
     }
 }

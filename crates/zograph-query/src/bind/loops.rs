@@ -1,9 +1,8 @@
 //! Binding of the expressions that iterate over a list.
 
-use open_cypher::{Span, ast};
-
 use super::Binder;
 use crate::error::Result;
+use crate::parse::ast::{self, Expr, LoopHead, Quantifier, Span};
 use crate::plan::{Expression, Kind, Slot};
 use crate::types::{Kinds, Type};
 use crate::value::Value;
@@ -11,15 +10,17 @@ use crate::value::Value;
 impl Binder<'_> {
     pub(super) fn bind_quantifier(
         &mut self,
-        quantified: &ast::QuantifiedPredicate,
+        quantifier: Quantifier,
+        head: &LoopHead,
+        predicate: &Expr,
         span: Span,
     ) -> Result<Expression> {
-        let list = self.bind_typed(&quantified.list, Kinds::LIST)?;
-        let locals = [(&quantified.variable, list.value_type.get_element_type())];
+        let list = self.bind_typed(&head.list, Kinds::LIST)?;
+        let locals = [(&head.variable, list.value_type.get_element_type())];
         let ([slot], predicate) =
-            self.bind_with_locals(locals, |binder| binder.bind_predicate(&quantified.predicate))?;
+            self.bind_with_locals(locals, |binder| binder.bind_predicate(predicate))?;
         Ok(Expression::new(
-            Kind::Quantifier(slot, quantified.kind.kind),
+            Kind::Quantifier(slot, quantifier),
             vec![list, predicate],
             Type::Boolean,
             span,
@@ -33,8 +34,7 @@ impl Binder<'_> {
         bind: impl FnOnce(&mut Self) -> Result<T>,
     ) -> Result<([Slot; N], T)> {
         let (variables, aggregation) = (self.scope.variables.clone(), self.aggregation.take());
-        let slots =
-            locals.map(|(name, value_type)| self.declare_variable(&name.kind.text, value_type));
+        let slots = locals.map(|(name, value_type)| self.declare_variable(&name.text, value_type));
         let bound = bind(self)?;
         (self.scope.variables, self.aggregation) = (variables, aggregation);
         Ok((slots, bound))
@@ -42,21 +42,23 @@ impl Binder<'_> {
 
     pub(super) fn bind_comprehension(
         &mut self,
-        comprehension: &ast::ListComprehension,
+        head: &LoopHead,
+        predicate: Option<&Expr>,
+        projection: Option<&Expr>,
         span: Span,
     ) -> Result<Expression> {
-        let list = self.bind_typed(&comprehension.list, Kinds::LIST)?;
-        let locals = [(&comprehension.variable, list.value_type.get_element_type())];
+        let list = self.bind_typed(&head.list, Kinds::LIST)?;
+        let locals = [(&head.variable, list.value_type.get_element_type())];
         let ([slot], [predicate, projection]) = self.bind_with_locals(locals, |binder| {
-            let predicate = match &comprehension.predicate {
+            let predicate = match predicate {
                 Some(predicate) => binder.bind_predicate(predicate)?,
                 None => Expression::from_value(Value::Boolean(true), span),
             };
             Ok([
                 predicate,
-                match &comprehension.projection {
+                match projection {
                     Some(projection) => binder.bind_expression(projection)?,
-                    None => binder.bind_variable(&comprehension.variable)?,
+                    None => binder.bind_variable(&head.variable)?,
                 },
             ])
         })?;
@@ -69,19 +71,15 @@ impl Binder<'_> {
         ))
     }
 
-    pub(super) fn bind_reduce(
-        &mut self,
-        reduce: &ast::ReduceExpression,
-        span: Span,
-    ) -> Result<Expression> {
+    pub(super) fn bind_reduce(&mut self, reduce: &ast::Reduce, span: Span) -> Result<Expression> {
         let initial = self.bind_expression(&reduce.initial)?;
-        let list = self.bind_typed(&reduce.list, Kinds::LIST)?;
+        let list = self.bind_typed(&reduce.head.list, Kinds::LIST)?;
         let locals = [
             (&reduce.accumulator, Type::Any),
-            (&reduce.variable, list.value_type.get_element_type()),
+            (&reduce.head.variable, list.value_type.get_element_type()),
         ];
         let ([accumulator, element], step) =
-            self.bind_with_locals(locals, |binder| binder.bind_expression(&reduce.expression))?;
+            self.bind_with_locals(locals, |binder| binder.bind_expression(&reduce.step))?;
         Ok(Expression::new(
             Kind::Reduce { accumulator, element },
             vec![list, initial, step],

@@ -6,7 +6,7 @@ mod comparison;
 mod computed;
 mod expression;
 mod labels;
-mod literal;
+
 mod loops;
 mod order;
 mod pattern;
@@ -17,16 +17,13 @@ mod write;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-pub(crate) use literal::convert_literal;
-use open_cypher::Span;
-use open_cypher::ast::{self, ClauseKind, RegularQuery, UnionOperator};
-
 use crate::catalog::Catalog;
 use crate::engine::EngineOptions;
 use crate::error::{Reason, Result};
 use crate::limits::MAX_PIPELINE_OPERATORS;
 use crate::parameters::ParameterUse;
-use crate::parse::{Syntax, is_write, list_branches};
+use crate::parse::Syntax;
+use crate::parse::ast::{self, ClauseKind, Span};
 use crate::plan::{Allocator, Branch, Expression, Operator, Plan, Query, Slot, Step, plan_pattern};
 use crate::types::{Kinds, Type};
 
@@ -55,7 +52,6 @@ struct Scope {
 }
 
 struct Binder<'a> {
-    /// The user's text.
     text: &'a str,
     syntax: &'a Syntax,
     catalog: &'a Catalog,
@@ -77,7 +73,7 @@ struct Binder<'a> {
 }
 
 pub(crate) fn bind_plan(
-    query: &RegularQuery,
+    query: &ast::Query,
     text: &str,
     syntax: &Syntax,
     catalog: &Arc<Catalog>,
@@ -120,7 +116,7 @@ fn check_type(expression: &Expression, kinds: Kinds) -> Result<()> {
 
 impl Binder<'_> {
     fn find_variable(&self, name: &ast::Name) -> Result<Option<Variable>> {
-        let text = &name.kind.text;
+        let text = &name.text;
         let variable = self.scope.variables.get(text).or_else(|| self.scope.imported.get(text));
         if variable.is_none() && self.scope.ungrouped.contains(text) {
             let message =
@@ -139,10 +135,10 @@ impl Binder<'_> {
 
     fn declare_new_variable(&mut self, name: &ast::Name, value_type: Type) -> Result<Slot> {
         if self.find_variable(name)?.is_some() {
-            let message = format!("the variable `{}` is already defined", name.kind.text);
+            let message = format!("the variable `{}` is already defined", name.text);
             return Reason::VariableAlreadyBound.fail_at(name.span, message);
         }
-        Ok(self.declare_variable(&name.kind.text, value_type))
+        Ok(self.declare_variable(&name.text, value_type))
     }
 
     fn read_variable(&mut self, variable: Variable, span: Span) -> Expression {
@@ -155,20 +151,12 @@ impl Binder<'_> {
         operators.push(self.allocator.create_operator(step, span));
     }
 
-    fn bind_query(&mut self, query: &RegularQuery, is_subquery: bool) -> Result<Query> {
-        let is_all = |union: &ast::UnionBranch| union.operator.kind == UnionOperator::All;
-        if let Some(pair) =
-            query.unions.windows(2).find(|pair| is_all(&pair[0]) != is_all(&pair[1]))
-        {
-            return Reason::InvalidClauseComposition
-                .fail_at(pair[1].operator.span, "a query cannot mix UNION and UNION ALL");
-        }
-        let is_distinct = query.unions.first().is_some_and(|union| !is_all(union));
+    fn bind_query(&mut self, query: &ast::Query, is_subquery: bool) -> Result<Query> {
         let (mut columns, mut branches) = (Vec::new(), Vec::new());
         let initial_scope = self.scope.clone();
-        for branch in list_branches(query) {
+        for branch in &query.branches {
             self.scope = initial_scope.clone();
-            let (operators, outputs) = self.bind_clauses(&branch.kind.clauses, is_subquery)?;
+            let (operators, outputs) = self.bind_clauses(&branch.kind, is_subquery)?;
             if branches.is_empty() {
                 columns = outputs.iter().map(|(name, _)| name.clone()).collect();
             }
@@ -185,7 +173,7 @@ impl Binder<'_> {
                 }
             }
         }
-        Ok(Query { columns, branches, is_distinct })
+        Ok(Query { columns, branches, is_distinct: query.is_distinct })
     }
 
     fn bind_clauses(
@@ -196,44 +184,32 @@ impl Binder<'_> {
         let (mut operators, mut outputs) = (Vec::new(), Vec::new());
         let outer_depth = self.pipeline_depth;
         for (position, clause) in clauses.iter().enumerate() {
-            if is_subquery && is_write(&clause.kind) {
+            if is_subquery && clause.is_write() {
                 return Reason::InvalidClauseComposition
                     .fail_at(clause.span, "a subquery cannot write");
             }
             let is_last = position + 1 == clauses.len();
             let is_valid_end = match &clause.kind {
                 ClauseKind::Return(_) => true,
-                ClauseKind::Call(call) => position == 0 || call.yield_clause.is_none(),
-                other => is_subquery || is_write(other),
+                ClauseKind::Call(call) => position == 0 || call.yields.is_empty(),
+                _ => is_subquery || clause.is_write(),
             };
             let first_new_position = operators.len();
             match &clause.kind {
                 ClauseKind::Match(clause_match) => {
                     self.bind_match(clause_match, clause.span, &mut operators)?
                 }
-                ClauseKind::Unwind(unwind) => {
-                    let list = self.bind_expression(&unwind.expression)?;
-                    let slot = self.declare_new_variable(
-                        &unwind.variable,
-                        list.value_type.get_element_type(),
-                    )?;
+                ClauseKind::Unwind { list, variable } => {
+                    let list = self.bind_expression(list)?;
+                    let slot =
+                        self.declare_new_variable(variable, list.value_type.get_element_type())?;
                     self.add_operator(&mut operators, Step::Unwind { slot, list }, clause.span);
                 }
-                ClauseKind::With(with) => {
-                    self.bind_projection(
-                        &with.projection,
-                        with.where_clause.as_ref(),
-                        false,
-                        &mut operators,
-                    )?;
+                ClauseKind::With { projection, predicate } => {
+                    self.bind_projection(projection, predicate.as_ref(), false, &mut operators)?;
                 }
-                ClauseKind::Return(clause_return) => {
-                    outputs = self.bind_projection(
-                        &clause_return.projection,
-                        None,
-                        true,
-                        &mut operators,
-                    )?;
+                ClauseKind::Return(projection) => {
+                    outputs = self.bind_projection(projection, None, true, &mut operators)?;
                 }
                 ClauseKind::Call(call) => {
                     outputs = self.bind_procedure_call(
@@ -243,8 +219,8 @@ impl Binder<'_> {
                         &mut operators,
                     )?
                 }
-                _ => {
-                    let write = self.bind_write(clause)?;
+                ClauseKind::Write(write) => {
+                    let write = self.bind_write(write)?;
                     self.add_operator(&mut operators, Step::Write(write), clause.span);
                 }
             }
@@ -253,7 +229,7 @@ impl Binder<'_> {
                     .fail_at(clause.span, "a query must end with RETURN or a clause that writes");
             }
             self.extend_pipeline(&operators[first_new_position..], clause.span)?;
-            if is_write(&clause.kind) {
+            if clause.is_write() {
                 self.pipeline_depth = outer_depth;
             }
         }
@@ -277,13 +253,9 @@ impl Binder<'_> {
         span: Span,
         operators: &mut Vec<Operator>,
     ) -> Result<()> {
-        if let Some(mode) = clause.mode.as_ref().filter(|mode| mode.kind != ast::PathMode::Trail) {
-            return reject_unsupported(mode.span, "a path mode other than TRAIL");
-        }
-        let pattern =
-            self.bind_pattern(&clause.pattern.parts, None, clause.where_clause.as_ref())?;
+        let pattern = self.bind_pattern(&clause.paths, clause.predicate.as_ref())?;
         let steps = plan_pattern(&pattern, self.catalog, &mut self.allocator, self.has_delete);
-        if clause.optional {
+        if clause.is_optional {
             self.add_operator(operators, Step::Optional(steps), span);
         } else {
             operators.extend(steps);

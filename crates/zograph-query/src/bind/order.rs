@@ -1,10 +1,9 @@
 //! Binding of `ORDER BY`, `SKIP` and `LIMIT`.
 
-use open_cypher::ast::{self, Expr};
-
 use super::aggregation::{Aggregation, has_aggregate};
 use super::{Binder, Scope};
 use crate::error::{Reason, Result};
+use crate::parse::ast::{self, Expr};
 use crate::plan::order::is_sorted_by;
 use crate::plan::{Kind, Operator, Step};
 use crate::types::Kinds;
@@ -13,19 +12,19 @@ use crate::value::Value;
 impl Binder<'_> {
     pub(super) fn bind_order(
         &mut self,
-        order: &ast::OrderBy,
+        order: &ast::Node<Vec<(Expr, bool)>>,
         is_aggregated: bool,
         operators: &mut Vec<Operator>,
     ) -> Result<()> {
         let mut keys = Vec::new();
-        for item in &order.items {
+        for (expression, is_descending) in &order.kind {
             let scope = self.scope.clone();
-            if is_aggregated && has_aggregate(&item.expression) {
+            if is_aggregated && has_aggregate(expression) {
                 self.aggregation = Some(Aggregation::default());
                 let (simple, compound): (_, Vec<_>) =
                     scope.computed.iter().cloned().partition(|computed| computed.is_simple);
                 let compound_inputs = compound.iter().flat_map(|computed| &computed.inputs);
-                let is_repeated = self.bind_expression(&item.expression).is_ok();
+                let is_repeated = self.bind_expression(expression).is_ok();
                 self.aggregation = Some(Aggregation::default());
                 self.scope = Scope { computed: simple, ..scope.clone() };
                 // A key such as `a.x + b.x` may be repeated only as a whole sort key.
@@ -35,13 +34,9 @@ impl Binder<'_> {
                     );
                 }
             }
-            let key = self.bind_expression(&item.expression)?;
+            let key = self.bind_expression(expression)?;
             (self.scope, self.aggregation) = (scope, None);
-            let is_descending = item
-                .direction
-                .as_ref()
-                .is_some_and(|direction| direction.kind == ast::SortDirection::Descending);
-            keys.push((key, is_descending));
+            keys.push((key, *is_descending));
         }
         let ascending_keys: Option<Vec<_>> =
             keys.iter().map(|(key, is_descending)| (!is_descending).then_some(key)).collect();

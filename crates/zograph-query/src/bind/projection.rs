@@ -1,18 +1,12 @@
 //! Binding of `WITH` and `RETURN`.
 
-use open_cypher::Span;
-use open_cypher::ast::{self, Expr, ExprKind, ProjectionClause, ProjectionItemKind, SetQuantifier};
-
 use super::aggregation::has_aggregate;
 use super::computed::Computed;
 use super::{Binder, Variable, Variables};
 use crate::error::{Reason, Result};
+use crate::parse::ast::{Expr, ExprKind, Projection, Span};
 use crate::plan::order::ignore_duplicates;
 use crate::plan::{Expression, Operator, Slot, Step};
-
-pub(super) fn is_distinct(quantifier: Option<&ast::Node<SetQuantifier>>) -> bool {
-    quantifier.is_some_and(|quantifier| quantifier.kind == SetQuantifier::Distinct)
-}
 
 /// The items of a projection after binding.
 #[derive(Default)]
@@ -55,35 +49,29 @@ impl Binder<'_> {
     /// Returns the name and slot of each column, and makes the columns the scope.
     pub(super) fn bind_projection(
         &mut self,
-        clause: &ProjectionClause,
+        clause: &Projection,
         predicate: Option<&Expr>,
         is_return: bool,
         operators: &mut Vec<Operator>,
     ) -> Result<Vec<(String, Slot)>> {
         let (mut items, mut expressions) = (Items::default(), Vec::new());
-        for item in &clause.items {
-            let ProjectionItemKind::Expression { expression, alias } = &item.kind else {
-                if is_return && self.scope.variables.is_empty() && self.scope.imported.is_empty() {
-                    return Reason::NoVariablesInScope
-                        .fail_at(item.span, "RETURN * needs a variable");
-                }
-                for (name, variable) in self.scope.variables.clone() {
-                    self.read_variable(variable.clone(), item.span);
-                    items.columns.push((name, Some(variable)));
-                }
-                continue;
-            };
+        if let Some(span) = clause.wildcard {
+            if is_return && self.scope.variables.is_empty() && self.scope.imported.is_empty() {
+                return Reason::NoVariablesInScope.fail_at(span, "RETURN * needs a variable");
+            }
+            for (name, variable) in self.scope.variables.clone() {
+                self.read_variable(variable.clone(), span);
+                items.columns.push((name, Some(variable)));
+            }
+        }
+        for (expression, alias) in &clause.items {
             let name = match (alias, &expression.kind) {
-                (Some(name), _) | (None, ExprKind::Variable(name)) => &name.kind.text,
-                _ => {
-                    let [start, end] = [expression.span.start, expression.span.end]
-                        .map(|offset| self.syntax.source.restore_offset(offset));
-                    &self.text[start..end]
-                }
+                (Some(name), _) | (None, ExprKind::Variable(name)) => &name.text,
+                _ => expression.span.get_text(self.text),
             };
             if items.columns.iter().any(|(other, _)| other == name) {
                 return Reason::ColumnNameConflict
-                    .fail_at(item.span, format!("two columns are named `{name}`"));
+                    .fail_at(expression.span, format!("two columns are named `{name}`"));
             }
             expressions.push((items.columns.len(), expression));
             items.columns.push((name.to_owned(), None));
@@ -104,8 +92,7 @@ impl Binder<'_> {
         let outputs: Vec<_> =
             columns.iter().map(|(name, variable)| (name.clone(), variable.slot)).collect();
         let projected: Variables = columns.into_iter().collect();
-        let is_distinct = is_distinct(clause.quantifier.as_ref());
-        if is_distinct {
+        if clause.is_distinct {
             ignore_duplicates(operators);
             self.add_operator(
                 operators,
@@ -114,16 +101,16 @@ impl Binder<'_> {
             );
         }
         // `ORDER BY` and `WHERE` also see the earlier variables, unless rows have been merged.
-        if is_distinct || !aggregated.is_empty() {
+        if clause.is_distinct || !aggregated.is_empty() {
             self.scope.variables.clear();
         }
         self.scope.computed = items.computed;
         self.scope.variables.extend(projected.clone());
-        if let Some(order) = &clause.order_by {
+        if let Some(order) = &clause.order {
             self.bind_order(order, !aggregated.is_empty(), operators)?;
         }
-        let skip = self.bind_row_count(clause.skip.as_ref().or(clause.offset.as_ref()))?;
-        let limit = self.bind_row_count(clause.limit.as_ref())?;
+        let skip = self.bind_row_count(clause.skip.as_deref())?;
+        let limit = self.bind_row_count(clause.limit.as_deref())?;
         if skip.or(limit).is_some() {
             self.add_operator(operators, Step::Slice { skip, limit }, clause.span);
         }
@@ -131,8 +118,9 @@ impl Binder<'_> {
             let filter = Step::Filter(self.bind_predicate(predicate)?);
             self.add_operator(operators, filter, predicate.span);
         }
-        let lacks_alias = |item: &&ast::ProjectionItem| matches!(&item.kind, ProjectionItemKind::Expression { expression, alias: None } if !matches!(expression.kind, ExprKind::Variable(_)));
-        if let Some(item) = clause.items.iter().find(lacks_alias).filter(|_| !is_return) {
+        let mut unaliased = clause.items.iter().filter(|(_, alias)| alias.is_none() && !is_return);
+        if let Some((item, _)) = unaliased.find(|(it, _)| !matches!(it.kind, ExprKind::Variable(_)))
+        {
             return Reason::NoExpressionAlias
                 .fail_at(item.span, "an expression in WITH needs AS and a name");
         }

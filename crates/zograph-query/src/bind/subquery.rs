@@ -2,11 +2,9 @@
 
 use std::sync::Arc;
 
-use open_cypher::Span;
-use open_cypher::ast::{self, SubqueryExpressionKind as SubqueryKind};
-
 use super::{Binder, Scope};
 use crate::error::{Reason, Result};
+use crate::parse::ast::{self, Span, SubqueryKind};
 use crate::plan::order::ignore_duplicates;
 use crate::plan::{Branch, Expression, Kind, Operator, Query, Step, plan_pattern};
 use crate::types::Type;
@@ -54,7 +52,7 @@ impl Binder<'_> {
             }
             SubqueryKind::Count => Type::Integer,
             SubqueryKind::Collect if query.columns.len() == 1 => Type::Any.into_list(),
-            _ => {
+            SubqueryKind::Collect => {
                 return Reason::InvalidClauseComposition
                     .fail_at(span, "COLLECT { } must return one column");
             }
@@ -64,18 +62,19 @@ impl Binder<'_> {
 
     pub(super) fn bind_subquery(
         &mut self,
-        subquery: &ast::SubqueryExpression,
+        kind: SubqueryKind,
+        query: &ast::Query,
         span: Span,
     ) -> Result<Expression> {
-        let ast::QueryKind::Regular(query) = &subquery.query.kind else {
-            return Reason::UnexpectedSyntax.fail_at(span, "expected a query");
-        };
-        self.bind_nested_query(subquery.kind.kind, span, |binder| binder.bind_query(query, true))
+        self.bind_nested_query(kind, span, |binder| binder.bind_query(query, true))
     }
 
-    pub(super) fn bind_pattern_predicate(&mut self, pattern: &ast::Pattern) -> Result<Expression> {
+    pub(super) fn bind_pattern_predicate(
+        &mut self,
+        pattern: &ast::PathPattern,
+    ) -> Result<Expression> {
         self.bind_nested_query(SubqueryKind::Exists, pattern.span, |binder| {
-            let operators = binder.plan_nested_pattern(pattern, None, None)?;
+            let operators = binder.plan_nested_pattern(pattern, None)?;
             if let Some(name) = binder.scope.variables.keys().next() {
                 let message = format!(
                     "a pattern predicate cannot define the variable `{name}`; use EXISTS {{ }}"
@@ -95,10 +94,9 @@ impl Binder<'_> {
         comprehension: &ast::PatternComprehension,
         span: Span,
     ) -> Result<Expression> {
-        let ast::PatternComprehension { binding, pattern, predicate, projection } = comprehension;
+        let ast::PatternComprehension { path, predicate, projection } = comprehension;
         self.bind_nested_query(SubqueryKind::Collect, span, |binder| {
-            let mut operators =
-                binder.plan_nested_pattern(pattern, binding.as_ref(), predicate.as_deref())?;
+            let mut operators = binder.plan_nested_pattern(path, predicate.as_ref())?;
             let slot = binder.allocator.create_slot(None);
             let step = Step::Project(vec![(slot, binder.bind_expression(projection)?)]);
             binder.add_operator(&mut operators, step, projection.span);
@@ -112,11 +110,11 @@ impl Binder<'_> {
 
     fn plan_nested_pattern(
         &mut self,
-        pattern: &ast::Pattern,
-        path_name: Option<&ast::Name>,
+        pattern: &ast::PathPattern,
+
         predicate: Option<&ast::Expr>,
     ) -> Result<Vec<Operator>> {
-        let pattern = self.bind_pattern(&pattern.parts, path_name, predicate)?;
+        let pattern = self.bind_pattern(std::slice::from_ref(pattern), predicate)?;
         Ok(plan_pattern(&pattern, self.catalog, &mut self.allocator, self.has_delete))
     }
 }

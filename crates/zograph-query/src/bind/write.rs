@@ -1,15 +1,14 @@
 //! Binding of `CREATE`, `MERGE`, `SET`, `REMOVE` and `DELETE`.
 
-use open_cypher::Span;
-use open_cypher::ast::{
-    self, ClauseKind, Expr, ExprKind, IsPredicate, LabelExpressionKind, RemoveItemKind, SetItemKind,
-};
 use zograph_graph::Direction;
 
-use super::pattern::{Chain, check_element_type, convert_direction, split_chain};
-use super::{Binder, Variable, reject_unsupported};
+use super::pattern::check_element_type;
+use super::{Binder, Variable};
 use crate::catalog::get_label;
 use crate::error::{Reason, Result};
+use crate::parse::ast::{
+    self, ElementPattern, Expr, ExprKind, LabelsKind, SetItem, SetItemKind, Span, WriteClause,
+};
 use crate::plan::{
     Assignment, AssignmentKind, Creation, Expression, NewElement, PathBinding, Slot, Write,
     plan_pattern,
@@ -17,101 +16,84 @@ use crate::plan::{
 use crate::types::{Kinds, Type};
 use crate::value::Value;
 
-fn get_single_name(labels: &ast::LabelExpression) -> Option<&str> {
-    if let LabelExpressionKind::Name(name) = &labels.kind { Some(&name.kind.text) } else { None }
-}
-
-fn reject_label_change<T>(span: Span) -> Result<T> {
-    Reason::SingleLabelRequired.fail_at(
-        span,
-        "a node has one label, the name of its table, which cannot be set or removed",
-    )
+fn get_single_name(labels: &ast::Labels) -> Option<&str> {
+    if let LabelsKind::Name(name) = &labels.kind { Some(name) } else { None }
 }
 
 impl Binder<'_> {
-    pub(super) fn bind_write(&mut self, clause: &ast::Clause) -> Result<Write> {
-        match &clause.kind {
-            ClauseKind::Create(create) => {
+    pub(super) fn bind_write(&mut self, clause: &WriteClause) -> Result<Write> {
+        match clause {
+            WriteClause::Create(paths) => {
                 let mut creation = Creation::default();
-                for part in &create.pattern.parts {
+                for part in paths {
                     self.bind_creation(part, false, &mut creation)?;
                 }
                 Ok(Write::Create(creation))
             }
-            ClauseKind::Merge(merge) => self.bind_merge(merge),
-            ClauseKind::Set(set) => Ok(Write::Set(self.bind_assignments(set)?)),
-            ClauseKind::Remove(remove) => {
-                let bind_item = |item: &ast::RemoveItem| match &item.kind {
-                    RemoveItemKind::Property(target) => {
-                        self.bind_property_assignment(target, None, item.span)
-                    }
-                    _ => reject_label_change(item.span),
-                };
-                Ok(Write::Set(remove.items.iter().map(bind_item).collect::<Result<_>>()?))
+            WriteClause::Merge { path, on_create, on_match } => {
+                self.bind_merge(path, [on_create, on_match])
             }
-            ClauseKind::Delete(delete) => {
+            WriteClause::Set(items) => Ok(Write::Set(self.bind_assignments(items)?)),
+            WriteClause::Delete { targets, detach } => {
                 let bind_target = |target: &Expr| match target.kind {
-                    ExprKind::Is { predicate: IsPredicate::Label(_), .. } => Reason::InvalidDelete
-                        .fail_at(
-                            target.span,
-                            "DELETE takes nodes, relationships and paths, not labels",
-                        ),
+                    ExprKind::HasLabels(..) => Reason::InvalidDelete.fail_at(
+                        target.span,
+                        "DELETE takes nodes, relationships and paths, not labels",
+                    ),
                     _ => self.bind_typed(target, Kinds::ENTITY.or(Kinds::PATH)),
                 };
-                let targets = delete.expressions.iter().map(bind_target).collect::<Result<_>>()?;
+                let targets = targets.iter().map(bind_target).collect::<Result<_>>()?;
                 self.has_delete = true;
-                Ok(Write::Delete { targets, detach: delete.mode.kind == ast::DeleteMode::Detach })
+                Ok(Write::Delete { targets, detach: *detach })
             }
-            _ => reject_unsupported(clause.span, "this clause"),
         }
     }
 
-    fn bind_merge(&mut self, merge: &ast::MergeClause) -> Result<Write> {
+    fn bind_merge(
+        &mut self,
+        path: &ast::PathPattern,
+        actions: [&[Vec<SetItem>]; 2],
+    ) -> Result<Write> {
         let outer_variables = self.scope.variables.clone();
         let mut creation = Creation::default();
-        self.bind_creation(&merge.pattern, true, &mut creation)?;
+        self.bind_creation(path, true, &mut creation)?;
         let created_variables = std::mem::replace(&mut self.scope.variables, outer_variables);
-        let pattern = self.bind_pattern(std::slice::from_ref(&merge.pattern), None, None)?;
+        let pattern = self.bind_pattern(std::slice::from_ref(path), None)?;
         // The creation has its own slots; each variable is copied to its slot in the search.
         for (name, created) in created_variables {
             let found = self.scope.variables.get(&name).filter(|found| found.slot != created.slot);
             creation.copies.extend(found.map(|found| (created.slot, found.slot)));
         }
         let search = plan_pattern(&pattern, self.catalog, &mut self.allocator, self.has_delete);
-        let (mut on_create, mut on_match) = (Vec::new(), Vec::new());
-        for action in &merge.actions {
-            let assignments = if action.trigger.kind == ast::MergeTrigger::Create {
-                &mut on_create
-            } else {
-                &mut on_match
-            };
-            assignments.extend(self.bind_assignments(&action.set)?);
-        }
-        Ok(Write::Merge { search, creation, on_create, on_match })
+        let [on_create, on_match] = actions.map(|sets| {
+            sets.iter().map(|items| self.bind_assignments(items)).collect::<Result<Vec<_>>>()
+        });
+        Ok(Write::Merge { search, creation, on_create: on_create?, on_match: on_match? })
     }
 
     fn bind_creation(
         &mut self,
-        part: &ast::PatternPart,
+        part: &ast::PathPattern,
         is_merge: bool,
         creation: &mut Creation,
     ) -> Result<()> {
-        let Chain { nodes, relationships, shortest: None } = split_chain(part)? else {
+        let ast::PathPattern { nodes, relationships, shortest: None, .. } = part else {
             return Reason::UnexpectedSyntax
                 .fail_at(part.span, "a shortest path cannot be created");
         };
         let mut slots = Vec::new();
-        for (node, span) in nodes {
-            slots.push(self.bind_new_node(node, span, relationships.is_empty(), creation)?);
+        for node in nodes {
+            slots.push(self.bind_new_node(node, relationships.is_empty(), creation)?);
         }
         let mut elements = vec![slots[0]];
-        for ((relationship, span), pair) in relationships.into_iter().zip(slots.windows(2)) {
+        for (link, pair) in relationships.iter().zip(slots.windows(2)) {
+            let (relationship, span) = (&link.element, link.element.span);
             if let Some(name) = &relationship.variable
                 && self.find_variable(name)?.is_some()
             {
                 self.declare_new_variable(name, Type::Any)?;
             }
-            if relationship.legacy_quantifier.is_some() || relationship.graph_quantifier.is_some() {
+            if link.length.is_some() {
                 return Reason::CreatingVarLength
                     .fail_at(span, "a relationship of variable length cannot be created");
             }
@@ -119,7 +101,7 @@ impl Binder<'_> {
                 return Reason::NoSingleRelationshipType
                     .fail_at(span, "a new relationship needs exactly one type");
             };
-            let endpoints = match convert_direction(relationship) {
+            let endpoints = match link.direction {
                 None if !is_merge => {
                     return Reason::RequiresDirectedRelationship
                         .fail_at(span, "a new relationship needs one direction");
@@ -128,18 +110,11 @@ impl Binder<'_> {
                 _ => [pair[0], pair[1]],
             };
             self.bind_labels(relationship.labels.as_ref(), Some(true))?;
-            let inline = (relationship.properties.as_deref(), relationship.where_clause.as_deref());
-            let element = self.bind_new_element(
-                relationship.variable.as_ref(),
-                Some(label),
-                Some(endpoints),
-                inline,
-                span,
-            )?;
+            let element = self.bind_new_element(relationship, Some(label), Some(endpoints))?;
             elements.push(element.slot);
             creation.elements.push(element);
         }
-        if let Some(name) = &part.kind.binding {
+        if let Some(name) = &part.variable {
             let slot = self.declare_new_variable(name, Type::Path)?;
             creation.paths.push(PathBinding { slot, elements, span: part.span });
         }
@@ -148,8 +123,7 @@ impl Binder<'_> {
 
     fn bind_new_node(
         &mut self,
-        node: &ast::NodePattern,
-        span: Span,
+        node: &ElementPattern,
         is_alone: bool,
         creation: &mut Creation,
     ) -> Result<Slot> {
@@ -159,9 +133,9 @@ impl Binder<'_> {
             if is_alone || node.labels.is_some() || node.properties.is_some() {
                 let message = format!(
                     "the variable `{}` is already defined, so it cannot be created or given labels or properties",
-                    name.kind.text
+                    name.text
                 );
-                return Reason::VariableAlreadyBound.fail_at(span, message);
+                return Reason::VariableAlreadyBound.fail_at(node.span, message);
             }
             check_element_type(name, &variable, Kinds::NODE)?;
             return Ok(variable.slot);
@@ -177,8 +151,7 @@ impl Binder<'_> {
         });
         let label = label.transpose()?;
         self.bind_labels(node.labels.as_ref(), Some(false))?;
-        let inline = (node.properties.as_deref(), node.where_clause.as_deref());
-        let element = self.bind_new_element(node.variable.as_ref(), label, None, inline, span)?;
+        let element = self.bind_new_element(node, label, None)?;
         let slot = element.slot;
         creation.elements.push(element);
         Ok(slot)
@@ -186,13 +159,13 @@ impl Binder<'_> {
 
     fn bind_new_element(
         &mut self,
-        name: Option<&ast::Name>,
+        element: &ElementPattern,
         label: Option<&str>,
         endpoints: Option<[Slot; 2]>,
-        (properties, predicate): (Option<&Expr>, Option<&Expr>),
-        span: Span,
     ) -> Result<NewElement> {
-        if let Some(predicate) = predicate {
+        let (name, properties, span) =
+            (element.variable.as_ref(), element.properties.as_ref(), element.span);
+        if let Some(predicate) = &element.predicate {
             return Reason::UnexpectedSyntax
                 .fail_at(predicate.span, "a pattern that is created cannot have WHERE");
         }
@@ -203,10 +176,10 @@ impl Binder<'_> {
         });
         let value_type =
             if endpoints.is_some() { Type::Relationship } else { Type::Node }(Some(tables.clone()));
-        let slot = self.allocator.create_slot(name.map(|name| name.kind.text.as_str()));
+        let slot = self.allocator.create_slot(name.map(|name| name.text.as_str()));
         self.scope
             .variables
-            .extend(name.map(|name| (name.kind.text.clone(), Variable { slot, value_type })));
+            .extend(name.map(|name| (name.text.clone(), Variable { slot, value_type })));
         Ok(NewElement {
             slot,
             label: label.map(str::to_owned),
@@ -217,26 +190,34 @@ impl Binder<'_> {
         })
     }
 
-    fn bind_assignments(&mut self, set: &ast::SetClause) -> Result<Vec<Assignment>> {
-        let bind_item = |item: &ast::SetItem| {
+    fn bind_assignments(&mut self, items: &[SetItem]) -> Result<Vec<Assignment>> {
+        let bind_item = |item: &SetItem| {
             let (kind, target, value) = match &item.kind {
-                SetItemKind::Property { target, value } => {
-                    return self.bind_property_assignment(target, Some(value), item.span);
-                }
-                SetItemKind::ReplaceProperties { target, value } => {
+                SetItemKind::Assign { target, value }
+                    if matches!(target.kind, ExprKind::Variable(_)) =>
+                {
                     (AssignmentKind::Replace, target, value)
                 }
-                SetItemKind::MergeProperties { target, value } => {
-                    (AssignmentKind::Merge, target, value)
+                SetItemKind::Assign { target, value } => {
+                    return self.bind_property_assignment(target, Some(value), item.span);
                 }
-                _ => return reject_label_change(item.span),
+                SetItemKind::Merge { target, value } => (AssignmentKind::Merge, target, value),
+                SetItemKind::Remove(target) => {
+                    return self.bind_property_assignment(target, None, item.span);
+                }
+                SetItemKind::Labels => {
+                    let message = "a node has one label, the name of its table, which cannot be set or removed";
+                    return Reason::SingleLabelRequired.fail_at(item.span, message);
+                }
             };
-            let (target, value) =
-                (self.bind_variable(target)?, self.bind_typed(value, Kinds::MAP_OR_ENTITY)?);
-            super::check_type(&target, Kinds::ENTITY)?;
+            let (target, value) = (
+                self.bind_typed(target, Kinds::ENTITY)?,
+                self.bind_typed(value, Kinds::MAP_OR_ENTITY)?,
+            );
+
             Ok(Assignment { target, kind, value, span: item.span })
         };
-        set.items.iter().map(bind_item).collect()
+        items.iter().map(bind_item).collect()
     }
 
     /// Without a `value`, the property is removed.
@@ -247,15 +228,14 @@ impl Binder<'_> {
         span: Span,
     ) -> Result<Assignment> {
         let (target, name) = match &property.kind {
-            ExprKind::Property { expression, key } => {
+            ExprKind::Property(expression, key) => {
                 let target = self.bind_typed(expression, Kinds::ENTITY)?;
                 self.bind_property(target.clone(), key, span)?;
-                (target, Expression::from_value(key.kind.text.as_str().into(), key.span))
+                (target, Expression::from_value(key.text.as_str().into(), key.span))
             }
-            ExprKind::Index { expression, index }
-            | ExprKind::DynamicProperty { expression, key: index } => (
-                self.bind_typed(expression, Kinds::ENTITY)?,
-                self.bind_typed(index, Kinds::STRING)?,
+            ExprKind::Index(operands) => (
+                self.bind_typed(&operands[0], Kinds::ENTITY)?,
+                self.bind_typed(&operands[1], Kinds::STRING)?,
             ),
             _ => {
                 return Reason::UnexpectedSyntax

@@ -2,12 +2,12 @@
 
 use futures::TryStreamExt;
 use indexmap::IndexSet;
-use open_cypher::ast::{QuantifiedPredicateKind, SubqueryExpressionKind};
 
 use super::aggregate::copy_slots;
 use super::{Execution, Row, stream_items};
 use crate::error::Result;
 use crate::memory::{Memory, Reservation};
+use crate::parse::ast::{Quantifier, SubqueryKind};
 use crate::plan::{Expression, Query, Slot};
 use crate::value::{Value, check_value_size};
 
@@ -61,11 +61,10 @@ impl<'a> Execution<'a> {
     pub(super) async fn evaluate_quantifier(
         self,
         slot: Slot,
-        quantifier: QuantifiedPredicateKind,
+        quantifier: Quantifier,
         operands: &'a [Expression],
         row: &mut Row,
     ) -> Result<Value> {
-        use QuantifiedPredicateKind as Quantifier;
         let Some(list) = self.evaluate_source(slot, operands, row).await? else {
             return Ok(Value::Null);
         };
@@ -110,12 +109,11 @@ impl<'a> Execution<'a> {
 
     pub(super) async fn evaluate_subquery(
         self,
-        kind: SubqueryExpressionKind,
+        kind: SubqueryKind,
         query: &'a Query,
         row: &mut Row,
     ) -> Result<Value> {
-        let execution =
-            self.with_demand(if kind == SubqueryExpressionKind::Exists { 1 } else { usize::MAX });
+        let execution = self.with_demand(if kind == SubqueryKind::Exists { 1 } else { usize::MAX });
         let (mut seen, mut count, mut results) = (IndexSet::new(), 0, ListBuilder::new(self));
         for branch in &query.branches {
             let mut rows =
@@ -128,15 +126,15 @@ impl<'a> Execution<'a> {
                     }
                 }
                 match kind {
-                    SubqueryExpressionKind::Exists => return Ok(Value::Boolean(true)),
-                    SubqueryExpressionKind::Count => count += 1,
+                    SubqueryKind::Exists => return Ok(Value::Boolean(true)),
+                    SubqueryKind::Count => count += 1,
                     _ => results.push(output[branch.outputs[0]].clone())?,
                 }
             }
         }
         match kind {
-            SubqueryExpressionKind::Exists => Ok(Value::Boolean(false)),
-            SubqueryExpressionKind::Count => Ok(Value::Integer(count)),
+            SubqueryKind::Exists => Ok(Value::Boolean(false)),
+            SubqueryKind::Count => Ok(Value::Integer(count)),
             _ => Value::create_list(results.values),
         }
     }

@@ -4,12 +4,12 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use open_cypher::ast::BinaryOperator;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{Execution, reject_deleted};
 use crate::error::{Reason, Result};
 use crate::function::{Function, Implementation, get_date_field};
+use crate::parse::ast::BinaryOperator;
 use crate::plan::Operation;
 use crate::types::Kinds;
 use crate::value::operators::{apply_binary, get_element, negate_value, slice_list};

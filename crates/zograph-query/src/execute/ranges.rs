@@ -1,7 +1,6 @@
 //! Key conditions to key ranges.
 
 use bytes::Bytes;
-use open_cypher::ast::BinaryOperator as Operator;
 use zograph_graph::{ColumnType, ScalarType, Value as Stored, encode_key_value, get_prefix_end};
 use zograph_table::KeyRange;
 
@@ -9,6 +8,7 @@ use super::{Execution, Row};
 use crate::catalog::Table;
 use crate::error::{Result, WithSpan};
 use crate::memory::Reservation;
+use crate::parse::ast::BinaryOperator as Operator;
 use crate::plan::{KeyAccess, KeyOrder};
 use crate::value::{Value, test_equality};
 

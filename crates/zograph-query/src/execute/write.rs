@@ -2,17 +2,19 @@
 
 use std::sync::Arc;
 
-use open_cypher::Span;
 use zograph_graph::{Graph, Value as Stored};
 
 use super::{Changes, Execution, Row, State, reject_deleted, stream_items};
 use crate::error::{Reason, Result, WithSpan};
 use crate::memory::Reservation;
+use crate::parse::ast::Span;
 use crate::plan::{Assignment, AssignmentKind, Creation, Expression, Operator, Plan, Step, Write};
 use crate::value::{Entity, EntityRow, Entries, Value};
 
 /// The bytes that a written row takes in the transaction and in `changes`, besides its encoding.
 const WRITE_BYTES: usize = 256;
+/// The bytes of one evaluated property, besides the contents of its value.
+const ENTRY_BYTES: usize = 64;
 
 pub(super) struct Writer<'a, 'g> {
     plan: &'a Plan,
@@ -79,14 +81,16 @@ impl<'a, 'g> Writer<'a, 'g> {
                     let matches =
                         execution.build_pipeline(search, stream_items([row.clone()]), None);
                     let mut matches = execution.collect_rows(matches, &mut reservation).await?;
-                    let mut assignments = on_match;
+                    let mut actions = on_match;
                     if matches.is_empty() {
                         self.create_elements(creation, true, row).await?;
                         matches.push(std::mem::take(row));
-                        assignments = on_create;
+                        actions = on_create;
                     }
                     for mut row in matches {
-                        self.apply_assignments(assignments, &mut row).await?;
+                        for assignments in actions {
+                            self.apply_assignments(assignments, &mut row).await?;
+                        }
                         self.reservation.grow(self.state.memory.track_values(&row)?)?;
                         merged_rows.push(row);
                     }
@@ -170,32 +174,55 @@ impl<'a, 'g> Writer<'a, 'g> {
         Ok(())
     }
 
+    /// Applies one `SET` to one row. No value sees an assignment of the same `SET`.
     async fn apply_assignments(
         &mut self,
         assignments: &'a [Assignment],
         row: &mut Row,
     ) -> Result<()> {
+        let (mut updates, mut reservation) = (Vec::new(), self.state.memory.create_reservation());
         for assignment in assignments {
-            self.apply_assignment(assignment, row).await.with_span(assignment.span)?;
+            let update = self.evaluate_assignment(assignment, row).await;
+            if let Some((entity, entries)) = update.with_span(assignment.span)? {
+                reservation.grow(entries.len() * ENTRY_BYTES)?;
+                updates.push((assignment, entity, entries));
+            }
+        }
+        for (assignment, entity, entries) in updates {
+            self.update_entity(assignment, &entity, &entries).await.with_span(assignment.span)?;
         }
         Ok(())
     }
 
-    async fn apply_assignment(&mut self, assignment: &'a Assignment, row: &mut Row) -> Result<()> {
+    /// Returns the target of `assignment` and its new properties, unless the target is null.
+    async fn evaluate_assignment(
+        &self,
+        assignment: &'a Assignment,
+        row: &mut Row,
+    ) -> Result<Option<(Arc<Entity>, Entries)>> {
         let execution = self.get_execution();
         let target = execution.evaluate(&assignment.target, row).await?;
         if target.is_null() {
-            return Ok(());
+            return Ok(None);
         }
         let (entity, value) =
             (target.to_entity()?, execution.evaluate(&assignment.value, row).await?);
-        let table = &*entity.table;
         let entries = match &assignment.kind {
             AssignmentKind::Property(name) => {
                 Entries::from([(execution.evaluate(name, row).await?.to_str()?.into(), value)])
             }
             _ => execution.load_entries(&value).await?,
         };
+        Ok(Some((Arc::clone(entity), entries)))
+    }
+
+    async fn update_entity(
+        &mut self,
+        assignment: &Assignment,
+        entity: &Arc<Entity>,
+        entries: &Entries,
+    ) -> Result<()> {
+        let (execution, table) = (self.get_execution(), &*entity.table);
         let current = execution.load_row(entity).await?;
         if self.has_detached
             && table.is_edge()
@@ -208,7 +235,7 @@ impl<'a, 'g> Writer<'a, 'g> {
         if matches!(assignment.kind, AssignmentKind::Replace) {
             values[table.key_column_count..].fill(Stored::Null);
         }
-        for (name, value) in &entries {
+        for (name, value) in entries {
             if let Some((position, value)) = execution.convert_property(table, name, value)? {
                 if position < table.key_column_count && value != previous[position] {
                     let message = format!(

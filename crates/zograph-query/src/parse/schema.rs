@@ -1,13 +1,12 @@
 //! Schema statements, in Kuzu's style.
 
-use open_cypher::ast::{ClauseKind, ExprKind, ProjectionItemKind, UnaryOperator};
-use open_cypher::{Span, Token, TokenKind};
 use zograph_graph::{ColumnDefinition, ColumnType, ScalarType, Value as Stored};
 
-use super::{is_word, parse_query};
-use crate::bind::convert_literal;
+use super::ast::{Expr, ExprKind, UnaryOperator};
+use super::{Parser, find_named_float};
 use crate::error::{Reason, Result};
 use crate::value::Value;
+use crate::value::operators::negate_value;
 
 /// A secondary index.
 #[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
@@ -52,19 +51,9 @@ pub(crate) struct SchemaStatement {
     pub(crate) is_conditional: bool,
 }
 
-struct Parser<'a> {
-    text: &'a str,
-    tokens: &'a [Token],
-    is_conditional: bool,
-}
-
-/// Returns `None` if `tokens` are not a schema statement.
-pub(super) fn parse_schema_statement(
-    text: &str,
-    tokens: &[Token],
-) -> Result<Option<SchemaStatement>> {
-    let mut parser = Parser { text, tokens, is_conditional: false };
-    let is_path_name = tokens.get(2).is_some_and(|token| token.kind == TokenKind::Equal);
+/// Returns `None`, and consumes nothing, if the statement is a query.
+pub(super) fn parse_schema_statement(parser: &mut Parser<'_>) -> Result<Option<SchemaStatement>> {
+    let is_path_name = parser.has_words(parser.index + 2, "=");
     let change = if parser.accept_words("CREATE NODE TABLE") {
         SchemaChange::CreateTable(parser.parse_table(false)?)
     } else if parser.accept_words("CREATE REL TABLE GROUP")
@@ -88,56 +77,10 @@ pub(super) fn parse_schema_statement(
     } else {
         return Ok(None);
     };
-    if !parser.tokens.is_empty() {
-        return parser.reject_token("the end of the statement");
-    }
     Ok(Some(SchemaStatement { change, is_conditional: parser.is_conditional }))
 }
 
 impl Parser<'_> {
-    fn get_span(&self) -> Span {
-        self.tokens.first().map_or(Span::empty(self.text.trim_end().len()), |token| token.span)
-    }
-
-    fn reject_token<T>(&self, expected: &str) -> Result<T> {
-        Reason::UnexpectedSyntax
-            .fail_at(self.get_span(), format!("syntax error: expected {expected}"))
-    }
-
-    fn starts_with(&self, words: &str) -> bool {
-        words.split(' ').enumerate().all(|(position, word)| {
-            self.tokens.get(position).is_some_and(|token| is_word(self.text, token, word))
-        })
-    }
-
-    /// Consumes the space-separated `words` if they all follow.
-    fn accept_words(&mut self, words: &str) -> bool {
-        let is_match = self.starts_with(words);
-        if is_match {
-            self.tokens = &self.tokens[words.split(' ').count()..];
-        }
-        is_match
-    }
-
-    fn expect_words(&mut self, words: &str) -> Result<()> {
-        if self.accept_words(words) { Ok(()) } else { self.reject_token(&format!("`{words}`")) }
-    }
-
-    fn parse_name(&mut self) -> Result<String> {
-        let text = self.get_span().text(self.text).unwrap_or_default();
-        let name = match self.tokens.first().map(|token| token.kind) {
-            Some(TokenKind::Identifier | TokenKind::Keyword(_)) => text.to_owned(),
-            // The query parser resolves escapes, so that a name means the same in a query.
-            Some(TokenKind::EscapedIdentifier) => match parse_expression(text)? {
-                ExprKind::Variable(name) => name.kind.text,
-                _ => return self.reject_token("a name"),
-            },
-            _ => return self.reject_token("a name"),
-        };
-        self.tokens = &self.tokens[1..];
-        Ok(name)
-    }
-
     /// Parses a name with `condition` before or after it.
     fn parse_conditional_name(&mut self, condition: &str) -> Result<String> {
         self.is_conditional = self.accept_words(condition);
@@ -147,19 +90,9 @@ impl Parser<'_> {
     }
 
     /// Parses `(item, item, ...)`.
-    fn parse_list<T>(
-        &mut self,
-        mut parse_item: impl FnMut(&mut Self) -> Result<T>,
-    ) -> Result<Vec<T>> {
+    fn parse_list<T>(&mut self, parse_item: impl FnMut(&mut Self) -> Result<T>) -> Result<Vec<T>> {
         self.expect_words("(")?;
-        let mut items = Vec::new();
-        while !self.accept_words(")") {
-            if !items.is_empty() && !self.accept_words(",") {
-                return self.reject_token("`,` or `)`");
-            }
-            items.push(parse_item(self)?);
-        }
-        Ok(items)
+        self.parse_until(")", parse_item)
     }
 
     /// Parses `name TO name`.
@@ -255,23 +188,17 @@ impl Parser<'_> {
 
     /// Parses a literal, or a list of them. The column's type converts it.
     fn parse_constant(&mut self) -> Result<Stored> {
-        let closing = self
-            .tokens
-            .iter()
-            .position(|token| token.kind == TokenKind::RightBracket)
-            .filter(|_| self.starts_with("["));
-        let length = closing.unwrap_or(usize::from(self.starts_with("-"))) + 1;
-        let source = self
-            .tokens
-            .get(length - 1)
-            .and_then(|last| self.get_span().cover(last.span).text(self.text));
-        let value =
-            source.and_then(|source| convert_constant(&parse_expression(source).ok()?, false));
-        let Some(value) = value.and_then(|value| value.to_stored().ok()) else {
-            return self.reject_token("a literal");
+        let constant = if self.starts_with("-") && !self.is_number(self.index + 1) {
+            self.parse_expression()?
+        } else {
+            self.parse_operand()?
         };
-        self.tokens = &self.tokens[length..];
-        Ok(value)
+        match convert_constant(&constant).and_then(|value| value.to_stored().ok()) {
+            Some(value) => Ok(value),
+            None => {
+                Reason::UnexpectedSyntax.fail_at(constant.span, "syntax error: expected a literal")
+            }
+        }
     }
 
     fn parse_alteration(&mut self) -> Result<Alteration> {
@@ -317,7 +244,7 @@ impl Parser<'_> {
             let variable = self.parse_name()?;
             self.expect_words(":")?;
             table = self.parse_name()?;
-            if !(is_relationship && self.accept_words("] -> ( ) ON")) {
+            if !(is_relationship && self.accept_words("] - > ( ) ON")) {
                 self.expect_words(if is_relationship { "] - ( ) ON" } else { ") ON" })?;
             }
             columns = self.parse_list(|parser| {
@@ -338,35 +265,16 @@ impl Parser<'_> {
     }
 }
 
-fn parse_expression(source: &str) -> Result<ExprKind> {
-    let query = parse_query(&format!("RETURN {source}"), 0)?;
-    if let Some(clause) = query.head.kind.clauses.into_iter().next()
-        && let ClauseKind::Return(clause) = clause.kind
-        && let Some(item) = clause.projection.items.into_iter().next()
-        && let ProjectionItemKind::Expression { expression, .. } = item.kind
-    {
-        return Ok(expression.kind);
-    }
-    Reason::UnexpectedSyntax.fail("expected an expression")
-}
-
-fn convert_constant(expression: &ExprKind, is_negative: bool) -> Option<Value> {
-    match expression {
-        ExprKind::Literal(literal) => convert_literal(&literal.kind, is_negative, literal.span)
-            .ok()
-            .filter(|value| !is_negative || value.to_float().is_ok()),
-        ExprKind::Unary { operator, operand }
-            if operator.kind == UnaryOperator::Minus && !is_negative =>
-        {
-            convert_constant(&operand.kind, true)
+fn convert_constant(expression: &Expr) -> Option<Value> {
+    match &expression.kind {
+        ExprKind::Literal(value) => Some(value.clone()),
+        ExprKind::Variable(name) => find_named_float(&name.text),
+        ExprKind::Unary(UnaryOperator::Minus, operand) => {
+            negate_value(&convert_constant(operand)?).ok()
         }
-        ExprKind::List(elements) if !is_negative => Value::create_list(
-            elements
-                .iter()
-                .map(|element| convert_constant(&element.kind, false))
-                .collect::<Option<_>>()?,
-        )
-        .ok(),
+        ExprKind::List(elements) => {
+            Value::create_list(elements.iter().map(convert_constant).collect::<Option<_>>()?).ok()
+        }
         _ => None,
     }
 }

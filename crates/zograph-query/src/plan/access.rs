@@ -1,10 +1,10 @@
 //! Selection of the key range or index through which a table is read.
 
-use open_cypher::ast::BinaryOperator;
 use zograph_graph::{ColumnType, Direction, IndexState};
 
 use super::{Expression, Kind, Operation, Slot};
 use crate::catalog::Table;
+use crate::parse::ast::BinaryOperator;
 
 /// Estimated rows per input row. Only their order matters.
 pub(super) mod cost {

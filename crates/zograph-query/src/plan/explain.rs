@@ -83,9 +83,8 @@ impl Explainer<'_> {
         expression.operands.iter().for_each(|operand| self.add_subqueries(operand, depth));
     }
 
-    fn quote_text(&self, span: open_cypher::Span) -> String {
-        let characters =
-            span.text(self.text).unwrap_or_default().chars().take(MAX_QUOTED_CHARACTERS);
+    fn quote_text(&self, span: crate::parse::ast::Span) -> String {
+        let characters = span.get_text(self.text).chars().take(MAX_QUOTED_CHARACTERS);
         characters.collect::<String>().split_whitespace().collect::<Vec<_>>().join(" ")
     }
 

@@ -2,13 +2,12 @@
 
 use std::sync::Arc;
 
-use open_cypher::Span;
-use open_cypher::ast::{BinaryOperator, QuantifiedPredicateKind, SubqueryExpressionKind};
 use zograph_graph::ScalarType;
 
 use super::{Query, Slot};
 use crate::catalog::TableSet;
 use crate::function::{Function, Implementation};
+use crate::parse::ast::{BinaryOperator, Quantifier, Span, SubqueryKind};
 use crate::types::Type;
 use crate::value::Value;
 
@@ -45,14 +44,14 @@ pub(crate) enum Kind {
     /// The list, the predicate and the projection.
     Comprehension(Slot),
     /// The list and the predicate.
-    Quantifier(Slot, QuantifiedPredicateKind),
+    Quantifier(Slot, Quantifier),
     /// The list, the initial value and the step.
     Reduce {
         accumulator: Slot,
         element: Slot,
     },
     /// The operands are not evaluated: they state what the subquery depends on.
-    Subquery(SubqueryExpressionKind, Arc<Query>),
+    Subquery(SubqueryKind, Arc<Query>),
 }
 
 #[derive(Clone)]

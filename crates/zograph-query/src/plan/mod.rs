@@ -15,8 +15,8 @@ use std::sync::Arc;
 
 pub(crate) use access::{KeyAccess, KeyOrder};
 pub(crate) use expression::{Expression, Kind, Operation};
-use open_cypher::Span;
-pub(crate) use pattern::{Link, NodeElement, PathBinding, Pattern, Shortest};
+
+pub(crate) use pattern::{Link, NodeElement, PathBinding, Pattern};
 pub(crate) use planner::plan_pattern;
 use zograph_graph::Direction;
 
@@ -24,6 +24,8 @@ use crate::catalog::{Catalog, TableSet};
 use crate::function::aggregate::AggregateFunction;
 use crate::function::procedure::Procedure;
 use crate::parameters::ParameterUse;
+pub(crate) use crate::parse::ast::Shortest;
+use crate::parse::ast::Span;
 
 /// The position of a variable in a row. All rows of a plan have the same length.
 pub(crate) type Slot = usize;
@@ -205,9 +207,11 @@ pub(crate) enum Write {
     Merge {
         search: Vec<Operator>,
         creation: Creation,
-        on_create: Vec<Assignment>,
-        on_match: Vec<Assignment>,
+        /// The assignments of each `SET`.
+        on_create: Vec<Vec<Assignment>>,
+        on_match: Vec<Vec<Assignment>>,
     },
+    /// All values are evaluated before the first is assigned.
     Set(Vec<Assignment>),
     Delete {
         targets: Vec<Expression>,

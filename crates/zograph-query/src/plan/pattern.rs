@@ -1,17 +1,11 @@
 //! A pattern as a graph of slots: the planner's input.
 
-use open_cypher::Span;
 use zograph_graph::Direction;
 
 use super::{Expression, Operation, Slot};
 use crate::catalog::{Catalog, TableSet, reverse_direction};
+use crate::parse::ast::{Shortest, Span};
 use crate::types::Type;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Shortest {
-    One,
-    All,
-}
 
 #[derive(Clone)]
 pub(crate) struct NodeElement {

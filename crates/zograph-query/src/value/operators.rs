@@ -2,10 +2,9 @@
 
 use std::cmp::Ordering;
 
-use open_cypher::ast::BinaryOperator as Operator;
-
 use super::{Value, check_value_size, compare_values, test_equality};
 use crate::error::{QueryError, Reason, Result};
+use crate::parse::ast::BinaryOperator as Operator;
 
 pub(crate) fn create_overflow_error() -> QueryError {
     Reason::IntegerOverflow.to_error("the result is outside the range of a 64-bit integer")

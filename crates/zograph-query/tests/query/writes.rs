@@ -167,3 +167,31 @@ async fn generated_keys_allow_equal_nodes_and_parallel_edges() {
     let text = "MATCH (a)-[c:Cites]->() RETURN count(DISTINCT a), count(DISTINCT c), collect(DISTINCT properties(a))";
     assert_eq!(session.get_rows(text).await, json!([[2, 4, [{"text": "x"}]]]));
 }
+
+#[tokio::test]
+async fn the_values_of_one_set_are_evaluated_before_any_is_assigned() {
+    let script = "CREATE NODE TABLE P(id INT64 PRIMARY KEY, a INT64, b INT64);
+        CREATE REL TABLE R(FROM P TO P, a INT64, b INT64); CREATE INDEX ON P(a);
+        CREATE (:P {id: 1, a: 1, b: 2})-[:R {a: 5, b: 6}]->(:P {id: 2, a: 3, b: 4});";
+    let cases = [
+        ("SET n.a = n.b, n.b = n.a", [2, 1, 3, 4, 5, 6]),
+        ("SET n.a = n.b SET n.b = n.a", [2, 2, 3, 4, 5, 6]),
+        ("SET n['a'] = n.b, n['b'] = n['a']", [2, 1, 3, 4, 5, 6]),
+        ("SET r.a = r.b, r.b = r.a", [1, 2, 3, 4, 6, 5]),
+        ("SET n.a = m.a, m.a = r.a, r.a = n.a", [3, 2, 5, 4, 1, 6]),
+        ("SET n += {a: n.b}, n += {b: n.a}", [2, 1, 3, 4, 5, 6]),
+        ("SET n = m {.a, .b}, m = n {.a, .b}", [3, 4, 1, 2, 5, 6]),
+        ("SET n += r, r += n {.a, .b}", [5, 6, 3, 4, 1, 2]),
+        ("SET n.a = 7, n.a = n.a + 1, n.b = COUNT { (:P {a: 1}) }", [2, 1, 3, 4, 5, 6]),
+        ("MERGE (o:P {id: 1}) ON MATCH SET o.a = n.b, o.b = n.a", [2, 1, 3, 4, 5, 6]),
+        ("MERGE (o:P {id: 1}) ON MATCH SET o.a = 9 ON MATCH SET o.b = o.a", [9, 9, 3, 4, 5, 6]),
+        ("MERGE (o:P {id: 3}) ON CREATE SET n.a = n.b, n.b = n.a", [2, 1, 3, 4, 5, 6]),
+        ("UNWIND [1, 2] AS step SET n.a = n.b, n.b = n.a + n.b", [3, 5, 3, 4, 5, 6]),
+    ];
+    for (clauses, expected) in cases {
+        let mut session = Session::create(script).await;
+        session.get_rows(&format!("MATCH (n)-[r]->(m) {clauses}")).await;
+        let rows = session.get_rows("MATCH (n)-[r]->(m) RETURN n.a, n.b, m.a, m.b, r.a, r.b").await;
+        assert_eq!(rows, json!([expected]), "{clauses}");
+    }
+}

@@ -2,7 +2,6 @@
 
 mod steps;
 
-use open_cypher::Span;
 use zograph_graph::Direction;
 
 use super::access::{Conditions, cost};
@@ -10,6 +9,7 @@ use super::{
     Allocator, Expression, KeyAccess, KeyOrder, Kind, Link, Operator, Pattern, Slot, Step,
 };
 use crate::catalog::Catalog;
+use crate::parse::ast::Span;
 use crate::types::Type;
 
 /// Plans `pattern`. `has_dangling_edges` says that earlier writes of the query may have left some.

@@ -1,8 +1,7 @@
 //! The operators for one chosen step of a pattern.
 
-use open_cypher::ast::QuantifiedPredicateKind;
-
 use super::{Action, Planner, add_filter};
+use crate::parse::ast::Quantifier;
 use crate::plan::access::Conditions;
 use crate::plan::{
     Allocator, Endpoints, Expression, Hop, KeyAccess, KeyOrder, Kind, Link, Operation, Operator,
@@ -233,7 +232,7 @@ impl Planner<'_> {
         allocator: &mut Allocator,
         is_element_list: impl Fn(&Expression) -> bool,
     ) -> Vec<(Slot, Expression)> {
-        use QuantifiedPredicateKind::{All, None};
+        use Quantifier::{All, None};
         let predicates = self.take_predicates(|planner, predicate| {
             matches!(predicate.kind, Kind::Quantifier(_, All | None))
                 && is_element_list(&predicate.operands[0])

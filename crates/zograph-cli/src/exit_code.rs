@@ -14,17 +14,17 @@ Exit codes:
   2  Invalid arguments or request
   3  Conflict, constraint violation or fenced write ID
   4  Not found or expired
-  5  Missing token or right
+  5  Missing token or right, or the store denies access
   6  Unavailable or throttled; nothing was written
   7  The write's outcome is unknown; ask `zograph status`";
 
 fn get_exit_code(code: ErrorCode) -> u8 {
     match code {
-        ErrorCode::Damaged => 1,
+        ErrorCode::Damaged | ErrorCode::Internal => 1,
         ErrorCode::InvalidRequest | ErrorCode::LimitExceeded | ErrorCode::WriteIdReused => 2,
         ErrorCode::Conflict | ErrorCode::ConstraintViolation | ErrorCode::WriteIdFenced => 3,
         ErrorCode::NotFound | ErrorCode::VersionExpired => 4,
-        ErrorCode::Unauthenticated | ErrorCode::Forbidden => 5,
+        ErrorCode::Unauthenticated | ErrorCode::Forbidden | ErrorCode::StoreDenied => 5,
         ErrorCode::Throttled | ErrorCode::Unavailable => 6,
         // The job that holds the write ID may still commit.
         ErrorCode::OutcomeUnknown | ErrorCode::WriteInProgress => 7,

@@ -14,7 +14,7 @@ use crate::node::Context;
 use crate::reader::{Forwarder, HeadTracker, View};
 use crate::request::{Request, validate_write_id};
 use crate::routing::{Link, RetryPacer, RoleSlot, Shedder};
-use crate::{BranchName, Counter, Error, ErrorCode, Receipt, Result, Snapshot, Write};
+use crate::{BranchName, Counter, Error, ErrorCode, Receipt, Result, Snapshot, Write, WriteError};
 
 /// Leaves the HTTP layer time to answer within 25 s.
 pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(22);
@@ -91,10 +91,15 @@ impl Branch {
 
     /// Commits `write`, or returns the receipt of the commit that already has its write ID.
     pub async fn write(&self, write: Write) -> Result<Receipt> {
-        write.validate()?;
+        Ok(self.send_write(write).await?)
+    }
+
+    /// Like [`write`](Self::write), for a caller that acts on the difference between the errors.
+    pub async fn send_write(&self, write: Write) -> Result<Receipt, WriteError> {
+        write.validate().map_err(WriteError::Refused)?;
         // A job that sends its write again is the same request, and its commit is no replay.
         let nonce = write.job.map_or_else(|| self.runtime().generate_u64(), |job| job.0 as u64);
-        self.submit(Request::Write { write, nonce }).await
+        self.send_request(Request::Write { write, nonce }).await
     }
 
     /// Returns the version committed under `write_id`, or makes sure that there will never be one.

@@ -42,6 +42,45 @@ pub enum ErrorCode {
     OutcomeUnknown,
     /// A stored object is missing, fails its checksum or has a newer format.
     Damaged,
+    /// The store refuses this process's requests, for example for expired credentials, a missing
+    /// permission or a missing bucket. Resend with the same write ID once that is corrected.
+    StoreDenied,
+    /// A defect of zograph, such as a panic.
+    Internal,
+}
+
+impl ErrorCode {
+    /// Whether the cause is the state of a process or of the store, rather than the request and
+    /// the data. Such an error says nothing about what another try of the request has done.
+    pub fn is_fault(self) -> bool {
+        use ErrorCode::*;
+        match self {
+            Throttled | Unavailable | Damaged | StoreDenied | Internal => true,
+            InvalidRequest | LimitExceeded | WriteIdReused | Unauthenticated | Forbidden
+            | NotFound | Conflict | ConstraintViolation | WriteIdFenced | VersionExpired
+            | WriteInProgress | OutcomeUnknown => false,
+        }
+    }
+}
+
+/// Why a write has no receipt. Only a refusal permits undoing what was prepared for the write.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum WriteError {
+    /// No attempt of the write has committed, and none ever will.
+    #[error(transparent)]
+    Refused(Error),
+    /// An attempt has left this process and is not decided. The error is the last obstacle.
+    #[error(transparent)]
+    Undecided(Error),
+}
+
+impl From<WriteError> for Error {
+    fn from(error: WriteError) -> Self {
+        match error {
+            WriteError::Refused(error) => error,
+            WriteError::Undecided(cause) => Self { code: ErrorCode::OutcomeUnknown, ..cause },
+        }
+    }
 }
 
 /// A failed operation. Unless `code` is `OutcomeUnknown`, it had no effect and never will.
@@ -54,12 +93,15 @@ pub struct Error {
     pub message: String,
     /// JSON text, because the binary encoding of intents is not self-describing.
     details: Option<String>,
+    /// Not stored: a reply has its own variant for it.
+    #[serde(skip)]
+    needs_new_plan: bool,
 }
 
 impl Error {
     /// Creates an error without details.
     pub fn new(code: ErrorCode, message: impl Into<String>) -> Self {
-        Self { code, message: message.into(), details: None }
+        Self { code, message: message.into(), details: None, needs_new_plan: false }
     }
 
     /// Attaches a machine-readable JSON object.
@@ -67,6 +109,28 @@ impl Error {
     pub fn with_details(mut self, details: serde_json::Value) -> Self {
         self.details = Some(details.to_string());
         self
+    }
+
+    /// Marks a refusal that the sender can overcome by preparing the write again, or as a job.
+    #[must_use]
+    pub fn with_new_plan_request(mut self) -> Self {
+        self.needs_new_plan = true;
+        self
+    }
+
+    /// Whether the error has [`with_new_plan_request`](Self::with_new_plan_request).
+    pub fn needs_new_plan(&self) -> bool {
+        self.needs_new_plan
+    }
+
+    /// Converts the failure to open a store, for which a wrong URL or setting is the caller's input.
+    pub fn from_open_failure(error: StoreError) -> Self {
+        match error {
+            StoreError::Configuration { .. } => {
+                Self::new(ErrorCode::InvalidRequest, error.to_string())
+            }
+            error => error.into(),
+        }
     }
 
     /// Returns the attached JSON object, or an empty one.
@@ -82,8 +146,8 @@ impl From<StoreError> for Error {
             StoreError::NotFound { .. }
             | StoreError::Damaged { .. }
             | StoreError::UnsupportedFormat { .. } => ErrorCode::Damaged,
-            StoreError::Unavailable { .. } | StoreError::Denied { .. } => ErrorCode::Unavailable,
-            StoreError::Configuration { .. } => ErrorCode::InvalidRequest,
+            StoreError::Unavailable { .. } => ErrorCode::Unavailable,
+            StoreError::Denied { .. } | StoreError::Configuration { .. } => ErrorCode::StoreDenied,
         };
         Self::new(code, error.to_string())
     }

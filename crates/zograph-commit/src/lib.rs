@@ -45,7 +45,7 @@ pub use collection::{
     CollectionOptions, CollectionReport, Collector, Inventory, PinPolicy, ReadableVersions,
 };
 pub use compaction::{Compaction, CompactionOptions, CompactionReport, RunTotals};
-pub use error::{Error, ErrorCode, Result};
+pub use error::{Error, ErrorCode, Result, WriteError};
 pub use format::{
     BulkEdit, CATALOG_TREE, Claim, JobId, JobProgress, LogEntry, MAX_TREE_COUNT, Pin, PinHolder,
     Rewrite,
@@ -61,6 +61,6 @@ pub use request::{
     generate_write_id, validate_write_id,
 };
 pub use retention::{DEFAULT_RETENTION, Retention};
-pub use state::{Snapshot, Transaction};
+pub use state::{MAX_COMMIT_BYTES, ScanPage, Snapshot, Transaction};
 pub use statistics::{BATCH_SIZE_BOUNDS, Counter, NodeStatistics};
 pub use verification::VerificationReport;

@@ -103,11 +103,28 @@ pub(crate) struct Attempt {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Reply {
+    /// The outcome on a published state, whose write-ID index covers every earlier attempt too.
     Decided(Result<Receipt>),
     /// The attempt may have been decided earlier, and will not be decided from now on.
     Expired,
     /// The receiver is not, or is no longer, the committer of the attempt's epoch.
     NotCommitter,
+    /// This attempt has no effect and never will. That says nothing about earlier attempts.
+    Declined(Error),
+    /// A decided refusal whose error [`needs_new_plan`](Error::needs_new_plan).
+    NeedsNewPlan(Error),
+}
+
+impl Reply {
+    /// Classifies the result of an evaluation. A fault may have ended it before it read the
+    /// write-ID index.
+    pub(crate) fn from_outcome(outcome: Result<Receipt>) -> Self {
+        match outcome {
+            Err(error) if error.code.is_fault() => Self::Declined(error),
+            Err(error) if error.needs_new_plan() => Self::NeedsNewPlan(error),
+            outcome => Self::Decided(outcome),
+        }
+    }
 }
 
 impl AttemptId {

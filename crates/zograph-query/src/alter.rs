@@ -66,8 +66,7 @@ pub(crate) async fn apply_schema_statement(
                     "table {:?} has more than {MAX_INLINE_INDEX_ROWS} rows, so a job must build the index",
                     index.table
                 );
-                return Err(Error::new(ErrorCode::LimitExceeded, message)
-                    .with_details(serde_json::json!({ "needs_job": true })));
+                return Err(Error::new(ErrorCode::LimitExceeded, message).with_new_plan_request());
             }
             Ok(index.describe_outcome(true))
         }

@@ -25,7 +25,8 @@ type ReadFilter = dyn Fn(&str) -> bool + Send + Sync;
 impl Database {
     /// Opens the database at `s3://bucket/prefix` or in a directory, and creates it if needed.
     pub async fn open(store_url: &str) -> Result<Self> {
-        let store = Store::open(store_url, &StoreOptions::default(), Runtime::system()).await?;
+        let store = Store::open(store_url, &StoreOptions::default(), Runtime::system()).await;
+        let store = store.map_err(zograph_commit::Error::from_open_failure)?;
         Self::from_store(store, NodeOptions::default()).await
     }
 

@@ -1,9 +1,10 @@
 //! Commits, and the path that every kind of write takes to the committer.
 
 use bytes::Bytes;
+use serde::de::DeserializeOwned;
 use zograph_commit::{
-    BranchName, Error, ErrorCode, JobId, Result, Write, compute_digest, generate_write_id,
-    validate_write_id,
+    BranchName, Error, ErrorCode, JobId, Result, Write, WriteError, compute_digest,
+    generate_write_id, validate_write_id,
 };
 use zograph_graph::MutationBatch;
 
@@ -36,6 +37,19 @@ impl WriteOptions {
         BranchName::new(&self.branch)?;
         validate_write_id(self.get_write_id())
     }
+}
+
+/// Decodes the JSON `result` of the commit that `receipt` describes. A failure is no refusal.
+pub(crate) fn decode_result<T: DeserializeOwned>(
+    receipt: &WriteResponse,
+    result: &[u8],
+) -> Result<T> {
+    serde_json::from_slice(result).map_err(|error| {
+        let version = receipt.version;
+        let message =
+            format!("version {version} is committed, but its result cannot be decoded: {error}");
+        WriteError::Undecided(Error::new(ErrorCode::Internal, message)).into()
+    })
 }
 
 impl CommitRequest {
@@ -79,13 +93,13 @@ impl Database {
         &self,
         options: WriteOptions,
         payload: Bytes,
-    ) -> Result<(WriteResponse, Bytes)> {
+    ) -> Result<(WriteResponse, Bytes), WriteError> {
         if payload.len() > MAX_PAYLOAD_BYTES && options.job.is_none() {
             let message = format!(
                 "the encoded write has {} bytes; the limit is {MAX_PAYLOAD_BYTES}",
                 payload.len()
             );
-            return Err(Error::new(ErrorCode::LimitExceeded, message));
+            return Err(WriteError::Refused(Error::new(ErrorCode::LimitExceeded, message)));
         }
         let WriteOptions { branch, write_id, message, digest, job, creates_branch } = options;
         let write_id = write_id.unwrap_or_else(|| self.generate_write_id());
@@ -99,7 +113,8 @@ impl Database {
             creates_branch,
             job,
         };
-        let receipt = self.get_branch(&branch)?.write(write).await?;
+        let receipt =
+            self.get_branch(&branch).map_err(WriteError::Refused)?.send_write(write).await?;
         let response =
             WriteResponse { version: receipt.version, write_id, replayed: receipt.replayed };
         Ok((response, receipt.result))

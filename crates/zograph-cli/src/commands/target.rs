@@ -41,7 +41,7 @@ impl StoreArguments {
     pub(super) async fn open_store(&self) -> Result<Store, Error> {
         let options = StoreOptions { instance_credentials: self.instance_credentials };
         let store = Store::connect(self.get_store_url(), &options, Runtime::system()).await;
-        Ok(store?)
+        store.map_err(Error::from_open_failure)
     }
 
     pub(super) fn build_service_options(&self) -> ServiceOptions {

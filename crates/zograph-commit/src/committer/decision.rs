@@ -101,7 +101,10 @@ async fn evaluate_write(
         }
         None => jobs::free_write_id(branch, transaction, &write.write_id, false, now_ms)?,
     }
-    let result = branch.0.context.evaluator.evaluate(&write.payload, transaction).await?;
+    let result = branch.0.context.evaluator.evaluate(&write.payload, transaction).await;
+    // Checked first: an evaluator that has lost writes to the limit may fail for that reason.
+    transaction.check_size()?;
+    let result = result?;
     check_length("the result of the write", result.len(), MAX_RESULT_BYTES)?;
     check_tree_count(transaction)?;
     let adds_runs = |edit: &Edit| matches!(edit, Edit::Bulk(bulk) if !bulk.runs.is_empty());

@@ -191,7 +191,9 @@ async fn evaluate_request(
     let decision = AssertUnwindSafe(decide_request(&committer.branch, &request, &mut transaction));
     let outcome = match timeout(time_limit, decision.catch_unwind()).await {
         Ok(Ok(outcome)) => outcome,
-        Ok(Err(_)) => Err(Error::new(ErrorCode::Damaged, "the evaluation of the request panicked")),
+        Ok(Err(_)) => {
+            Err(Error::new(ErrorCode::Internal, "the evaluation of the request panicked"))
+        }
         Err(_) => {
             let message =
                 format!("the request was not evaluated within {} s", time_limit.as_secs());

@@ -115,7 +115,7 @@ impl Ledger {
         let author_hash = request.hash_author();
         if let Some(cause) = self.find_overload(attempt, author_hash) {
             // Remembered, so that no other copy of the attempt commits after this refusal.
-            let reply = Reply::Decided(Err(Error::new(ErrorCode::Throttled, cause)));
+            let reply = Reply::Declined(Error::new(ErrorCode::Throttled, cause));
             self.record_decision(attempt.id, reply.clone());
             return Admission::Settled(reply);
         }
@@ -156,7 +156,7 @@ impl Ledger {
     /// Refuses every pending attempt. Only correct if none has been, or will be, sequenced.
     pub(super) fn refuse_all(&mut self, error: &Error) {
         self.close();
-        let reply = Reply::Decided(Err(error.clone()));
+        let reply = Reply::Declined(error.clone());
         while let Some((&id, _)) = self.pending.first_key_value() {
             for waiter in self.settle_attempt(id, &reply) {
                 let _ = waiter.send(reply.clone());
@@ -216,7 +216,9 @@ impl Ledger {
         self.generation_bytes += DECISION_BYTES
             + match &reply {
                 Reply::Decided(Ok(receipt)) => receipt.result.len(),
-                Reply::Decided(Err(error)) => error.message.len() * 2,
+                Reply::Decided(Err(error))
+                | Reply::Declined(error)
+                | Reply::NeedsNewPlan(error) => error.message.len() * 2,
                 Reply::Expired | Reply::NotCommitter => 0,
             };
         self.decisions[0].insert(id, reply);

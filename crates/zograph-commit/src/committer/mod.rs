@@ -178,9 +178,7 @@ impl Committer {
             Admission::Settled(Reply::Expired) => {
                 self.branch.increment_counter(Counter::ExpiredAttempts)
             }
-            Admission::Settled(Reply::Decided(Err(error)))
-                if error.code == ErrorCode::Throttled =>
-            {
+            Admission::Settled(Reply::Declined(error)) if error.code == ErrorCode::Throttled => {
                 self.branch.increment_counter(Counter::Throttled);
             }
             Admission::Duplicate(_) | Admission::Settled(_) => {
@@ -202,6 +200,7 @@ impl Committer {
         };
         match self.submit(attempt).await {
             Reply::Decided(outcome) => outcome,
+            Reply::Declined(error) | Reply::NeedsNewPlan(error) => Err(error),
             Reply::Expired | Reply::NotCommitter => {
                 Err(Error::new(ErrorCode::Unavailable, "the committer's epoch has ended"))
             }

@@ -138,7 +138,7 @@ impl Sequencer {
             }
             _ => {}
         }
-        let reply = Reply::Decided(outcome);
+        let reply = Reply::from_outcome(outcome);
         record.reply = queued.came_through_store.then(|| (queued.id, reply.clone()));
         self.group.replies.push((queued.id, reply));
         self.finished.push((queued.request, reads));

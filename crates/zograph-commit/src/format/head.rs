@@ -220,7 +220,7 @@ impl Head {
                 {
                     ShortReply::Committed { version: *version }
                 }
-                Reply::Decided(Err(error)) if error.code == ErrorCode::Throttled => {
+                Reply::Declined(error) if error.code == ErrorCode::Throttled => {
                     ShortReply::Throttled
                 }
                 _ => ShortReply::InRecord { position },

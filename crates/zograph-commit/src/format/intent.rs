@@ -11,9 +11,6 @@ use super::{Epoch, Record, decode_row, encode_row};
 /// Keys repeat heavily within a batch, so the fastest standard level already gains the most.
 const COMPRESSION_LEVEL: i32 = 1;
 
-/// Far above what the committer's queue can hold.
-const MAX_BATCH_BYTES: u64 = 1 << 30;
-
 /// Consecutive records of the log.
 #[derive(Clone, Debug, Default)]
 pub struct Batch {
@@ -85,9 +82,11 @@ impl Batch {
 impl EncodedBatch {
     /// Decompresses and decodes the batch; `source` names it in an error.
     pub fn decode(&self, source: &str) -> Result<Batch, StoreError> {
+        // No bound on the size: the checksum has shown that these are the bytes that were written,
+        // and format 1 had no bound on a batch. A failed allocation is an error of `read_to_end`.
         let mut buffer = Vec::with_capacity(self.body.len() * 4);
         zstd::Decoder::with_buffer(&self.body[..])
-            .and_then(|decoder| decoder.take(MAX_BATCH_BYTES).read_to_end(&mut buffer))
+            .and_then(|mut decoder| decoder.read_to_end(&mut buffer))
             .map_err(|error| StoreError::damaged(source, error))?;
         let records: Vec<Record> = decode_row(source, &buffer)?;
         if self.last_position.checked_sub(self.previous_position) != Some(records.len() as u64) {

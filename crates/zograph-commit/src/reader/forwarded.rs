@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
-use crate::{Branch, ErrorCode, Result, Snapshot};
+use crate::{Branch, Result, Snapshot};
 
 /// 4,000 reads a second are about one core. Senders beyond that rate follow the log themselves.
 const READ_INTERVAL: Duration = Duration::from_micros(250);
@@ -82,13 +82,9 @@ impl Branch {
                 ReadAnswer::Answered(Ok(answer))
             }
             Ok(_) => ReadAnswer::Declined,
-            Err(error) => match error.code {
-                // These depend on this process, so the sender may well succeed.
-                ErrorCode::Damaged | ErrorCode::Unavailable | ErrorCode::Throttled => {
-                    ReadAnswer::Declined
-                }
-                _ => ReadAnswer::Answered(Err(error)),
-            },
+            // A fault depends on this process, so the sender may well succeed.
+            Err(error) if error.code.is_fault() => ReadAnswer::Declined,
+            Err(error) => ReadAnswer::Answered(Err(error)),
         }
     }
 

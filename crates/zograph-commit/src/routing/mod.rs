@@ -25,7 +25,7 @@ use crate::branch::REQUEST_TIMEOUT;
 use crate::format::{Head, Role, StoredHead};
 use crate::reader::POLL_INTERVAL;
 use crate::request::{Attempt, AttemptId, Reply, Request};
-use crate::{Branch, Counter, Error, ErrorCode, Receipt, Result};
+use crate::{Branch, Counter, Error, ErrorCode, Receipt, Result, Write, WriteError};
 
 const BASE_BACKOFF: Duration = Duration::from_millis(20);
 const MAX_BACKOFF: Duration = Duration::from_millis(500);
@@ -41,12 +41,6 @@ const HANDOVER_WINDOW: Duration = Duration::from_millis(300);
 
 /// How long a vacant role is left to the processes that could not reach its last holder.
 const RESIGNATION_PERIOD: Duration = Duration::from_millis(800);
-
-/// Whether a refusal with `code` can be given without consulting the write-ID index, and so says
-/// nothing about earlier attempts.
-fn is_inconclusive(code: ErrorCode) -> bool {
-    matches!(code, ErrorCode::Throttled | ErrorCode::Unavailable | ErrorCode::Damaged)
-}
 
 impl Branch {
     /// Takes the committer role if it is vacant, and creates the head if there is none, so that a
@@ -67,25 +61,31 @@ impl Branch {
         *self.0.context.last_shed_write.lock() = Some(Instant::now());
     }
 
-    /// Returns the outcome of `request`, a definite refusal, or `OutcomeUnknown`.
+    /// Like [`send_request`](Self::send_request), for a caller that reports either error as it is.
     pub(crate) async fn submit(&self, request: Request) -> Result<Receipt> {
+        Ok(self.send_request(request).await?)
+    }
+
+    /// Sends `request` until it is decided, or until the request timeout.
+    pub(crate) async fn send_request(&self, request: Request) -> Result<Receipt, WriteError> {
         let request = Arc::new(request);
         let permit = self
             .0
             .shedder
             .admit_request(&request, self.0.link.count_late_requests())
-            .inspect_err(|_| self.record_shed_write())?;
+            .inspect_err(|_| self.record_shed_write())
+            .map_err(WriteError::Refused)?;
         if permit.needs_probe {
             self.start_probe();
         }
         let mut may_have_effect = false;
-        let mut last_error = None;
+        let (mut last_error, start) = (None, Instant::now());
         let attempts = self.repeat_attempts(&request, &mut may_have_effect, &mut last_error);
         let Ok(outcome) = timeout(REQUEST_TIMEOUT, attempts).await else {
-            return Err(self.create_timeout_error(&request, may_have_effect, last_error));
+            return Err(self.create_timeout_error(&request, may_have_effect, last_error, start));
         };
         permit.record_answer(outcome.as_ref().err());
-        outcome
+        outcome.map_err(WriteError::Refused)
     }
 
     /// A new attempt starts only when no earlier one can still be decided: its epoch has ended, or
@@ -100,7 +100,7 @@ impl Branch {
         loop {
             let is_repeated = *may_have_effect;
             let head = self.find_committer_head(request.creates_head(), &mut vacancy_count).await;
-            let outcome = match head {
+            let error = match head {
                 Ok(stored) => {
                     let attempt = Attempt {
                         id: AttemptId::generate(self.runtime()),
@@ -111,28 +111,26 @@ impl Branch {
                     };
                     *may_have_effect = true;
                     match self.deliver(&stored, attempt).await {
-                        Reply::Decided(outcome) => outcome,
+                        Reply::Decided(outcome) => {
+                            self.0.retry_pacer.record_answer();
+                            return outcome;
+                        }
+                        Reply::NeedsNewPlan(error) => return Err(error.with_new_plan_request()),
+                        Reply::Declined(error) => error,
                         Reply::Expired | Reply::NotCommitter => {
                             self.increment_counter(Counter::RepeatedAttempts);
                             continue;
                         }
                     }
                 }
-                Err(error) => Err(error),
+                Err(error) => error,
             };
-            let is_throttled = matches!(&outcome, Err(error) if error.code == ErrorCode::Throttled);
-            if !is_throttled {
-                self.0.retry_pacer.record_answer();
+            *may_have_effect = is_repeated;
+            let is_throttled = error.code == ErrorCode::Throttled;
+            if !(is_repeated || is_throttled && request.waits_for_queue()) {
+                return Err(error);
             }
-            match outcome {
-                Err(error) if is_repeated && is_inconclusive(error.code) => {
-                    *last_error = Some(error)
-                }
-                Err(error) if is_throttled && request.waits_for_queue() => {
-                    *last_error = Some(error)
-                }
-                outcome => return outcome,
-            }
+            *last_error = Some(error);
             let backoff = compute_backoff(self.runtime(), failure_count, BASE_BACKOFF, MAX_BACKOFF);
             match is_throttled && !request.has_priority() {
                 true => self.0.retry_pacer.wait_for_turn(backoff).await,
@@ -215,17 +213,20 @@ impl Branch {
         request: &Request,
         may_have_effect: bool,
         last_error: Option<Error>,
-    ) -> Error {
-        let cause = last_error.map_or(String::new(), |error| format!(" ({error})"));
+        start: Instant,
+    ) -> WriteError {
+        let store_error = self.store().find_error_since(start).map(Error::from);
+        let cause = store_error.or(last_error).map_or(String::new(), |error| format!(" ({error})"));
         let (name, seconds) = (self.name().as_str(), REQUEST_TIMEOUT.as_secs());
         let message = format!("no committer of branch {name:?} answered within {seconds} s{cause}");
+        let error = Error::new(ErrorCode::Unavailable, message);
         match request.get_write() {
-            _ if !may_have_effect => Error::new(ErrorCode::Unavailable, message),
-            None => Error::new(ErrorCode::OutcomeUnknown, message),
-            Some(write) => {
-                let message = format!("{message}; write {:?} may have committed", write.write_id);
-                Error::new(ErrorCode::OutcomeUnknown, message)
-                    .with_details(serde_json::json!({ "write_id": write.write_id }))
+            _ if !may_have_effect => WriteError::Refused(error),
+            None => WriteError::Undecided(error),
+            Some(Write { write_id, .. }) => {
+                let message = format!("{error}; write {write_id:?} may have committed");
+                let details = serde_json::json!({ "write_id": write_id });
+                WriteError::Undecided(Error::new(error.code, message).with_details(details))
             }
         }
     }

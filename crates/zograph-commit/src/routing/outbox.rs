@@ -195,10 +195,10 @@ async fn expand_reply(
         ShortReply::Committed { version } => {
             Some(Reply::Decided(Ok(Receipt { version, ..Receipt::default() })))
         }
-        ShortReply::Throttled => Some(Reply::Decided(Err(Error::new(
+        ShortReply::Throttled => Some(Reply::Declined(Error::new(
             ErrorCode::Throttled,
             "the branch's committer is overloaded",
-        )))),
+        ))),
         ShortReply::InRecord { position } => {
             let batches =
                 branch.read_batches(&head.intents, position.saturating_sub(1), position).await?;

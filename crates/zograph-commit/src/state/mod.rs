@@ -10,4 +10,4 @@ pub(crate) use append::PreparedRows;
 pub(crate) use layout::{Layout, compute_order};
 pub(crate) use read_set::ReadSet;
 pub use snapshot::Snapshot;
-pub use transaction::Transaction;
+pub use transaction::{MAX_COMMIT_BYTES, ScanPage, Transaction};

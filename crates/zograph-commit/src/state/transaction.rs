@@ -12,6 +12,36 @@ use super::{ReadSet, Snapshot};
 use crate::format::{BulkEdit, Changes, CommitInfo, Edit, Record, decode_row};
 use crate::{Error, ErrorCode, Result};
 
+/// The limit on what one commit produces: the keys and values that it writes to every tree, after
+/// defaults, updates and indexes, and 64 bytes for each of those entries.
+pub const MAX_COMMIT_BYTES: usize = 256 << 20;
+
+/// The memory of an entry besides its key and value.
+const ENTRY_OVERHEAD_BYTES: usize = 64;
+
+/// A page of [`Transaction::scan_page`] ends after the row that reaches this size.
+const MAX_PAGE_BYTES: usize = 8 << 20;
+
+/// Consecutive keys of a range with their values.
+#[derive(Default)]
+pub struct ScanPage {
+    pub rows: Vec<(Bytes, Bytes)>,
+    /// Whether the page ended at a limit, so that the range may have further rows.
+    pub is_full: bool,
+}
+
+fn measure_entry(key: &[u8], value: Option<&Bytes>) -> usize {
+    ENTRY_OVERHEAD_BYTES + key.len() + value.map_or(0, Bytes::len)
+}
+
+fn create_size_error(subject: &str) -> Error {
+    let message = format!(
+        "{subject} exceed {MAX_COMMIT_BYTES} bytes, counting defaults, both edge directions and \
+         index entries; split the commit, or use a load"
+    );
+    Error::new(ErrorCode::LimitExceeded, message)
+}
+
 type Rows = BTreeMap<Bytes, Option<Bytes>>;
 
 /// One evaluation of a request. Reads take `&self`, so that they can run concurrently, and see the
@@ -21,6 +51,8 @@ pub struct Transaction {
     /// `None` in a read-only transaction.
     read_set: Option<Mutex<ReadSet>>,
     writes: BTreeMap<TreeId, Rows>,
+    /// The size of `writes`. Beyond the limit no write is kept, and every read fails.
+    written_bytes: usize,
     /// The layers of the trees that have bulk edits.
     edited_layers: BTreeMap<TreeId, Vec<Layer>>,
     pub(crate) edits: Vec<Edit>,
@@ -44,6 +76,7 @@ impl Transaction {
             snapshot,
             read_set: None,
             writes: BTreeMap::new(),
+            written_bytes: 0,
             edited_layers: BTreeMap::new(),
             edits: Vec::new(),
             commit: None,
@@ -60,6 +93,7 @@ impl Transaction {
 
     /// Returns the value of `key`.
     pub async fn get(&self, tree: TreeId, key: &[u8]) -> Result<Option<Bytes>> {
+        self.check_size()?;
         if let Some(value) = self.find_write(tree, key) {
             return Ok(value.clone());
         }
@@ -69,6 +103,7 @@ impl Transaction {
 
     /// Whether `key` exists. Concurrent changes to its value do not invalidate the transaction.
     pub async fn contains(&self, tree: TreeId, key: &[u8]) -> Result<bool> {
+        self.check_size()?;
         if let Some(value) = self.find_write(tree, key) {
             return Ok(value.is_some());
         }
@@ -85,15 +120,36 @@ impl Transaction {
         Ok(cell.map_or_else(|| self.snapshot.get_purged_version(tree), |cell| cell.version))
     }
 
-    /// Returns the first `limit` keys of `range` with their values.
+    /// Returns the first `limit` keys of `range` with their values, or `LimitExceeded` if they
+    /// exceed [`MAX_COMMIT_BYTES`].
     pub async fn scan(
+        &self,
+        tree: TreeId,
+        range: KeyRange,
+        limit: usize,
+    ) -> Result<Vec<(Bytes, Bytes)>> {
+        let page = self.scan_within(tree, range, limit, MAX_COMMIT_BYTES).await?;
+        if page.is_full && page.rows.len() < limit {
+            return Err(create_size_error("the rows that one mutation reads"));
+        }
+        Ok(page.rows)
+    }
+
+    /// Returns the first `limit` keys of `range` with their values, or fewer if they are large.
+    pub async fn scan_page(&self, tree: TreeId, range: KeyRange, limit: usize) -> Result<ScanPage> {
+        self.scan_within(tree, range, limit, MAX_PAGE_BYTES).await
+    }
+
+    async fn scan_within(
         &self,
         tree: TreeId,
         mut range: KeyRange,
         limit: usize,
-    ) -> Result<Vec<(Bytes, Bytes)>> {
+        max_bytes: usize,
+    ) -> Result<ScanPage> {
+        self.check_size()?;
         if limit == 0 || range.is_empty() {
-            return Ok(Vec::new());
+            return Ok(ScanPage::default());
         }
         let options = ScanOptions { limit_hint: Some(limit), ..ScanOptions::default() };
         let stamp = self.snapshot.get_stamp(tree);
@@ -103,31 +159,36 @@ impl Transaction {
         let bounds = (Bound::Included(range.start.clone()), end);
         let writes = self.writes.get(&tree).map(|rows| rows.range(bounds));
         let mut writes = writes.unwrap_or_default().peekable();
-        let mut rows = Vec::new();
-        while rows.len() < limit {
+        let (mut page, mut byte_count) = (ScanPage::default(), 0);
+        let mut push_row = |page: &mut ScanPage, key: Bytes, value: Option<Bytes>| {
+            if let Some(value) = value {
+                byte_count += measure_entry(&key, Some(&value));
+                page.rows.push((key, value));
+                page.is_full = page.rows.len() == limit || byte_count >= max_bytes;
+            }
+        };
+        while !page.is_full {
             let stored = scanner.next().await?;
             let mut is_overridden = false;
-            while let Some((key, value)) =
-                writes.next_if(|(key, _)| stored.as_ref().is_none_or(|entry| **key <= entry.key))
+            while !page.is_full
+                && let Some((key, value)) = writes
+                    .next_if(|(key, _)| stored.as_ref().is_none_or(|entry| **key <= entry.key))
             {
                 is_overridden = stored.as_ref().is_some_and(|entry| entry.key == *key);
-                rows.extend(value.clone().map(|value| (key.clone(), value)));
-                if rows.len() == limit {
-                    break;
-                }
+                push_row(&mut page, key.clone(), value.clone());
             }
             let Some(entry) = stored else { break };
-            if !is_overridden && rows.len() < limit {
-                rows.extend(entry.value.map(|value| (entry.key, value)));
+            if !is_overridden && !page.is_full {
+                push_row(&mut page, entry.key, entry.value);
             }
         }
         self.record_read(|reads| {
-            if let Some((last_key, _)) = rows.get(limit - 1) {
+            if let Some((last_key, _)) = page.rows.last().filter(|_| page.is_full) {
                 range.end = Some(KeyRange::all().after(last_key).start);
             }
-            reads.add_range(tree, range, rows.len());
+            reads.add_range(tree, range, page.rows.len());
         });
-        Ok(rows)
+        Ok(page)
     }
 
     /// The version before this transaction. The commit then takes exactly the next version.
@@ -143,12 +204,32 @@ impl Transaction {
 
     /// Sets the value of `key`.
     pub fn put(&mut self, tree: TreeId, key: Bytes, value: Bytes) {
-        self.writes.entry(tree).or_default().insert(key, Some(value));
+        self.write_entry(tree, key, Some(value));
     }
 
     /// Deletes `key`.
     pub fn delete(&mut self, tree: TreeId, key: Bytes) {
-        self.writes.entry(tree).or_default().insert(key, None);
+        self.write_entry(tree, key, None);
+    }
+
+    /// Fails with `LimitExceeded` if the writes exceed [`MAX_COMMIT_BYTES`]. The committer checks
+    /// this too; an evaluator that writes without reading calls it to fail early.
+    pub fn check_size(&self) -> Result<()> {
+        if self.written_bytes > MAX_COMMIT_BYTES {
+            return Err(create_size_error("the rows that the commit writes"));
+        }
+        Ok(())
+    }
+
+    fn write_entry(&mut self, tree: TreeId, key: Bytes, value: Option<Bytes>) {
+        if self.written_bytes > MAX_COMMIT_BYTES {
+            return;
+        }
+        let key_bytes = measure_entry(&key, None);
+        self.written_bytes += measure_entry(&key, value.as_ref());
+        if let Some(previous) = self.writes.entry(tree).or_default().insert(key, value) {
+            self.written_bytes -= key_bytes + previous.map_or(0, |value| value.len());
+        }
     }
 
     /// Adds the rows of `run` above the stored rows and earlier runs, and beneath this
@@ -242,6 +323,7 @@ impl Transaction {
     /// Forgets all effects and keeps the reads.
     pub(crate) fn discard_effects(&mut self) {
         self.writes.clear();
+        self.written_bytes = 0;
         self.edited_layers.clear();
         self.edits.clear();
         self.commit = None;

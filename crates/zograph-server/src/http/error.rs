@@ -68,9 +68,11 @@ fn get_status_code(code: ErrorCode) -> StatusCode {
         }
         ErrorCode::VersionExpired => StatusCode::GONE,
         ErrorCode::Throttled => StatusCode::TOO_MANY_REQUESTS,
-        ErrorCode::Unavailable | ErrorCode::WriteInProgress => StatusCode::SERVICE_UNAVAILABLE,
+        ErrorCode::Unavailable | ErrorCode::StoreDenied | ErrorCode::WriteInProgress => {
+            StatusCode::SERVICE_UNAVAILABLE
+        }
         ErrorCode::OutcomeUnknown => StatusCode::GATEWAY_TIMEOUT,
-        ErrorCode::Damaged => StatusCode::INTERNAL_SERVER_ERROR,
+        ErrorCode::Damaged | ErrorCode::Internal => StatusCode::INTERNAL_SERVER_ERROR,
     }
 }
 

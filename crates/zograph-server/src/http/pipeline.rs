@@ -78,7 +78,9 @@ pub(crate) async fn run_request(
     }
     // Refusals stay below the default level, because overload produces them by the thousand.
     match error.map(|error| error.code) {
-        Some(ErrorCode::OutcomeUnknown | ErrorCode::Damaged) => log_request!(warn),
+        Some(ErrorCode::OutcomeUnknown | ErrorCode::Damaged | ErrorCode::Internal) => {
+            log_request!(warn)
+        }
         _ if write.is_some() => log_request!(debug),
         _ => log_request!(trace),
     }

@@ -8,7 +8,6 @@ use zograph_graph::{Schema, TableId};
 use zograph_table::{FileNamer, Run, TreeId};
 
 use super::{
-    is_refusal,
     lineage::{DIVERGENCE_TREE, LINEAGE_TREE, Origin},
     state::State,
 };
@@ -97,7 +96,7 @@ impl Database {
             self.get_branch(source)?.create_pin_during(&id, version, None, holder, work).await;
         let (pin, output) = pinned.map_err(|mut error| {
             // Whatever became of the pin, the write itself was not sent.
-            if !is_refusal(&error) {
+            if error.code == ErrorCode::OutcomeUnknown {
                 error.code = ErrorCode::Unavailable;
             }
             error
@@ -105,16 +104,13 @@ impl Database {
         Ok((SourcePin { source: source.to_owned(), pin }, output))
     }
 
-    /// Releases the pin of an attempt whose `outcome` shows that it made no commit.
-    pub(super) async fn release_unused_pin<T>(
-        &self,
-        pin: &SourcePin,
-        outcome: &Result<(crate::WriteResponse, T)>,
-    ) {
-        let is_unused = outcome.as_ref().map_or_else(is_refusal, |(response, _)| response.replayed);
-        if is_unused && let Ok(branch) = self.get_branch(&pin.source) {
+    /// Releases the pin of a write that was not sent, or that made no commit.
+    pub(super) async fn release_source_pin(&self, pin: Option<SourcePin>) {
+        if let Some(SourcePin { source, pin }) = pin
+            && let Ok(branch) = self.get_branch(&source)
+        {
             // After a failure the collector releases the pin.
-            _ = branch.release_pin(&pin.pin).await;
+            _ = branch.release_pin(&pin).await;
         }
     }
 }

@@ -156,14 +156,14 @@ impl Database {
             Ok(prepared) => prepared,
             Err(error) => return Ok(self.replay_or_refuse(&options, error).await?.0),
         };
-        let outcome = match fork {
-            Ok(fork) => {
-                self.submit_payload(&options, &Payload::Create { branch, fork: Some(fork) }).await
+        let payload = match fork {
+            Ok(fork) => Payload::Create { branch, fork: Some(fork) },
+            Err(error) => {
+                self.release_source_pin(Some(pin)).await;
+                return Ok(self.replay_or_refuse(&options, error).await?.0);
             }
-            Err(error) => Err(error),
         };
-        self.release_unused_pin(&pin, &outcome).await;
-        Ok(outcome?.0)
+        Ok(self.submit_with_pin(&options, &payload, Some(pin)).await?.0)
     }
 
     /// Deletes a branch other than `main`. Its name can be used again, and its versions continue.

@@ -24,7 +24,9 @@ mod tags;
 pub use api::*;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use zograph_commit::{Error, ErrorCode, Result, Transaction, compute_digest, format::decode_row};
+use zograph_commit::{
+    Error, ErrorCode, Result, Transaction, WriteError, compute_digest, format::decode_row,
+};
 
 use crate::{
     Database, WriteResponse,
@@ -75,11 +77,6 @@ fn decode_stored<T: DeserializeOwned>(subject: &str, bytes: &[u8]) -> Result<T> 
     Ok(decode_row(subject, bytes)?)
 }
 
-/// Returns whether no attempt that ended in `error` can still commit.
-fn is_refusal(error: &Error) -> bool {
-    error.code != ErrorCode::OutcomeUnknown
-}
-
 impl Database {
     /// Returns the options of a write. `request` is its name and every field but the other three.
     fn prepare_write(
@@ -103,7 +100,28 @@ impl Database {
         options: &WriteOptions,
         payload: &Payload,
     ) -> Result<(WriteResponse, Bytes)> {
-        self.submit_write(options.clone(), PayloadKind::Branches.encode_payload(payload)).await
+        self.submit_with_pin(options, payload, None).await
+    }
+
+    /// Submits a write that refers to the files under `pin`. The pin is released only if the write
+    /// is known to make no commit; the collector resolves every other.
+    async fn submit_with_pin(
+        &self,
+        options: &WriteOptions,
+        payload: &Payload,
+        pin: Option<adoption::SourcePin>,
+    ) -> Result<(WriteResponse, Bytes)> {
+        let payload = PayloadKind::Branches.encode_payload(payload);
+        let outcome = self.submit_write(options.clone(), payload).await;
+        let is_pin_unused = match &outcome {
+            Ok((response, _)) => response.replayed,
+            Err(WriteError::Refused(_)) => true,
+            Err(WriteError::Undecided(_)) => false,
+        };
+        if is_pin_unused {
+            self.release_source_pin(pin).await;
+        }
+        Ok(outcome?)
     }
 
     /// Answers a write whose preparation failed with `error`. If an earlier request committed its

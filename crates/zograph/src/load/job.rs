@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::Serialize;
 use tokio::time::{Instant, sleep};
 use zograph_commit::{
-    Error, ErrorCode, Job, JobProgress, JobRequest, JobStart, Result, compute_digest,
+    Error, ErrorCode, Job, JobProgress, JobRequest, JobStart, Result, WriteError, compute_digest,
 };
 use zograph_formats::{Input, InputDigest, ReadOptions};
 use zograph_graph::Schema;
@@ -16,13 +16,13 @@ use super::context::LoadContext;
 use super::ingest::sort_inputs;
 use super::plan::{LoadPlan, TableMode};
 use super::publish::LoadResult;
-use super::reconcile::{Reconciler, Site, is_catch_up_request};
+use super::reconcile::{Reconciler, Site};
 use super::{
     LoadContent, LoadOptions, LoadProgress, LoadRequest, LoadResources, LoadResponse, ScipOptions,
 };
 use crate::Database;
 use crate::payload::PayloadKind;
-use crate::write::WriteOptions;
+use crate::write::{WriteOptions, decode_result};
 
 /// The most inputs of one load.
 const MAX_INPUT_COUNT: usize = 100_000;
@@ -238,8 +238,7 @@ impl LoadWrite {
             attempt_count += 1;
             match self.submit_plan(Some(&plan), digest, Some(job), is_uncertain).await {
                 Err(error)
-                    if is_catch_up_request(&error) && attempt_count < MAX_PUBLISH_ATTEMPT_COUNT => {
-                }
+                    if error.needs_new_plan() && attempt_count < MAX_PUBLISH_ATTEMPT_COUNT => {}
                 result => return result,
             }
         }
@@ -264,8 +263,8 @@ impl LoadWrite {
         } else if is_closed {
             match self.submit_plan(None, digest, Some(job), &mut false).await {
                 Ok(response) => return Ok(response),
-                Err(replay_error) if !is_transient(&replay_error) => return Err(refusal),
-                Err(_) => {}
+                Err(cause) if cause.code.is_fault() || cause.code == ErrorCode::OutcomeUnknown => {}
+                Err(_) => return Err(refusal),
             }
         }
         let message = format!("the outcome of load {:?} is unknown: {error}", self.write_id);
@@ -294,21 +293,20 @@ impl LoadWrite {
             Instant::now() + if plan.is_some() { PUBLISH_TIMEOUT } else { Duration::ZERO };
         let (receipt, result) = loop {
             let result = self.database.submit_write(options.clone(), payload.clone()).await;
-            *is_uncertain |=
-                result.as_ref().is_err_and(|error| error.code == ErrorCode::OutcomeUnknown);
+            *is_uncertain |= matches!(result, Err(WriteError::Undecided(_)));
+            let result = result.map_err(Error::from);
             if !result.as_ref().is_err_and(is_transient) || Instant::now() >= deadline {
                 break result?;
             }
             sleep(RETRY_INTERVAL).await;
         };
-        let result: LoadResult = serde_json::from_slice(&result).map_err(|error| {
-            Error::new(ErrorCode::Damaged, format!("cannot decode the result of the load: {error}"))
-        })?;
+        let result: LoadResult = decode_result(&receipt, &result)?;
         let (version, write_id, replayed) = (receipt.version, receipt.write_id, receipt.replayed);
         Ok(LoadResponse { version, write_id, replayed, tables: result.tables })
     }
 }
 
 fn is_transient(error: &Error) -> bool {
-    matches!(error.code, ErrorCode::OutcomeUnknown | ErrorCode::Throttled | ErrorCode::Unavailable)
+    use ErrorCode::{OutcomeUnknown, StoreDenied, Throttled, Unavailable};
+    matches!(error.code, OutcomeUnknown | Throttled | Unavailable | StoreDenied)
 }

@@ -32,12 +32,7 @@ const MAX_PATCH_RUN_COUNT: usize = 4;
 fn request_catch_up() -> Error {
     let message =
         "the tables change faster than the load can be checked against them; run it again";
-    Error::new(ErrorCode::Conflict, message).with_details(serde_json::json!({"catch_up": true}))
-}
-
-/// Returns whether `error` asks the loading process to catch up and publish again.
-pub(super) fn is_catch_up_request(error: &Error) -> bool {
-    error.get_details()["catch_up"] == true
+    Error::new(ErrorCode::Conflict, message).with_new_plan_request()
 }
 
 /// Where the check runs.

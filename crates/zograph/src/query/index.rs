@@ -11,7 +11,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::TryFutureExt;
 use serde::{Deserialize, Serialize};
-use zograph_commit::{Error, ErrorCode, Job, JobRequest, JobStart, Result, Snapshot, Transaction};
+use zograph_commit::{
+    Error, ErrorCode, Job, JobRequest, JobStart, Result, Snapshot, Transaction, WriteError,
+};
 use zograph_graph::{
     Direction, Graph, IndexSchema, Schema, TableSchema, check_expected_version, run_concurrently,
 };
@@ -64,7 +66,7 @@ fn create_conflict_error(definition: &IndexDefinition, cause: &str) -> Error {
 /// Creates the error after which the job runs another round.
 fn create_behind_error(definition: &IndexDefinition) -> Error {
     create_conflict_error(definition, "changes faster than the build catches up")
-        .with_details(serde_json::json!({ "is_behind": true }))
+        .with_new_plan_request()
 }
 
 impl BuiltIndex {
@@ -257,7 +259,7 @@ impl Database {
         let job = match self.get_branch(&options.branch)?.open_job(request).await? {
             JobStart::Opened(job) => job,
             JobStart::AlreadyCommitted { .. } => {
-                return self.submit_write(options, statement_payload).await;
+                return Ok(self.submit_write(options, statement_payload).await?);
             }
         };
         let (database, job_id) = (self.clone(), job.format_id());
@@ -313,10 +315,9 @@ impl Database {
             let payload =
                 PayloadKind::Query.encode_payload(&QueryPayload::Index(Box::new(index.clone())));
             match self.submit_write(options.clone(), payload).await {
-                Err(error)
-                    if error.get_details()["is_behind"] == true
-                        || error.code == ErrorCode::Throttled => {}
-                outcome => return outcome,
+                Err(WriteError::Refused(error))
+                    if error.needs_new_plan() || error.code == ErrorCode::Throttled => {}
+                outcome => return Ok(outcome?),
             }
             snapshot = job.branch().get_exact_snapshot(None).await?;
         }

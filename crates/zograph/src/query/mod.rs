@@ -18,7 +18,7 @@ pub(crate) use payload::evaluate;
 use payload::{QueryPayload, encode_statement};
 use serde::{Deserialize, Serialize};
 use serde_json::Value as Json;
-use zograph_commit::{Error, ErrorCode, Result, Snapshot, Transaction, compute_digest};
+use zograph_commit::{Error, ErrorCode, Result, Snapshot, Transaction, WriteError, compute_digest};
 use zograph_graph::Graph;
 pub use zograph_query::split_statements;
 use zograph_query::{
@@ -26,7 +26,7 @@ use zograph_query::{
 };
 
 use crate::forwarding::{MAX_FORWARDED_TEXT_BYTES, ReadKind};
-use crate::write::WriteOptions;
+use crate::write::{WriteOptions, decode_result};
 use crate::{Database, Runtime, WriteResponse};
 
 /// A result with more rows is converted to JSON on a blocking thread.
@@ -198,21 +198,13 @@ impl Database {
             self.submit_write(options.clone(), payload.clone()).await,
             statement.get_new_index(),
         ) {
-            (Err(error), Some(index)) if error.get_details()["needs_job"] == true => {
+            (Err(WriteError::Refused(error)), Some(index)) if error.needs_new_plan() => {
                 self.build_index(index.clone(), expected_version, options, payload).await?
             }
             (outcome, _) => outcome?,
         };
+        let StoredResult(columns, rows, column_types) = decode_result(&receipt, &result)?;
         let WriteResponse { version, write_id, replayed } = receipt;
-        let StoredResult(columns, rows, column_types) =
-            serde_json::from_slice(&result).map_err(|error| {
-                Error::new(
-                    ErrorCode::OutcomeUnknown,
-                    format!(
-                        "version {version} is committed, but its result cannot be decoded: {error}"
-                    ),
-                )
-            })?;
         let column_types =
             column_types.or_else(|| typed_results.then(|| vec![Json::Null; columns.len()]));
         Ok(QueryResponse {

@@ -73,16 +73,10 @@ impl MergeOutcome {
 /// Rows that the target wrote after `checked_version`.
 pub(super) type ConcurrentRows = Vec<(TableId, Vec<Bytes>)>;
 
-const STALE_MARKER: &str = "is_stale_plan";
-
 /// Creates the error after which the client plans again.
 pub(super) fn create_stale_plan_error(cause: &str) -> Error {
     Error::new(ErrorCode::Conflict, format!("{cause} during the merge; send it again"))
-        .with_details(serde_json::json!({ STALE_MARKER: true }))
-}
-
-pub(super) fn is_stale_plan(error: &Error) -> bool {
-    error.code == ErrorCode::Conflict && error.get_details()[STALE_MARKER] == true
+        .with_new_plan_request()
 }
 
 impl MergePlan {

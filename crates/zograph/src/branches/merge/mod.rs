@@ -18,16 +18,13 @@ use std::sync::{Arc, OnceLock};
 
 use zograph_commit::{Error, ErrorCode, Job, JobRequest, JobStart, Result, Transaction};
 
+use self::{apply::MergeOutcome, visibility::MergedBranches};
 pub(super) use self::{apply::MergePlan, base::MAX_BASE_DEPTH};
-use self::{
-    apply::{MergeOutcome, is_stale_plan},
-    visibility::MergedBranches,
+use super::{MergeRequest, MergeResponse, OnConflict, Payload, RevertRequest, adoption::SourcePin};
+use crate::{
+    Database, WriteResponse,
+    write::{WriteOptions, decode_result},
 };
-use super::{
-    MergeRequest, MergeResponse, OnConflict, Payload, RevertRequest, adoption::SourcePin,
-    is_refusal,
-};
-use crate::{Database, WriteResponse, write::WriteOptions};
 
 /// A plan becomes stale only by a concurrent merge or schema change, or by any commit if it adopts.
 const MAX_ATTEMPT_COUNT: usize = 6;
@@ -52,7 +49,7 @@ struct Merge {
     job: Option<Job>,
     /// The ID of `job`, for a caller that stops waiting.
     job_id: Arc<OnceLock<String>>,
-    /// The pin of the current attempt.
+    /// The pin of the current attempt, until its write is sent.
     pin: Option<SourcePin>,
     /// The branches that the current attempt reads.
     branches: MergedBranches,
@@ -137,12 +134,10 @@ impl Merge {
         let result = loop {
             let result =
                 Box::pin(self.run_attempt(attempt_count < MAX_ADOPTING_ATTEMPT_COUNT)).await;
-            if let Some(pin) = self.pin.take() {
-                self.database.release_unused_pin(&pin, &result).await;
-            }
+            self.database.release_source_pin(self.pin.take()).await;
             attempt_count += 1;
             match &result {
-                Err(error) if is_stale_plan(error) && attempt_count < MAX_ATTEMPT_COUNT => {}
+                Err(error) if error.needs_new_plan() && attempt_count < MAX_ATTEMPT_COUNT => {}
                 // A collector can delete a file of a cached snapshot during any attempt.
                 Err(error)
                     if error.code == ErrorCode::Damaged && attempt_count < MAX_ATTEMPT_COUNT =>
@@ -165,7 +160,9 @@ impl Merge {
         });
         // A job that cannot be closed here is aborted once it misses its heartbeats.
         match (&self.job, &result) {
-            (Some(job), Err(error)) if is_refusal(error) => _ = job.fail(error.clone()).await,
+            (Some(job), Err(error)) if error.code != ErrorCode::OutcomeUnknown => {
+                _ = job.fail(error.clone()).await
+            }
             (Some(job), Ok(response)) if self.is_dry_run => {
                 _ = job.succeed(serde_json::to_vec(response).unwrap_or_default().into()).await;
             }
@@ -189,17 +186,13 @@ impl Merge {
             Ok((plan, _)) => {
                 let options =
                     WriteOptions { job: self.job.as_ref().map(Job::id), ..self.options.clone() };
-                self.database.submit_payload(&options, &Payload::Merge(Box::new(plan))).await?
+                let payload = Payload::Merge(Box::new(plan));
+                self.database.submit_with_pin(&options, &payload, self.pin.take()).await?
             }
             Err(error) if self.is_dry_run || self.job.is_some() => return Err(error),
             Err(error) => self.database.replay_or_refuse(&self.options, error).await?,
         };
-        let outcome = serde_json::from_slice(&result).map_err(|error| {
-            Error::new(
-                ErrorCode::Damaged,
-                format!("cannot decode the result of the merge: {error}"),
-            )
-        })?;
+        let outcome = decode_result(&write, &result)?;
         Ok((write, outcome))
     }
 

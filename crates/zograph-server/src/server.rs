@@ -123,7 +123,7 @@ impl Server {
             let node = service.get_database().node().clone();
             // Loaded now, so that the first forwarded write does not wait. A failure is retried then.
             let loaded_secret = secret.clone();
-            tokio::spawn(async move { loaded_secret.load_secret().await.is_ok() });
+            tokio::spawn(async move { loaded_secret.prepare_credentials(None).await.is_ok() });
             PeerAcceptor::new(secret, commit_pool.get_handle(), move |request| {
                 let node = node.clone();
                 async move { node.handle_peer_request(request).await }
@@ -169,7 +169,7 @@ impl Server {
             );
         }
         // Peer connections stay open meanwhile, so that every forwarded write gets its answer.
-        state.database.close().await;
+        frontend.service.close().await;
         if let Some(peers) = &frontend.peers {
             let _ = timeout(PEER_DRAIN_TIMEOUT, peers.shut_down()).await;
         }

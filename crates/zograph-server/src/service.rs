@@ -129,7 +129,7 @@ impl Service {
         let preload = async move {
             if has_peers && matches!(stored.head.role, Role::Held { address: Some(_), .. }) {
                 // This may create the secret, but the committer has checked the same store.
-                _ = state.peer_secret.load_secret().await;
+                _ = state.peer_secret.prepare_credentials(None).await;
             } else {
                 _ = state.database.read(ReadRequest::default()).await;
             }
@@ -180,6 +180,12 @@ impl Service {
     /// Returns the database. Calls on it bypass tokens and limits.
     pub fn get_database(&self) -> &Database {
         &self.state.database
+    }
+
+    /// Gives up this process's committer roles, and deletes its temporary objects.
+    pub async fn close(&self) {
+        self.state.database.close().await;
+        self.state.peer_secret.delete_store_proof().await;
     }
 
     pub(crate) fn get_state(&self) -> &State {

@@ -1,12 +1,13 @@
 //! The single-request interface that every kind of store implements.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Result, StoreError};
+use crate::{Result, StoreClock, StoreError};
 
 /// The S3 limit on keys in one list page and in one delete request.
 pub(crate) const MAX_KEYS_PER_REQUEST: usize = 1000;
@@ -109,9 +110,14 @@ pub trait Backend: Send + Sync + 'static {
         true
     }
 
-    /// Returns a text that is equal in all processes that use this store, and differs for a copy.
-    fn get_location(&self) -> String {
-        String::new()
+    /// Returns whether the objects are files of this host, so that no other host uses them.
+    fn is_directory(&self) -> bool {
+        false
+    }
+
+    /// Returns the clock to which this backend reports the store's time in its responses.
+    fn get_clock(&self) -> Arc<StoreClock> {
+        Arc::default()
     }
 }
 

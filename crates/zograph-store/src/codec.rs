@@ -7,7 +7,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{Result, StoreError};
 
-/// The version of the stored format that this release reads and writes.
+/// The version of the stored format that this release writes. It reads every earlier one too.
 pub const FORMAT_VERSION: u16 = 1;
 
 const MAGIC: [u8; 4] = *b"ZOGR";
@@ -19,9 +19,18 @@ const MAGIC: [u8; 4] = *b"ZOGR";
 /// If the `Serialize` implementation of `T` fails or needs a self-describing format. That depends
 /// on the type alone, and writing a partial object instead would corrupt the store.
 pub fn encode_object<T: Serialize + ?Sized>(value: &T) -> Bytes {
+    encode_object_in_format(FORMAT_VERSION, value)
+}
+
+/// Like [`encode_object`], for a `value` whose type has the layout of `format_version`.
+///
+/// # Panics
+///
+/// As [`encode_object`] does.
+pub fn encode_object_in_format<T: Serialize + ?Sized>(format_version: u16, value: &T) -> Bytes {
     let mut buffer = Vec::with_capacity(256);
     buffer.extend_from_slice(&MAGIC);
-    buffer.extend_from_slice(&FORMAT_VERSION.to_le_bytes());
+    buffer.extend_from_slice(&format_version.to_le_bytes());
     postcard::to_extend(value, &mut buffer).unwrap_or_else(|error| {
         panic!("postcard cannot serialize {}: {error:?}", std::any::type_name::<T>())
     });
@@ -30,8 +39,20 @@ pub fn encode_object<T: Serialize + ?Sized>(value: &T) -> Bytes {
     buffer.into()
 }
 
-/// Decodes the output of [`encode_object`]. `key` names the object in errors.
+/// Decodes the output of [`encode_object`] of this or an earlier format. `key` names the object in
+/// errors. If the layout of `T` depends on the format, call [`read_format_version`] first.
 pub fn decode_object<T: DeserializeOwned>(key: &str, bytes: &[u8]) -> Result<T> {
+    postcard::from_bytes_exact(open_envelope(key, bytes)?.1)
+        .map_err(|error| StoreError::damaged(key, format!("cannot decode its body: {error:?}")))
+}
+
+/// Returns the format version of an intact object that this release can read.
+pub fn read_format_version(key: &str, bytes: &[u8]) -> Result<u16> {
+    Ok(open_envelope(key, bytes)?.0)
+}
+
+/// Returns the format version and the body.
+fn open_envelope<'a>(key: &str, bytes: &'a [u8]) -> Result<(u16, &'a [u8])> {
     let truncated = || StoreError::damaged(key, format!("it has only {} bytes", bytes.len()));
     let (content, checksum) = bytes.split_last_chunk().ok_or_else(truncated)?;
     let (magic, remainder) = content.split_first_chunk().ok_or_else(truncated)?;
@@ -44,11 +65,10 @@ pub fn decode_object<T: DeserializeOwned>(key: &str, bytes: &[u8]) -> Result<T> 
         return Err(StoreError::damaged(key, "checksum mismatch"));
     }
     let format_version = u16::from_le_bytes(*version);
-    if format_version != FORMAT_VERSION {
+    if !(1..=FORMAT_VERSION).contains(&format_version) {
         return Err(StoreError::UnsupportedFormat { key: key.to_owned(), format_version });
     }
-    postcard::from_bytes_exact(body)
-        .map_err(|error| StoreError::damaged(key, format!("cannot decode its body: {error:?}")))
+    Ok((format_version, body))
 }
 
 /// Decodes a count, a position or a time, for `#[serde(deserialize_with)]`.

@@ -14,8 +14,8 @@ pub enum StoreError {
     Damaged { key: String, reason: String },
     /// The object is intact, but its format version is unknown to this release.
     #[error(
-        "object {key} has format version {format_version}, but this release reads only version {}; \
-         upgrade zograph",
+        "object {key} has format version {format_version}, but this release reads only versions up \
+         to {}; upgrade zograph",
         crate::FORMAT_VERSION
     )]
     UnsupportedFormat { key: String, format_version: u16 },

@@ -23,7 +23,11 @@ mod statistics;
 mod store;
 
 pub use backend::{Backend, ETag, ListPage, Object, ObjectInfo, SwapOutcome};
-pub use codec::{FORMAT_VERSION, decode_object, deserialize_counter, encode_object};
+pub use clock::StoreClock;
+pub use codec::{
+    FORMAT_VERSION, decode_object, deserialize_counter, encode_object, encode_object_in_format,
+    read_format_version,
+};
 pub use directory::DirectoryBackend;
 pub use error::{Result, StoreError};
 pub use hedge::{compute_backoff, run_hedged};

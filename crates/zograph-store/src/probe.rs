@@ -66,7 +66,7 @@ impl Store {
         match self.get(key).await?.modified_ms {
             0 => Err(StoreError::configuration("the store sends no Last-Modified header")),
             store_ms => {
-                self.shared.clock.record_sample(store_ms, put_start);
+                self.shared.clock.record_modification_time(store_ms, put_start);
                 Ok(store_ms)
             }
         }

@@ -30,7 +30,7 @@ pub struct Store {
 pub(crate) struct Shared {
     pub(crate) backend: Arc<dyn Backend>,
     runtime: Runtime,
-    pub(crate) clock: StoreClock,
+    pub(crate) clock: Arc<StoreClock>,
     /// Set once the store is known to enforce put conditions.
     pub(crate) condition_check: OnceCell<()>,
     gets: RequestSender,
@@ -49,8 +49,8 @@ impl Store {
             RequestSender::new(operation, runtime.clone(), initial_median, max_in_flight, is_hedged)
         };
         let shared = Shared {
+            clock: backend.get_clock(),
             backend,
-            clock: StoreClock::default(),
             condition_check: OnceCell::new(),
             gets: create_sender("get", 20, 512, is_hedged),
             puts: create_sender("put", 50, 512, is_hedged),
@@ -188,6 +188,12 @@ impl Store {
         self.shared.clock.estimate_ms().unwrap_or_else(|| self.runtime().read_wall_clock_ms())
     }
 
+    /// Like [`Store::estimate_clock_ms`], for a time that no later one may precede. Where this
+    /// host's clocks are in doubt, it is the time of the store's last response.
+    pub fn estimate_commit_time_ms(&self) -> u64 {
+        self.shared.clock.estimate_commit_time_ms().unwrap_or_else(|| self.estimate_clock_ms())
+    }
+
     /// Returns the running median latency of small puts, 50 ms before any sample and at most 500 ms.
     pub fn get_median_put_latency(&self) -> Duration {
         self.shared.puts.latency.get_median().min(MAX_REPORTED_LATENCY)
@@ -198,9 +204,9 @@ impl Store {
         self.shared.gets.latency.get_median().min(MAX_REPORTED_LATENCY)
     }
 
-    /// Returns a text that tells this store from a copy of its objects; see [`Backend::get_location`].
-    pub fn get_location(&self) -> String {
-        self.shared.backend.get_location()
+    /// See [`Backend::is_directory`].
+    pub fn is_directory(&self) -> bool {
+        self.shared.backend.is_directory()
     }
 
     /// Returns an error that a request got at or after `start`, to explain a timeout of the caller.

@@ -112,7 +112,7 @@ impl Client {
         if let Backend::InProcess(local) = &self.backend
             && let Some(service) = local.get_opened_service()
         {
-            service.get_database().close().await;
+            service.close().await;
         }
     }
 

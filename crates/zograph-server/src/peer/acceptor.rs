@@ -64,8 +64,7 @@ impl PeerAcceptor {
         binding: ChannelBinding,
     ) -> Result<Response> {
         let secret = self.secret.load_secret().await?;
-        let location = self.secret.hash_store_location();
-        let (response, proofs) = answer_upgrade(secret, location, request.headers(), binding)
+        let (response, proofs) = answer_upgrade(secret, request.headers(), binding)
             .map_err(|error| Error::new(ErrorCode::InvalidRequest, error.to_string()))?;
         let upgrade = hyper::upgrade::on(&mut request);
         let acceptor = self.clone();
@@ -88,7 +87,7 @@ impl PeerAcceptor {
     async fn serve_connection(&self, upgrade: OnUpgrade, proofs: Proofs) -> io::Result<()> {
         let authenticate = async {
             let mut stream = adopt_stream(upgrade.await.map_err(io::Error::other)?)?;
-            proofs.verify_client(&mut stream).await.map(|()| stream)
+            proofs.verify_client(&self.secret.store_proof, &mut stream).await.map(|()| stream)
         };
         let (reader, writer) = timeout(READ_TIMEOUT, authenticate).await??.into_inner();
         // Holds at most one reply per call, and closes after the last call's reply.

@@ -4,47 +4,67 @@
 //! keyed hash of both nonces. Under TLS the hash also covers the session's exported key, so a
 //! proof cannot be relayed into another session and peers need no certificate authority.
 //!
-//! A copy of a store has the same secret, and heads that name the committers of the original. The
-//! client therefore also states where its store is, or its writes would go to the original.
+//! A copy of a store has the same secret. The client therefore sends the nonce of its `store_proof`
+//! after its proof, and the server answers with one byte: whether its store has that object.
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::body::Body;
 use axum::http::{HeaderMap, Request, Response, StatusCode, header};
 use hyper::upgrade::Upgraded;
 use hyper_util::rt::TokioIo;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::OnceCell;
+use tokio::time::timeout;
 use zograph_store::Store;
 
+use super::store_proof::StoreProof;
 use crate::access::{read_optional_object, update_object};
 use crate::tls::{self, ChannelBinding, Stream};
 
 /// The path of the upgrade request.
 pub(crate) const PEER_PATH: &str = "/v1/peer";
 
-const PROTOCOL: &str = "zograph-peer/1";
+const PROTOCOL: &str = "zograph-peer/2";
 const NONCE_HEADER: &str = "zograph-nonce";
 const PROOF_HEADER: &str = "zograph-proof";
-const LOCATION_HEADER: &str = "zograph-store";
 const SECRET_KEY: &str = "access/peer-secret";
+
+/// After this time a process exits and leaves its store proof to the collector.
+const CLEANUP_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The secret that all processes with access to the store share. The first to need it creates it.
 pub(crate) struct PeerSecret {
     store: Store,
     secret: OnceCell<[u8; 32]>,
+    pub(super) store_proof: StoreProof,
 }
 
 impl PeerSecret {
     pub(crate) fn new(store: Store) -> Arc<Self> {
-        Arc::new(Self { store, secret: OnceCell::new() })
+        Arc::new(Self {
+            store_proof: StoreProof::new(store.clone()),
+            store,
+            secret: OnceCell::new(),
+        })
     }
 
-    /// Returns a hash, so that a connection without TLS does not name the bucket.
-    pub(super) fn hash_store_location(&self) -> blake3::Hash {
-        blake3::hash(self.store.get_location().as_bytes())
+    /// Returns what a call to a peer needs: the secret, and the nonce of a store proof other than
+    /// `rejected_nonce`.
+    pub(crate) async fn prepare_credentials(
+        &self,
+        rejected_nonce: Option<u64>,
+    ) -> zograph_commit::Result<(&[u8; 32], u64)> {
+        let nonce = async { Ok(self.store_proof.prepare_nonce(rejected_nonce).await?) };
+        tokio::try_join!(self.load_secret(), nonce)
+    }
+
+    /// Deletes this process's store proof, if the store answers soon.
+    pub(crate) async fn delete_store_proof(&self) {
+        let _ = timeout(CLEANUP_TIMEOUT, self.store_proof.delete_object()).await;
     }
 
     /// Returns the secret, which is read from the store once.
@@ -76,15 +96,25 @@ impl Proofs {
         Self { client: compute_proof(b"client"), server: compute_proof(b"server") }
     }
 
-    /// Reads the client's proof, the first bytes after the upgrade.
+    /// Reads the client's proof and its store proof, the first bytes after the upgrade.
     pub(super) async fn verify_client(
         &self,
-        stream: &mut (impl AsyncRead + Unpin),
+        store_proof: &StoreProof,
+        stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
     ) -> io::Result<()> {
         let mut proof = [0; 32];
         stream.read_exact(&mut proof).await?;
-        verify_proof(self.client, proof)
+        verify_proof(self.client, proof)?;
+        let nonce = stream.read_u64().await?;
+        let is_same_store = store_proof.verify_nonce(nonce).await.map_err(io::Error::other)?;
+        stream.write_u8(is_same_store.into()).await?;
+        stream.flush().await?;
+        if is_same_store { Ok(()) } else { Err(create_other_store_error()) }
     }
+}
+
+pub(super) fn create_other_store_error() -> io::Error {
+    io::Error::other("the peer uses another store, such as the original of a copied database")
 }
 
 fn verify_proof(expected: blake3::Hash, actual: [u8; 32]) -> io::Result<()> {
@@ -105,17 +135,11 @@ fn parse_header(headers: &HeaderMap, name: &str) -> io::Result<[u8; 32]> {
 /// Returns the server's response to an upgrade request with `headers`.
 pub(super) fn answer_upgrade(
     secret: &[u8; 32],
-    location: blake3::Hash,
     headers: &HeaderMap,
     binding: ChannelBinding,
 ) -> io::Result<(Response<Body>, Proofs)> {
     if headers.get(header::UPGRADE).is_none_or(|protocol| protocol != PROTOCOL) {
         return Err(io::Error::other(format!("{PEER_PATH} only upgrades to {PROTOCOL}")));
-    }
-    // Earlier releases do not send the header.
-    if headers.contains_key(LOCATION_HEADER) && location != parse_header(headers, LOCATION_HEADER)?
-    {
-        return Err(io::Error::other("the peer's store is at another location"));
     }
     let nonce = rand::random();
     let proofs = Proofs::compute(secret, [parse_header(headers, NONCE_HEADER)?, nonce], binding);
@@ -130,11 +154,12 @@ pub(super) fn answer_upgrade(
 }
 
 /// Opens an authenticated connection to `address`: `HOST:PORT`, or `https://HOST:PORT` for TLS.
+/// Returns `None` if the peer's store has no store proof with `store_nonce`.
 pub(super) async fn connect_to_peer(
     secret: &[u8; 32],
-    location: blake3::Hash,
+    store_nonce: u64,
     address: &str,
-) -> io::Result<TokioIo<Upgraded>> {
+) -> io::Result<Option<TokioIo<Upgraded>>> {
     let tls_authority = address.strip_prefix("https://");
     let authority = tls_authority.unwrap_or(address);
     let socket = TcpStream::connect(authority).await?;
@@ -150,7 +175,6 @@ pub(super) async fn connect_to_peer(
         .header(header::CONNECTION, "upgrade")
         .header(header::UPGRADE, PROTOCOL)
         .header(NONCE_HEADER, hex::encode(nonce))
-        .header(LOCATION_HEADER, location.to_hex().as_str())
         .body(Body::empty())
         .map_err(io::Error::other)?;
     let handshake = hyper::client::conn::http1::handshake(TokioIo::new(stream));
@@ -165,9 +189,11 @@ pub(super) async fn connect_to_peer(
         verify_proof(proofs.server, parse_header(response.headers(), PROOF_HEADER)?)?;
         let upgraded = hyper::upgrade::on(response).await.map_err(io::Error::other)?;
         let mut stream = TokioIo::new(upgraded);
-        stream.write_all(proofs.client.as_bytes()).await?;
+        stream
+            .write_all(&[&proofs.client.as_bytes()[..], &store_nonce.to_be_bytes()].concat())
+            .await?;
         stream.flush().await?;
-        Ok(stream)
+        Ok((stream.read_u8().await? == 1).then_some(stream))
     };
     let drive_connection = async { connection.with_upgrades().await.map_err(io::Error::other) };
     Ok(tokio::try_join!(upgrade, drive_connection)?.0)

@@ -6,6 +6,7 @@
 mod acceptor;
 mod frames;
 mod handshake;
+mod store_proof;
 #[cfg(test)]
 mod tests;
 mod transport;

@@ -109,7 +109,7 @@ async fn process_of_another_database_is_refused_on_both_sides() {
     // A client that ignores the server's proof and sends a wrong one of its own, then a call.
     let mut socket = TcpStream::connect(&peer.address).await.unwrap();
     let head = format!(
-        "GET /v1/peer HTTP/1.1\r\nhost: a\r\nconnection: upgrade\r\nupgrade: zograph-peer/1\r\n\
+        "GET /v1/peer HTTP/1.1\r\nhost: a\r\nconnection: upgrade\r\nupgrade: zograph-peer/2\r\n\
          zograph-nonce: {:064}\r\n\r\n",
         0
     );
@@ -121,6 +121,29 @@ async fn process_of_another_database_is_refused_on_both_sides() {
     socket.read_to_string(&mut response).await.unwrap();
     assert!(response.starts_with("HTTP/1.1 101") && response.ends_with("\r\n\r\n"), "{response}");
     assert_eq!(call_count.load(Ordering::SeqCst), 0);
+}
+
+#[tokio::test]
+async fn process_on_a_copy_of_the_store_is_refused_although_it_has_the_secret() {
+    let peer = Peer::start(None, |request| async { request }).await;
+    peer.create_transport().call(&peer.address, Bytes::new()).await.unwrap();
+    let copy = Store::in_memory(Runtime::system());
+    for listed in peer.store.list("").await.unwrap() {
+        if let Ok(object) = peer.store.get(&listed.key).await {
+            copy.put_once(&listed.key, object.bytes).await.unwrap();
+        }
+    }
+    let transport = PeerTransport::new(PeerSecret::new(copy));
+    assert_eq!(transport.call(&peer.address, Bytes::new()).await, Err(TransportError::Refused));
+}
+
+#[tokio::test]
+async fn deleted_store_proof_is_replaced_without_a_failed_call() {
+    let peer = Peer::start(None, |request| async { request }).await;
+    let secret = PeerSecret::new(peer.store.clone());
+    let (_, nonce) = secret.prepare_credentials(None).await.unwrap();
+    peer.store.delete(vec![format!("probes/{nonce:016x}")]).await.unwrap();
+    assert_eq!(PeerTransport::new(secret).call(&peer.address, "a".into()).await.unwrap(), "a");
 }
 
 #[tokio::test]

@@ -7,6 +7,8 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use hyper::upgrade::Upgraded;
+use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::{sleep, timeout};
@@ -16,7 +18,7 @@ use super::frames::{
     Frame, FrameReader, MAX_FRAME_BYTES, QueuedFrame, check_payload_length, get_permit_count,
     write_frames,
 };
-use super::handshake::{PeerSecret, connect_to_peer};
+use super::handshake::{PeerSecret, connect_to_peer, create_other_store_error};
 
 /// The time limit for name resolution, TCP, TLS and the upgrade together.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -114,22 +116,7 @@ impl ConnectionTask {
         queue: &mut mpsc::UnboundedReceiver<QueuedFrame>,
     ) -> Result<(), TransportError> {
         let peer = self.address.as_str();
-        let secret = self.secret.load_secret().await.map_err(|error| {
-            tracing::warn!(%error, "cannot read the peer secret");
-            TransportError::Failed
-        })?;
-        let location = self.secret.hash_store_location();
-        let connected = timeout(CONNECT_TIMEOUT, connect_to_peer(secret, location, peer)).await;
-        let stream = connected.map_err(io::Error::from).flatten().map_err(|error| {
-            // A closed port is a server that has exited. Other errors suggest a wrong `--advertise`.
-            match error.kind() {
-                io::ErrorKind::ConnectionRefused => {
-                    tracing::debug!(peer, "peer refused the connection")
-                }
-                _ => tracing::info!(peer, %error, "cannot connect to peer"),
-            }
-            TransportError::Refused
-        })?;
+        let stream = self.open_stream().await?;
         let (reader, writer) = tokio::io::split(stream);
         let result = tokio::select! {
             result = self.deliver_replies(FrameReader::new(reader)) => result,
@@ -140,6 +127,33 @@ impl ConnectionTask {
             tracing::debug!(peer, %error, "peer connection ended");
             TransportError::Failed
         })
+    }
+
+    /// A collector may have deleted the store proof, so a rejected one is replaced once.
+    async fn open_stream(&self) -> Result<TokioIo<Upgraded>, TransportError> {
+        let (peer, mut rejected_nonce) = (self.address.as_str(), None);
+        let error = loop {
+            let credentials = self.secret.prepare_credentials(rejected_nonce).await;
+            let (secret, nonce) = credentials.map_err(|error| {
+                tracing::warn!(%error, "cannot read the peer secret or write the store proof");
+                TransportError::Failed
+            })?;
+            let connected = timeout(CONNECT_TIMEOUT, connect_to_peer(secret, nonce, peer)).await;
+            match connected.map_err(io::Error::from).flatten() {
+                Ok(Some(stream)) => return Ok(stream),
+                Ok(None) if rejected_nonce.is_none() => rejected_nonce = Some(nonce),
+                Ok(None) => break create_other_store_error(),
+                Err(error) => break error,
+            }
+        };
+        // A closed port is a server that has exited. Other errors suggest a wrong `--advertise`.
+        match error.kind() {
+            io::ErrorKind::ConnectionRefused => {
+                tracing::debug!(peer, "peer refused the connection")
+            }
+            _ => tracing::info!(peer, %error, "cannot connect to peer"),
+        }
+        Err(TransportError::Refused)
     }
 
     async fn deliver_replies(
@@ -158,6 +172,8 @@ impl ConnectionTask {
     async fn unregister_when_idle(&self) {
         loop {
             let last_call_id = self.connection.calls.lock().last_call_id;
+            // Renews an old store proof, so that the connection after a takeover need not.
+            let _ = self.secret.prepare_credentials(None).await;
             sleep(IDLE_TIMEOUT).await;
             let mut connections = self.connections.lock();
             let calls = self.connection.calls.lock();

@@ -149,10 +149,12 @@ async fn check_copy_is_independent(original: Store, copy: Store) {
     wait_until(async || original.get("access/peer-secret").await.is_ok()).await;
     server.post_json("/v1/commit", json!({"mutations": [build_file_table()]})).await.into_success();
     // The heads come first, so that the copy has every object that they refer to.
-    for prefix in ["heads/", "access/", "intents/", "data/"] {
+    for prefix in ["heads/", "branch-names/", "access/", "probes/", "intents/", "data/"] {
         for listed in original.list_page(prefix, None, 1000).await.unwrap() {
-            let bytes = original.get(&listed.key).await.unwrap().bytes;
-            assert!(matches!(copy.swap(&listed.key, bytes, None).await, SwapOutcome::Applied(_)));
+            // A probe may have been deleted since the listing.
+            let Ok(object) = original.get(&listed.key).await else { continue };
+            let outcome = copy.swap(&listed.key, object.bytes, None).await;
+            assert!(matches!(outcome, SwapOutcome::Applied(_)));
         }
     }
     let copy_server = TestServer::start_with(copy, |_| {}).await;
@@ -180,5 +182,15 @@ async fn write_to_a_copied_prefix_does_not_reach_the_original() {
         Emulator::start(&EmulatorArguments::on_ephemeral_port(Profile::None)).await.unwrap();
     let [original, copy] =
         ["s3://zograph/original", "s3://zograph/copy"].map(|url| create_s3_store(&emulator, url));
+    check_copy_is_independent(original, copy).await;
+}
+
+#[tokio::test]
+async fn write_to_a_copied_bucket_on_another_endpoint_does_not_reach_the_original() {
+    let arguments = EmulatorArguments::on_ephemeral_port(Profile::None);
+    let (first, second) = tokio::join!(Emulator::start(&arguments), Emulator::start(&arguments));
+    let emulators = [first.unwrap(), second.unwrap()];
+    let [original, copy] =
+        emulators.each_ref().map(|emulator| create_s3_store(emulator, "s3://zograph/database"));
     check_copy_is_independent(original, copy).await;
 }

@@ -129,6 +129,14 @@ impl Files {
         Ok(Some((metadata.len(), content.into())))
     }
 
+    /// Reads the clock that sets the modification times of objects, from an empty file.
+    pub(super) fn read_clock_ms(&self) -> io::Result<u64> {
+        let name = format!("{:016x}", self.runtime.generate_u64());
+        let path = self.root.join(STAGING_DIRECTORY).join(name);
+        let modified = File::create_new(&path)?.metadata().and_then(|it| it.modified());
+        fs::remove_file(path).and(modified).map(convert_to_unix_ms)
+    }
+
     /// Durably writes an object, or returns `false` if `condition` does not hold.
     pub(super) fn write_object(
         &self,

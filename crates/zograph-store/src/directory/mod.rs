@@ -6,17 +6,19 @@ mod listing;
 
 use std::io::{self, ErrorKind};
 use std::ops::Range;
-use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use tokio::time::Instant;
 
 use self::files::{Condition, Files};
 use crate::backend::check_range;
 use crate::key::{check_key, check_prefix};
-use crate::{Backend, ETag, ListPage, Object, Result, Runtime, StoreError, SwapOutcome};
+use crate::{
+    Backend, ETag, ListPage, Object, Result, Runtime, StoreClock, StoreError, SwapOutcome,
+};
 
 /// A store whose objects are the files under one directory of a local POSIX file system.
 ///
@@ -25,7 +27,7 @@ use crate::{Backend, ETag, ListPage, Object, Result, Runtime, StoreError, SwapOu
 /// key: `a` and `a/b` cannot both exist.
 pub struct DirectoryBackend {
     files: Arc<Files>,
-    root_inode: u64,
+    clock: Arc<StoreClock>,
     runtime: Runtime,
 }
 
@@ -34,8 +36,7 @@ impl DirectoryBackend {
     pub async fn open(root: PathBuf, runtime: Runtime) -> Result<Self> {
         let files_runtime = runtime.clone();
         let open_files = move || {
-            let files = Files::open(&root, files_runtime);
-            files.and_then(|files| Ok((files, root.metadata()?.ino()))).map_err(|error| {
+            Files::open(&root, files_runtime).map_err(|error| {
                 let message = format!("cannot use the directory {root:?}: {error}");
                 match is_denial(&error) {
                     true => StoreError::denied(message),
@@ -43,8 +44,8 @@ impl DirectoryBackend {
                 }
             })
         };
-        let (files, root_inode) = runtime.run_blocking(open_files).await?;
-        Ok(Self { files: Arc::new(files), root_inode, runtime })
+        let files = runtime.run_blocking(open_files).await?;
+        Ok(Self { files: Arc::new(files), clock: Arc::default(), runtime })
     }
 
     /// Runs `operation` on a blocking thread, and names `key` in its error.
@@ -66,9 +67,27 @@ impl DirectoryBackend {
         })
     }
 
+    /// Like [`Self::run_operation`], and then samples the clock, as a response from S3 does.
+    async fn run_clocked_operation<T: Send + 'static>(
+        &self,
+        key: &str,
+        operation: impl FnOnce(&Files, &str) -> io::Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let start = Instant::now();
+        let run = |files: &Files, key: &str| Ok((operation(files, key)?, files.read_clock_ms()));
+        let (output, time_ms) = self.run_operation(key, run).await?;
+        if let Ok(time_ms) = time_ms {
+            self.clock.record_response_time(time_ms, start);
+        }
+        Ok(output)
+    }
+
     async fn write_object(&self, key: &str, bytes: Bytes, condition: Condition) -> Result<bool> {
         check_key(key)?;
-        self.run_operation(key, move |files, key| files.write_object(key, &bytes, &condition)).await
+        self.run_clocked_operation(key, move |files, key| {
+            files.write_object(key, &bytes, &condition)
+        })
+        .await
     }
 }
 
@@ -78,9 +97,12 @@ fn is_denial(error: &io::Error) -> bool {
 
 #[async_trait]
 impl Backend for DirectoryBackend {
-    /// Omits the path, because containers may mount one directory at different paths.
-    fn get_location(&self) -> String {
-        format!("inode {}", self.root_inode)
+    fn is_directory(&self) -> bool {
+        true
+    }
+
+    fn get_clock(&self) -> Arc<StoreClock> {
+        self.clock.clone()
     }
 
     async fn get(&self, key: &str) -> Result<Object> {
@@ -119,7 +141,7 @@ impl Backend for DirectoryBackend {
     ) -> Result<ListPage> {
         check_prefix(prefix)?;
         let start_after = start_after.unwrap_or_default().to_owned();
-        self.run_operation(prefix, move |files, prefix| {
+        self.run_clocked_operation(prefix, move |files, prefix| {
             let page = listing::list_page(&files.root, prefix, &start_after, limit)?;
             files.check_root().map(|()| page)
         })

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
+use std::sync::Arc;
 
 use object_store::RetryConfig;
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey as Key, S3ConditionalPut};
@@ -9,7 +10,7 @@ use reqwest::Url;
 
 use super::http::{ConnectionSettings, SingleRequestClient};
 use crate::key::is_valid_key;
-use crate::{Result, StoreError, StoreOptions};
+use crate::{Result, StoreClock, StoreError, StoreOptions};
 
 /// Leaves room for the longest valid key within S3's limit of 1,024 bytes.
 const MAX_PREFIX_BYTES: usize = 255;
@@ -43,6 +44,7 @@ pub(super) fn build_client(
     bucket: &str,
     variables: impl IntoIterator<Item = (String, String)>,
     options: &StoreOptions,
+    clock: Arc<StoreClock>,
 ) -> Result<AmazonS3> {
     // Sorted, so that AWS_REGION is applied after AWS_DEFAULT_REGION in any environment.
     let variables: BTreeMap<String, String> = variables
@@ -93,11 +95,14 @@ pub(super) fn build_client(
         // does not already protect the body.
         builder = builder.with_unsigned_payload(is_encrypted || is_loopback);
     }
-    let client = SingleRequestClient::new(&ConnectionSettings {
-        needs_tls: is_encrypted || !has_static_keys,
-        bypasses_proxy: is_loopback,
-        ca_bundle_path: variables.get("AWS_CA_BUNDLE").map(String::as_str),
-    })?;
+    let client = SingleRequestClient::new(
+        clock,
+        &ConnectionSettings {
+            needs_tls: is_encrypted || !has_static_keys,
+            bypasses_proxy: is_loopback,
+            ca_bundle_path: variables.get("AWS_CA_BUNDLE").map(String::as_str),
+        },
+    )?;
     builder
         .with_bucket_name(bucket)
         .with_conditional_put(S3ConditionalPut::ETagMatch)

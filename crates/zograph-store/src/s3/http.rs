@@ -6,7 +6,7 @@
 
 use std::error::Error;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use async_trait::async_trait;
 use object_store::ClientOptions;
@@ -14,12 +14,13 @@ use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
 };
 use tokio::runtime;
+use tokio::time::Instant;
 
 use super::xml::{
     SUCCESSFUL_DELETION, find_element, is_complete_deletion, is_complete_listing,
     remove_foreign_objects,
 };
-use crate::{Result, StoreError};
+use crate::{Result, StoreClock, StoreError};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// A put on a connection that the server is closing has an unknown outcome, so the client closes
@@ -62,13 +63,14 @@ pub(super) struct ConnectionSettings<'a> {
 
 #[derive(Clone, Debug)]
 pub(super) struct SingleRequestClient {
+    clock: Arc<StoreClock>,
     pools: Arc<[(OnceLock<runtime::Id>, reqwest::Client); POOL_COUNT]>,
 }
 
 impl SingleRequestClient {
-    pub(super) fn new(settings: &ConnectionSettings) -> Result<Self> {
+    pub(super) fn new(clock: Arc<StoreClock>, settings: &ConnectionSettings) -> Result<Self> {
         let create_pool = || Ok((OnceLock::new(), Self::build_client(settings)?));
-        Ok(Self { pools: Arc::new([create_pool()?, create_pool()?]) })
+        Ok(Self { clock, pools: Arc::new([create_pool()?, create_pool()?]) })
     }
 
     /// The pool of the calling task's runtime. Any further runtime shares the first pool.
@@ -107,6 +109,13 @@ impl SingleRequestClient {
     }
 }
 
+/// The `Date` of a successful response; an error may come from a proxy.
+fn parse_response_time(response: &HttpResponse) -> Option<u64> {
+    let date = response.headers().get("date").filter(|_| response.status().is_success())?;
+    let time = httpdate::parse_http_date(date.to_str().ok()?).ok()?;
+    Some(time.duration_since(UNIX_EPOCH).ok()?.as_millis() as u64)
+}
+
 fn read_certificates(path: &str) -> Result<Vec<reqwest::Certificate>, Box<dyn Error>> {
     Ok(reqwest::Certificate::from_pem_bundle(&std::fs::read(path)?)?)
 }
@@ -122,7 +131,13 @@ impl HttpService for SingleRequestClient {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let is_listing = request.uri().query().is_some_and(|query| query.contains("list-type=2"));
         let is_batch_delete = request.uri().query() == Some("delete");
+        // Requests for credentials use this client too, and have no such header.
+        let is_store_request = request.headers().contains_key("x-amz-content-sha256");
+        let request_start = Instant::now();
         let response = self.select_pool().call(request).await?;
+        if is_store_request && let Some(response_ms) = parse_response_time(&response) {
+            self.clock.record_response_time(response_ms, request_start);
+        }
         if response.status().is_success() && !is_listing && !is_batch_delete {
             return Ok(response);
         }

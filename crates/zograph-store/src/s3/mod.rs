@@ -5,6 +5,7 @@ mod http;
 mod xml;
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -18,7 +19,8 @@ use self::http::{StatusError, find_status, iterate_sources};
 use crate::backend::{MAX_KEYS_PER_REQUEST, check_range};
 use crate::key::is_valid_key;
 use crate::{
-    Backend, ETag, ListPage, Object, ObjectInfo, Result, StoreError, StoreOptions, SwapOutcome,
+    Backend, ETag, ListPage, Object, ObjectInfo, Result, StoreClock, StoreError, StoreOptions,
+    SwapOutcome,
 };
 
 /// Limits the allocation that a `Content-Length` header alone can cause.
@@ -54,6 +56,7 @@ const DENIAL_CODES: [&str; 7] = [
 pub struct S3Backend {
     client: AmazonS3,
     bucket: String,
+    clock: Arc<StoreClock>,
     /// Empty, or ending with `/`.
     prefix: String,
 }
@@ -66,8 +69,9 @@ impl S3Backend {
         options: &StoreOptions,
     ) -> Result<Self> {
         let (bucket, prefix) = configuration::parse_url(url)?;
-        let client = configuration::build_client(bucket, variables, options)?;
-        Ok(Self { client, bucket: bucket.to_owned(), prefix })
+        let clock = Arc::<StoreClock>::default();
+        let client = configuration::build_client(bucket, variables, options, clock.clone())?;
+        Ok(Self { client, clock, bucket: bucket.to_owned(), prefix })
     }
 
     fn build_path(&self, key: &str) -> Result<Path> {
@@ -159,9 +163,8 @@ fn get_modified_ms(metadata: &ObjectMeta) -> u64 {
 
 #[async_trait]
 impl Backend for S3Backend {
-    /// Omits the endpoint, because processes may reach one store by different names.
-    fn get_location(&self) -> String {
-        format!("s3://{}/{}", self.bucket, self.prefix)
+    fn get_clock(&self) -> Arc<StoreClock> {
+        self.clock.clone()
     }
 
     async fn get(&self, key: &str) -> Result<Object> {

@@ -105,7 +105,7 @@ async fn a_newer_format_is_refused_and_left_unchanged() {
     for error in [open_error.unwrap(), commit_error.unwrap_err()] {
         let expected = format!(
             "object heads/main has format version {newer_version}, but this release reads only \
-             version {FORMAT_VERSION}; upgrade zograph"
+             versions up to {FORMAT_VERSION}; upgrade zograph"
         );
         assert!(error.message.contains(&expected), "{error}");
     }

@@ -52,6 +52,8 @@ fn write_value(value: &Value, output: &mut Vec<u8>) {
         Value::Bool(flag) => output.push(u8::from(*flag)),
         Value::Int(integer) | Value::Timestamp(integer) => write_zigzag(output, *integer),
         Value::Date(days) => write_zigzag(output, (*days).into()),
+        // The sign and payload of a computed NaN depend on the processor, and no read shows them.
+        Value::Float(float) if float.is_nan() => output.extend(f64::NAN.abs().to_le_bytes()),
         Value::Float(float) => output.extend(float.to_le_bytes()),
         Value::String(text) => write_slice(text.as_bytes(), output),
         Value::Bytes(bytes) => write_slice(bytes, output),

@@ -15,7 +15,7 @@ pub(crate) const SECONDS_PER_DAY: i64 = 86_400;
 ///
 /// JSON has no bytes, dates or timestamps: they serialize as strings and deserialize as
 /// [`Value::String`], which [`ColumnType::convert`](crate::ColumnType::convert) then parses.
-/// Floats are equal if their bits are.
+/// Floats are equal if their bits are, or if both are NaN.
 #[derive(Clone, Debug, Default)]
 pub enum Value {
     /// No value.
@@ -116,7 +116,9 @@ impl PartialEq for Value {
             (Self::Bool(left), Self::Bool(right)) => left == right,
             (Self::Int(left), Self::Int(right))
             | (Self::Timestamp(left), Self::Timestamp(right)) => left == right,
-            (Self::Float(left), Self::Float(right)) => left.to_bits() == right.to_bits(),
+            (Self::Float(left), Self::Float(right)) => {
+                left.to_bits() == right.to_bits() || (left.is_nan() && right.is_nan())
+            }
             (Self::String(left), Self::String(right)) => left == right,
             (Self::Bytes(left), Self::Bytes(right)) => left == right,
             (Self::Date(left), Self::Date(right)) => left == right,

@@ -88,6 +88,11 @@ impl Snapshot {
         self.layout.trees.get(&tree).map_or(self.layout.dropped_version, |tree| tree.purged_version)
     }
 
+    /// The last version that removed a tree.
+    pub fn get_dropped_version(&self) -> u64 {
+        self.layout.dropped_version
+    }
+
     /// The user trees, including the catalog. Some may be empty at this version.
     pub fn list_trees(&self) -> Vec<TreeId> {
         self.layout.trees.keys().copied().filter(|&tree| !is_system_tree(tree)).collect()

@@ -163,6 +163,9 @@ async fn get_diff(caller: Caller, Query(request): Query<DiffRequest>) -> JsonRes
     let response = database.get_diff(request).await?;
     // The merge base of the two branches may be a version of a third.
     caller.authorize_branch(Right::Read, &response.from_branch)?;
+    for base in &response.other_merge_bases {
+        caller.authorize_branch(Right::Read, &base.branch)?;
+    }
     Ok(Json(response))
 }
 

@@ -1,6 +1,6 @@
 //! The three-way merge of whole tables, which the product computes from changes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use zograph::ErrorCode::{self, Conflict};
 use zograph::branches::OnConflict;
@@ -8,34 +8,41 @@ use zograph::branches::OnConflict;
 use super::tables::{ColumnId, Key, Row, TableSchema, TableState, Tables};
 use crate::workload::{ADDED_COLUMN_DEFAULT, Table};
 
-/// The result of a merge with its unresolved conflicts. Several merge bases are merged into one.
+/// The name of a column that the merge bases have renamed differently.
+const AMBIGUOUS_NAME: &str = "";
+
+/// A merge base. Several are merged into one, which leaves their conflicts unresolved.
 #[derive(Clone, Default, PartialEq, Eq)]
 pub(super) struct Merged {
     pub(super) tables: Tables,
-    /// In a merge base, these count as changed on both sides.
-    pub(super) conflicting_rows: BTreeSet<(Table, Key)>,
-    /// The `conflicting_rows` that depend on an unavailable base. `on_conflict` resolves none.
+    /// The rows on which the merge bases conflict.
+    pub(super) ambiguous_rows: BTreeMap<(Table, Key), Ambiguity>,
+    /// The rows that depend on an unavailable base. `on_conflict` resolves none.
     pub(super) unknown_rows: BTreeSet<(Table, Key)>,
-    pub(super) has_schema_conflict: bool,
+    /// What one merge base has dropped and another has changed. `tables` has these.
+    ambiguous_drops: ModifiedItems,
 }
+
+/// The columns of a row that count as changed on both sides; `None` is the row's existence.
+type Ambiguity = BTreeSet<Option<ColumnId>>;
 
 /// The dropped tables and columns whose rows or values the other side has changed.
 pub(super) type ModifiedItems = BTreeSet<(Table, Option<ColumnId>)>;
 
 struct Merger<'a> {
-    base: &'a Merged,
     on_conflict: OnConflict,
     modified_items: &'a ModifiedItems,
-    /// Whether the result is a merge base, in which a table's drop deletes its rows.
-    is_base: bool,
-    /// Whether a conflict has stayed unresolved since this was last reset.
-    has_conflict: bool,
+    has_unresolved_conflict: bool,
 }
 
 impl From<Tables> for Merged {
     fn from(tables: Tables) -> Self {
         Self { tables, ..Self::default() }
     }
+}
+
+fn list_keys(states: &[Option<&TableState>]) -> BTreeSet<Key> {
+    states.iter().flatten().flat_map(|state| state.rows.keys().copied()).collect()
 }
 
 impl Merged {
@@ -45,51 +52,179 @@ impl Merged {
             let tables = left.tables.0.iter().chain(&right.0);
             let keys =
                 tables.flat_map(|(table, state)| state.rows.keys().map(|key| (*table, *key)));
-            let unknown_rows = BTreeSet::from_iter(keys);
-            Self { conflicting_rows: unknown_rows.clone(), unknown_rows, ..Self::default() }
+            Self { unknown_rows: keys.collect(), ..Self::default() }
         });
-        let (on_conflict, modified_items) = (OnConflict::Fail, &ModifiedItems::new());
-        let merger =
-            Merger { base: &base, on_conflict, modified_items, is_base: true, has_conflict: false };
-        let mut merged = merger.merge_tables([right, &left.tables]);
-        merged.has_schema_conflict |= left.has_schema_conflict;
-        merged.unknown_rows = &(&merged.unknown_rows - &left.conflicting_rows) | &left.unknown_rows;
-        merged.conflicting_rows.extend(left.conflicting_rows);
+        let modified_items = &base.list_modified_items([&right.clone().into(), &left]);
+        let mut merged = Self { tables: Tables::default(), ..left.clone() };
+        for table in Table::ALL {
+            let states = [&base.tables, right, &left.tables].map(|side| side.get(table).ok());
+            let [first, second] = [OnConflict::Target, OnConflict::Source].map(|on_conflict| {
+                Merger { on_conflict, modified_items, has_unresolved_conflict: false }
+                    .merge_schema(table, states.map(|state| Some(&state?.schema)))
+            });
+            let Some(schema) = merged.unite_schemas(table, first, second) else { continue };
+            let mut state = TableState { schema, ..TableState::default() };
+            for key in list_keys(&states[1..]) {
+                let [(row, mut ambiguity), (other_row, _)] =
+                    [OnConflict::Target, OnConflict::Source].map(|on_conflict| {
+                        base.merge_row(&state.schema, (table, key), states, on_conflict)
+                    });
+                ambiguity.extend(left.get_ambiguity((table, key)).into_iter().filter(|column| {
+                    column.is_none_or(|id| state.schema.columns.contains_key(&id))
+                }));
+                let mut row = row.or(other_row);
+                if row.is_none() && !ambiguity.is_empty() {
+                    ambiguity.insert(None);
+                    row = left.tables.find_row(table, key).cloned();
+                }
+                state.rows.extend(row.map(|row| (key, state.schema.complete_row(&row))));
+                merged.ambiguous_rows.remove(&(table, key));
+                if !ambiguity.is_empty() {
+                    merged.ambiguous_rows.insert((table, key), ambiguity);
+                    merged.unknown_rows.extend(base.unknown_rows.get(&(table, key)));
+                }
+            }
+            merged.tables.0.insert(table, state);
+        }
         merged
+    }
+
+    /// Returns what either resolution of the conflicts keeps, and records the ambiguous drops.
+    fn unite_schemas(
+        &mut self,
+        table: Table,
+        first: Option<TableSchema>,
+        second: Option<TableSchema>,
+    ) -> Option<TableSchema> {
+        let (Some(first), Some(second)) = (&first, &second) else {
+            let schema = first.or(second)?;
+            self.ambiguous_drops.insert((table, None));
+            return Some(schema);
+        };
+        let mut schema = first.clone();
+        for (id, name) in first.columns.iter().chain(&second.columns) {
+            let [in_first, in_second] = [first, second].map(|side| side.columns.get(id));
+            if in_first.is_none() || in_second.is_none() {
+                self.ambiguous_drops.insert((table, Some(*id)));
+                schema.dropped_columns.remove(id);
+                schema.columns.insert(*id, name);
+            } else if in_first != in_second {
+                schema.columns.insert(*id, AMBIGUOUS_NAME);
+            }
+        }
+        for (id, name) in &second.indexes {
+            schema.indexes.entry(*id).or_insert_with(|| name.clone());
+        }
+        Some(schema)
+    }
+
+    fn get_ambiguity(&self, row: (Table, Key)) -> Ambiguity {
+        self.ambiguous_rows.get(&row).cloned().unwrap_or_default()
     }
 
     /// Merges the source and the target in `sides`, with this as their base.
     pub(super) fn merge_sides(
         &self,
-        sides: [&Tables; 2],
+        [source, target]: [&Tables; 2],
         on_conflict: OnConflict,
         modified_items: &ModifiedItems,
     ) -> Result<Tables, ErrorCode> {
-        let merger =
-            Merger { base: self, on_conflict, modified_items, is_base: false, has_conflict: false };
-        match merger.merge_tables(sides) {
-            merged if merged.has_schema_conflict || !merged.conflicting_rows.is_empty() => {
-                Err(Conflict)
+        let mut merger = Merger { on_conflict, modified_items, has_unresolved_conflict: false };
+        let mut merged = Tables::default();
+        for table in Table::ALL {
+            let states = [&self.tables, source, target].map(|side| side.get(table).ok());
+            let schema = merger.merge_schema(table, states.map(|state| Some(&state?.schema)));
+            let Some(schema) = schema else { continue };
+            let mut state = TableState { schema, ..TableState::default() };
+            for key in list_keys(&states[1..]) {
+                let (row, conflicts) =
+                    self.merge_row(&state.schema, (table, key), states, on_conflict);
+                let is_resolved =
+                    on_conflict != OnConflict::Fail && !self.unknown_rows.contains(&(table, key));
+                merger.has_unresolved_conflict |= !conflicts.is_empty() && !is_resolved;
+                state.rows.extend(row.map(|row| (key, state.schema.complete_row(&row))));
             }
-            merged => merged.tables.check_endpoints(),
+            merged.0.insert(table, state);
         }
+        if merger.has_unresolved_conflict { Err(Conflict) } else { merged.check_endpoints() }
+    }
+
+    /// Returns the merged row and its conflicts. Only the columns of `schema` count, and a side that
+    /// lacks one has not changed its values.
+    fn merge_row(
+        &self,
+        schema: &TableSchema,
+        (table, key): (Table, Key),
+        states: [Option<&TableState>; 3],
+        on_conflict: OnConflict,
+    ) -> (Option<Row>, Ambiguity) {
+        let [base, source, target] = states.map(|state| state?.rows.get(&key));
+        // A drop that conflict resolution has overruled deleted no rows.
+        if states[1..].contains(&None) {
+            return (source.or(target).cloned(), Ambiguity::new());
+        }
+        let (ambiguity, mut conflicts) = (self.get_ambiguity((table, key)), Ambiguity::new());
+        let is_unknown = self.unknown_rows.contains(&(table, key));
+        let base = base.filter(|_| !is_unknown).map(|row| schema.complete_row(row));
+        let get_base =
+            |id: &ColumnId| base.as_ref()?.get(id).filter(|_| !ambiguity.contains(&Some(*id)));
+        let is_unchanged = |row: &Row| {
+            let is_equal = |id| row.get(id).is_none_or(|value| Some(value) == get_base(id));
+            base.is_some() && !ambiguity.contains(&None) && schema.columns.keys().all(is_equal)
+        };
+        let row = match (source, target) {
+            (Some(source), Some(target)) => {
+                let merge_column = |id: &ColumnId| {
+                    let value = match [get_base(id), source.get(id), target.get(id)] {
+                        values @ [_, Some(_), Some(_)] => {
+                            merge_change(values).unwrap_or_else(|| {
+                                conflicts.insert(Some(*id));
+                                select_side(values, on_conflict)
+                            })
+                        }
+                        [_, source, target] => source.or(target),
+                    };
+                    Some((*id, *value?))
+                };
+                Some(schema.columns.keys().filter_map(merge_column).collect())
+            }
+            _ if base.is_none() && !is_unknown => source.or(target).cloned(),
+            _ if source.or(target).is_none_or(is_unchanged) => None,
+            _ => {
+                conflicts.insert(None);
+                select_side([None, source, target], on_conflict).cloned()
+            }
+        };
+        (row, conflicts)
     }
 
     /// Returns whether one of `sides` has dropped a table with unknown rows, or a column of it.
-    pub(super) fn has_unknown_drop(&self, sides: [&Tables; 2]) -> bool {
-        let has_unknown_row = |table| self.unknown_rows.iter().any(|row| row.0 == table);
-        self.list_modified_items(sides).into_iter().any(|(table, _)| has_unknown_row(table))
+    pub(super) fn has_unknown_drop(&self, sides: [&Self; 2]) -> bool {
+        let items = self.list_modified_items(sides);
+        let mut rows = [self, sides[0], sides[1]].into_iter().flat_map(|side| &side.unknown_rows);
+        rows.any(|row| items.iter().any(|item| item.0 == row.0))
     }
 
     /// Lists what one of `sides` has dropped and the other has changed since this base.
-    pub(super) fn list_modified_items(&self, [source, target]: [&Tables; 2]) -> ModifiedItems {
+    pub(super) fn list_modified_items(&self, [source, target]: [&Self; 2]) -> ModifiedItems {
         let mut items = ModifiedItems::new();
         for (&table, base) in &self.tables.0 {
-            let has_conflict = self.conflicting_rows.iter().any(|row| row.0 == table);
             for (dropping, keeping) in [(source, target), (target, source)] {
-                let Ok(kept) = keeping.get(table) else { continue };
-                let Ok(dropping) = dropping.get(table) else {
-                    items.extend((has_conflict || kept.rows != base.rows).then_some((table, None)));
+                let Ok(kept) = keeping.tables.get(table) else { continue };
+                let is_ambiguous = |column: Option<ColumnId>| {
+                    let is_item = |other: &Option<ColumnId>| column.is_none() || *other == column;
+                    [self, keeping].into_iter().any(|side| {
+                        let mut rows = side.ambiguous_rows.iter().filter(|((other, key), _)| {
+                            *other == table && (column.is_none() || kept.rows.contains_key(key))
+                        });
+                        side.unknown_rows.iter().any(|row| row.0 == table)
+                            || side.ambiguous_drops.iter().any(|it| it.0 == table && is_item(&it.1))
+                            || rows.any(|(_, ambiguity)| ambiguity.iter().any(is_item))
+                    })
+                };
+                let Ok(dropping) = dropping.tables.get(table) else {
+                    let is_changed = is_ambiguous(None) || kept.rows != base.rows;
+                    items.extend(is_changed.then_some((table, None)));
                     continue;
                 };
                 let is_dropped = |id: &&ColumnId| {
@@ -98,9 +233,11 @@ impl Merged {
                 };
                 for id in base.schema.columns.keys().filter(is_dropped) {
                     let is_changed = |(key, row): (&Key, &Row)| {
+                        let may_be_new = self.get_ambiguity((table, *key)).contains(&None);
                         row[id] != base.rows.get(key).map_or(ADDED_COLUMN_DEFAULT, |old| old[id])
+                            || (may_be_new && row[id] != ADDED_COLUMN_DEFAULT)
                     };
-                    if has_conflict || kept.rows.iter().any(is_changed) {
+                    if is_ambiguous(Some(*id)) || kept.rows.iter().any(is_changed) {
                         items.insert((table, Some(*id)));
                     }
                 }
@@ -108,6 +245,10 @@ impl Merged {
         }
         items
     }
+}
+
+fn select_side<T>([_, source, target]: [T; 3], on_conflict: OnConflict) -> T {
+    if on_conflict == OnConflict::Source { source } else { target }
 }
 
 /// Returns the value of the side that changed it, or `None` if both changed it differently.
@@ -125,46 +266,11 @@ fn has_duplicate<T: Ord>(mut items: impl Iterator<Item = T>) -> bool {
 }
 
 impl Merger<'_> {
-    fn resolve_conflict<T>(&mut self, [_, source, target]: [T; 3]) -> T {
-        self.has_conflict |= self.on_conflict == OnConflict::Fail;
-        if self.on_conflict == OnConflict::Source { source } else { target }
-    }
-
     fn merge_value<T: PartialEq + Copy>(&mut self, values: [T; 3], is_modified: bool) -> T {
-        merge_change(values)
-            .filter(|_| !is_modified)
-            .unwrap_or_else(|| self.resolve_conflict(values))
-    }
-
-    fn merge_tables(mut self, [source, target]: [&Tables; 2]) -> Merged {
-        let (mut merged, on_conflict) = (Merged::default(), self.on_conflict);
-        for table in Table::ALL {
-            let mut states = [&self.base.tables, source, target].map(|side| side.get(table).ok());
-            let schema = self.merge_schema(table, states.map(|state| Some(&state?.schema)));
-            merged.has_schema_conflict |= std::mem::take(&mut self.has_conflict);
-            let Some(schema) = schema else { continue };
-            // A drop that conflict resolution has overruled deleted no rows.
-            let has_base = self.is_base || states.iter().all(Option::is_some);
-            states[0] = states[0].filter(|_| has_base);
-            let mut state = TableState { schema, ..TableState::default() };
-            let keys =
-                BTreeSet::from_iter(states[1..].iter().flatten().flat_map(|side| side.rows.keys()));
-            for &key in keys {
-                let is_ambiguous = has_base && self.base.conflicting_rows.contains(&(table, key));
-                let rows = states.map(|state| state?.rows.get(&key));
-                let is_unknown = has_base && self.base.unknown_rows.contains(&(table, key));
-                self.on_conflict = if is_unknown { OnConflict::Fail } else { on_conflict };
-                let row = self.merge_row(&state.schema, rows, is_ambiguous);
-                self.on_conflict = on_conflict;
-                state.rows.extend(row.map(|row| (key, state.schema.complete_row(&row))));
-                if std::mem::take(&mut self.has_conflict) {
-                    merged.conflicting_rows.insert((table, key));
-                    merged.unknown_rows.extend(is_unknown.then_some((table, key)));
-                }
-            }
-            merged.tables.0.insert(table, state);
-        }
-        merged
+        merge_change(values).filter(|_| !is_modified).unwrap_or_else(|| {
+            self.has_unresolved_conflict |= self.on_conflict == OnConflict::Fail;
+            select_side(values, self.on_conflict)
+        })
     }
 
     fn merge_schema(
@@ -194,44 +300,11 @@ impl Merger<'_> {
                 Some(name) if merged.columns.contains_key(&id) => {
                     drop(merged.indexes.insert(id, name.clone()))
                 }
-                name => self.has_conflict |= name.is_some(),
+                name => self.has_unresolved_conflict |= name.is_some(),
             }
         }
-        self.has_conflict |=
+        self.has_unresolved_conflict |=
             has_duplicate(merged.columns.values()) || has_duplicate(merged.indexes.values());
         Some(merged)
-    }
-
-    /// Only the columns of `schema` count, and a side that lacks one has not changed its values.
-    fn merge_row(
-        &mut self,
-        schema: &TableSchema,
-        rows: [Option<&Row>; 3],
-        is_ambiguous: bool,
-    ) -> Option<Row> {
-        let base = rows[0].filter(|_| !is_ambiguous).map(|row| schema.complete_row(row));
-        let is_unchanged = |row: &Row| {
-            let is_equal = |(id, old): (&ColumnId, &i64)| row.get(id).is_none_or(|new| new == old);
-            base.as_ref().is_some_and(|base| base.iter().all(is_equal))
-        };
-        match rows {
-            [_, Some(source), Some(target)] => {
-                let merge_column = |id: &ColumnId| {
-                    let value = match [
-                        base.as_ref().and_then(|row| row.get(id)),
-                        source.get(id),
-                        target.get(id),
-                    ] {
-                        values @ [_, Some(_), Some(_)] => self.merge_value(values, false),
-                        [_, source, target] => source.or(target),
-                    };
-                    Some((*id, *value?))
-                };
-                Some(schema.columns.keys().filter_map(merge_column).collect())
-            }
-            [None, source, target] if !is_ambiguous => source.or(target).cloned(),
-            [_, source, target] if source.or(target).is_none_or(is_unchanged) => None,
-            rows => self.resolve_conflict(rows).cloned(),
-        }
     }
 }

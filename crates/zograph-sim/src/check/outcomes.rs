@@ -114,7 +114,8 @@ impl Timelines {
                 Some(base) if base.unknown_rows.is_empty() => {}
                 Some(base) => {
                     outcomes.extend(list_merges(&base).into_iter().filter(Result::is_err));
-                    let has_unknown_drop = base.has_unknown_drop([&source.tables, &target.tables]);
+                    let sides = [source, target].map(|side| Merged::from(side.tables.clone()));
+                    let has_unknown_drop = base.has_unknown_drop(sides.each_ref());
                     outcomes.extend(has_unknown_drop.then_some(Err(VersionExpired)));
                 }
                 None => outcomes.push(Err(VersionExpired)),
@@ -134,14 +135,16 @@ impl Timelines {
         on_conflict: OnConflict,
     ) -> Vec<Outcome> {
         let sides = [&source.tables, &target.tables];
-        let modified_items = base.list_modified_items(sides);
+        let list_modified_items = |target: &State| {
+            base.list_modified_items([&source.tables.clone().into(), &target.tables.clone().into()])
+        };
+        let modified_items = list_modified_items(target);
         let mut alternatives = BTreeSet::new();
         let planned_states =
             versions.filter_map(|version| self.get_state(target.incarnation.0, version));
         for planned in planned_states.filter(|state| state.tables.has_equal_schema(&target.tables))
         {
-            let items = base.list_modified_items([&source.tables, &planned.tables]);
-            alternatives.insert(&items | &modified_items);
+            alternatives.insert(&list_modified_items(planned) | &modified_items);
         }
         alternatives.remove(&modified_items);
         let merge = |modified_items| {
@@ -149,21 +152,14 @@ impl Timelines {
             let events = [
                 (!tables.has_equal_schema(&target.tables), "merge_with_schema_change"),
                 (!modified_items.is_empty(), "merge_with_overruled_drop"),
-                (!base.conflicting_rows.is_empty(), "merge_with_conflicting_bases"),
+                (!base.ambiguous_rows.is_empty(), "merge_with_conflicting_bases"),
             ];
             let mut state = target.create_successor(target.get_version() + 1, tables);
             state.events.extend(events.into_iter().filter(|event| event.0).map(|event| event.1));
             state.add_source(source);
             Ok(Some(state))
         };
-        let mut outcomes =
-            Vec::from_iter([&modified_items].into_iter().chain(&alternatives).map(merge));
-        // Such a merge is refused unless the schemas are equal, down to the order of the columns.
-        if base.has_schema_conflict && on_conflict == OnConflict::Fail {
-            outcomes.retain(|_| source.tables.has_equal_schema(&target.tables));
-            outcomes.push(Err(Conflict));
-        }
-        outcomes
+        Vec::from_iter([&modified_items].into_iter().chain(&alternatives).map(merge))
     }
 
     /// Lists the versions in `common` from which no other descends, those with more ancestors first.
@@ -215,7 +211,11 @@ impl Timelines {
                     continue;
                 };
                 for base in &inner_bases {
-                    if base.is_none() && can_schemas_differ([&left.tables, &next.tables]) {
+                    let is_refused = match base {
+                        Some(base) => base.has_unknown_drop([&left, &next.tables.clone().into()]),
+                        None => can_schemas_differ([&left.tables, &next.tables]),
+                    };
+                    if is_refused {
                         candidates.push(None);
                     }
                     if base.is_some() || left.tables.has_equal_schema(&next.tables) {

@@ -20,6 +20,10 @@ const MAX_ORIGIN_DEPTH: usize = 64;
 /// A page ends early at this size of rows, because its reader fetches all of them at once.
 const MAX_PAGE_BYTES: usize = 8 << 20;
 
+fn create_range(after: Option<&[u8]>) -> KeyRange {
+    after.map_or_else(KeyRange::all, |key| KeyRange::all().after(key))
+}
+
 impl State {
     /// Identifies a range of versions within which row versions tell what changed.
     fn get_segment(&self) -> (&str, u64) {
@@ -70,7 +74,7 @@ impl ChangePath {
 
     /// Returns a superset of the keys after `after` at which the ends differ in `table`.
     pub(super) fn scan_candidates(&self, table: TableId, after: Option<&[u8]>) -> KeyScanner {
-        let range = after.map_or_else(KeyRange::all, |key| KeyRange::all().after(key));
+        let range = create_range(after);
         self.scan_by_version(table, &range).unwrap_or_else(|| self.scan_by_layer(table, &range))
     }
 
@@ -180,10 +184,15 @@ impl KeyScanner {
 
     /// Returns every key of `table` in `snapshot`.
     pub(super) fn scan_table(snapshot: &Snapshot, table: TableId) -> Self {
-        let tree = table.get_tree(Direction::Outgoing);
         let mut keys = Self::default();
-        keys.add_scanner(snapshot.scan(tree, KeyRange::all(), ScanOptions::default()), 0);
+        keys.add_table(snapshot, table, None);
         keys
+    }
+
+    /// Adds the keys after `after` that `table` has in `snapshot`.
+    pub(super) fn add_table(&mut self, snapshot: &Snapshot, table: TableId, after: Option<&[u8]>) {
+        let tree = table.get_tree(Direction::Outgoing);
+        self.add_scanner(snapshot.scan(tree, create_range(after), ScanOptions::default()), 0);
     }
 
     pub(super) fn add_scanner(&mut self, scanner: Scanner, prefix_length: usize) {

@@ -10,7 +10,7 @@ use zograph_graph::Direction;
 use super::{
     ChangesRequest, ChangesResponse, FeedCommit,
     candidates::KeyScanner,
-    diff::{DiffPosition, DiffReader, PageBudget, TablePair, list_schema_changes},
+    diff::{DiffPosition, DiffReader, PageBudget, StatePair},
     state::State,
 };
 use crate::{
@@ -119,14 +119,13 @@ impl Database {
         };
         let old = open(version - 1, commit.liveness != Some(true)).await?;
         let new = open(version, commit.liveness != Some(false)).await?;
-        let states = [&old, &new];
-        let mut pairs = TablePair::list(states);
-        let schema_changes = list_schema_changes(states, &pairs)?;
+        let states = StatePair { old: &old, new: &new };
+        let mut pairs = states.list_table_pairs();
+        let (schema_changes, index_changes) = states.list_schema_changes(&pairs)?;
         let find_entries = |table: zograph_graph::TableId| {
             commit.changes.iter().find(|(tree, _)| *tree == table.get_tree(Direction::Outgoing))
         };
         let mut reader = DiffReader {
-            states,
             budget,
             is_summary: false,
             changes: &mut response.changes,
@@ -136,7 +135,7 @@ impl Database {
         if commit.liveness == Some(false) {
             position.is_deleted = true;
         } else if commit.bulk_edits.is_empty() {
-            pairs.retain(|pair| find_entries(pair.table.id).is_some());
+            pairs.retain(|pair| pair.needs_scan || find_entries(pair.table.id).is_some());
             let scan_keys = |table, after: Option<&[u8]>| {
                 let keys = find_entries(table)
                     .into_iter()
@@ -157,6 +156,7 @@ impl Database {
             response.commits.push(FeedCommit {
                 commit: describe_commit(branch, commit.entry)?,
                 schema_changes,
+                index_changes,
             });
         }
         Ok(())

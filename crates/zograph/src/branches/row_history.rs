@@ -1,13 +1,14 @@
 //! The history of one row. The version stored with the row leads to its previous change, so the
-//! cost depends on the row's changes, not on the length of the log.
+//! cost depends on the changes of the row and of the schema, not on the length of the log.
 
 use bytes::Bytes;
-use zograph_commit::{ErrorCode, Result};
-use zograph_graph::{Direction, TableId};
+use serde::{Deserialize, Serialize};
+use zograph_commit::{CATALOG_TREE, ErrorCode, Result};
+use zograph_graph::{Direction, Record, TableId};
 
 use super::{
     RowHistoryEntry, RowHistoryRequest, RowHistoryResponse,
-    diff::{PageBudget, TablePair},
+    diff::{PageBudget, StatePair, TablePair},
     state::State,
 };
 use crate::{
@@ -17,8 +18,45 @@ use crate::{
     limits::{DEFAULT_LIST_PAGE_LENGTH, resolve_page_length},
 };
 
-/// The row, and the newest state whose changes to it have not been returned.
-type HistoryPosition = (TableId, Bytes, Revision);
+/// The row whose history is read, as one state knows it. Tables are followed as a diff pairs them.
+#[derive(Serialize, Deserialize)]
+struct TrackedRow {
+    table: TableId,
+    table_name: String,
+    /// If false, `table` was created later, and the history continues in a dropped table.
+    has_table: bool,
+    key: Bytes,
+}
+
+impl TrackedRow {
+    /// Returns whether `pair` is the row's table in the new state, or the drop that preceded it.
+    fn is_in_pair(&self, pair: &TablePair<'_>, key: &Record) -> bool {
+        match pair.sides {
+            [_, Some(new)] => self.has_table && new.id == self.table,
+            [old, None] => old.filter(|_| !self.has_table).is_some_and(|old| {
+                let has_key = || old.convert_key(key.clone()).is_ok_and(|key| key == self.key);
+                old.id == self.table || (old.name == self.table_name && has_key())
+            }),
+        }
+    }
+
+    /// Returns a version after which no commit up to `state` has changed the row.
+    async fn find_change_version(&self, state: &State) -> Result<u64> {
+        let (snapshot, tree) = (&state.snapshot, self.table.get_tree(Direction::Outgoing));
+        if !self.has_table {
+            return Ok(snapshot.get_dropped_version());
+        }
+        let cell = snapshot.get(tree, &self.key).await?;
+        let mut schema_version = snapshot.get_tree_version(CATALOG_TREE);
+        // A schema change deletes a row only by giving the name of a dropped table to another.
+        if cell.as_ref().is_none_or(|cell| cell.value.is_none()) {
+            schema_version = schema_version.min(snapshot.get_dropped_version());
+        }
+        let row_version =
+            cell.map_or_else(|| snapshot.get_purged_version(tree), |cell| cell.version);
+        Ok(row_version.max(schema_version))
+    }
+}
 
 impl Database {
     /// Returns a page of the commits that changed one row, newest first. It is truncated at the
@@ -34,24 +72,25 @@ impl Database {
             PageBudget::new(resolve_page_length(request.limit, DEFAULT_LIST_PAGE_LENGTH)?);
         let scope =
             ("row history", &request.branch, &request.table, request.key.to_json().to_string());
-        let (table, key, mut state) =
-            match decode_cursor::<HistoryPosition>(&scope, request.cursor.as_deref())? {
-                Some((_, _, revision)) if !self.is_readable(&revision.branch) => {
-                    return Ok(response);
-                }
-                Some((table, key, revision)) => (table, key, self.open_revision(&revision).await?),
+        // The cursor names the newest state whose changes to the row have not been returned.
+        let (mut row, mut state) =
+            match decode_cursor::<(TrackedRow, Revision)>(&scope, request.cursor.as_deref())? {
+                Some((_, revision)) if !self.is_readable(&revision.branch) => return Ok(response),
+                Some((row, revision)) => (row, self.open_revision(&revision).await?),
                 None => {
                     let state = self.open_state(&request.branch, request.version).await?;
                     let table = state.schema.get_table(&request.table)?;
-                    (table.id, table.convert_key(request.key.clone())?, state)
+                    let (table_name, key) =
+                        (table.name.clone(), table.convert_key(request.key.clone())?);
+                    (TrackedRow { table: table.id, table_name, has_table: true, key }, state)
                 }
             };
         while self.is_readable(&state.revision.branch) {
             if budget.is_exhausted() {
-                let next_cursor = Some(encode_cursor(&scope, &(table, key, state.revision)));
+                let next_cursor = Some(encode_cursor(&scope, &(row, state.revision)));
                 return Ok(RowHistoryResponse { is_truncated: false, next_cursor, ..response });
             }
-            match self.read_last_change(&state, table, &key, &mut budget).await {
+            match self.read_last_change(&state, &mut row, &request.key, &mut budget).await {
                 Ok(Some((change, parent))) => {
                     response.changes.extend(change);
                     state = parent;
@@ -65,32 +104,35 @@ impl Database {
         Ok(response)
     }
 
-    /// Finds the last commit up to `state` that may have written the row. Returns its change, if
-    /// it made one, and the state before it.
+    /// Finds the last commit up to `state` that may have changed `row`, and moves `row` before it.
+    /// Returns its change, if it made one, and the state before it.
     async fn read_last_change(
         &self,
         state: &State,
-        table: TableId,
-        key: &[u8],
+        row: &mut TrackedRow,
+        key: &Record,
         budget: &mut PageBudget,
     ) -> Result<Option<(Option<RowHistoryEntry>, State)>> {
-        let (tree, branch) = (table.get_tree(Direction::Outgoing), &state.revision.branch);
-        let cell = state.snapshot.get(tree, key).await?;
-        let version =
-            cell.map_or_else(|| state.snapshot.get_purged_version(tree), |cell| cell.version);
+        let (branch, version) = (&state.revision.branch, row.find_change_version(state).await?);
         let version = version.max(state.lineage.created_version).clamp(1, state.revision.version);
         let commit = self.read_commit_info(branch, version).await?;
         let Some(parent) = commit.get_parent(true) else { return Ok(None) };
         let revision = Revision { branch: branch.clone(), version };
         let (old, new) =
             futures::try_join!(self.open_revision(&parent), self.open_revision(&revision))?;
+        let pairs = StatePair { old: &old, new: &new }.list_table_pairs();
         let mut entry = None;
-        if let Some(pair) = TablePair::find([&old, &new], table)
-            && let Some(rows) = pair.read_change([&old, &new], key).await?
-        {
-            budget.charge(&rows);
-            let change = pair.describe_change(version, key, rows)?;
-            entry = Some(RowHistoryEntry { commit, before: change.before, after: change.after });
+        row.has_table &= new.find_table(row.table).is_some();
+        if let Some(pair) = pairs.iter().find(|pair| row.is_in_pair(pair, key)) {
+            if let Some(rows) = pair.read_change(&row.key).await? {
+                budget.charge(&rows);
+                let change = pair.describe_change(&row.key, rows)?;
+                entry =
+                    Some(RowHistoryEntry { commit, before: change.before, after: change.after });
+            }
+            let table = pair.sides[0].unwrap_or(pair.table);
+            (row.table, row.table_name) = (table.id, table.name.clone());
+            row.has_table = pair.sides[0].is_some();
         }
         Ok(Some((entry, old)))
     }

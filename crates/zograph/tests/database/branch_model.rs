@@ -11,8 +11,9 @@ use zograph::{ErrorCode, Runtime};
 
 use crate::harness::*;
 
-/// A row of a merged base on which the merge bases conflict.
-const AMBIGUOUS: Json = Json::Null;
+/// The value of a property on which the merge bases conflict, and the field that marks a row whose
+/// existence they conflict on.
+const AMBIGUOUS: &str = "ambiguous";
 const BRANCH_NAMES: [&str; 4] = ["main", "pr", "pr/1", "x"];
 
 struct Commit {
@@ -33,8 +34,8 @@ fn merge_value<'a>(base: Option<&Json>, source: &'a Json, target: &'a Json) -> O
     }
 }
 
-/// Returns the merged rows and the number of conflicts. Without `prefers_source`, a row with a
-/// conflict becomes `AMBIGUOUS`.
+/// Returns the merged rows and the number of conflicts. Without `prefers_source`, a conflict is
+/// marked as `AMBIGUOUS`.
 fn merge_rows(
     base: &Rows,
     source: &Rows,
@@ -43,13 +44,18 @@ fn merge_rows(
 ) -> (Rows, usize) {
     let (mut rows, mut conflict_count) = (Rows::new(), 0);
     for key in source.keys().chain(target.keys()).collect::<BTreeSet<_>>() {
-        let initial_count = conflict_count;
         let mut resolve = |source: Option<&Json>, target: Option<&Json>| {
             conflict_count += 1;
-            if prefers_source == Some(true) { source.cloned() } else { target.cloned() }
+            match (prefers_source, source.xor(target).cloned()) {
+                (Some(prefers_source), _) => if prefers_source { source } else { target }.cloned(),
+                (None, None) => Some(AMBIGUOUS.into()),
+                (None, Some(mut row)) => {
+                    row[AMBIGUOUS] = true.into();
+                    Some(row)
+                }
+            }
         };
         let row = match (base.get(key), source.get(key), target.get(key)) {
-            (_, Some(&AMBIGUOUS), _) | (_, _, Some(&AMBIGUOUS)) => resolve(None, None),
             (base, Some(source), Some(target)) => {
                 let merge_property = |(name, value): (&String, &Json)| {
                     let merged =
@@ -66,8 +72,7 @@ fn merge_rows(
             (base, source, target) if base == source.or(target) => None,
             (_, source, target) => resolve(source, target),
         };
-        let is_ambiguous = prefers_source.is_none() && conflict_count > initial_count;
-        rows.extend(if is_ambiguous { Some(AMBIGUOUS) } else { row }.map(|row| (key.clone(), row)));
+        rows.extend(row.map(|row| (key.clone(), row)));
     }
     (rows, conflict_count)
 }

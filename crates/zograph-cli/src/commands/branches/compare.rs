@@ -2,8 +2,8 @@
 //! one line.
 
 use zograph::branches::{
-    ChangesRequest, ChangesResponse, DiffRequest, DiffResponse, RowChange, RowHistoryRequest,
-    RowHistoryResponse, SchemaChange, TableChangeCounts,
+    ChangesRequest, ChangesResponse, DiffRequest, DiffResponse, IndexChange, RowChange,
+    RowHistoryRequest, RowHistoryResponse, SchemaChange, TableChangeCounts,
 };
 use zograph::{CommitInfo, Error, ErrorCode, MAIN_BRANCH, Record};
 
@@ -144,7 +144,8 @@ async fn print_diff(mut request: DiffRequest, client: &Client, output: Output) -
     let mut totals = Vec::<TableChangeCounts>::new();
     loop {
         let page: DiffResponse = client.get_json("/v1/diff", &request).await?;
-        let definitions = page.schema_changes.iter().flat_map(format_schema_change);
+        let definitions =
+            format_schema_changes(&page.schema_changes, &page.index_changes).into_iter();
         print_page(output, &page, definitions.chain(page.changes.iter().flat_map(format_change)))?;
         for mut counts in page.tables {
             if let Some(earlier) = totals.pop_if(|earlier| earlier.table == counts.table) {
@@ -178,7 +179,7 @@ async fn print_changes(mut request: ChangesRequest, client: &Client, output: Out
                 {
                     lines.extend(format_change(change));
                 }
-                lines.extend(entry.schema_changes.iter().flat_map(format_schema_change));
+                lines.extend(format_schema_changes(&entry.schema_changes, &entry.index_changes));
                 lines.push(format_commit(&entry.commit));
             }
             print_page(output, &page, lines.into_iter().chain(changes.flat_map(format_change)))?;
@@ -225,6 +226,16 @@ fn format_change(change: &RowChange) -> Vec<String> {
     format_rows(&change.table, [&change.before, &change.after])
 }
 
-fn format_schema_change(change: &SchemaChange) -> Vec<String> {
-    format_rows("definition", [&change.before, &change.after])
+fn format_schema_changes(tables: &[SchemaChange], indexes: &[IndexChange]) -> Vec<String> {
+    let mut lines = Vec::new();
+    for SchemaChange { table, before, after, renamed_columns } in tables {
+        lines.extend(format_rows("definition", [before, after]));
+        for (old_name, new_name) in renamed_columns {
+            lines.push(format!("renamed column {old_name:?} of {table} to {new_name:?}"));
+        }
+    }
+    for IndexChange { table, before, after } in indexes {
+        lines.extend(format_rows(&format!("index of {table}"), [before, after]));
+    }
+    lines
 }

@@ -1,11 +1,13 @@
 //! Diffs, the change feed and the history of a row.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use smart_default::SmartDefault;
 use utoipa::{IntoParams, ToSchema};
 use zograph_graph::{Record, TableDefinition};
 
-use crate::{CommitInfo, get_main_branch};
+use crate::{CommitInfo, IndexInfo, get_main_branch};
 
 /// The changes between two states. With no `from_` field, these are the changes of `branch`
 /// since its merge base with `main`.
@@ -54,18 +56,32 @@ pub struct DiffResponse {
     pub from_branch: String,
     /// The version of the old state.
     pub from_version: u64,
+    /// Empty unless there are several merge bases. The old state is then the merge of these and
+    /// of `from_version`.
+    pub other_merge_bases: Vec<MergeBaseInfo>,
     /// The branch of the new state.
     pub to_branch: String,
     /// The version of the new state.
     pub to_version: u64,
     /// The changed definitions; only on the first page.
     pub schema_changes: Vec<SchemaChange>,
+    /// The changed indexes; only on the first page.
+    pub index_changes: Vec<IndexChange>,
     /// The counts of this page's changes. The pages of a summary add up.
     pub tables: Vec<TableChangeCounts>,
     /// By table name, then key. Empty in a summary.
     pub changes: Vec<RowChange>,
     /// Continues the diff; null on the last page.
     pub next_cursor: Option<String>,
+}
+
+/// One of several merge bases.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct MergeBaseInfo {
+    /// The branch.
+    pub branch: String,
+    /// The version.
+    pub version: u64,
 }
 
 /// The number of changed rows in one table.
@@ -90,6 +106,19 @@ pub struct SchemaChange {
     pub before: Option<TableDefinition>,
     /// The new definition; null if the table was dropped.
     pub after: Option<TableDefinition>,
+    /// The new name of each renamed column, by its old name.
+    pub renamed_columns: BTreeMap<String, String>,
+}
+
+/// An index that was created, dropped or redefined.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct IndexChange {
+    /// The table.
+    pub table: String,
+    /// The old index; null if it was created.
+    pub before: Option<IndexInfo>,
+    /// The new index; null if it was dropped.
+    pub after: Option<IndexInfo>,
 }
 
 /// A row that was inserted, updated or deleted.
@@ -147,8 +176,10 @@ pub struct FeedCommit {
     /// The log entry.
     #[serde(flatten)]
     pub commit: CommitInfo,
-    /// The definitions that the commit changed.
+    /// The definitions that the commit changed. They apply before its row changes.
     pub schema_changes: Vec<SchemaChange>,
+    /// The indexes that the commit changed.
+    pub index_changes: Vec<IndexChange>,
 }
 
 /// The changes of one row, newest first, through the branch's ancestors.

@@ -19,7 +19,7 @@ use zograph_commit::{Inventory, Pin, PinHolder, PinPolicy, Result};
 use self::{order::find_bases, roots::RootIndex};
 use crate::Database;
 
-/// The commit of another branch that holds a pin.
+/// The commit that holds a pin. It can be on the pinned name, which is forked when it is re-created.
 struct HoldingCommit<'a> {
     branch: &'a str,
     version: u64,
@@ -29,22 +29,18 @@ struct HoldingCommit<'a> {
 enum PinState<'a> {
     /// A tag, a client's pin, or the pin of a write that is undecided or has a retained parent.
     Required,
-    /// The pin of a restore, which adds no ancestor.
-    FilesOnly,
     /// It is needed if its version is a base.
     Candidate(HoldingCommit<'a>),
 }
 
 fn classify_pin<'a>(
     inventory: &Inventory,
-    source: &str,
     (pin, commit_version): &'a (Pin, Option<u64>),
 ) -> PinState<'a> {
     let (PinHolder::Branch { name, .. }, &Some(version)) = (&pin.holder, commit_version) else {
         return PinState::Required;
     };
     match inventory.get(name) {
-        _ if name == source => PinState::FilesOnly,
         Some(holder) if version <= holder.min_version => {
             PinState::Candidate(HoldingCommit { branch: name, version })
         }
@@ -61,9 +57,8 @@ impl PinPolicy for Database {
         for (source, versions) in inventory {
             for entry @ (pin, _) in &versions.pins {
                 let root = index.find_root(source, pin.version);
-                match classify_pin(inventory, source, entry) {
+                match classify_pin(inventory, entry) {
                     PinState::Required => required_roots.extend(root),
-                    PinState::FilesOnly => drop(nonces.insert(pin.nonce)),
                     PinState::Candidate(commit) => {
                         let expired_root = root.filter(|_| pin.version < versions.min_version);
                         candidates.push((pin.nonce, expired_root, commit));

@@ -57,8 +57,7 @@ impl Change {
     }
 
     pub(super) fn count_bytes(&self) -> usize {
-        let base = if let BaseValue::Known(Some(value)) = &self.base { value.len() } else { 0 };
-        base + self.value.as_ref().map_or(0, Bytes::len)
+        self.base.get_value().map_or(0, <[u8]>::len) + self.value.as_ref().map_or(0, Bytes::len)
     }
 }
 
@@ -191,7 +190,7 @@ impl MergeStates {
     }
 }
 
-async fn find_change_paths(
+pub(super) async fn find_change_paths(
     database: &Database,
     base: &Base,
     side: &State,

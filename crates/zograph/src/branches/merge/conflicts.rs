@@ -122,10 +122,6 @@ impl Conflicts {
         });
     }
 
-    pub(super) fn is_empty(&self) -> bool {
-        self.unresolved_count == 0
-    }
-
     /// Returns whether further conflicts would not be listed.
     pub(super) fn is_full(&self) -> bool {
         self.listed.len() >= MAX_LISTED_CONFLICT_COUNT || self.listed_bytes >= MAX_LISTED_BYTES

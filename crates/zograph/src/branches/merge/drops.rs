@@ -1,9 +1,6 @@
 //! Finds values that one side wrote to a table or column that the other side dropped.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
 use zograph_commit::{Error, ErrorCode, Result, Snapshot, Transaction};
@@ -12,7 +9,8 @@ use zograph_table::KeyRange;
 
 use super::{
     apply::{ConcurrentRows, MergePlan, create_stale_plan_error},
-    changes::{KeptSide, MergeStates, SideChanges, TablePlan},
+    base::Base,
+    changes::{SideChanges, TablePlan, find_change_paths},
     conflicts::Sides,
     planning::exceeds_inline_limit,
     rows::{BaseValue, RowMerger},
@@ -54,64 +52,78 @@ fn is_lost_change(
     new.is_some_and(|row| row[position] != *old_value)
 }
 
-impl MergeStates {
-    /// Returns the items that one side dropped and whose rows or values the other side changed.
-    pub(super) async fn find_modified_items(
-        &self,
-        database: &Database,
-    ) -> Result<BTreeSet<DroppedItem>> {
-        let (schemas, mut modified) = (self.get_schemas(), BTreeSet::new());
-        for dropping_side in [KeptSide::Source, KeptSide::Target] {
-            let [writing, dropping] = dropping_side.arrange([schemas.source, schemas.target]);
-            let common_drops = list_dropped_items(schemas.base, writing);
-            for item in &list_dropped_items(schemas.base, dropping) - &common_drops {
-                if writing.find_table_by_id(item.0).is_some()
-                    && self.is_item_modified(database, item, dropping_side).await?
-                {
-                    modified.insert(item);
-                }
+/// Returns the items that one side dropped and whose rows or values the other side changed.
+pub(super) async fn find_modified_items(
+    database: &Database,
+    sides: Sides<&Base>,
+) -> Result<BTreeSet<DroppedItem>> {
+    let (base, mut modified) = (sides.base, BTreeSet::new());
+    for [writing, dropping] in [[sides.source, sides.target], [sides.target, sides.source]] {
+        let [writer_drops, drops] = [writing, dropping]
+            .map(|side| list_dropped_items(base.get_schema(), side.get_schema()));
+        let ambiguous_drops = &base.list_ambiguous_drops() | &writing.list_ambiguous_drops();
+        for item @ (id, column) in &drops - &writer_drops {
+            let is_ambiguous =
+                |other: &DroppedItem| *other == item || (other.0, column) == (id, None);
+            if writing.get_schema().find_table_by_id(id).is_some()
+                && (ambiguous_drops.iter().any(is_ambiguous)
+                    || is_item_modified(database, [base, writing], item).await?)
+            {
+                modified.insert(item);
             }
         }
-        Ok(modified)
     }
+    Ok(modified)
+}
 
-    async fn is_item_modified(
-        &self,
-        database: &Database,
-        (id, column): DroppedItem,
-        kept_side: KeptSide,
-    ) -> Result<bool> {
-        let side = self.open_changes(database, &Schema::default(), kept_side).await?;
-        let base = self.base.get_schema().get_table_by_id(id)?;
-        let table = side.applied.schema.get_table_by_id(id)?;
-        let tables = Sides { base: Some(Arc::clone(base)), source: None, target: None };
-        let merger = RowMerger { tables, result: Arc::clone(table) };
-        let plan = TablePlan { merger, kept_side, is_rewrite: false, changes: BTreeMap::new() };
-        let mut keys = side.scan_keys(&plan);
-        while let Some(changes) = side.read_page(&plan, &mut keys, PAGE_KEY_COUNT).await? {
-            for (key, change) in changes {
-                let old = match &change.base {
-                    BaseValue::Known(old) => old,
-                    BaseValue::Ambiguous => return Ok(true),
-                    BaseValue::Unknown => {
-                        let message = format!(
-                            "one side dropped table {:?} or a column of it, and the merge base \
-                             that tells whether the other side changed it is unavailable; drop \
-                             it on both branches",
-                            table.name
-                        );
-                        return Err(Error::new(ErrorCode::VersionExpired, message));
-                    }
-                };
-                let old = plan.merger.convert_row(Some(base), &key, old.as_deref())?;
-                let new = plan.merger.convert_row(Some(table), &key, change.value.as_deref())?;
-                if is_lost_change(table, column, [old, new]) {
-                    return Ok(true);
-                }
+/// Returns whether dropping the item would lose a change from the first of `states` to the second.
+async fn is_item_modified(
+    database: &Database,
+    states @ [base, side]: [&Base; 2],
+    (id, column): DroppedItem,
+) -> Result<bool> {
+    let base_table = base.get_schema().get_table_by_id(id)?;
+    let table = side.get_schema().get_table_by_id(id)?;
+    let tables = Sides { base: None, source: None, target: None };
+    let merger = RowMerger { tables, result: Arc::clone(table) };
+    let mut paths = Vec::new();
+    for state in side.list_states() {
+        paths.extend(find_change_paths(database, base, state).await?);
+    }
+    let mut keys = KeyScanner::unite(paths.iter().map(|path| path.scan_candidates(id, None)));
+    while let Some(page) = keys.read_page(PAGE_KEY_COUNT).await? {
+        let read_values = |index: usize| {
+            let [old, new] = states.map(|state| state.get_value(id, &page.keys[index]));
+            futures::future::try_join(old, new)
+        };
+        let values = run_sorted_lookups(page.keys.len(), read_values).await?;
+        for (key, (old, new)) in page.keys.iter().zip(values) {
+            if old == BaseValue::Unknown || new == BaseValue::Unknown {
+                let message = format!(
+                    "one side dropped table {:?} or a column of it, and the merge base that \
+                     tells whether the other side changed it is unavailable; drop it on both \
+                     branches",
+                    table.name
+                );
+                return Err(Error::new(ErrorCode::VersionExpired, message));
+            }
+            let is_ambiguous = |value: &BaseValue| match column {
+                Some(column) => value.is_ambiguous(column),
+                None => !matches!(value, BaseValue::Known(_)),
+            };
+            let old_row = merger.convert_row(Some(base_table), key, old.get_value())?;
+            let new_row = merger.convert_row(Some(table), key, new.get_value())?;
+            let is_written = column.is_none() || new_row.is_some();
+            if (is_written && (is_ambiguous(&old) || is_ambiguous(&new)))
+                || (old.may_be_absent() && is_lost_change(table, column, [None, new_row.clone()]))
+                || is_lost_change(table, column, [old_row, new_row])
+            {
+                return Ok(true);
             }
         }
-        Ok(false)
+        tokio::task::yield_now().await;
     }
+    Ok(false)
 }
 
 impl MergePlan {
@@ -185,7 +197,7 @@ impl MergePlan {
                 let merger = RowMerger { result: Arc::clone(table), ..plan.merger.clone() };
                 merger.convert_row(merger.tables.base.as_deref(), key, value.as_deref())
             }
-            Some(BaseValue::Ambiguous | BaseValue::Unknown) => {
+            Some(BaseValue::Ambiguous { .. } | BaseValue::Unknown) => {
                 Err(create_stale_plan_error(&format!("table {:?} changed", table.name)))
             }
         }

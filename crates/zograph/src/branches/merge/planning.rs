@@ -10,13 +10,14 @@ use super::{
     apply::{MergeOutcome, MergePlan, create_stale_plan_error},
     base::Base,
     changes::{KeptSide, MergeStates, SideChanges, TablePlan},
-    conflicts::Conflicts,
+    conflicts::{Conflicts, Sides},
+    drops::find_modified_items,
     schema::SchemaMerger,
     visibility::MergedBranches,
 };
 use crate::{
     CommitKind, MAIN_BRANCH,
-    branches::{OnConflict, PAGE_KEY_COUNT, adoption::Adoption, lineage::Ancestry, state::State},
+    branches::{PAGE_KEY_COUNT, adoption::Adoption, lineage::Ancestry, state::State},
     history::Revision,
 };
 
@@ -190,16 +191,9 @@ impl Merge {
         outcome: &mut MergeOutcome,
     ) -> Result<Schema> {
         let schemas = states.get_schemas();
-        if states.base.has_schema_conflict()
-            && schemas.source != schemas.target
-            && self.on_conflict == OnConflict::Fail
-        {
-            let message = "the branches have several merge bases, whose schemas conflict; make the \
-                           schemas equal, or give `on_conflict`";
-            return Err(Error::new(ErrorCode::Conflict, message)
-                .with_details(serde_json::json!({ "conflicts": [] })));
-        }
-        let modified_items = &states.find_modified_items(&self.database).await?;
+        let [source, target] = [&states.source, &states.target].map(|it| Base::State(it.clone()));
+        let sides = Sides { base: &states.base, source: &source, target: &target };
+        let modified_items = &find_modified_items(&self.database, sides).await?;
         let conflicts = &mut Conflicts::new(self.on_conflict);
         let schema = SchemaMerger { schemas, modified_items, conflicts }.merge();
         conflicts.check()?;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zograph_commit::Result;
-use zograph_graph::{Direction, Record, Row, TableSchema, Value};
+use zograph_graph::{ColumnId, Direction, Record, Row, TableSchema, Value};
 
 use super::conflicts::{Conflicts, Sides};
 use crate::branches::{ConflictKind, MergeConflict};
@@ -15,14 +15,39 @@ use crate::branches::{ConflictKind, MergeConflict};
 pub(super) enum BaseValue {
     /// The encoded row, if it exists.
     Known(Option<Bytes>),
-    /// Several merge bases conflict, so both sides count as having changed the row.
-    Ambiguous,
+    /// Several merge bases conflict on the row.
+    Ambiguous {
+        value: Bytes,
+        /// The columns whose values in `value` mean nothing: both sides count as having changed them.
+        columns: Vec<ColumnId>,
+        /// One merge base has deleted the row, so keeping it and deleting it are both changes.
+        may_be_absent: bool,
+    },
     /// Several merge bases differ, and their own base is unavailable. Either side may have left the
     /// row unchanged, so `on_conflict` must not select one.
     Unknown,
 }
 
 impl BaseValue {
+    /// Returns the encoded row, ambiguous properties included.
+    pub(super) fn get_value(&self) -> Option<&[u8]> {
+        match self {
+            Self::Known(value) => value.as_deref(),
+            Self::Ambiguous { value, .. } => Some(value),
+            Self::Unknown => None,
+        }
+    }
+
+    /// Returns whether the merge bases conflict on the value of `column`.
+    pub(super) fn is_ambiguous(&self, column: ColumnId) -> bool {
+        matches!(self, Self::Ambiguous { columns, .. } if columns.contains(&column))
+    }
+
+    /// Returns whether the merge bases conflict on the existence of the row.
+    pub(super) fn may_be_absent(&self) -> bool {
+        matches!(self, Self::Ambiguous { may_be_absent: true, .. })
+    }
+
     /// Resolves a difference between the sides of this row, as [`Conflicts::resolve`] does.
     fn resolve_conflict<T>(
         &self,
@@ -52,6 +77,15 @@ pub(super) struct RowMerger {
 
 /// A row in the columns of the result. `None` is a column that its side does not have.
 type ProjectedRow = Vec<Option<Value>>;
+
+/// The merge of one row before its conflicts are resolved.
+enum Comparison {
+    Absent,
+    /// The row has the target's value in each conflict, whose position and values are listed.
+    Present(Row, Vec<(usize, Sides<Option<Value>>)>),
+    /// One side has deleted the row, and the other has changed it.
+    RowConflict(Sides<Option<Row>>),
+}
 
 impl RowMerger {
     fn project(
@@ -86,38 +120,153 @@ impl RowMerger {
         Ok(self.project(table, key, value)?.map(|row| self.complete(row)))
     }
 
+    fn compare_rows(
+        &self,
+        key: &[u8],
+        base: &BaseValue,
+        [source, target]: [Option<&[u8]>; 2],
+    ) -> Result<Comparison> {
+        let tables = self.tables.as_ref().map(Option::as_deref);
+        let base_row = self.convert_row(tables.base, key, base.get_value())?;
+        let source = self.project(tables.source, key, source)?;
+        let target = self.project(tables.target, key, target)?;
+        Ok(match (source, target) {
+            (None, None) => Comparison::Absent,
+            (Some(source), Some(target)) => {
+                self.compare_properties(base, base_row.as_deref(), [source, target])
+            }
+            (Some(row), None) | (None, Some(row)) if *base == BaseValue::Known(None) => {
+                Comparison::Present(self.complete(row), Vec::new())
+            }
+            (Some(row), None) | (None, Some(row))
+                if self.is_unchanged(&row, base, base_row.as_deref()) =>
+            {
+                Comparison::Absent
+            }
+            (source, target) => {
+                let [source, target] =
+                    [source, target].map(|row| row.map(|row| self.complete(row)));
+                Comparison::RowConflict(Sides { base: base_row, source, target })
+            }
+        })
+    }
+
+    /// Without `base_row`, both sides inserted the row, and every difference is a conflict.
+    fn compare_properties(
+        &self,
+        base: &BaseValue,
+        base_row: Option<&[Value]>,
+        [source, target]: [ProjectedRow; 2],
+    ) -> Comparison {
+        let mut conflicts = Vec::new();
+        let merge_property = |(position, values): (usize, (Option<Value>, Option<Value>))| {
+            let (Some(source), Some(target)) = values else { return values.0.or(values.1) };
+            let is_ambiguous = base.is_ambiguous(self.result.columns[position].id);
+            let base_value = base_row.filter(|_| !is_ambiguous).map(|row| &row[position]);
+            let values = Sides { base: base_value, source: Some(&source), target: Some(&target) };
+            let Some(&merged) = values.merge() else {
+                conflicts.push((position, values.map(Option::<&Value>::cloned)));
+                return Some(target);
+            };
+            Some(if merged == Some(&target) { target } else { source })
+        };
+        let row = source.into_iter().zip(target).enumerate().map(merge_property).collect();
+        Comparison::Present(self.complete(row), conflicts)
+    }
+
+    fn is_unchanged(
+        &self,
+        row: &ProjectedRow,
+        base: &BaseValue,
+        base_row: Option<&[Value]>,
+    ) -> bool {
+        let Some(base_row) = base_row.filter(|_| !base.may_be_absent()) else { return false };
+        self.result.columns.iter().zip(row).zip(base_row).all(|((column, value), base_value)| {
+            value.as_ref().is_none_or(|value| value == base_value && !base.is_ambiguous(column.id))
+        })
+    }
+
+    /// Merges the rows of two merge bases, of which `target` may be a merge of bases itself.
+    pub(super) fn merge_bases(
+        &self,
+        key: &[u8],
+        base: &BaseValue,
+        source: Option<&[u8]>,
+        target: &BaseValue,
+    ) -> Result<BaseValue> {
+        let column_ids = self.result.columns.iter().map(|column| column.id);
+        let mut columns: Vec<_> = column_ids.filter(|id| target.is_ambiguous(*id)).collect();
+        let mut may_be_absent = target.may_be_absent();
+        let row = match self.compare_rows(key, base, [source, target.get_value()])? {
+            _ if *target == BaseValue::Unknown => return Ok(BaseValue::Unknown),
+            Comparison::Absent if columns.is_empty() && !may_be_absent => None,
+            Comparison::Absent => {
+                may_be_absent = true;
+                self.convert_row(self.tables.target.as_deref(), key, target.get_value())?
+            }
+            Comparison::Present(row, conflicts) => {
+                columns.extend(conflicts.iter().map(|conflict| self.result.columns[conflict.0].id));
+                Some(row)
+            }
+            Comparison::RowConflict(rows) => {
+                may_be_absent = true;
+                rows.source.or(rows.target)
+            }
+        };
+        Ok(match row.map(|row| self.result.encode_value(&row)).transpose()? {
+            Some(value) if may_be_absent || !columns.is_empty() => match base {
+                BaseValue::Unknown => BaseValue::Unknown,
+                _ => BaseValue::Ambiguous { value, columns, may_be_absent },
+            },
+            value => BaseValue::Known(value),
+        })
+    }
+
+    /// Returns the row of `base`, with the state of `target` wherever that is ambiguous or unknown.
+    pub(super) fn resolve_base(
+        &self,
+        key: &[u8],
+        base: &BaseValue,
+        target: Option<&[u8]>,
+    ) -> Result<Option<Row>> {
+        let base_row = self.convert_row(self.tables.base.as_deref(), key, base.get_value())?;
+        let Some(target) = self.project(self.tables.target.as_deref(), key, target)? else {
+            return Ok(base_row.filter(|_| !base.may_be_absent()));
+        };
+        let Some(mut row) = base_row else { return Ok(Some(self.complete(target))) };
+        for ((column, value), target_value) in self.result.columns.iter().zip(&mut row).zip(target)
+        {
+            if let Some(target_value) = target_value.filter(|_| base.is_ambiguous(column.id)) {
+                *value = target_value;
+            }
+        }
+        Ok(Some(row))
+    }
+
     /// Returns the merged row, if it exists, in the columns of the result.
     pub(super) fn merge_row(
         &self,
         key: &[u8],
         base: &BaseValue,
-        [source, target]: [Option<&[u8]>; 2],
+        sides: [Option<&[u8]>; 2],
         conflicts: &mut Conflicts,
     ) -> Result<Option<Row>> {
-        let tables = self.tables.as_ref().map(Option::as_deref);
-        let base_row = match base {
-            BaseValue::Known(value) => self.convert_row(tables.base, key, value.as_deref())?,
-            BaseValue::Ambiguous | BaseValue::Unknown => None,
-        };
-        let source = self.project(tables.source, key, source)?;
-        let target = self.project(tables.target, key, target)?;
         let key_record = || self.result.describe_key(key).unwrap_or_default();
-        let row = match (source, target) {
-            (None, None) => return Ok(None),
-            (Some(source), Some(target)) => {
-                let sides = [source, target];
-                self.merge_properties(base, base_row.as_deref(), sides, key_record, conflicts)
+        let row = match self.compare_rows(key, base, sides)? {
+            Comparison::Absent => return Ok(None),
+            Comparison::Present(mut row, property_conflicts) => {
+                for (position, values) in property_conflicts {
+                    let (name, values) = (&self.result.columns[position].name, values.as_ref());
+                    let value = base.resolve_conflict(conflicts, values, || {
+                        let reason = format!("has different changes of column {name:?}");
+                        let kind = ConflictKind::Property;
+                        self.describe(kind, key_record(), Some(name), values, &reason)
+                    });
+                    row[position] = value.clone().unwrap_or_default();
+                }
+                row
             }
-            (Some(row), None) | (None, Some(row)) if *base == BaseValue::Known(None) => {
-                self.complete(row)
-            }
-            (Some(row), None) | (None, Some(row)) if is_unchanged(&row, base_row.as_deref()) => {
-                return Ok(None);
-            }
-            (source, target) => {
-                let [source, target] =
-                    [source, target].map(|row| row.map(|row| self.complete(row)));
-                let rows = Sides { base: base_row, source, target };
+            Comparison::RowConflict(rows) => {
                 let describe = || self.describe_row_conflict(key_record(), rows.clone());
                 let Some(row) = base.resolve_conflict(conflicts, rows.as_ref(), describe) else {
                     return Ok(None);
@@ -136,31 +285,6 @@ impl RowMerger {
             }
         }
         Ok(Some(row))
-    }
-
-    /// Without `base_row`, both sides inserted the row, and every difference is a conflict.
-    fn merge_properties(
-        &self,
-        base: &BaseValue,
-        base_row: Option<&[Value]>,
-        [source, target]: [ProjectedRow; 2],
-        key_record: impl Fn() -> Record,
-        conflicts: &mut Conflicts,
-    ) -> Row {
-        let merge_property = |(position, values): (usize, (Option<Value>, Option<Value>))| {
-            let (Some(source), Some(target)) = values else { return values.0.or(values.1) };
-            let base_value = base_row.map(|row| &row[position]);
-            let values = Sides { base: base_value, source: Some(&source), target: Some(&target) };
-            let merged = values.merge().copied().unwrap_or_else(|| {
-                let name = &self.result.columns[position].name;
-                base.resolve_conflict(conflicts, values, || {
-                    let reason = format!("has different changes of column {name:?}");
-                    self.describe(ConflictKind::Property, key_record(), Some(name), values, &reason)
-                })
-            });
-            Some(if merged == Some(&target) { target } else { source })
-        };
-        self.complete(source.into_iter().zip(target).enumerate().map(merge_property).collect())
     }
 
     fn describe_row_conflict(&self, key: Record, rows: Sides<Option<Row>>) -> MergeConflict {
@@ -187,10 +311,4 @@ impl RowMerger {
             ..MergeConflict::new(kind, table, property, values, message)
         }
     }
-}
-
-fn is_unchanged(row: &[Option<Value>], base: Option<&[Value]>) -> bool {
-    let is_equal =
-        |(value, base): (&Option<Value>, &Value)| value.as_ref().is_none_or(|value| value == base);
-    base.is_some_and(|base| row.iter().zip(base).all(is_equal))
 }

@@ -1,5 +1,11 @@
 //! The merge base. After a criss-cross merge there are several, and the base is their own merge,
 //! computed row by row on demand.
+//!
+//! That merge resolves no conflict. The property, row or definition on which the merge bases
+//! conflict is *ambiguous*: it counts as changed on both sides, and nothing else does.
+
+mod resolved;
+mod schema;
 
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -7,37 +13,39 @@ use futures::{FutureExt, future::BoxFuture};
 use zograph_commit::{Error, ErrorCode, Result};
 use zograph_graph::{Schema, TableId};
 
+use self::schema::merge_base_schemas;
 use super::{
-    conflicts::{Conflicts, Sides},
+    conflicts::Sides,
+    drops::{DroppedItem, find_modified_items},
     rows::{BaseValue, RowMerger},
-    schema::SchemaMerger,
 };
 use crate::{
     Database,
-    branches::{OnConflict, lineage::Ancestry, state::State},
+    branches::{lineage::Ancestry, state::State},
 };
 
 /// Bounds the number of states that one merge opens. Bases past it count as expired.
 pub(in crate::branches) const MAX_BASE_DEPTH: usize = 8;
 
-pub(super) enum Base {
+pub(in crate::branches) enum Base {
     State(State),
     Merged(Box<MergedBase>),
 }
 
 /// The merge of `left` and `right`.
-pub(super) struct MergedBase {
+pub(in crate::branches) struct MergedBase {
     /// If `None`, `left` and `right` have one schema, and a row in which they differ is unknown.
     base: Option<Base>,
     left: Base,
     right: State,
     schema: Arc<Schema>,
-    has_schema_conflict: bool,
+    /// The tables and columns of `schema` that one merge base has dropped and another has changed.
+    ambiguous_drops: BTreeSet<DroppedItem>,
 }
 
 impl Database {
     /// Opens the base whose ancestors are `common`. Returns `None` if that set is empty.
-    pub(super) fn open_base(
+    pub(in crate::branches) fn open_base(
         &self,
         common: Ancestry,
         depth: usize,
@@ -76,7 +84,7 @@ impl Database {
                     result => result?,
                 };
                 ancestry.extend(&right_ancestry);
-                left = Base::merge(base, left, right);
+                left = Base::merge(self, base, left, right).await?;
             }
             Ok(Some(left))
         };
@@ -85,15 +93,23 @@ impl Database {
 }
 
 impl Base {
-    fn merge(base: Option<Self>, left: Self, right: State) -> Self {
-        let empty = Schema::default();
+    async fn merge(
+        database: &Database,
+        base: Option<Self>,
+        left: Self,
+        right: State,
+    ) -> Result<Self> {
+        let (empty, mut modified_items) = (Schema::default(), BTreeSet::new());
+        if let Some(base) = &base {
+            let sides = Sides { base, source: &Self::State(right.clone()), target: &left };
+            modified_items = find_modified_items(database, sides).await?;
+        }
         let base_schema = base.as_ref().map_or(&empty, |base| base.get_schema());
         let schemas = Sides { base: base_schema, source: &right.schema, target: left.get_schema() };
-        let conflicts = &mut Conflicts::new(OnConflict::Fail);
-        let schema = SchemaMerger { schemas, modified_items: &BTreeSet::new(), conflicts }.merge();
-        let has_schema_conflict = !conflicts.is_empty() || left.has_schema_conflict();
+        let (schema, mut ambiguous_drops) = merge_base_schemas(schemas, &modified_items);
+        ambiguous_drops.extend(left.list_ambiguous_drops());
         let schema = Arc::new(schema);
-        Self::Merged(Box::new(MergedBase { base, left, right, schema, has_schema_conflict }))
+        Ok(Self::Merged(Box::new(MergedBase { base, left, right, schema, ambiguous_drops })))
     }
 
     pub(super) fn get_schema(&self) -> &Schema {
@@ -103,9 +119,12 @@ impl Base {
         }
     }
 
-    /// Returns whether the merge bases have conflicting schemas.
-    pub(super) fn has_schema_conflict(&self) -> bool {
-        matches!(self, Self::Merged(merged) if merged.has_schema_conflict)
+    /// Lists the tables and columns of the schema that the base may lack.
+    pub(super) fn list_ambiguous_drops(&self) -> BTreeSet<DroppedItem> {
+        match self {
+            Self::State(_) => BTreeSet::new(),
+            Self::Merged(merged) => merged.ambiguous_drops.clone(),
+        }
     }
 
     /// Returns whether every base of the merge bases was available.
@@ -139,30 +158,22 @@ impl Base {
 impl MergedBase {
     fn get_value<'a>(&'a self, id: TableId, key: &'a [u8]) -> BoxFuture<'a, Result<BaseValue>> {
         let get = async move {
-            let left = match self.left.get_value(id, key).await? {
-                BaseValue::Known(left) => left,
-                value => return Ok(value),
-            };
-            let right = self.right.get_value(id, key).await?;
-            let base = match &self.base {
-                Some(base) => base.get_value(id, key).await?,
-                None => BaseValue::Unknown,
-            };
-            let base_schema = self.base.as_ref().map(Base::get_schema);
             let schemas = Sides {
-                base: base_schema,
+                base: self.base.as_ref().map(Base::get_schema),
                 source: Some(&*self.right.schema),
                 target: Some(self.left.get_schema()),
             };
             let tables = schemas.map(|schema| schema?.find_table_by_id(id).cloned());
+            let (left, right) =
+                futures::try_join!(self.left.get_value(id, key), self.right.get_value(id, key))?;
+            let base = match &self.base {
+                // The drop of a table that this base keeps has deleted no rows.
+                _ if tables.source.is_none() || tables.target.is_none() => BaseValue::Known(None),
+                Some(base) => base.get_value(id, key).await?,
+                None => BaseValue::Unknown,
+            };
             let merger = RowMerger { tables, result: Arc::clone(self.schema.get_table_by_id(id)?) };
-            let conflicts = &mut Conflicts::new(OnConflict::Fail);
-            let row =
-                merger.merge_row(key, &base, [right.as_deref(), left.as_deref()], conflicts)?;
-            if !conflicts.is_empty() {
-                return Ok(if base == BaseValue::Unknown { base } else { BaseValue::Ambiguous });
-            }
-            Ok(BaseValue::Known(row.map(|row| merger.result.encode_value(&row)).transpose()?))
+            merger.merge_bases(key, &base, right.as_deref(), &left)
         };
         get.boxed()
     }

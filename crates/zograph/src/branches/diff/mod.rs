@@ -1,15 +1,18 @@
 //! Diffs between any two states.
 
-use std::{sync::Arc, time::Duration};
+mod pairs;
+
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use zograph_commit::{Error, ErrorCode, Result};
-use zograph_graph::{Direction, Row, Schema, TableId, TableSchema, run_concurrently};
+use zograph_graph::{Row, TableId, run_concurrently};
 
+pub(super) use self::pairs::{OldState, StatePair, TablePair};
 use super::{
-    DiffRequest, DiffResponse, PAGE_KEY_COUNT, RowChange, SchemaChange, TableChangeCounts,
+    DiffRequest, DiffResponse, MergeBaseInfo, PAGE_KEY_COUNT, RowChange, TableChangeCounts,
     candidates::KeyScanner, state::State,
 };
 use crate::{
@@ -52,114 +55,12 @@ impl PageBudget {
 /// The last key of a table that a page has examined.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct DiffPosition {
-    pub(super) table: TableId,
-    pub(super) key: Bytes,
-}
-
-/// The definitions of one table in the old and the new state.
-pub(super) struct TablePair<'a> {
-    /// The newer of the two.
-    pub(super) table: &'a TableSchema,
-    sides: [Option<&'a TableSchema>; 2],
-}
-
-impl<'a> TablePair<'a> {
-    pub(super) fn find(states: [&'a State; 2], id: TableId) -> Option<Self> {
-        let sides = states.map(|state| state.find_table(id));
-        Some(Self { table: sides[1].or(sides[0])?, sides })
-    }
-
-    /// Lists the tables of both states by name.
-    pub(super) fn list(states: [&'a State; 2]) -> Vec<Self> {
-        let tables = states.iter().flat_map(|state| state.schema.list_tables());
-        let mut pairs: Vec<_> = tables.filter_map(|table| Self::find(states, table.id)).collect();
-        pairs.sort_by_key(|pair| (&pair.table.name, pair.table.id));
-        pairs.dedup_by_key(|pair| pair.table.id);
-        pairs
-    }
-
-    /// Returns the old and the new row of `key`, each in its own columns, if they differ. Adding
-    /// or dropping a column changes no row.
-    pub(super) async fn read_change(
-        &self,
-        [old, new]: [&State; 2],
-        key: &[u8],
-    ) -> Result<Option<[Option<Row>; 2]>> {
-        let id = self.table.id;
-        let values = futures::try_join!(old.get_value(id, key), new.get_value(id, key))?;
-        if values.0 == values.1 {
-            return Ok(None);
-        }
-        let decode = |table: Option<&TableSchema>, value: Option<Bytes>| {
-            table
-                .zip(value)
-                .map(|(table, value)| table.decode_row(Direction::Outgoing, key, &value))
-                .transpose()
-        };
-        let rows = [decode(self.sides[0], values.0)?, decode(self.sides[1], values.1)?];
-        if let ([Some(old_row), Some(new_row)], Some(old_table)) = (&rows, self.sides[0]) {
-            let is_unchanged = self.table.columns.iter().zip(new_row).all(|(column, value)| {
-                let position = old_table.find_column_by_id(column.id);
-                value == position.map_or(&column.default, |position| &old_row[position])
-            });
-            if is_unchanged {
-                return Ok(None);
-            }
-        }
-        Ok(Some(rows))
-    }
-
-    pub(super) fn describe_change(
-        &self,
-        version: u64,
-        key: &[u8],
-        [before, after]: [Option<Row>; 2],
-    ) -> Result<RowChange> {
-        let to_record = |side: usize, row: Option<Row>| Some(self.sides[side]?.to_record(row?));
-        let (table, key) = (self.table.name.clone(), self.table.describe_key(key)?);
-        Ok(RowChange {
-            version,
-            table,
-            key,
-            before: to_record(0, before),
-            after: to_record(1, after),
-        })
-    }
-
-    pub(super) fn describe_schema_change(
-        &self,
-        [old, new]: [&Schema; 2],
-    ) -> Result<Option<SchemaChange>> {
-        if self.sides[0] == self.sides[1] {
-            return Ok(None);
-        }
-        let describe = |schema: &Schema, table: Option<&TableSchema>| {
-            table.map(|table| schema.describe_table(table)).transpose()
-        };
-        let (before, after) = (describe(old, self.sides[0])?, describe(new, self.sides[1])?);
-        Ok((before != after).then(|| SchemaChange {
-            table: self.table.name.clone(),
-            before,
-            after,
-        }))
-    }
-}
-
-/// Lists the changed definitions among `pairs`.
-pub(super) fn list_schema_changes(
-    states: [&State; 2],
-    pairs: &[TablePair<'_>],
-) -> Result<Vec<SchemaChange>> {
-    if Arc::ptr_eq(&states[0].schema, &states[1].schema) {
-        return Ok(Vec::new());
-    }
-    let schemas = states.map(|state| &*state.schema);
-    pairs.iter().filter_map(|pair| pair.describe_schema_change(schemas).transpose()).collect()
+    pair_id: u64,
+    key: Bytes,
 }
 
 /// Walks through the changed rows of some tables, page by page.
 pub(super) struct DiffReader<'a> {
-    pub(super) states: [&'a State; 2],
     pub(super) budget: &'a mut PageBudget,
     pub(super) is_summary: bool,
     pub(super) changes: &'a mut Vec<RowChange>,
@@ -168,25 +69,33 @@ pub(super) struct DiffReader<'a> {
 
 impl DiffReader<'_> {
     /// Reads the changes after `start`. Returns the position reached if the budget ran out.
+    /// `scan_written_keys` lists the keys of a table whose stored rows may differ.
     pub(super) async fn read_tables(
         &mut self,
         pairs: &[TablePair<'_>],
         start: Option<&DiffPosition>,
-        scan_keys: impl Fn(TableId, Option<&[u8]>) -> KeyScanner,
+        scan_written_keys: impl Fn(TableId, Option<&[u8]>) -> KeyScanner,
     ) -> Result<Option<DiffPosition>> {
-        for pair in
-            pairs.iter().skip_while(|pair| start.is_some_and(|start| start.table != pair.table.id))
-        {
-            let table = pair.table.id;
-            let after = start.filter(|start| start.table == table).map(|start| &start.key[..]);
-            let mut scanner = scan_keys(table, after);
+        let first_index = match start {
+            Some(start) => pairs.iter().position(|pair| pair.get_cursor_id() == start.pair_id),
+            None => Some(0),
+        };
+        let first_index = first_index.ok_or_else(|| {
+            Error::new(ErrorCode::InvalidRequest, "`cursor` names no table of these versions")
+        })?;
+        let mut after = start.map(|start| &start.key[..]);
+        for pair in &pairs[first_index..] {
+            let mut scanner = match pair.needs_scan {
+                true => pair.scan_keys(after.take()),
+                false => scan_written_keys(pair.table.id, after.take()),
+            };
             // A short page does not pay for the lookups of a long one.
             let page_length = self.budget.row_count.clamp(16, PAGE_KEY_COUNT);
             while let Some(page) = scanner.read_page(page_length).await? {
                 let last_key = self.read_keys(pair, &page.keys).await?;
                 if self.budget.is_exhausted() {
                     return Ok(Some(DiffPosition {
-                        table,
+                        pair_id: pair.get_cursor_id(),
                         key: last_key.unwrap_or(page.last_key),
                     }));
                 }
@@ -198,14 +107,13 @@ impl DiffReader<'_> {
 
     /// Adds the changes at `keys`. Returns the key at which the page became full, if it did.
     async fn read_keys(&mut self, pair: &TablePair<'_>, keys: &[Bytes]) -> Result<Option<Bytes>> {
-        let states = self.states;
-        let reads = (0..keys.len()).map(|position| pair.read_change(states, &keys[position]));
+        let reads = (0..keys.len()).map(|position| pair.read_change(&keys[position]));
         for (key, rows) in keys.iter().zip(run_concurrently(reads).await?) {
             let Some(rows) = rows else { continue };
             self.count_change(&pair.table.name, &rows);
             if !self.is_summary {
                 self.budget.charge(&rows);
-                self.changes.push(pair.describe_change(states[1].revision.version, key, rows)?);
+                self.changes.push(pair.describe_change(key, rows)?);
                 if self.budget.is_full() {
                     return Ok(Some(key.clone()));
                 }
@@ -259,17 +167,19 @@ impl Database {
         let (old, new) =
             self.open_diff_states(request, cursor.as_ref().map(|cursor| cursor.0)).await?;
         let versions = [old.revision.version, new.revision.version];
-        let old = match request.has_old_state() && !request.merge_base {
-            true => old,
-            false => {
-                let ancestries = futures::try_join!(old.read_ancestry(), new.read_ancestry())?;
-                let bases = self.find_merge_bases(&ancestries.0.intersect(&ancestries.1)).await?;
-                bases.into_iter().next().unwrap_or(old)
-            }
-        };
-        let path = self.find_change_path(&old, &new).await?;
-        let states = [&old, &new];
-        let mut pairs = TablePair::list(states);
+        let mut base = None;
+        if !request.has_old_state() || request.merge_base {
+            let ancestries = futures::try_join!(old.read_ancestry(), new.read_ancestry())?;
+            let opened = self.open_base(ancestries.0.intersect(&ancestries.1), 0).await?;
+            base = opened.map(|opened| opened.resolve_conflicts(&new, old.clone()));
+        }
+        let old = base.as_ref().map_or(&old as &dyn OldState, |base| base);
+        let (states, old_states, mut paths) =
+            (StatePair { old, new: &new }, old.list_states(), Vec::new());
+        for state in &old_states {
+            paths.push(self.find_change_path(state, &new).await?);
+        }
+        let mut pairs = states.list_table_pairs();
         if let Some(name) = &request.table {
             pairs.retain(|pair| pair.sides.iter().flatten().any(|table| &table.name == name));
             if pairs.is_empty() {
@@ -278,25 +188,29 @@ impl Database {
         }
         let (start, mut changes) = (cursor.as_ref().map(|cursor| &cursor.1), Vec::new());
         let mut reader = DiffReader {
-            states,
             budget,
             is_summary: request.summary,
             changes: &mut changes,
             counts: Vec::new(),
         };
-        let position = reader
-            .read_tables(&pairs, start, |table, after| path.scan_candidates(table, after))
-            .await?;
+        let scan_written_keys = |table, after: Option<&[u8]>| {
+            KeyScanner::unite(paths.iter().map(|path| path.scan_candidates(table, after)))
+        };
+        let position = reader.read_tables(&pairs, start, scan_written_keys).await?;
+        let (schema_changes, index_changes) =
+            states.list_schema_changes(if start.is_some() { &[] } else { &pairs })?;
+        let describe_base = |state: &&State| MergeBaseInfo {
+            branch: state.revision.branch.clone(),
+            version: state.revision.version,
+        };
         Ok(DiffResponse {
-            from_branch: old.revision.branch.clone(),
-            from_version: old.revision.version,
+            from_branch: old_states[0].revision.branch.clone(),
+            from_version: old_states[0].revision.version,
+            other_merge_bases: old_states[1..].iter().map(describe_base).collect(),
             to_branch: new.revision.branch.clone(),
             to_version: new.revision.version,
-            schema_changes: if start.is_some() {
-                Vec::new()
-            } else {
-                list_schema_changes(states, &pairs)?
-            },
+            schema_changes,
+            index_changes,
             tables: reader.counts,
             changes,
             next_cursor: position.map(|position| encode_cursor(&scope, &(versions, position))),

@@ -1,0 +1,91 @@
+//! The merge of several merge bases as the old state of a diff.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use zograph_commit::Result;
+use zograph_graph::{ColumnSchema, Schema, TableId, TableSchema};
+
+use super::{Base, schema::AMBIGUOUS_NAME};
+use crate::branches::{
+    diff::OldState,
+    merge::{
+        conflicts::Sides,
+        rows::{BaseValue, RowMerger},
+    },
+    state::State,
+};
+
+/// A base with the definitions and values of the merge's target wherever the merge bases conflict.
+/// The source differs from it there exactly if the merge has a conflict.
+pub(in crate::branches) struct ResolvedBase {
+    base: Base,
+    target: State,
+    schema: Arc<Schema>,
+}
+
+impl Base {
+    pub(in crate::branches) fn resolve_conflicts(
+        self,
+        source: &State,
+        target: State,
+    ) -> ResolvedBase {
+        let (base_schema, drops) = (self.get_schema(), self.list_ambiguous_drops());
+        let is_dropped = |id| drops.contains(&(id, None)) && target.find_table(id).is_none();
+        let is_kept = |table: &&Arc<TableSchema>| {
+            let edge_tables = base_schema.list_incident_tables(table.id);
+            !is_dropped(table.id) || edge_tables.iter().any(|(edges, _)| !is_dropped(edges.id))
+        };
+        let resolve_table = |table: &Arc<TableSchema>| {
+            let sides = [&target, source].map(|side| side.find_table(table.id));
+            let mut table = TableSchema::clone(table);
+            let id = table.id;
+            if table.name == AMBIGUOUS_NAME {
+                table.name = sides[0].or(sides[1])?.name.clone();
+            }
+            let resolve_column = |column: ColumnSchema| {
+                let [in_target, in_source] = sides
+                    .map(|side| side?.columns.iter().find(|other| other.id == column.id).cloned());
+                match in_target {
+                    None if drops.contains(&(id, Some(column.id))) => None,
+                    _ if column.name == AMBIGUOUS_NAME => in_target.or(in_source),
+                    _ => Some(column),
+                }
+            };
+            table.columns = table.columns.into_iter().filter_map(resolve_column).collect();
+            Some(Arc::new(table))
+        };
+        let tables = base_schema.list_tables().iter().filter(is_kept).filter_map(resolve_table);
+        let schema = Arc::new(Schema::from_tables(tables.collect()));
+        ResolvedBase { base: self, target, schema }
+    }
+}
+
+#[async_trait]
+impl OldState for ResolvedBase {
+    fn get_schema(&self) -> &Arc<Schema> {
+        &self.schema
+    }
+
+    fn list_states(&self) -> Vec<&State> {
+        self.base.list_states()
+    }
+
+    async fn get_value(&self, id: TableId, key: &[u8]) -> Result<Option<Bytes>> {
+        let base = self.base.get_value(id, key).await?;
+        if let BaseValue::Known(value) = base {
+            return Ok(value);
+        }
+        let find_table = |schema: &Schema| schema.find_table_by_id(id).cloned();
+        let tables = Sides {
+            base: find_table(self.base.get_schema()),
+            source: None,
+            target: find_table(&self.target.schema),
+        };
+        let merger = RowMerger { tables, result: Arc::clone(self.schema.get_table_by_id(id)?) };
+        let row =
+            merger.resolve_base(key, &base, self.target.get_value(id, key).await?.as_deref())?;
+        row.map(|row| merger.result.encode_value(&row)).transpose()
+    }
+}

@@ -1,6 +1,6 @@
 //! Decides one request against one snapshot.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -125,16 +125,24 @@ async fn evaluate_write(
     Ok(result)
 }
 
+/// Bounds the trees that the branch has after the commit, each of which has an entry in the head.
 fn check_tree_count(transaction: &Transaction) -> Result<()> {
     let snapshot = transaction.snapshot();
     let edited = transaction.edits.iter().filter_map(|edit| match edit {
-        Edit::Bulk(bulk) if !bulk.runs.is_empty() => Some(bulk.tree),
+        Edit::Bulk(bulk) => Some((bulk.tree, !bulk.runs.is_empty())),
         _ => None,
     });
-    let new_trees: BTreeSet<_> = (transaction.list_written_trees().chain(edited))
-        .filter(|&tree| !is_system_tree(tree) && !snapshot.layout.trees.contains_key(&tree))
-        .collect();
-    if !new_trees.is_empty() && snapshot.list_trees().len() + new_trees.len() > MAX_TREE_COUNT {
+    // The last edit of a tree decides whether it exists, and rows apply after all edits.
+    let mut changes = BTreeMap::new();
+    for (tree, exists) in edited.chain(transaction.list_written_trees().map(|tree| (tree, true))) {
+        if is_system_tree(tree) || exists == snapshot.layout.trees.contains_key(&tree) {
+            changes.remove(&tree);
+        } else {
+            changes.insert(tree, if exists { 1 } else { -1 });
+        }
+    }
+    let growth = usize::try_from(changes.values().sum::<isize>()).unwrap_or(0);
+    if growth > 0 && snapshot.list_trees().len() + growth > MAX_TREE_COUNT {
         let message = format!(
             "a branch holds at most {MAX_TREE_COUNT} trees; a node table or an index takes one, and \
              an edge table two"

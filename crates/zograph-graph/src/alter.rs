@@ -7,8 +7,8 @@ use zograph_commit::{Error, ErrorCode, Result};
 use zograph_table::{KeyRange, TreeId};
 
 use crate::{
-    ColumnDefinition, ColumnType, Direction, Graph, IndexSchema, IndexState, Schema,
-    TableDefinition, TableSchema,
+    ColumnDefinition, ColumnType, Direction, Graph, IndexSchema, IndexState, OWNER_INDEX_NAME,
+    Schema, TableDefinition, TableSchema,
     errors::{
         create_conflict_error, create_invalid_request_error, create_limit_exceeded_error,
         truncate_text,
@@ -27,11 +27,11 @@ impl Graph<'_> {
         Arc::make_mut(&mut self.schema)
     }
 
-    fn copy_table(&self, name: &str) -> Result<TableSchema> {
+    pub(crate) fn copy_table(&self, name: &str) -> Result<TableSchema> {
         Ok(TableSchema::clone(self.schema.get_table(name)?))
     }
 
-    fn store_table(&mut self, table: TableSchema) {
+    pub(crate) fn store_table(&mut self, table: TableSchema) {
         self.record_table_change(&table.name);
         self.modify_schema().put_table(table);
     }
@@ -46,7 +46,13 @@ impl Graph<'_> {
     /// Creates an empty table; a conflict if its name exists.
     pub fn create_table(&mut self, definition: &TableDefinition) -> Result<Arc<TableSchema>> {
         self.record_table_change(&definition.table);
-        self.modify_schema().add_table(definition)
+        self.modify_schema().add_table(definition)?;
+        if let Some(owner) = &definition.owner
+            && self.declare_owner(&definition.table, owner)?
+        {
+            self.mark_index_ready(&definition.table, OWNER_INDEX_NAME)?;
+        }
+        self.schema.get_table(&definition.table).cloned()
     }
 
     /// Drops a table with its rows and indexes. No edge table may refer to it.
@@ -181,14 +187,21 @@ impl Graph<'_> {
     ) -> Result<bool> {
         let table = Arc::clone(self.schema.get_table(table_name)?);
         let index = &table.indexes[table.get_index_position(name)?];
-        let limit = max_row_count.saturating_add(1);
-        let rows = self.scan_rows(&table, Direction::Outgoing, KeyRange::all(), limit).await?;
-        if rows.len() > max_row_count {
-            return Ok(false);
-        }
-        for (key, row) in rows {
-            if let Some(entry) = table.encode_index_key(index, &row, &key)? {
-                self.transaction.put(index.tree, entry, Bytes::new());
+        let (tree, mut range, mut row_count) = (table.get_primary_tree(), KeyRange::all(), 0);
+        loop {
+            let limit = (max_row_count - row_count).saturating_add(1);
+            let rows = self.transaction.scan_page(tree, range, limit).await?.rows;
+            let Some((last_key, _)) = rows.last() else { break };
+            (range, row_count) = (KeyRange::all().after(last_key), row_count + rows.len());
+            if row_count > max_row_count {
+                return Ok(false);
+            }
+            // Defaults can make a decoded row far larger than its encoding.
+            for (key, value) in rows {
+                let row = table.decode_row(Direction::Outgoing, &key, &value)?;
+                if let Some(entry) = table.encode_index_key(index, &row, &key)? {
+                    self.transaction.put(index.tree, entry, Bytes::new());
+                }
             }
         }
         self.mark_index_ready(table_name, name)?;

@@ -8,13 +8,16 @@ use xxhash_rust::xxh3::xxh3_128;
 use zograph_commit::{CATALOG_TREE, Result, Snapshot, Transaction};
 
 use crate::{
-    Schema, TableId, TableSchema,
+    Schema, TableId, TableSchema, catalog_format_1,
     errors::{create_damaged_error, create_limit_exceeded_error},
     limits::MAX_SCHEMA_BYTES,
 };
 
 /// The value is a 16-byte hash of the encoded schema, followed by the encoded schema.
 const SCHEMA_KEY: &[u8] = b"schema";
+/// Starts an encoded schema of format 2. That of format 1 starts with its number of tables as a
+/// varint, which is never this large.
+const FORMAT_MARKER: [u8; 3] = [0xff, 0xff, 2];
 
 /// The total encoded size of the cached schemas.
 const CACHE_BYTES: u64 = 16 * MAX_SCHEMA_BYTES as u64;
@@ -56,7 +59,11 @@ impl Schema {
         if let Some((schema, _)) = CACHE.get(&hash) {
             return Ok(schema);
         }
-        let schema: Arc<Self> = postcard::from_bytes(body).map_err(|_| create_damage_error())?;
+        let schema = match body.strip_prefix(&FORMAT_MARKER) {
+            Some(body) => postcard::from_bytes(body).ok(),
+            None => catalog_format_1::decode_schema(body),
+        };
+        let schema: Arc<Self> = Arc::new(schema.ok_or_else(create_damage_error)?);
         let has_key = |table: &Arc<TableSchema>| {
             (1 + usize::from(table.is_edge())..=table.columns.len())
                 .contains(&table.key_column_count)
@@ -70,7 +77,7 @@ impl Schema {
 
     /// Stores this schema in place of `previous`.
     pub(crate) fn write(&self, previous: &Self, transaction: &mut Transaction) -> Result<()> {
-        let body = postcard::to_vec(self).map_err(|error| {
+        let body = postcard::to_vec(&(FORMAT_MARKER, self)).map_err(|error| {
             create_damaged_error(format!("the schema cannot be encoded: {error}"))
         })?;
         if body.len() > MAX_SCHEMA_BYTES {

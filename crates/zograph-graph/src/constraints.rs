@@ -1,4 +1,4 @@
-//! The graph constraint: both endpoints of every edge exist.
+//! The graph constraints: both endpoints of every edge exist, and so does the owner of every row.
 
 use std::mem;
 
@@ -15,22 +15,37 @@ const MAX_VIOLATION_COUNT: usize = 100;
 impl Graph<'_> {
     /// Makes the next constraint check cover the row `key`, which something else wrote or deleted.
     pub fn recheck_row(&mut self, table: &TableSchema, key: Bytes) {
-        let rows = if table.is_edge() { &mut self.written_edges } else { &mut self.deleted_nodes };
-        rows.push((table.id, key));
+        self.recheck_change(table, &key, true);
+        self.recheck_change(table, &key, false);
     }
 
-    /// Fails with `constraint_violation` if the writes since the last check leave a dangling edge.
+    /// Like [`Self::recheck_row`], for a row that is known to be written, or else deleted.
+    pub fn recheck_change(&mut self, table: &TableSchema, key: &Bytes, is_written: bool) {
+        if is_written && (table.is_edge() || table.owner.is_some()) {
+            self.written_rows.push((table.id, key.clone()));
+        } else if !is_written && !table.is_edge() {
+            self.deleted_nodes.push((table.id, key.clone()));
+        }
+    }
+
+    /// Fails with `constraint_violation` if the writes since the last check leave a dangling edge
+    /// or a row without its owner.
     pub async fn check_constraints(&mut self) -> Result<()> {
         self.list_violations().await?.into_iter().next().map_or(Ok(()), Err)
     }
 
     /// Lists the first errors that [`Self::check_constraints`] would report.
     pub async fn list_violations(&mut self) -> Result<Vec<Error>> {
-        let edges = mem::take(&mut self.written_edges);
+        let rows = mem::take(&mut self.written_rows);
         let nodes = mem::take(&mut self.deleted_nodes);
         let (mut violations, attached_nodes) =
-            futures::try_join!(self.list_dangling_edges(&edges), self.list_attached_nodes(&nodes))?;
+            futures::try_join!(self.list_dangling_edges(&rows), self.list_attached_nodes(&nodes))?;
         violations.extend(attached_nodes);
+        for table in self.schema.list_tables().iter().filter(|table| table.needs_owner_check()) {
+            let orphans = Box::pin(self.list_orphans(table, [&rows, &nodes], MAX_VIOLATION_COUNT));
+            let create_error = |key: Bytes| self.schema.create_orphan_error(table, &key);
+            violations.extend(orphans.await?.into_iter().map(create_error));
+        }
         Ok(violations)
     }
 

@@ -7,8 +7,8 @@ use zograph_commit::{Error, ErrorCode, Result, Transaction};
 use zograph_table::KeyRange;
 
 use crate::{
-    Direction, Row, Schema, TableId, TableSchema, Value, errors::create_limit_exceeded_error,
-    limits::MAX_CHANGED_ROW_COUNT, run_concurrently,
+    Direction, Row, Schema, SortOrder, TableId, TableSchema, Value,
+    errors::create_limit_exceeded_error, limits::MAX_CHANGED_ROW_COUNT, run_concurrently,
 };
 
 /// A transaction seen as tables. Reads see the transaction's own writes, and may run concurrently.
@@ -20,9 +20,9 @@ pub struct Graph<'a> {
     pub(crate) schema: Arc<Schema>,
     /// The stored schema, once `schema` has been modified.
     pub(crate) stored_schema: Option<Arc<Schema>>,
-    /// Primary keys of the written edges, whose endpoints must exist.
-    pub(crate) written_edges: Vec<(TableId, Bytes)>,
-    /// Keys of the deleted nodes, which must have no edges.
+    /// Primary keys of the written edges and owned rows, whose endpoints and owners must exist.
+    pub(crate) written_rows: Vec<(TableId, Bytes)>,
+    /// Keys of the deleted nodes, which must have no edges and own no rows.
     pub(crate) deleted_nodes: Vec<(TableId, Bytes)>,
     changed_table_names: Vec<String>,
     changed_row_count: usize,
@@ -35,7 +35,7 @@ impl<'a> Graph<'a> {
             schema: Schema::read(transaction).await?,
             transaction,
             stored_schema: None,
-            written_edges: Vec::new(),
+            written_rows: Vec::new(),
             deleted_nodes: Vec::new(),
             changed_table_names: Vec::new(),
             changed_row_count: 0,
@@ -102,8 +102,8 @@ impl<'a> Graph<'a> {
         Ok(key)
     }
 
-    /// Deletes the row with the primary key `key`, and returns whether it existed. With `detach`,
-    /// also deletes a node's edges.
+    /// Deletes the row with the primary key `key` and the rows that it owns, and returns whether it
+    /// existed. With `detach`, also deletes the edges of the deleted nodes.
     pub async fn delete_row(
         &mut self,
         table: &TableSchema,
@@ -114,6 +114,7 @@ impl<'a> Graph<'a> {
         if !self.contains_row(table, key).await? {
             return Ok(false);
         }
+        self.delete_owned_rows(table, vec![key.clone()], detach).await?;
         if detach {
             self.detach_node(table, key).await?;
         }
@@ -130,7 +131,8 @@ impl<'a> Graph<'a> {
         let has_edges = self.probe_edges(&orders, key).await?;
         let mut edge_count = 0;
         for ((edge_table, direction), _) in orders.iter().zip(has_edges).filter(|(_, has)| *has) {
-            for (edge_key, value) in self.list_edges(edge_table, *direction, key).await? {
+            let (order, range) = (SortOrder::Key(*direction), KeyRange::with_prefix(key));
+            for (edge_key, value) in self.list_rows(edge_table, order, range).await? {
                 self.replace_entry(edge_table, edge_key, Some(&value), None)?;
                 edge_count += 1;
             }
@@ -153,26 +155,20 @@ impl<'a> Graph<'a> {
         run_concurrently(probes).await
     }
 
-    /// Lists the primary keys and values of the edges with `prefix` in the order `direction`, in
-    /// preparation for changing them all.
-    pub(crate) async fn list_edges(
-        &self,
-        table: &TableSchema,
-        direction: Direction,
-        prefix: &[u8],
-    ) -> Result<Vec<(Bytes, Bytes)>> {
-        let limit = MAX_CHANGED_ROW_COUNT - self.changed_row_count;
-        let range = KeyRange::with_prefix(prefix);
-        let mut edges = self.transaction.scan(table.get_tree(direction), range, limit + 1).await?;
-        if edges.len() > limit {
-            return Err(create_row_limit_error(table));
+    /// Returns the number of rows that this transaction may still write or delete.
+    pub(crate) fn count_allowed_changes(&self) -> usize {
+        MAX_CHANGED_ROW_COUNT - self.changed_row_count
+    }
+
+    /// Fails with `limit_exceeded` unless `row_count` more rows of `table` may change.
+    pub(crate) fn check_change_count(&self, table: &TableSchema, row_count: usize) -> Result<()> {
+        if row_count <= self.count_allowed_changes() {
+            return Ok(());
         }
-        if direction == Direction::Incoming {
-            for (key, _) in &mut edges {
-                *key = table.reverse_edge_key(direction, key)?;
-            }
-        }
-        Ok(edges)
+        Err(create_limit_exceeded_error(format!(
+            "the commit exceeds {MAX_CHANGED_ROW_COUNT} changed rows at table {:?}; split it, or use a load",
+            table.name
+        )))
     }
 
     pub(crate) async fn put_row(
@@ -206,15 +202,11 @@ impl<'a> Graph<'a> {
         previous: Option<&[u8]>,
         value: Option<Bytes>,
     ) -> Result<()> {
-        if self.changed_row_count == MAX_CHANGED_ROW_COUNT {
-            return Err(create_row_limit_error(table));
-        }
+        self.transaction.check_size()?;
+        self.check_change_count(table, 1)?;
         self.changed_row_count += 1;
         self.record_table_change(&table.name);
-        // Only a written edge or a deleted node can leave an edge dangling.
-        if table.is_edge() == value.is_some() {
-            self.recheck_row(table, key.clone());
-        }
+        self.recheck_change(table, &key, value.is_some());
         table.visit_tree_writes(key, previous, value, |tree, key, value| match value {
             Some(value) => self.transaction.put(tree, key, value),
             None => self.transaction.delete(tree, key),
@@ -233,6 +225,7 @@ impl<'a> Graph<'a> {
     pub async fn finish(mut self) -> Result<Vec<String>> {
         self.check_constraints().await?;
         if let Some(previous) = &self.stored_schema {
+            self.schema.check_owners(previous)?;
             self.schema.write(previous, self.transaction)?;
         }
         Ok(self.changed_table_names)
@@ -277,13 +270,6 @@ impl TableSchema {
         write(self.get_primary_tree(), key, value);
         Ok(())
     }
-}
-
-fn create_row_limit_error(table: &TableSchema) -> Error {
-    create_limit_exceeded_error(format!(
-        "the commit exceeds {MAX_CHANGED_ROW_COUNT} changed rows at table {:?}; split it, or use a load",
-        table.name
-    ))
 }
 
 /// Creates an error whose message and details name the row `key` of `table`.

@@ -15,7 +15,7 @@ use crate::{
 };
 
 const NULL_MARKER: u8 = 0;
-const VALUE_MARKER: u8 = 1;
+pub(crate) const VALUE_MARKER: u8 = 1;
 
 /// Whether an index has an entry for every row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -10,6 +10,8 @@ pub const MAX_INDEX_COUNT: usize = 500;
 pub const MAX_COLUMN_COUNT: usize = 1_000;
 /// Most `key_columns` of an edge table, and most columns of a secondary index.
 pub const MAX_KEY_COLUMN_COUNT: usize = 8;
+/// The rows up to which an index is built within the commit that creates it.
+pub const MAX_INLINE_INDEX_ROWS: usize = 10_000;
 /// Largest encoded schema of a branch, in bytes.
 pub const MAX_SCHEMA_BYTES: usize = 1 << 20;
 /// Longest `string` or `bytes` value in a key column or an indexed column, in bytes.

@@ -5,7 +5,7 @@ use utoipa::ToSchema;
 use zograph_commit::Result;
 
 use crate::{
-    ColumnDefinition, Record, TableDefinition, Value,
+    ColumnDefinition, OwnerDefinition, Record, TableDefinition, TableKind, Value,
     errors::{create_invalid_request_error, create_limit_exceeded_error},
     limits::MAX_MUTATION_COUNT,
 };
@@ -29,7 +29,8 @@ pub enum Mutation {
         #[serde(default)]
         increment: Record,
     },
-    /// Deletes the row if it exists. With `detach`, also deletes a node's edges.
+    /// Deletes the row if it exists, and the rows that it owns. With `detach`, also deletes the edges
+    /// of the deleted nodes.
     Delete {
         table: String,
         key: Record,
@@ -50,6 +51,21 @@ pub enum Mutation {
     DropColumn { table: String, column: String },
     /// Renames a column other than `from` and `to`.
     RenameColumn { table: String, column: String, new_name: String },
+    /// Makes `rows` the only rows whose columns equal `where`. They take those values.
+    ReplaceRows {
+        table: String,
+        /// The leading columns of the key or of an index, with their values.
+        #[serde(rename = "where")]
+        filter: Record,
+        rows: Vec<Record>,
+    },
+    /// Declares which node owns each row of a table. Null removes the declaration.
+    SetOwner {
+        table: String,
+        #[serde(deserialize_with = "Option::deserialize")]
+        #[schema(required)]
+        owner: Option<Box<OwnerDefinition>>,
+    },
 }
 
 /// The form of [`Mutation`] in payloads. Stored digests depend on the variant and field order.
@@ -62,15 +78,49 @@ enum BinaryMutation {
     Update { table: String, key: Record, set: Record, increment: Record },
     Delete { table: String, key: Record, detach: bool },
     ReplaceEdges { table: String, from: Option<Value>, to: Option<Value>, rows: Vec<Record> },
-    CreateTable(Box<TableDefinition>),
+    CreateTable(#[serde(with = "binary_definition")] Box<TableDefinition>),
     DropTable { table: String },
     RenameTable { table: String, new_name: String },
     AddColumn { table: String, column: Box<ColumnDefinition> },
     DropColumn { table: String, column: String },
     RenameColumn { table: String, column: String, new_name: String },
+    ReplaceRows { table: String, filter: Record, rows: Vec<Record> },
+    SetOwner { table: String, owner: Option<Box<OwnerDefinition>> },
 }
 
-/// A guard on one row, checked before any mutation. Give exactly one of the three conditions.
+/// The form of [`TableDefinition`] in payloads. Its `owner` is in the [`Extension`].
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "TableDefinition")]
+struct BinaryDefinition {
+    table: String,
+    kind: TableKind,
+    primary_key: Option<String>,
+    from: Option<String>,
+    to: Option<String>,
+    key_columns: Vec<String>,
+    columns: Vec<ColumnDefinition>,
+    #[serde(skip)]
+    owner: Option<OwnerDefinition>,
+}
+
+mod binary_definition {
+    use super::{BinaryDefinition, TableDefinition};
+
+    pub(super) fn serialize<S: serde::Serializer>(
+        definition: &TableDefinition,
+        serializer: S,
+    ) -> Result<S::Ok, S::Error> {
+        BinaryDefinition::serialize(definition, serializer)
+    }
+
+    pub(super) fn deserialize<'de, D: serde::Deserializer<'de>>(
+        deserializer: D,
+    ) -> Result<Box<TableDefinition>, D::Error> {
+        BinaryDefinition::deserialize(deserializer).map(Box::new)
+    }
+}
+
+/// A guard on one row, checked before any mutation. Give exactly one of the four conditions.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Precondition {
@@ -84,6 +134,21 @@ pub struct Precondition {
     pub equals: Option<Record>,
     /// Whether the row exists.
     pub exists: Option<bool>,
+    /// The row is absent, or each of these columns is null or lower than its value here.
+    pub less_than: Option<Record>,
+}
+
+/// The form of [`Precondition`] in payloads. Its `less_than` is in the [`Extension`].
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Precondition")]
+struct BinaryPrecondition {
+    table: String,
+    key: Record,
+    unchanged_since: Option<u64>,
+    equals: Option<Record>,
+    exists: Option<bool>,
+    #[serde(skip)]
+    less_than: Option<Record>,
 }
 
 /// The guards and mutations of one commit.
@@ -100,7 +165,18 @@ pub struct MutationBatch {
 #[derive(Serialize, Deserialize)]
 struct EncodedMutation(#[serde(with = "BinaryMutation")] Mutation);
 
-type EncodedBatch = (Option<u64>, Vec<Precondition>, Vec<EncodedMutation>);
+#[derive(Serialize, Deserialize)]
+struct EncodedPrecondition(#[serde(with = "BinaryPrecondition")] Precondition);
+
+type EncodedBatch = (Option<u64>, Vec<EncodedPrecondition>, Vec<EncodedMutation>);
+
+/// The fields that format 1 lacks, each with the index of its guard or mutation. It follows the
+/// batch only if it is not empty, so other requests keep the digests that format 1 has stored.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+struct Extension {
+    bounds: Vec<(usize, Record)>,
+    owners: Vec<(usize, OwnerDefinition)>,
+}
 
 impl MutationBatch {
     /// Appends the binary form to `output`. It does not depend on the order of any record's fields.
@@ -111,25 +187,53 @@ impl MutationBatch {
                 "the commit has {count} mutations and preconditions; the limit is {MAX_MUTATION_COUNT}"
             )));
         }
-        for precondition in &mut self.preconditions {
-            precondition.key.sort_fields();
-            precondition.equals.iter_mut().for_each(Record::sort_fields);
+        let mut extension = Extension::default();
+        for (index, precondition) in self.preconditions.iter_mut().enumerate() {
+            let Precondition { key, equals, less_than, .. } = precondition;
+            equals.iter_mut().chain(&mut *less_than).chain([key]).for_each(Record::sort_fields);
+            extension.bounds.extend(less_than.take().map(|bounds| (index, bounds)));
         }
-        self.mutations.iter_mut().for_each(Mutation::sort_fields);
+        for (index, mutation) in self.mutations.iter_mut().enumerate() {
+            mutation.sort_fields();
+            if let Mutation::CreateTable(definition) = mutation {
+                extension.owners.extend(definition.owner.take().map(|owner| (index, owner)));
+            }
+        }
+        let preconditions = self.preconditions.into_iter().map(EncodedPrecondition).collect();
         let mutations = self.mutations.into_iter().map(EncodedMutation).collect();
-        let encoded: EncodedBatch = (self.expected_version, self.preconditions, mutations);
-        postcard::to_extend(&encoded, output).map_err(|error| {
+        let encoded: EncodedBatch = (self.expected_version, preconditions, mutations);
+        let result = match extension == Extension::default() {
+            true => postcard::to_extend(&encoded, output),
+            false => postcard::to_extend(&(encoded, extension), output),
+        };
+        result.map_err(|error| {
             create_invalid_request_error(format!("cannot encode the mutations: {error}"))
         })
     }
 
     /// Decodes what [`Self::encode`] appended.
     pub fn decode(bytes: &[u8]) -> Result<Self> {
-        let (expected_version, preconditions, mutations): EncodedBatch =
-            postcard::from_bytes(bytes).map_err(|error| {
-                create_invalid_request_error(format!("cannot decode the mutations: {error}"))
-            })?;
-        let mutations = mutations.into_iter().map(|mutation| mutation.0).collect();
+        fn reject(cause: impl std::fmt::Display) -> zograph_commit::Error {
+            create_invalid_request_error(format!("cannot decode the mutations: {cause}"))
+        }
+        let ((expected_version, preconditions, mutations), remainder): (EncodedBatch, _) =
+            postcard::take_from_bytes(bytes).map_err(reject)?;
+        let mut preconditions: Vec<_> = preconditions.into_iter().map(|guard| guard.0).collect();
+        let mut mutations: Vec<_> = mutations.into_iter().map(|mutation| mutation.0).collect();
+        if !remainder.is_empty() {
+            let Extension { bounds, owners } = postcard::from_bytes(remainder).map_err(reject)?;
+            let create_index_error = || reject("the extension has an invalid index");
+            for (index, bounds) in bounds {
+                preconditions.get_mut(index).ok_or_else(create_index_error)?.less_than =
+                    Some(bounds);
+            }
+            for (index, owner) in owners {
+                let Some(Mutation::CreateTable(definition)) = mutations.get_mut(index) else {
+                    return Err(create_index_error());
+                };
+                definition.owner = Some(owner);
+            }
+        }
         Ok(Self { expected_version, preconditions, mutations })
     }
 }
@@ -147,6 +251,9 @@ impl Mutation {
             }
             Self::Delete { key, .. } => key.sort_fields(),
             Self::ReplaceEdges { rows, .. } => rows.iter_mut().for_each(Record::sort_fields),
+            Self::ReplaceRows { filter, rows, .. } => {
+                rows.iter_mut().chain([filter]).for_each(Record::sort_fields);
+            }
             _ => {}
         }
     }

@@ -13,6 +13,7 @@ use zograph_table::{KeyRange, TreeId};
 
 use crate::{
     Direction, Graph, Mutation, MutationBatch, Record, Schema, TableSchema, run_sorted_lookups,
+    sort_order::Selection,
 };
 
 /// The most entries that a range prefetch loads. A longer range is read ahead by its scanner.
@@ -44,7 +45,13 @@ pub async fn evaluate_batch(
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum Read {
     Key(TreeId, Bytes),
-    Prefix(TreeId, Bytes),
+    Range(TreeId, Bytes, Option<Bytes>),
+}
+
+impl Read {
+    fn from_range(tree: TreeId, range: KeyRange) -> Self {
+        Self::Range(tree, range.start, range.end)
+    }
 }
 
 async fn prefetch_batch(encoded_batch: &[u8], snapshot: Snapshot) -> Result<()> {
@@ -68,8 +75,8 @@ async fn prefetch_batch(encoded_batch: &[u8], snapshot: Snapshot) -> Result<()> 
     let fetch = |position: usize| async move {
         match &reads[position] {
             Read::Key(tree, key) => transaction.get(*tree, key).await.map(drop),
-            Read::Prefix(tree, prefix) => {
-                let range = KeyRange::with_prefix(prefix);
+            Read::Range(tree, start, end) => {
+                let range = KeyRange { start: start.clone(), end: end.clone() };
                 transaction.scan(*tree, range, PREFETCH_ROW_COUNT).await.map(drop)
             }
         }
@@ -98,21 +105,42 @@ fn list_reads(schema: &Schema, mutation: Mutation, reads: &mut Vec<Read>) -> Res
             let table = schema.get_table(&table)?;
             let key = table.convert_key(key)?;
             for (edge_table, direction) in schema.list_incident_tables(table.id) {
-                reads.push(Read::Prefix(edge_table.get_tree(direction), key.clone()));
+                let tree = edge_table.get_tree(direction);
+                reads.push(Read::from_range(tree, KeyRange::with_prefix(&key)));
+            }
+            for owned in schema.list_owned_tables(table.id) {
+                if let Some(order) = owned.find_owner_order() {
+                    reads.push(Read::from_range(order.get_tree(owned), order.get_range(&key)));
+                }
             }
             reads.push(Read::Key(table.get_primary_tree(), key));
         }
         Mutation::ReplaceEdges { table, from, to, rows } => {
             let table = schema.get_table(&table)?;
-            let endpoints = [from.clone(), to.clone()];
-            let (direction, prefix) = table.convert_edge_prefix(from, to)?;
-            reads.push(Read::Prefix(table.get_tree(direction), prefix));
-            for row in rows {
-                let key = table.encode_key(&table.convert_replacement(&endpoints, row)?)?;
-                list_endpoint_reads(table, &key, reads)?;
-            }
+            list_replacement_reads(table, table.convert_endpoints(from, to)?, rows, reads)?;
+        }
+        Mutation::ReplaceRows { table, filter, rows } => {
+            list_replacement_reads(schema.get_table(&table)?, filter, rows, reads)?;
         }
         _ => {}
+    }
+    Ok(())
+}
+
+fn list_replacement_reads(
+    table: &TableSchema,
+    filter: Record,
+    rows: Vec<Record>,
+    reads: &mut Vec<Read>,
+) -> Result<()> {
+    let Selection { order, range, values } = table.select_rows(filter)?;
+    let tree = order.get_tree(table);
+    reads.push(Read::from_range(tree, range));
+    for key in table.encode_replacements(&values, rows)?.into_keys() {
+        list_endpoint_reads(table, &key, reads)?;
+        if let crate::SortOrder::Index(_) = order {
+            reads.push(Read::Key(table.get_primary_tree(), key));
+        }
     }
     Ok(())
 }

@@ -8,7 +8,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use zograph_commit::{Error, ErrorCode, Result};
 
 use crate::{
-    ColumnType, Direction, Endpoints, ScalarType, TableId, TableSchema, Value,
+    ColumnType, Direction, Endpoints, OwnerDefinition, ScalarType, TableId, TableSchema, Value,
     errors::{
         create_conflict_error, create_invalid_request_error, create_limit_exceeded_error,
         truncate_text,
@@ -72,6 +72,9 @@ pub struct TableDefinition {
     /// The columns, without an edge's `from` and `to`.
     #[serde(default)]
     pub columns: Vec<ColumnDefinition>,
+    /// The node that owns each row: deleting it deletes the row, and a merge keeps them together.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub owner: Option<OwnerDefinition>,
 }
 
 /// The tables of a branch at one version.
@@ -149,10 +152,11 @@ impl Schema {
             to: get_endpoint_name(Direction::Incoming)?,
             key_columns: key_names.skip(implicit_column_count).collect(),
             columns: table.columns[implicit_column_count..].iter().map(Into::into).collect(),
+            owner: self.describe_owner(table),
         })
     }
 
-    /// Validates `definition` and adds its table.
+    /// Validates `definition` and adds its table, without its `owner`.
     pub fn add_table(&mut self, definition: &TableDefinition) -> Result<Arc<TableSchema>> {
         let name = &definition.table;
         self.check_new_table_name(name)?;
@@ -189,6 +193,7 @@ impl Schema {
             key_column_count: key_columns.len(),
             indexes: Vec::new(),
             dropped_column_ids: Vec::new(),
+            owner: None,
         };
         let mut value_columns: Vec<_> = definition.columns.iter().collect();
         for key_name in key_names {

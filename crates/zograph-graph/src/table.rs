@@ -45,6 +45,15 @@ pub struct Endpoints {
     pub to: TableId,
 }
 
+/// Names the owner of each row of a table: the node of `table` whose key is in `column`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ownership {
+    /// The node table of the owners.
+    pub table: TableId,
+    /// The column of the owned table.
+    pub column: ColumnId,
+}
+
 /// One column of a table.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ColumnSchema {
@@ -78,6 +87,8 @@ pub struct TableSchema {
     pub indexes: Vec<IndexSchema>,
     /// Sorted. Stored rows may still hold values under these IDs, so no new column takes one.
     pub dropped_column_ids: Vec<ColumnId>,
+    /// `Some` if nodes own the rows.
+    pub owner: Option<Ownership>,
 }
 
 impl TableId {

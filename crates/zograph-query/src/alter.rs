@@ -133,6 +133,7 @@ fn create_tables(table: &NewTable, graph: &mut Graph<'_>) -> Result<()> {
         to: None,
         key_columns: table.key_columns.clone(),
         columns: table.columns.clone(),
+        owner: None,
     };
     if table.endpoints.is_empty() {
         let primary_key = table.key_columns.first().cloned();

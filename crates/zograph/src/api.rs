@@ -248,6 +248,9 @@ pub struct TableInfo {
     pub key_columns: Option<Vec<String>>,
     /// The columns, key columns first, without an edge's `from` and `to`.
     pub columns: Vec<ColumnDefinition>,
+    /// The node that owns each row, if the table declares one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub owner: Option<zograph_graph::OwnerDefinition>,
     /// The secondary indexes.
     pub indexes: Vec<IndexInfo>,
     /// The last version that changed the table's rows or definition.

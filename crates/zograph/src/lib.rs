@@ -45,8 +45,8 @@ pub use database::Database;
 pub use payload::PayloadEvaluator;
 pub use zograph_commit::{Error, ErrorCode, NodeOptions, Result, generate_write_id};
 pub use zograph_graph::{
-    ColumnDefinition, ColumnType, IndexState, Mutation, Precondition, Record, ScalarType,
-    TableDefinition, TableKind, Value,
+    ColumnDefinition, ColumnType, IndexState, Mutation, OwnerDefinition, Precondition, Record,
+    ScalarType, TableDefinition, TableKind, Value,
 };
 pub use zograph_store::{Runtime, Store, StoreOptions};
 pub use zograph_table::DiskCache;

@@ -49,6 +49,7 @@ async fn describe_table(
         to: definition.to,
         key_columns: table.is_edge().then_some(definition.key_columns),
         columns: definition.columns,
+        owner: definition.owner,
         indexes,
         version,
         fragment_count: primary_runs.iter().map(|run| run.fragment_count()).sum(),

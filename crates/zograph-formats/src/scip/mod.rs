@@ -1,5 +1,6 @@
 //! Maps a SCIP code index to a graph of files and symbols. `docs/scip.md` describes the schema.
 
+mod grammar;
 mod index;
 mod mapping;
 mod schema;

@@ -82,6 +82,7 @@ impl ScipTable {
             to: source.map(|_| Self::Symbol.format_name(prefix)),
             key_columns: source.map(|_| key).into_iter().collect(),
             columns,
+            owner: None,
         }
     }
 }

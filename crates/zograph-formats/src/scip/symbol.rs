@@ -1,11 +1,13 @@
 //! The key and the properties of a symbol.
 
-use scip::symbol::{SymbolFormatOptions, format_symbol_with, parse_symbol};
+use scip::symbol::{SymbolFormatOptions, format_symbol_with};
 use scip::types::Symbol;
 use scip::types::descriptor::Suffix;
 use xxhash_rust::xxh3::xxh3_128;
 use zograph_graph::limits::MAX_KEY_VALUE_BYTES;
 use zograph_graph::{Record, Value};
+
+use super::grammar::parse_global_symbol;
 
 /// A global symbol.
 pub(super) struct SymbolNode {
@@ -16,9 +18,9 @@ pub(super) struct SymbolNode {
 
 impl SymbolNode {
     pub(super) fn parse(text: &str) -> Self {
-        match parse_symbol(text) {
-            Ok(symbol) if !symbol.descriptors.is_empty() => Self::from_symbol(symbol),
-            _ => Self { id: shorten_id(text.to_owned()), parsed: None },
+        match parse_global_symbol(text) {
+            Some(symbol) => Self::from_symbol(symbol),
+            None => Self { id: shorten_id(text.to_owned()), parsed: None },
         }
     }
 

@@ -107,7 +107,14 @@ async fn read_definitions(
     }
     let request = TablesRequest { branch, version };
     let TablesResponse { version, mut tables } = client.get_json("/v1/tables", &request).await?;
-    tables.sort_by_key(|table| table.kind == TableKind::Edge);
+    // Without its index, a code graph of format 1 may have rows that have lost their owner.
+    for table in tables.iter_mut().filter(|table| table.kind == TableKind::Edge) {
+        let is_indexed = |column| table.indexes.iter().any(|index| index.columns[0] == column);
+        table
+            .owner
+            .take_if(|it| !matches!(&*it.column, "from" | "to") && !is_indexed(it.column.clone()));
+    }
+    tables.sort_by_key(|table| (table.kind == TableKind::Edge, table.owner.is_some()));
     let definitions = tables.into_iter().map(|table| TableDefinition {
         table: table.name,
         kind: table.kind,
@@ -116,6 +123,7 @@ async fn read_definitions(
         to: table.to,
         key_columns: table.key_columns.unwrap_or_default(),
         columns: table.columns,
+        owner: table.owner,
     });
     Ok((definitions.collect(), version))
 }
@@ -133,6 +141,9 @@ pub(super) async fn run_export(
     definitions.iter().try_for_each(|definition| schema.add_table(definition).map(drop))?;
     names.iter().try_for_each(|name| schema.get_table(name).map(drop))?;
     definitions.retain(|definition| names.is_empty() || names.contains(&definition.table));
+    for definition in &mut definitions {
+        definition.owner.take_if(|owner| !names.is_empty() && !names.contains(&owner.table));
+    }
     let branch = arguments.branch.branch;
     let export_table = async |name: &str, file: Box<dyn Write + Send>| {
         let options = WriteOptions { format, escape_formulas };

@@ -1,0 +1,137 @@
+//! Evaluation of the guards of a write.
+
+use zograph_commit::{ErrorCode, Result, Transaction};
+
+use crate::{
+    Graph, Precondition, Record, TableSchema, Value, create_row_error, encode_key_value,
+    errors::{add_context, create_conflict_error, create_invalid_request_error},
+};
+
+/// Fails with `conflict` if `expected_version` is given and the branch is at another version.
+pub fn check_expected_version(
+    expected_version: Option<u64>,
+    transaction: &Transaction,
+) -> Result<()> {
+    let Some(expected) = expected_version else { return Ok(()) };
+    match transaction.read_version() {
+        version if version == expected => Ok(()),
+        version => {
+            let message =
+                format!("the branch is at version {version}, not expected_version {expected}");
+            Err(create_conflict_error(message)
+                .with_details(serde_json::json!({ "version": version })))
+        }
+    }
+}
+
+impl Graph<'_> {
+    /// Fails with `conflict` unless every guard holds.
+    pub async fn check_guards(
+        &self,
+        expected_version: Option<u64>,
+        preconditions: Vec<Precondition>,
+    ) -> Result<()> {
+        check_expected_version(expected_version, self.transaction)?;
+        for (position, precondition) in preconditions.into_iter().enumerate() {
+            let result = self.check_precondition(precondition).await;
+            result
+                .map_err(|error| add_context(error, format_args!("preconditions[{position}]")))?;
+        }
+        Ok(())
+    }
+
+    async fn check_precondition(&self, precondition: Precondition) -> Result<()> {
+        let Precondition { table, key, unchanged_since, equals, exists, less_than } = precondition;
+        let table = self.schema.get_table(&table)?;
+        let key = table.convert_key(key)?;
+        let failure = match (unchanged_since, equals, exists, less_than) {
+            // Forks number their versions from 1, so a version of another branch would always pass.
+            (Some(limit), None, None, None) if limit > self.transaction.snapshot().version() => {
+                let latest = self.transaction.read_version();
+                Some(format!("cannot be compared with version {limit}: the latest is {latest}"))
+            }
+            (Some(limit), None, None, None) => {
+                let tree = table.get_primary_tree();
+                let version = self.transaction.get_change_version(tree, &key).await?;
+                (version > limit).then(|| format!("has changed since version {limit}"))
+            }
+            (None, Some(expected), None, None) => self.compare_row(table, &key, expected).await?,
+            (None, None, Some(expected), None) => (self.contains_row(table, &key).await?
+                != expected)
+                .then(|| if expected { "does not exist" } else { "already exists" }.to_owned()),
+            (None, None, None, Some(bounds)) => self.compare_bounds(table, &key, bounds).await?,
+            _ => {
+                let message =
+                    "give exactly one of `unchanged_since`, `equals`, `exists` and `less_than`";
+                return Err(create_invalid_request_error(message));
+            }
+        };
+        match failure {
+            Some(reason) => Err(create_row_error(ErrorCode::Conflict, table, &key, &reason)),
+            None => Ok(()),
+        }
+    }
+
+    /// Describes the first difference between the row `key` and `expected`.
+    async fn compare_row(
+        &self,
+        table: &TableSchema,
+        key: &[u8],
+        expected: Record,
+    ) -> Result<Option<String>> {
+        let mut values = Vec::new();
+        for (name, value) in expected.0 {
+            let position = table.get_column_position(&name)?;
+            let value =
+                if value.is_null() { value } else { table.convert_value(position, value)? };
+            values.push((position, value));
+        }
+        let Some(row) = self.get_row(table, key).await? else {
+            return Ok(Some("does not exist".to_owned()));
+        };
+        let difference = values.into_iter().find(|(position, value)| row[*position] != *value);
+        Ok(difference.map(|(position, expected)| {
+            let describe = |value| Record::default().with(&table.columns[position].name, value);
+            format!("has {}, not {}", describe(row[position].clone()), describe(expected))
+        }))
+    }
+
+    /// Describes the first value of the row `key` that is not below its bound in `bounds`.
+    async fn compare_bounds(
+        &self,
+        table: &TableSchema,
+        key: &[u8],
+        bounds: Record,
+    ) -> Result<Option<String>> {
+        if bounds.0.is_empty() {
+            return Err(create_invalid_request_error("`less_than` needs at least one column"));
+        }
+        let mut values = Vec::new();
+        for (name, bound) in bounds.0 {
+            let position = table.get_column_position(&name)?;
+            let bound =
+                if bound.is_null() { bound } else { table.convert_value(position, bound)? };
+            let is_nan = matches!(bound, Value::Float(float) if float.is_nan());
+            if is_nan || matches!(bound, Value::Null | Value::List(_)) {
+                let reason = "the bound of `less_than` cannot be null, NaN or a list";
+                return Err(table.reject_value(&table.columns[position], reason));
+            }
+            values.push((position, bound));
+        }
+        let Some(row) = self.get_row(table, key).await? else { return Ok(None) };
+        // Key encodings sort as their values do.
+        let encode = |value: &Value| {
+            let mut encoded = Vec::new();
+            encode_key_value(value, &mut encoded);
+            encoded
+        };
+        let failure = values.into_iter().find(|(position, bound)| {
+            !row[*position].is_null() && encode(&row[*position]) >= encode(bound)
+        });
+        Ok(failure.map(|(position, bound)| {
+            let describe = |value| Record::default().with(&table.columns[position].name, value);
+            let actual = describe(row[position].clone());
+            format!("has {actual}, which is not less than {}", describe(bound))
+        }))
+    }
+}

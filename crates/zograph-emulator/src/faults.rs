@@ -39,6 +39,12 @@ pub struct Faults {
     pub list_failure: f64,
     /// A batch delete answers 200 but fails for every second key, starting with the first.
     pub partial_delete: f64,
+    /// Any request gets 403 AccessDenied and is not applied.
+    pub denied: f64,
+    /// Any request is applied, then gets 403 AccessDenied, as when an intermediary resends it.
+    pub apply_then_denied: f64,
+    /// Any request gets 400 InvalidArgument and is not applied.
+    pub bad_request: f64,
     /// Fails every request without applying it.
     pub outage: Option<Outage>,
 }
@@ -53,6 +59,10 @@ pub enum Outage {
     Reset,
     /// No response until the client disconnects.
     Hang,
+    /// 403 AccessDenied.
+    Denied,
+    /// 400 ExpiredToken.
+    ExpiredToken,
 }
 
 /// The fault selected for one request. See the field of [`Faults`] with the same name.
@@ -69,6 +79,9 @@ pub enum Fault {
     SlowDownBurst,
     ListFailure,
     PartialDelete,
+    Denied,
+    ApplyThenDenied,
+    BadRequest,
     Outage(Outage),
 }
 
@@ -88,6 +101,9 @@ impl Default for Faults {
             burst_duration_ms: 1_000,
             list_failure: 0.0,
             partial_delete: 0.0,
+            denied: 0.0,
+            apply_then_denied: 0.0,
+            bad_request: 0.0,
             outage: None,
         }
     }
@@ -135,7 +151,7 @@ impl Faults {
     }
 
     /// Pairs each fault with its probability. `duration_fraction` selects a duration within its range.
-    fn list_candidates(&self, duration_fraction: f64) -> [(f64, Fault); 9] {
+    fn list_candidates(&self, duration_fraction: f64) -> [(f64, Fault); 12] {
         let late_delay =
             Duration::from_millis(self.late_delay_ms).mul_f64(0.1 + 0.9 * duration_fraction);
         [
@@ -148,6 +164,9 @@ impl Faults {
             (self.apply_then_reset, Fault::ApplyThenReset),
             (self.stall, Fault::Stall(Duration::from_secs_f64(1.0 + 4.0 * duration_fraction))),
             (self.slow_down_burst, Fault::SlowDownBurst),
+            (self.denied, Fault::Denied),
+            (self.apply_then_denied, Fault::ApplyThenDenied),
+            (self.bad_request, Fault::BadRequest),
         ]
     }
 }
@@ -165,6 +184,9 @@ impl Fault {
             Self::SlowDownBurst => "slow_down_burst",
             Self::ListFailure => "list_failure",
             Self::PartialDelete => "partial_delete",
+            Self::Denied => "denied",
+            Self::ApplyThenDenied => "apply_then_denied",
+            Self::BadRequest => "bad_request",
             Self::Outage(_) => "outage",
         }
     }

@@ -170,6 +170,13 @@ async fn execute_plan(
     body: Bytes,
 ) -> S3Result<Response<Body>> {
     match plan.fault {
+        Some(Fault::Denied | Fault::Outage(Outage::Denied)) => {
+            return Err(s3_error!(AccessDenied, "injected denial"));
+        }
+        Some(Fault::Outage(Outage::ExpiredToken)) => {
+            return Err(s3_error!(ExpiredToken, "injected token expiry"));
+        }
+        Some(Fault::BadRequest) => return Err(s3_error!(InvalidArgument, "injected bad request")),
         Some(Fault::Outage(_)) => return Err(s3_error!(ServiceUnavailable, "injected outage")),
         Some(Fault::SlowDownBurst) => return Err(s3_error!(SlowDown, "injected 503 burst")),
         _ => {}
@@ -198,6 +205,10 @@ async fn execute_plan(
         Some(Fault::ApplyThenError) => {
             s3::call_service(service, head, body, execution).await?;
             Err(s3_error!(InternalError, "injected error"))
+        }
+        Some(Fault::ApplyThenDenied) => {
+            s3::call_service(service, head, body, execution).await?;
+            Err(s3_error!(AccessDenied, "injected denial"))
         }
         _ => s3::call_service(service, head, body, execution).await,
     }

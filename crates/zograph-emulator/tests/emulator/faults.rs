@@ -35,6 +35,11 @@ async fn error_responses_apply_the_write_only_when_documented() {
         (Faults { conflict: 1.0, ..Faults::default() }, 409, 0),
         (Faults { slow_down_burst: 1.0, ..Faults::default() }, 503, 0),
         (Faults { outage: Some(Outage::Error), ..Faults::default() }, 503, 0),
+        (Faults { denied: 1.0, ..Faults::default() }, 403, 0),
+        (Faults { apply_then_denied: 1.0, ..Faults::default() }, 403, 1),
+        (Faults { bad_request: 1.0, ..Faults::default() }, 400, 0),
+        (Faults { outage: Some(Outage::Denied), ..Faults::default() }, 403, 0),
+        (Faults { outage: Some(Outage::ExpiredToken), ..Faults::default() }, 400, 0),
     ] {
         let fixture = start_with_faults(faults).await;
         let build_put = |key| fixture.build_put(key, "x").header("if-none-match", "*");

@@ -73,7 +73,10 @@ impl Checker<'_> {
                 self.check_status(write_id, *status)
             }
             (Request::Status { .. }, Err(error)) => require(
-                matches!(error.code, Throttled | Unavailable | WriteInProgress | OutcomeUnknown),
+                matches!(
+                    error.code,
+                    Throttled | Unavailable | StoreDenied | WriteInProgress | OutcomeUnknown
+                ),
                 "a status call has an unexpected error",
             ),
             (Request::Read { version: requested }, Ok(Response::Rows { version, rows })) => {

@@ -79,7 +79,7 @@ impl Checker<'_> {
     pub(super) fn check_read_error(&self, requested: Option<u64>, code: ErrorCode) -> Verdict {
         let mut versions = self.list_read_versions(requested);
         match code {
-            Unavailable => Ok(()),
+            Unavailable | StoreDenied => Ok(()),
             VersionExpired => require(
                 versions.any(|version| self.can_expire(self.branch, version)),
                 "the version was retained or pinned",

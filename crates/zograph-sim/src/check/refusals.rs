@@ -24,7 +24,7 @@ impl Checker<'_> {
             )?;
         }
         match code {
-            Throttled | Unavailable | WriteInProgress | OutcomeUnknown => Ok(()),
+            Throttled | Unavailable | StoreDenied | WriteInProgress | OutcomeUnknown => Ok(()),
             WriteIdReused => require(
                 commit.is_some_and(|commit| {
                     commit.version <= self.end.version

@@ -62,11 +62,19 @@ pub enum StoreFault {
     Resend,
     /// The response takes 1 to 5 s.
     Stall,
+    /// 403, and no effect.
+    Deny,
+    /// An intermediary sends the request twice: the first copy takes effect, the second gets 403.
+    DenyAfterApplying,
+    /// 400, 501 or a missing bucket, and no effect.
+    Misconfigure,
+    /// A get returns an object that fails its checksum. Other requests fail like `Fail`.
+    Corrupt,
 }
 
 impl StoreFault {
     /// The faults that end by themselves.
-    pub const TRANSIENT: [Self; 8] = [
+    pub const TRANSIENT: [Self; 11] = [
         Self::Fail,
         Self::Throttle,
         Self::Drop,
@@ -75,6 +83,9 @@ impl StoreFault {
         Self::ApplyLate,
         Self::Resend,
         Self::Stall,
+        Self::Deny,
+        Self::DenyAfterApplying,
+        Self::Misconfigure,
     ];
 }
 
@@ -111,11 +122,6 @@ struct Plan {
     fault: Option<StoreFault>,
     effect_delay: Duration,
     response_delay: Duration,
-}
-
-enum Failure {
-    Error,
-    Throttled,
 }
 
 impl SimulatedStore {
@@ -219,13 +225,13 @@ impl SimulatedStore {
         &self,
         plan: Plan,
         apply: impl Fn() -> F,
-    ) -> Option<Result<T, Failure>> {
+    ) -> Option<Result<T, StoreFault>> {
+        use StoreFault::{Corrupt, Deny, Fail, Misconfigure, Throttle};
         let mut releases = self.releases.subscribe();
         sleep(plan.effect_delay).await;
         let response = match plan.fault {
             None | Some(StoreFault::Stall) => Some(Ok(apply().await)),
-            Some(StoreFault::Fail) => Some(Err(Failure::Error)),
-            Some(StoreFault::Throttle) => Some(Err(Failure::Throttled)),
+            Some(fault @ (Fail | Throttle | Deny | Misconfigure | Corrupt)) => Some(Err(fault)),
             Some(StoreFault::Drop) => None,
             Some(StoreFault::Resend) => {
                 apply().await;
@@ -240,7 +246,8 @@ impl SimulatedStore {
                     let _ = timeout(delay, releases.changed()).await;
                 }
                 apply().await;
-                (fault == StoreFault::FailAfterApplying).then_some(Err(Failure::Error))
+                matches!(fault, StoreFault::FailAfterApplying | StoreFault::DenyAfterApplying)
+                    .then_some(Err(fault))
             }
         };
         sleep(plan.response_delay).await;
@@ -257,7 +264,7 @@ impl SimulatedStore {
         let is_limited = self.profile.get_parameters().key_writes_per_second.is_some();
         let last_swap = self.state.lock().last_swaps.get(key).copied();
         if is_limited && last_swap.is_some_and(|time| time.elapsed() < Duration::from_secs(1)) {
-            return SwapOutcome::Throttled(create_error(Failure::Throttled));
+            return SwapOutcome::Throttled(create_error(StoreFault::Throttle));
         }
         let outcome = self.memory.put_if(key, bytes.clone(), expected).await;
         if matches!(outcome, SwapOutcome::Applied(_)) {
@@ -280,6 +287,9 @@ impl StoreClient {
         apply: impl Fn() -> F,
     ) -> Result<T> {
         match self.store.execute_plan(self.plan_request(operation, key), apply).await {
+            Some(Err(StoreFault::Corrupt)) if operation == StoreOperation::Get => {
+                Err(StoreError::damaged(key, "injected checksum mismatch"))
+            }
             Some(response) => response.map_err(create_error)?,
             None => pending().await,
         }
@@ -291,7 +301,7 @@ impl StoreClient {
         plan: Plan,
         arguments: A,
         apply: fn(Arc<SimulatedStore>, A) -> F,
-    ) -> Result<T, Failure>
+    ) -> Result<T, StoreFault>
     where
         A: Clone + Send + Sync + 'static,
         T: Send + 'static,
@@ -308,8 +318,14 @@ impl StoreClient {
     }
 }
 
-fn create_error(_: Failure) -> StoreError {
-    StoreError::unavailable("injected fault")
+fn create_error(fault: StoreFault) -> StoreError {
+    match fault {
+        StoreFault::Deny | StoreFault::DenyAfterApplying => {
+            StoreError::denied("injected HTTP 403 AccessDenied")
+        }
+        StoreFault::Misconfigure => StoreError::configuration("injected HTTP 400 InvalidArgument"),
+        _ => StoreError::unavailable("injected fault"),
+    }
 }
 
 #[async_trait]
@@ -345,9 +361,9 @@ impl Backend for StoreClient {
         let response = self.write(plan, arguments, |store, (key, bytes, expected)| async move {
             store.apply_swap(&key, &bytes, expected.as_ref()).await
         });
-        response.await.unwrap_or_else(|failure| match failure {
-            Failure::Error => SwapOutcome::Unknown(create_error(failure)),
-            Failure::Throttled => SwapOutcome::Throttled(create_error(failure)),
+        response.await.unwrap_or_else(|fault| match fault {
+            StoreFault::Throttle => SwapOutcome::Throttled(create_error(fault)),
+            _ => SwapOutcome::Unknown(create_error(fault)),
         })
     }
 

@@ -13,4 +13,5 @@ mod purges;
 mod recovery;
 mod scenario;
 mod seeds;
+mod store_errors;
 mod timeouts;

@@ -53,9 +53,9 @@ pub struct Branch(pub(crate) Arc<BranchState>);
 impl Branch {
     pub(crate) fn new(context: Arc<Context>, name: BranchName) -> Self {
         Self(Arc::new(BranchState {
+            heads: HeadTracker::new(context.identity.get_guard(&name)),
             context,
             name,
-            heads: HeadTracker::default(),
             view: View::default(),
             forwarder: Forwarder::default(),
             history_lock: tokio::sync::Mutex::default(),

@@ -14,6 +14,7 @@
 //! | `reader` | Follows the head, and reconstructs earlier versions |
 //! | `jobs`, `compaction` | Long operations that publish files by reference |
 //! | `pins`, `retention`, `collection` | What must stay readable, and the deletion of the rest |
+//! | `identity`, `upgrade` | Refuses heads of another database or history; upgrades those of format 1 |
 //! | `verification` | Checks every retained object |
 //!
 //! This crate knows nothing of graphs: an [`Evaluator`] gives payloads their meaning.
@@ -24,6 +25,7 @@ mod committer;
 mod compaction;
 mod error;
 pub mod format;
+mod identity;
 mod jobs;
 mod listing;
 mod name;
@@ -38,6 +40,7 @@ mod routing;
 mod shares;
 mod state;
 mod statistics;
+mod upgrade;
 mod verification;
 
 pub use branch::Branch;
@@ -47,9 +50,10 @@ pub use collection::{
 pub use compaction::{Compaction, CompactionOptions, CompactionReport, RunTotals};
 pub use error::{Error, ErrorCode, Result, WriteError};
 pub use format::{
-    BulkEdit, CATALOG_TREE, Claim, JobId, JobProgress, LogEntry, MAX_TREE_COUNT, Pin, PinHolder,
-    Rewrite,
+    BulkEdit, CATALOG_TREE, Claim, DatabaseId, JobId, JobProgress, LogEntry, MAX_TREE_COUNT, Pin,
+    PinHolder, Rewrite,
 };
+pub use identity::{register_branch, reserve_database_id};
 pub use jobs::{COLLECTION_JOB_KIND, Job, JobRequest, JobStart, JobState, JobStatus};
 pub use listing::BranchInfo;
 pub use name::{BranchName, MAIN_BRANCH};
@@ -63,4 +67,5 @@ pub use request::{
 pub use retention::{DEFAULT_RETENTION, Retention};
 pub use state::{MAX_COMMIT_BYTES, ScanPage, Snapshot, Transaction};
 pub use statistics::{BATCH_SIZE_BOUNDS, Counter, NodeStatistics};
+pub use upgrade::UpgradeReport;
 pub use verification::VerificationReport;

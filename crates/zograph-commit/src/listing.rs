@@ -1,10 +1,13 @@
 //! Lists the branches of a database from the heads in its store.
 
-use futures::future::try_join_all;
+use std::collections::BTreeSet;
 
-use crate::format::StoredHead;
-use crate::name::HEAD_PREFIX;
-use crate::{BranchName, Node, Result};
+use futures::future::try_join_all;
+use zograph_store::Store;
+
+use crate::identity::read_head_once;
+use crate::name::{HEAD_PREFIX, MARKER_PREFIX};
+use crate::{BranchName, Error, ErrorCode, Node, Result};
 
 /// The largest page of a store's listing.
 const LIST_PAGE_SIZE: usize = 1000;
@@ -19,24 +22,72 @@ pub struct BranchInfo {
     pub time_ms: u64,
 }
 
+/// Lists up to `limit` names that have an object under `prefix`, in key order.
+pub(crate) async fn list_names(
+    store: &Store,
+    prefix: &str,
+    after: Option<&str>,
+    limit: usize,
+) -> Result<Vec<BranchName>> {
+    let mut start_after = after.map(|name| BranchName::format_key(prefix, name));
+    let mut names = Vec::new();
+    while names.len() < limit {
+        let page_size = (limit - names.len()).min(LIST_PAGE_SIZE);
+        let mut page = store.list_page(prefix, start_after.as_deref(), page_size).await?;
+        names.extend(page.iter().filter_map(|object| BranchName::parse_key(prefix, &object.key)));
+        if page.len() < page_size {
+            break;
+        }
+        start_after = page.pop().map(|object| object.key);
+    }
+    Ok(names)
+}
+
 impl Node {
-    /// Lists up to `limit` names that have a head, including deleted branches, in key order.
+    /// Lists up to `limit` names that have had a head, in key order. They include deleted branches,
+    /// and those whose head is lost.
     pub async fn list_branch_names(
         &self,
         after: Option<&str>,
         limit: usize,
     ) -> Result<Vec<BranchName>> {
-        let mut start_after = after.map(BranchName::format_head_key);
-        let mut names = Vec::new();
-        while names.len() < limit {
-            let page_size = (limit - names.len()).min(LIST_PAGE_SIZE);
-            let mut page =
-                self.store().list_page(HEAD_PREFIX, start_after.as_deref(), page_size).await?;
-            names.extend(page.iter().filter_map(|object| BranchName::parse_head_key(&object.key)));
-            if page.len() < page_size {
-                break;
+        let mut names = self.list_names_with_losses(after, limit).await?;
+        names.sort_by(|(left, _), (right, _)| left.head_key().cmp(right.head_key()));
+        Ok(names.into_iter().map(|(name, _)| name).take(limit).collect())
+    }
+
+    /// Fails if the store no longer holds this process's database, or has lost the head of any
+    /// branch. What such a branch needs of the others is unknown.
+    pub async fn check_heads_exist(&self) -> Result<()> {
+        let names = self.list_names_with_losses(None, usize::MAX).await?;
+        match names.into_iter().find_map(|(_, loss)| loss) {
+            Some(error) => Err(error),
+            None => self.check_database().await.map(drop),
+        }
+    }
+
+    /// Lists the first `limit` heads, and the names in their range whose head is lost, with the error.
+    async fn list_names_with_losses(
+        &self,
+        after: Option<&str>,
+        limit: usize,
+    ) -> Result<Vec<(BranchName, Option<Error>)>> {
+        let list = |prefix| list_names(self.store(), prefix, after, limit);
+        let (heads, mut markers) = futures::try_join!(list(HEAD_PREFIX), list(MARKER_PREFIX))?;
+        let head_keys: BTreeSet<_> = heads.iter().map(BranchName::head_key).collect();
+        let last_key = head_keys.last().filter(|_| heads.len() == limit);
+        markers.retain(|name| {
+            !head_keys.contains(name.head_key())
+                && last_key.is_none_or(|&key| name.head_key() < key)
+        });
+        let mut names: Vec<_> = heads.into_iter().map(|name| (name, None)).collect();
+        for name in markers {
+            // The head may have been created between the two listings.
+            match read_head_once(&self.context, name.clone()).await {
+                Ok(stored) => names.extend(stored.map(|_| (name, None))),
+                Err(error) if error.code == ErrorCode::Damaged => names.push((name, Some(error))),
+                Err(error) => return Err(error),
             }
-            start_after = page.pop().map(|object| object.key);
         }
         Ok(names)
     }
@@ -60,13 +111,19 @@ impl Node {
             }
             after = names.last().map(BranchName::to_string);
         }
+        if branches.is_empty() {
+            // An emptied store lists no name at all.
+            self.check_database().await?;
+        }
         branches.truncate(limit);
         Ok(branches)
     }
 
     async fn describe_branch(&self, name: &BranchName) -> Result<Option<BranchInfo>> {
-        let object = self.store().get(name.head_key()).await?;
-        let state = StoredHead::decode(name.head_key(), object.bytes, object.etag)?.head.state;
+        let Some(stored) = read_head_once(&self.context, name.clone()).await? else {
+            return Ok(None);
+        };
+        let state = &stored.head.state;
         let info =
             BranchInfo { name: name.to_string(), version: state.version, time_ms: state.time_ms };
         Ok(state.control.is_live.then_some(info))

@@ -12,6 +12,7 @@ use crate::{Error, ErrorCode, Result, compute_digest};
 pub const MAIN_BRANCH: &str = "main";
 
 pub(crate) const HEAD_PREFIX: &str = "heads/";
+pub(crate) const MARKER_PREFIX: &str = "branch-names/";
 
 /// Leaves room for a temporary suffix within the 255 bytes of a file name.
 const MAX_ESCAPED_NAME_BYTES: usize = 220;
@@ -34,7 +35,7 @@ impl BranchName {
             let message = "branch must be non-empty text without control characters";
             return Err(Error::new(ErrorCode::InvalidRequest, message));
         }
-        let head_key = Self::format_head_key(text);
+        let head_key = Self::format_key(HEAD_PREFIX, text);
         if head_key.len() > HEAD_PREFIX.len() + MAX_ESCAPED_NAME_BYTES {
             let message = format!(
                 "branch exceeds {MAX_ESCAPED_NAME_BYTES} bytes, where each byte other than \
@@ -46,8 +47,8 @@ impl BranchName {
     }
 
     /// Escapes upper case too, so that names stay distinct on case-insensitive file systems.
-    pub(crate) fn format_head_key(text: &str) -> String {
-        text.bytes().fold(HEAD_PREFIX.to_owned(), |mut key, byte| {
+    pub(crate) fn format_key(prefix: &str, text: &str) -> String {
+        text.bytes().fold(prefix.to_owned(), |mut key, byte| {
             if matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-' | b'_') {
                 key.push(char::from(byte));
             } else {
@@ -59,14 +60,21 @@ impl BranchName {
 
     /// The inverse of [`head_key`](Self::head_key); `None` for any key that it cannot produce.
     pub fn parse_head_key(key: &str) -> Option<Self> {
-        let mut parts = key.strip_prefix(HEAD_PREFIX)?.split('=');
+        Self::parse_key(HEAD_PREFIX, key)
+    }
+
+    /// The inverse of [`format_key`](Self::format_key).
+    pub(crate) fn parse_key(prefix: &str, key: &str) -> Option<Self> {
+        let escaped_name = key.strip_prefix(prefix)?;
+        let mut parts = escaped_name.split('=');
         let mut bytes = parts.next()?.as_bytes().to_vec();
         for part in parts {
             let (digits, rest) = part.split_at_checked(2)?;
             bytes.push(u8::from_str_radix(digits, 16).ok()?);
             bytes.extend(rest.bytes());
         }
-        Self::new(str::from_utf8(&bytes).ok()?).ok().filter(|name| name.head_key == key)
+        let name = Self::new(str::from_utf8(&bytes).ok()?).ok()?;
+        (name.head_key[HEAD_PREFIX.len()..] == *escaped_name).then_some(name)
     }
 
     /// The name as the user wrote it.
@@ -82,6 +90,11 @@ impl BranchName {
     /// The key of the branch's head.
     pub fn head_key(&self) -> &str {
         &self.head_key
+    }
+
+    /// The key of the marker, which proves that the name has had a head.
+    pub fn format_marker_key(&self) -> String {
+        Self::format_key(MARKER_PREFIX, &self.text)
     }
 
     /// The prefix of all intents of the branch.

@@ -13,6 +13,7 @@ use zograph_store::{Runtime, Store};
 use zograph_table::{DiskCache, TableOptions, TableStore};
 
 use crate::branch::{REQUEST_TIMEOUT, retry_after_missing_file};
+use crate::identity::Identity;
 use crate::reader::{HistoryCache, ReadQuota};
 use crate::statistics::Counters;
 use crate::{Branch, BranchName, Evaluator, NodeStatistics, Result, Transport, peer};
@@ -107,6 +108,7 @@ pub(crate) struct Context {
     pub(crate) options: NodeOptions,
     pub(crate) counters: Counters,
     pub(crate) history: HistoryCache,
+    pub(crate) identity: Identity,
     pub(crate) pools: ThreadPools,
     pub(crate) read_quota: ReadQuota,
     /// Identifies this process.
@@ -124,7 +126,7 @@ struct OpenBranches {
 /// A process's handle to one database. Cheap to clone.
 #[derive(Clone)]
 pub struct Node {
-    context: Arc<Context>,
+    pub(crate) context: Arc<Context>,
     branches: Arc<Mutex<OpenBranches>>,
 }
 
@@ -156,6 +158,7 @@ impl Node {
             options,
             counters: Counters::default(),
             history: HistoryCache::default(),
+            identity: Identity::default(),
             is_shut_down: AtomicBool::new(false),
             last_shed_write: Mutex::default(),
         };

@@ -152,7 +152,7 @@ async fn answer_request(
             PeerResponse::Batches(batches)
         }
         PeerRequest::Announce { bytes, etag } => {
-            branch.observe_head_object(bytes, etag)?;
+            branch.observe_head_object(bytes, etag, 0)?;
             PeerResponse::Acknowledged
         }
         PeerRequest::Read { version, payload } => {

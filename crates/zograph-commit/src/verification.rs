@@ -64,7 +64,7 @@ struct Verifier<'a> {
 }
 
 impl Branch {
-    /// Checks the head, checkpoints, intents, runs, commit log and write-ID index of this branch,
+    /// Checks the head, marker, checkpoints, intents, runs, commit log and write-ID index of this branch,
     /// and adds the findings to `report`. It writes nothing.
     pub async fn verify_storage(&self, report: &mut VerificationReport) -> Result<()> {
         let (earlier, last_pass) = (&*report, &Mutex::new(VerificationReport::default()));
@@ -73,6 +73,8 @@ impl Branch {
             let roots = Roots::read(self).await?;
             let verifier = Verifier { roots, earlier, report: Mutex::default() };
             verifier.verify_roots().await?;
+            let marker_result = self.verify_marker(&verifier.roots.stored.head).await;
+            verifier.report.lock().record_damage(marker_result)?;
             let pass = verifier.report.into_inner();
             let has_problems = !pass.problems.is_empty();
             *last_pass.lock() = pass;

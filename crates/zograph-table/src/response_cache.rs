@@ -66,8 +66,13 @@ impl ResponseCache {
 }
 
 impl TableStore {
-    /// Returns the cached response of `key`, or else awaits `build_response`. Entries are never
-    /// invalidated, so `key` must determine the response forever. Errors are not cached.
+    /// Drops every cached response, for when keys may no longer determine their responses.
+    pub fn clear_responses(&self) {
+        self.0.cache.responses.responses.get().inspect(|responses| responses.clear());
+    }
+
+    /// Returns the cached response of `key`, or else awaits `build_response`. Entries do not
+    /// expire, so `key` must determine the response. Errors are not cached.
     pub async fn get_or_build_response<E, F>(
         &self,
         key: &[u8],

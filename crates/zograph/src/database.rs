@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use zograph_commit::{Branch, Node, NodeOptions, Result};
+use zograph_commit::{Branch, Node, NodeOptions, Result, UpgradeReport};
 use zograph_graph::Schema;
 use zograph_store::{Runtime, Store, StoreOptions};
 
@@ -35,6 +35,12 @@ impl Database {
         let database = Self::new(store, options);
         database.create_main().await?;
         Ok(database)
+    }
+
+    /// Upgrades the database in `store` to this release's format; see [`Node::upgrade_database`].
+    /// Opening a directory does this too, but opening a bucket of an earlier format fails.
+    pub async fn upgrade_store(store: Store) -> Result<UpgradeReport> {
+        Self::new(store, NodeOptions::default()).node.upgrade_database().await
     }
 
     /// Returns a handle without any request to `store`. If the database may not exist yet, call

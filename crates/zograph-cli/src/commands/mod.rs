@@ -9,6 +9,7 @@ mod query;
 mod serve;
 mod target;
 mod token;
+mod upgrade;
 
 use anyhow::Result;
 use clap::{Args, CommandFactory, FromArgMatches, Parser, Subcommand};
@@ -42,6 +43,8 @@ enum Command {
     Serve(serve::ServeArguments),
     /// Run an S3 emulator with realistic latencies and faults
     Emulator(EmulatorArguments),
+    /// Upgrade a store to this release's format; servers of earlier releases stop serving it
+    Upgrade(upgrade::UpgradeArguments),
     #[command(flatten)]
     Client(Box<ClientCommand>),
     /// Print a shell's completion script
@@ -149,6 +152,7 @@ impl Invocation {
 
     pub(crate) fn is_json(&self) -> bool {
         self.target.as_ref().is_some_and(|target| target.json)
+            || matches!(&self.command, Command::Upgrade(arguments) if arguments.json)
     }
 
     pub(crate) fn is_remote_client(&self) -> bool {
@@ -166,6 +170,7 @@ impl Invocation {
             Command::Dev(arguments) => dev::run_cluster(arguments).await,
             Command::Serve(arguments) => serve::run_server(arguments).await,
             Command::Emulator(arguments) => zograph_emulator::run(arguments).await,
+            Command::Upgrade(arguments) => upgrade::run_upgrade(arguments).await,
             Command::Client(command) => {
                 let mut target = self.target.unwrap_or_default();
                 if let ClientCommand::Load(load::Command::Load(arguments)) = &*command {

@@ -52,26 +52,32 @@ impl StoreArguments {
         options
     }
 
+    /// Like [`open_store`](Self::open_store), which would create a missing directory.
+    pub(super) async fn open_existing_store(&self) -> Result<Store, Error> {
+        let url = self.get_store_url();
+        let path = url.strip_prefix("file://").unwrap_or(url);
+        if !path.contains(':') && matches!(Path::new(path).try_exists(), Ok(false)) {
+            return Err(self.create_missing_database_error());
+        }
+        self.open_store().await
+    }
+
     async fn open_service(self, if_missing: IfMissing) -> Result<Service, Error> {
-        let (url, options) = (self.get_store_url(), self.build_service_options());
+        let options = self.build_service_options();
         if if_missing == IfMissing::Create {
             return Service::open(self.open_store().await?, options).await;
         }
-        // Opening the store would create its directory.
-        let path = url.strip_prefix("file://").unwrap_or(url);
-        let is_directory_missing =
-            !path.contains(':') && matches!(Path::new(path).try_exists(), Ok(false));
-        let service = match is_directory_missing {
-            true => None,
-            false => Service::open_existing(self.open_store().await?, options).await?,
-        };
-        service.ok_or_else(|| {
-            let message = format!(
-                "there is no database at {url}; check --store or pass --server. \
-                 `zograph serve` creates one, and so does creating a table"
-            );
-            Error::new(ErrorCode::NotFound, message)
-        })
+        let service = Service::open_existing(self.open_existing_store().await?, options).await?;
+        service.ok_or_else(|| self.create_missing_database_error())
+    }
+
+    fn create_missing_database_error(&self) -> Error {
+        let message = format!(
+            "there is no database at {}; check --store or pass --server. \
+             `zograph serve` creates one, and so does creating a table",
+            self.get_store_url()
+        );
+        Error::new(ErrorCode::NotFound, message)
     }
 }
 

@@ -153,12 +153,14 @@ where
 }
 
 impl Collector {
-    /// Reads the store's clock, by which the whole collection judges expiry.
+    /// Reads the store's clock, by which the whole collection judges expiry. It fails if any head
+    /// is lost.
     pub async fn new(
         node: Node,
         options: CollectionOptions,
         policy: Arc<dyn PinPolicy>,
     ) -> Result<Self> {
+        node.check_heads_exist().await?;
         let now_ms = node.store().read_clock_ms().await?;
         Ok(Self { node, options, policy, now_ms, state: Mutex::default() })
     }
@@ -274,6 +276,7 @@ impl Collector {
         if let Some(observation) = self.state.lock().observations.get(&owner) {
             return Ok(*observation);
         }
+        branch.read_head().await?;
         let object = match self.node.store().get(key).await {
             Err(StoreError::NotFound { .. }) => return Err(branch.create_not_found_error()),
             result => result?,

@@ -207,11 +207,11 @@ impl Roots {
 }
 
 impl Branch {
-    /// The keys of the head and of every object that a retained or pinned version needs, including
+    /// The keys of the head, the marker and every object that a retained or pinned version needs, including
     /// files of other branches. Its memory grows with the history: it is meant for checks.
     pub async fn list_reachable_keys(&self) -> Result<BTreeSet<String>> {
         let (roots, name) = (Roots::read(self).await?, self.name());
-        let mut keys = BTreeSet::from([name.head_key().to_owned()]);
+        let mut keys = BTreeSet::from([name.head_key().to_owned(), name.format_marker_key()]);
         let mut ranges = roots.scan_files(u64::MAX);
         while let Some((range, files)) = ranges.try_next().await? {
             keys.extend(files.iter().map(FileId::to_key));

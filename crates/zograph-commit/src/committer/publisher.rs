@@ -51,6 +51,8 @@ pub(super) enum EndReason {
     Replaced,
     /// The store has not applied a swap for a long time.
     Abandoned,
+    /// The head in the store does not continue this epoch's.
+    Damaged,
 }
 
 /// The requests that try to replace one head.
@@ -114,8 +116,10 @@ pub(super) async fn run_publisher(
         tokio::select! {
             biased;
             Ok(()) = heads.changed() => {
-                let latest = heads.borrow_and_update().clone();
-                if let Some(end_reason) = latest.and_then(|stored| publisher.handle_head(stored)) {
+                let Some(stored) = heads.borrow_and_update().clone() else {
+                    return EndReason::Damaged;
+                };
+                if let Some(end_reason) = publisher.handle_head(stored) {
                     return end_reason;
                 }
             }
@@ -230,7 +234,9 @@ impl Publisher {
             let key = branch.name().head_key();
             let outcome = branch.store().swap(key, bytes.clone(), Some(&current.etag)).await;
             if let SwapOutcome::Applied(etag) = &outcome {
-                branch.0.heads.observe(Arc::new(StoredHead { head, etag: etag.clone(), bytes }));
+                // Damage reaches the publisher through the head tracker.
+                let _ = branch
+                    .observe_head(Arc::new(StoredHead { head, etag: etag.clone(), bytes }), 0);
             }
             Some((current.head.sequence, outcome))
         }));
@@ -239,10 +245,12 @@ impl Publisher {
     /// A get is faster than a put, so it often reveals a swap's success before the response does.
     fn start_probe(&mut self) {
         let branch = self.committer.branch.clone();
-        self.requests.push(self.committer.branch.runtime().spawn(async move {
-            let object = branch.store().get_once(branch.name().head_key()).await.ok()?;
-            branch.observe_head_object(object.bytes, object.etag).ok().and(None)
-        }));
+        self.requests.push(
+            self.committer
+                .branch
+                .runtime()
+                .spawn(async move { branch.fetch_head(false).await.ok().and(None) }),
+        );
     }
 
     fn handle_response(&mut self, sequence: u64, outcome: &SwapOutcome) {

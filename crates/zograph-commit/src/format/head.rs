@@ -5,11 +5,12 @@ use std::fmt;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use zograph_store::{ETag, StoreError, decode_object, deserialize_counter};
+use zograph_store::{ETag, StoreError, decode_object, deserialize_counter, read_format_version};
 use zograph_table::TreeId;
 
 use super::{
-    Batch, Edit, IntentIndex, IntentRef, LogState, MAX_TREE_COUNT, Record, is_system_tree,
+    Batch, DatabaseId, Edit, IntentIndex, IntentRef, LogState, MAX_TREE_COUNT, Record,
+    is_system_tree,
 };
 use crate::ErrorCode;
 use crate::request::{Receipt, Reply};
@@ -26,6 +27,9 @@ const REPLY_RETENTION_SWAPS: u64 = 48;
 /// Intents kept in the index from before the checkpoint, so that a follower that is slightly
 /// behind need not load the checkpoint.
 const CHECKPOINT_OVERLAP_INTENTS: usize = 32;
+
+/// The number of epochs before the current one that a head names.
+const MAX_EARLIER_EPOCH_COUNT: usize = 32;
 
 /// One committer's term.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -65,12 +69,17 @@ pub(crate) enum ShortReply {
 }
 
 /// The contents of a head object. No two are equal, because `sequence` and `epoch` never repeat.
+///
+/// An upgrade from format 1 gives a field its value in [`Head::default`]; see `head_format_1`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Head {
+    pub database_id: DatabaseId,
     /// The number of swaps applied to this head.
     #[serde(deserialize_with = "deserialize_counter")]
     pub sequence: u64,
     pub epoch: Epoch,
+    /// The epochs just before `epoch`, oldest first. They identify the history of this head.
+    pub(super) earlier_epochs: VecDeque<Epoch>,
     pub role: Role,
     pub state: LogState,
     /// The version of the last change of every user tree.
@@ -81,7 +90,7 @@ pub struct Head {
     #[serde(deserialize_with = "deserialize_counter")]
     pub next_intent_number: u64,
     /// The swap sequence, the attempt's tag and the reply, oldest first.
-    replies: VecDeque<(u64, u64, ShortReply)>,
+    pub(super) replies: VecDeque<(u64, u64, ShortReply)>,
 }
 
 /// A head as it was read from, or written to, the store.
@@ -102,10 +111,11 @@ impl fmt::Display for Epoch {
 impl StoredHead {
     /// Decodes the object at `key`.
     pub fn decode(key: &str, bytes: Bytes, etag: ETag) -> Result<Self, StoreError> {
-        let head: Head = decode_object(key, &bytes)?;
-        if !head.is_consistent() {
-            return Err(StoreError::damaged(key, "its positions contradict each other"));
+        if read_format_version(key, &bytes)? == 1 {
+            return Err(StoreError::damaged(key, "it has format version 1"));
         }
+        let head: Head = decode_object(key, &bytes)?;
+        head.check_consistency(key)?;
         Ok(Self { head, etag, bytes })
     }
 }
@@ -114,8 +124,10 @@ impl Default for Head {
     /// The state of a branch name that has no head yet.
     fn default() -> Self {
         Self {
+            database_id: DatabaseId::default(),
             sequence: 0,
             epoch: Epoch::default(),
+            earlier_epochs: VecDeque::new(),
             role: Role::Vacant { is_contended: false },
             state: LogState::default(),
             tree_versions: BTreeMap::new(),
@@ -127,6 +139,43 @@ impl Default for Head {
 }
 
 impl Head {
+    /// The state of a name of the database `database_id` before its first swap.
+    pub(crate) fn new(database_id: DatabaseId) -> Self {
+        Self { database_id, ..Self::default() }
+    }
+
+    /// This head for a copy of the database, which has its own ID and no committer.
+    #[must_use]
+    pub fn to_copy(&self, database_id: DatabaseId) -> Self {
+        let role = Role::Vacant { is_contended: false };
+        Self { database_id, role, replies: VecDeque::new(), ..self.clone() }
+    }
+
+    /// Makes this the first head of `epoch`.
+    pub(crate) fn start_epoch(&mut self, epoch: Epoch, role: Role) {
+        self.earlier_epochs.extend((self.sequence > 0).then_some(self.epoch));
+        self.earlier_epochs
+            .drain(..self.earlier_epochs.len().saturating_sub(MAX_EARLIER_EPOCH_COUNT));
+        (self.sequence, self.epoch, self.role) = (epoch.sequence, epoch, role);
+        self.next_intent_number = 0;
+    }
+
+    /// Whether the head that had `sequence` and `epoch` is this one or precedes it; `None` if too
+    /// many epochs have passed to tell. Only one process writes the heads of an epoch, so they are
+    /// one history.
+    pub fn descends_from(&self, sequence: u64, epoch: Epoch) -> Option<bool> {
+        let mut epochs = self.earlier_epochs.iter().chain([&self.epoch]);
+        let actual_epoch = epochs.rfind(|candidate| candidate.sequence <= sequence)?;
+        Some(sequence <= self.sequence && *actual_epoch == epoch)
+    }
+
+    pub(super) fn check_consistency(&self, key: &str) -> Result<(), StoreError> {
+        match self.is_consistent() {
+            true => Ok(()),
+            false => Err(StoreError::damaged(key, "its positions contradict each other")),
+        }
+    }
+
     /// Readers and committers rely on these relations to make progress.
     fn is_consistent(&self) -> bool {
         let LogState { position, version, ref control, .. } = self.state;

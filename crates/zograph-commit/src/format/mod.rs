@@ -2,13 +2,16 @@
 
 mod checkpoint;
 mod control;
+mod database_id;
 mod head;
+mod head_format_1;
 mod intent;
 mod record;
 mod system;
 
 pub use checkpoint::{Checkpoint, CheckpointRef, CheckpointTree, OrderedRun};
 pub use control::{Bounds, Claim, Control, JobId, JobProgress, LogState, OpenJob};
+pub use database_id::DatabaseId;
 pub(crate) use head::ShortReply;
 pub use head::{Epoch, Head, MAX_HEAD_BYTES, Role, StoredHead};
 pub use intent::{Batch, EncodedBatch, Intent, IntentIndex, IntentRef};

@@ -7,10 +7,11 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
-use zograph_store::{ETag, StoreError};
+use zograph_store::{ETag, Object, StoreError, read_format_version};
 
 use super::Coalescer;
 use crate::format::{Epoch, StoredHead};
+use crate::identity::HeadGuard;
 use crate::peer::{PeerRequest, PeerResponse};
 use crate::{Branch, Result};
 
@@ -27,6 +28,8 @@ const MAX_PEER_READ_TIMEOUT: Duration = Duration::from_millis(300);
 
 #[derive(Default)]
 pub(crate) struct HeadTracker {
+    pub(crate) guard: Arc<HeadGuard>,
+    /// `None` before the first head, and again once the guard has found damage.
     latest: watch::Sender<Option<Arc<StoredHead>>>,
     store_reads: Coalescer,
     committer_reads: Coalescer,
@@ -35,6 +38,10 @@ pub(crate) struct HeadTracker {
 }
 
 impl HeadTracker {
+    pub(crate) fn new(guard: Arc<HeadGuard>) -> Self {
+        Self { guard, ..Self::default() }
+    }
+
     /// How long the latest read of the head from the store took.
     pub(crate) fn get_last_read_latency(&self) -> Duration {
         *self.last_read_latency.lock()
@@ -48,10 +55,10 @@ impl HeadTracker {
         self.latest.subscribe()
     }
 
-    /// Waits until this process has seen a head in which `epoch` has ended.
+    /// Waits until this process has seen a head in which `epoch` has ended, or damage.
     pub(crate) async fn wait_for_epoch_end(&self, epoch: Epoch) {
         let has_ended = |latest: &Option<Arc<StoredHead>>| {
-            latest.as_ref().is_some_and(|stored| !stored.head.is_held_by(epoch))
+            latest.as_ref().is_none_or(|stored| !stored.head.is_held_by(epoch))
         };
         drop(self.subscribe().wait_for(has_ended).await);
     }
@@ -69,18 +76,6 @@ impl HeadTracker {
             false
         });
     }
-
-    /// Records a head that the store has held.
-    pub(crate) fn observe(&self, stored: Arc<StoredHead>) {
-        self.latest.send_if_modified(|latest| {
-            let is_newer =
-                latest.as_ref().is_none_or(|old| old.head.sequence < stored.head.sequence);
-            if is_newer {
-                *latest = Some(stored);
-            }
-            is_newer
-        });
-    }
 }
 
 impl Branch {
@@ -93,7 +88,7 @@ impl Branch {
             .store_reads
             .refresh(self.runtime(), self.get_read_spacing(), create_read)
             .await?;
-        Ok(self.0.heads.get_latest())
+        self.get_known_head()
     }
 
     /// Returns a head at least as new as the store's `max_age` ago.
@@ -102,7 +97,7 @@ impl Branch {
         max_age: Duration,
     ) -> Result<Option<Arc<StoredHead>>> {
         match self.0.heads.store_reads.join_recent_refresh(max_age).await {
-            Some(Ok(())) => Ok(self.0.heads.get_latest()),
+            Some(Ok(())) => self.get_known_head(),
             Some(Err(_)) | None => self.read_head().await,
         }
     }
@@ -118,7 +113,7 @@ impl Branch {
                 polls.refresh(self.runtime(), Duration::ZERO, create_read).await?;
             }
         }
-        Ok(self.0.heads.get_latest())
+        self.get_known_head()
     }
 
     /// Like [`read_head`](Self::read_head), but through the committer if there is one, because
@@ -133,34 +128,105 @@ impl Branch {
             .committer_reads
             .refresh(self.runtime(), self.get_read_spacing(), create_read)
             .await?;
-        Ok(self.0.heads.get_latest())
+        self.get_known_head()
     }
 
-    pub(crate) fn observe_head_object(&self, bytes: Bytes, etag: ETag) -> Result<()> {
-        if self.0.heads.get_latest().is_none_or(|latest| latest.bytes != bytes) {
-            self.0.heads.observe(Arc::new(StoredHead::decode(
-                self.name().head_key(),
-                bytes,
-                etag,
-            )?));
-        }
-        Ok(())
+    /// The newest head seen, unless this process has stopped answering for the branch.
+    pub(crate) fn get_known_head(&self) -> Result<Option<Arc<StoredHead>>> {
+        let latest = self.0.heads.get_latest();
+        self.check_head_integrity().map(|()| latest)
+    }
+
+    /// Records a head that the store has held. `min_sequence` is the sequence of the newest head
+    /// seen before its read started, or 0.
+    pub(crate) fn observe_head(&self, stored: Arc<StoredHead>, min_sequence: u64) -> Result<()> {
+        let mut result = Ok(());
+        // Checked under the lock, so that no head is recorded after damage has cleared `latest`.
+        self.0.heads.latest.send_if_modified(|latest| {
+            result = self.verify_head(&stored, min_sequence);
+            if result.is_err() {
+                return latest.take().is_some();
+            }
+            let is_newer =
+                latest.as_ref().is_none_or(|old| old.head.sequence < stored.head.sequence);
+            if is_newer {
+                *latest = Some(stored);
+            }
+            is_newer
+        });
+        result
+    }
+
+    /// Like [`observe_head`](Self::observe_head), for an encoded head.
+    pub(crate) fn observe_head_object(
+        &self,
+        bytes: Bytes,
+        etag: ETag,
+        min_sequence: u64,
+    ) -> Result<()> {
+        let stored = match self.0.heads.get_latest().filter(|latest| latest.bytes == bytes) {
+            Some(latest) => latest,
+            None => Arc::new(StoredHead::decode(self.name().head_key(), bytes, etag)?),
+        };
+        self.observe_head(stored, min_sequence)
     }
 
     fn get_read_spacing(&self) -> Duration {
         self.store().get_median_get_latency() / READS_PER_ROUND_TRIP
     }
 
-    async fn fetch_head(self, is_hedged: bool) -> Result<()> {
+    /// Reads the head from the store at once, and records it.
+    pub(crate) async fn fetch_head(self, is_hedged: bool) -> Result<()> {
+        let result = self.fetch_and_observe_head(is_hedged).await;
+        self.check_head_integrity().inspect_err(|_| {
+            // Ends the local committer, and every wait for another one.
+            self.0.heads.latest.send_if_modified(|latest| latest.take().is_some());
+        })?;
+        result
+    }
+
+    async fn fetch_and_observe_head(&self, is_hedged: bool) -> Result<()> {
+        self.check_head_integrity()?;
+        let (key, min_sequence) = (self.name().head_key(), self.0.heads.guard.get_sequence());
+        let object = match self.get_head_object(is_hedged).await? {
+            Some(object) if read_format_version(key, &object.bytes)? > 1 => Some(object),
+            object if min_sequence > 0 => {
+                let state = if object.is_some() { "has format version 1" } else { "is missing" };
+                let reason = format!("it {state}, although it had sequence {min_sequence}");
+                return Err(self.record_damage(&reason));
+            }
+            object => Box::pin(self.resolve_first_head(object)).await?,
+        };
+        let Some(object) = object else { return Ok(()) };
+        self.0.heads.refresh_etag(&object.bytes, &object.etag);
+        self.observe_head_object(object.bytes, object.etag, min_sequence)
+    }
+
+    /// Handles an `object` that is missing or has format 1, while this process has seen no head of
+    /// the name. Returns a head of this format, or `None` if the name has never been used.
+    async fn resolve_first_head(&self, mut object: Option<Object>) -> Result<Option<Object>> {
+        let key = self.name().head_key();
+        if object.is_none() {
+            let Some(evidence) = self.find_head_evidence().await? else { return Ok(None) };
+            // The head may have been created since its read.
+            object = self.get_head_object(true).await?;
+            let reason = || format!("it is missing, although {evidence}");
+            let bytes = &object.as_ref().ok_or_else(|| StoreError::damaged(key, reason()))?.bytes;
+            if read_format_version(key, bytes)? > 1 {
+                return Ok(object);
+            }
+        }
+        self.upgrade_on_read().await?;
+        Ok(Some(self.store().get(key).await?))
+    }
+
+    async fn get_head_object(&self, is_hedged: bool) -> Result<Option<Object>> {
         let (store, key, start) = (self.store(), self.name().head_key(), Instant::now());
         let object = if is_hedged { store.get(key).await } else { store.get_once(key).await };
         *self.0.heads.last_read_latency.lock() = start.elapsed();
         match object {
-            Ok(object) => {
-                self.0.heads.refresh_etag(&object.bytes, &object.etag);
-                self.observe_head_object(object.bytes, object.etag)
-            }
-            Err(StoreError::NotFound { .. }) => Ok(()),
+            Ok(object) => Ok(Some(object)),
+            Err(StoreError::NotFound { .. }) => Ok(None),
             Err(error) => Err(error.into()),
         }
     }
@@ -171,7 +237,7 @@ impl Branch {
         match call.await {
             Ok(Some(Ok(PeerResponse::Head(None)))) => Ok(()),
             Ok(Some(Ok(PeerResponse::Head(Some((bytes, etag)))))) => {
-                self.observe_head_object(bytes, etag)
+                self.observe_head_object(bytes, etag, known.head.sequence)
             }
             _ => self.read_head().await.map(drop),
         }

@@ -74,10 +74,11 @@ impl Branch {
     }
 
     pub(super) fn find_cached_snapshot(&self, version: u64) -> Option<Snapshot> {
+        self.check_head_integrity().ok()?;
         let history = &self.0.context.history;
         self.0
             .view
-            .find_snapshot(version)
+            .find_snapshot(&self.0.heads.guard, version)
             .or_else(|| history.find_snapshot(self.name().owner(), version))
     }
 

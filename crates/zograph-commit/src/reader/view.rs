@@ -8,6 +8,7 @@ use tokio::time::timeout;
 use super::snapshot_list::SnapshotList;
 use crate::branch::REQUEST_TIMEOUT;
 use crate::format::{Epoch, StoredHead};
+use crate::identity::HeadGuard;
 use crate::observable::Observable;
 use crate::state::Layout;
 use crate::{Branch, Counter, Error, ErrorCode, Result, Snapshot};
@@ -80,8 +81,13 @@ impl Current {
         self.replaced.evict_entries(MAX_REPLACED_BYTES, 0..=usize::MAX);
     }
 
-    fn find_at_least(&self, position: u64) -> Option<&Published> {
-        self.published.as_ref().filter(|published| published.snapshot.position() >= position)
+    /// The state, unless the newest head is not known to continue it.
+    fn get_trusted(&self, guard: &HeadGuard) -> Option<&Published> {
+        self.published.as_ref().filter(|published| guard.is_trusted(&published.head))
+    }
+
+    fn find_at_least(&self, guard: &HeadGuard, position: u64) -> Option<&Published> {
+        self.get_trusted(guard).filter(|published| published.snapshot.position() >= position)
     }
 }
 
@@ -91,8 +97,8 @@ impl View {
     }
 
     /// The snapshot of `version`, if the view can answer for it without a request.
-    pub(super) fn find_snapshot(&self, version: u64) -> Option<Snapshot> {
-        self.current.borrow().published.as_ref()?.snapshot.rewind(version)
+    pub(super) fn find_snapshot(&self, guard: &HeadGuard, version: u64) -> Option<Snapshot> {
+        self.current.borrow().get_trusted(guard)?.snapshot.rewind(version)
     }
 
     /// The snapshot of an unexpired `version` that the local committer still has in memory.
@@ -181,24 +187,25 @@ impl Branch {
 
     /// Returns the state at `head` or a later one.
     pub(crate) async fn catch_up(&self, head: Arc<StoredHead>) -> Result<Published> {
-        let view = &self.0.view;
+        let (view, head_guard) = (&self.0.view, &self.0.heads.guard);
         let position = head.head.state.position;
         let get_newest_head = || self.0.heads.get_latest().unwrap_or_else(|| head.clone());
         loop {
             // The local committer adopts each head of its epoch as soon as this process sees it,
             // and releases the view as soon as this process sees another epoch.
             let is_settled = |current: &Current| {
-                current.find_at_least(position).is_some()
+                current.find_at_least(head_guard, position).is_some()
                     || !matches!(current.appender, Appender::Committer(_))
             };
-            if let Some(published) = view.current.wait_for(is_settled).await.find_at_least(position)
+            if let Some(published) =
+                view.current.wait_for(is_settled).await.find_at_least(head_guard, position)
             {
                 return Ok(published.clone());
             }
             let _guard = view.update_lock.lock().await;
             let is_needed = {
                 let current = view.current.borrow();
-                is_settled(&current) && current.find_at_least(position).is_none()
+                is_settled(&current) && current.find_at_least(head_guard, position).is_none()
             };
             if is_needed {
                 // The newest head serves the readers queued behind this one too.
@@ -229,7 +236,7 @@ impl Branch {
         let last_position = head.state.position;
         let base = {
             let current = self.0.view.current.borrow();
-            current.published.clone().filter(|published| {
+            current.get_trusted(&self.0.heads.guard).cloned().filter(|published| {
                 current.appender == Appender::Follower
                     || published.snapshot.position() > last_position
             })

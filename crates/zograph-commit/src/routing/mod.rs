@@ -84,6 +84,11 @@ impl Branch {
         let Ok(outcome) = timeout(REQUEST_TIMEOUT, attempts).await else {
             return Err(self.create_timeout_error(&request, may_have_effect, last_error, start));
         };
+        if let (true, Err(damage)) =
+            (may_have_effect && outcome.is_err(), self.check_head_integrity())
+        {
+            return Err(create_unanswered_error(&request, true, damage));
+        }
         permit.record_answer(outcome.as_ref().err());
         outcome.map_err(WriteError::Refused)
     }
@@ -127,7 +132,9 @@ impl Branch {
             };
             *may_have_effect = is_repeated;
             let is_throttled = error.code == ErrorCode::Throttled;
-            if !(is_repeated || is_throttled && request.waits_for_queue()) {
+            if !(is_repeated || is_throttled && request.waits_for_queue())
+                || self.check_head_integrity().is_err()
+            {
                 return Err(error);
             }
             *last_error = Some(error);
@@ -147,7 +154,7 @@ impl Branch {
         creates_head: bool,
         vacancy_count: &mut u32,
     ) -> Result<Arc<StoredHead>> {
-        let mut latest = self.0.heads.get_latest();
+        let mut latest = self.get_known_head()?;
         loop {
             match latest {
                 Some(stored) if matches!(stored.head.role, Role::Held { .. }) => return Ok(stored),
@@ -186,7 +193,7 @@ impl Branch {
             Some(stored) if matches!(stored.head.role, Role::Held { .. }) => {}
             _ => self.acquire_role(latest).await?,
         }
-        Ok(self.0.heads.get_latest())
+        self.get_known_head()
     }
 
     /// A committer resigns when most senders reach it only through the store, which leaves their
@@ -219,15 +226,22 @@ impl Branch {
         let cause = store_error.or(last_error).map_or(String::new(), |error| format!(" ({error})"));
         let (name, seconds) = (self.name().as_str(), REQUEST_TIMEOUT.as_secs());
         let message = format!("no committer of branch {name:?} answered within {seconds} s{cause}");
-        let error = Error::new(ErrorCode::Unavailable, message);
-        match request.get_write() {
-            _ if !may_have_effect => WriteError::Refused(error),
-            None => WriteError::Undecided(error),
-            Some(Write { write_id, .. }) => {
-                let message = format!("{error}; write {write_id:?} may have committed");
-                let details = serde_json::json!({ "write_id": write_id });
-                WriteError::Undecided(Error::new(error.code, message).with_details(details))
-            }
+        create_unanswered_error(
+            request,
+            may_have_effect,
+            Error::new(ErrorCode::Unavailable, message),
+        )
+    }
+}
+
+fn create_unanswered_error(request: &Request, may_have_effect: bool, error: Error) -> WriteError {
+    match request.get_write() {
+        _ if !may_have_effect => WriteError::Refused(error),
+        None => WriteError::Undecided(error),
+        Some(Write { write_id, .. }) => {
+            let message = format!("{error}; write {write_id:?} may have committed");
+            let details = serde_json::json!({ "write_id": write_id });
+            WriteError::Undecided(Error::new(error.code, message).with_details(details))
         }
     }
 }

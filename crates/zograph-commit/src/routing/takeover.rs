@@ -15,7 +15,7 @@ use crate::committer::Committer;
 use crate::format::{Epoch, Head, Intent, IntentRef, Role, StoredHead};
 use crate::peer::PeerRequest;
 use crate::reader::decode_batches;
-use crate::{Branch, Counter, Error, ErrorCode, Result};
+use crate::{Branch, Counter, Error, ErrorCode, Result, register_branch};
 
 /// The number of waiting processes that the stagger is shaped for.
 const EXPECTED_WAITER_COUNT: f64 = 400.0;
@@ -29,7 +29,7 @@ const MAX_SWAP_TRIES: u32 = 12;
 
 /// What became of the unpublished intents that a takeover found.
 #[derive(Default)]
-struct Recovery {
+pub(crate) struct Recovery {
     finished_count: u64,
     undone_count: u64,
 }
@@ -78,7 +78,10 @@ impl Branch {
 
     /// Returns whether this process is now the committer of `epoch`.
     async fn start_epoch(&self, epoch: Epoch, observed: Option<Arc<StoredHead>>) -> Result<bool> {
-        let mut head = observed.as_ref().map(|stored| stored.head.clone()).unwrap_or_default();
+        let mut head = match &observed {
+            Some(stored) => stored.head.clone(),
+            None => Head::new(self.choose_database_id()?),
+        };
         let mut recovery = None;
         if matches!(head.role, Role::Held { .. }) {
             recovery = Some(self.finish_intents(&mut head).await);
@@ -92,14 +95,15 @@ impl Branch {
             let branch = self.clone();
             self.runtime().spawn(async move { drop(branch.catch_up(stored).await) }).detach();
         }
-        head.sequence = epoch.sequence;
-        head.epoch = epoch;
-        head.role = Role::Held { address: self.0.context.options.address.clone(), generation: 0 };
-        head.next_intent_number = 0;
+        let address = self.0.context.options.address.clone();
+        head.start_epoch(epoch, Role::Held { address, generation: 0 });
         let Some(stored) = self.swap_first_head(head, observed.as_deref()).await? else {
             self.increment_counter(Counter::FailedSwaps);
             return Ok(false);
         };
+        if stored.head.state.position == 0 {
+            register_branch(self.store(), self.name(), stored.head.database_id).await?;
+        }
         Committer::start(self.clone(), stored.clone());
         match recovery.zip(observed) {
             Some((recovery, replaced)) => self.report_takeover(&recovery, replaced, &stored),
@@ -119,7 +123,7 @@ impl Branch {
         let put_latency = self.estimate_put_latency();
         for try_index in 0..MAX_SWAP_TRIES {
             // A read since may have found the same head under another ETag.
-            let known = self.0.heads.get_latest();
+            let known = self.get_known_head()?;
             let known =
                 known.as_deref().filter(|known| observed.is_some_and(|it| it.bytes == known.bytes));
             let expected = known.or(observed).map(|stored| &stored.etag);
@@ -127,7 +131,7 @@ impl Branch {
             let outcome = timeout(put_latency * 3 * (try_index + 1), swap).await;
             if let Ok(SwapOutcome::Applied(etag)) = outcome {
                 let stored = Arc::new(StoredHead { head, etag, bytes });
-                self.0.heads.observe(stored.clone());
+                self.observe_head(stored.clone(), 0)?;
                 return Ok(Some(stored));
             }
             let latest = self.read_head().await?;
@@ -143,7 +147,7 @@ impl Branch {
 
     /// Appends to `head` the intents of its epoch that extend it without a gap. Missing one is
     /// safe: none of its requests has been answered, and their senders try again.
-    async fn finish_intents(&self, head: &mut Head) -> Recovery {
+    pub(crate) async fn finish_intents(&self, head: &mut Head) -> Recovery {
         let intents = self.probe_intents(head).await;
         let oldest_time_ms =
             self.store().estimate_clock_ms().saturating_sub(REQUEST_TIMEOUT.as_millis() as u64);

@@ -7,7 +7,7 @@ use axum::http::{Method, header};
 use axum::response::{IntoResponse, Response};
 use serde::Serialize;
 use utoipa::ToSchema;
-use zograph_commit::ErrorCode;
+use zograph_commit::{ErrorCode, MAIN_BRANCH};
 
 use super::{ApiError, Caller, Json, JsonResult, OpenApiRouter, routes};
 use crate::http::openapi::get_openapi_document;
@@ -38,10 +38,11 @@ fn check_readiness(state: &State) -> JsonResult<Readiness> {
     if state.is_shutting_down.load(Ordering::Relaxed) {
         return Err(ApiError::new(ErrorCode::Unavailable, "the server is shutting down"));
     }
+    state.database.node().get_branch(MAIN_BRANCH)?.check_head_integrity()?;
     Ok(Json(Readiness { release: env!("CARGO_PKG_VERSION") }))
 }
 
-/// Check that the server has opened its database and is not shutting down.
+/// Check that the server has opened its database, still serves `main` and is not shutting down.
 #[utoipa::path(get, path = "/readyz", security(()),
     responses((status = 200, description = "The server is ready", body = Readiness)))]
 async fn get_readiness(caller: Caller) -> JsonResult<Readiness> {

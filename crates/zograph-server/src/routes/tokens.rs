@@ -15,6 +15,7 @@ async fn create_token(
     Json(request): Json<CreateTokenRequest>,
 ) -> JsonResult<CreatedToken> {
     let database = caller.authorize_all_branches(Right::Admin)?;
+    database.node().check_database().await?;
     Ok(Json(access::create_token(database.store(), request).await?))
 }
 
@@ -34,5 +35,6 @@ async fn revoke_token(
     Query(request): Query<RevokeTokenRequest>,
 ) -> JsonResult<Token> {
     let database = caller.authorize_all_branches(Right::Admin)?;
+    database.node().check_database().await?;
     Ok(Json(access::revoke_token(database.store(), &request.name).await?))
 }

@@ -11,11 +11,14 @@ use crate::calls::{Call, RecordedCall};
 use crate::fuzzer::append_checksum;
 use crate::workload::Objects;
 
+/// The formats that a release has written. The present one gets its fixture when it is released.
+const RELEASED_FORMAT_VERSIONS: [u16; 1] = [1];
+
 fn get_fixture_path(format_version: u16) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/fixtures/format-{format_version}"))
 }
 
-fn read_objects(directory: &Path, prefix: &str, objects: &mut Objects) {
+pub(crate) fn read_objects(directory: &Path, prefix: &str, objects: &mut Objects) {
     for entry in fs::read_dir(directory).unwrap().map(Result::unwrap) {
         let key = format!("{prefix}{}", entry.file_name().to_str().unwrap());
         if entry.path().is_dir() {
@@ -61,9 +64,10 @@ pub(crate) fn matches_response(actual: &Json, expected: &Json) -> bool {
 
 #[tokio::test(start_paused = true)]
 async fn every_fixture_gives_its_recorded_answers_and_accepts_writes() {
-    for format_version in 1..=FORMAT_VERSION {
+    for format_version in RELEASED_FORMAT_VERSIONS {
         let (objects, calls) = read_fixture(format_version);
         let store = create_store(&objects).await;
+        Database::upgrade_store(store.clone()).await.unwrap();
         let database = Database::from_store(store, NodeOptions::default()).await.unwrap();
         let commit = json!({"write_id": "fenced", "mutations": [
             {"op": "upsert", "table": "File", "row": {"path": "new.py"}}]});
@@ -94,7 +98,7 @@ async fn every_fixture_gives_its_recorded_answers_and_accepts_writes() {
 
 #[tokio::test(start_paused = true)]
 async fn a_newer_format_is_refused_and_left_unchanged() {
-    let (mut objects, _) = read_fixture(FORMAT_VERSION);
+    let (mut objects, _) = read_fixture(1);
     let head = objects.get_mut("heads/main").unwrap();
     let newer_version = FORMAT_VERSION + 1;
     *head = append_checksum([b"ZOGR", &newer_version.to_le_bytes()[..], b"a new body"].concat());

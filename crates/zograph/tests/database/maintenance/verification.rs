@@ -57,11 +57,8 @@ async fn every_damaged_or_missing_object_is_named() {
         bytes[object.bytes.len() / 2] ^= 1;
         cluster.objects.put(&key, bytes.into()).await.unwrap();
         let mut findings = vec![cluster.start_process().verify_all().await.problems];
-        // Nothing but a listing refers to the head of a branch.
-        if !key.starts_with("heads/") {
-            cluster.objects.delete(std::slice::from_ref(&key)).await.unwrap();
-            findings.push(cluster.start_process().verify_all().await.problems);
-        }
+        cluster.objects.delete(std::slice::from_ref(&key)).await.unwrap();
+        findings.push(cluster.start_process().verify_all().await.problems);
         for problems in findings {
             assert!(problems.iter().any(|problem| problem.contains(&key)), "{key}: {problems:?}");
         }

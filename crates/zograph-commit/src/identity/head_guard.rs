@@ -1,0 +1,84 @@
+//! Checks that each head of a branch continues those that this process has seen.
+
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use parking_lot::Mutex;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::Error;
+use crate::format::{Epoch, StoredHead};
+
+#[derive(Clone, Copy, Default)]
+struct Fingerprint {
+    sequence: u64,
+    epoch: Epoch,
+    content_hash: u64,
+}
+
+/// How a head relates to the newest one seen before it.
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum Continuity {
+    Verified,
+    /// Too many epochs lie between them to tell, so no cached state of the branch may be used.
+    Unknown,
+}
+
+/// What a process knows of one head. It outlives the branch's entry in the node, as caches do.
+#[derive(Default)]
+pub(crate) struct HeadGuard {
+    /// Has the sequence 0 before the first head.
+    newest: Mutex<Fingerprint>,
+    min_trusted_sequence: AtomicU64,
+    /// Never cleared, because the caches may hold a history that the store no longer has.
+    pub(super) damage: OnceLock<Error>,
+}
+
+impl HeadGuard {
+    /// The sequence of the newest head seen, or 0. A read that starts now cannot return a lower one.
+    pub(crate) fn get_sequence(&self) -> u64 {
+        self.newest.lock().sequence
+    }
+
+    /// Whether the newest head is known to continue `stored`.
+    pub(crate) fn is_trusted(&self, stored: &StoredHead) -> bool {
+        stored.head.sequence >= self.min_trusted_sequence.load(Ordering::Relaxed)
+    }
+
+    /// Records `stored`, or returns why it is damage. `min_sequence` is the result of
+    /// [`get_sequence`](Self::get_sequence) before the read of `stored` started.
+    pub(super) fn record_head(
+        &self,
+        stored: &StoredHead,
+        min_sequence: u64,
+    ) -> Result<Continuity, String> {
+        let (head, content_hash) = (&stored.head, xxh3_64(&stored.bytes));
+        let sequence = head.sequence;
+        if sequence < min_sequence {
+            return Err(format!("its sequence went back from {min_sequence} to {sequence}"));
+        }
+        let mut newest = self.newest.lock();
+        if sequence == newest.sequence && content_hash != newest.content_hash {
+            return Err(format!("it has changed without advancing from sequence {sequence}"));
+        }
+        if sequence <= newest.sequence {
+            return Ok(Continuity::Verified);
+        }
+        let continuity = match head.descends_from(newest.sequence, newest.epoch) {
+            _ if newest.sequence == 0 => Continuity::Verified,
+            Some(true) => Continuity::Verified,
+            Some(false) => {
+                return Err(format!(
+                    "sequence {sequence} does not continue the history of sequence {}",
+                    newest.sequence
+                ));
+            }
+            None => {
+                self.min_trusted_sequence.store(sequence, Ordering::Relaxed);
+                Continuity::Unknown
+            }
+        };
+        *newest = Fingerprint { sequence, epoch: head.epoch, content_hash };
+        Ok(continuity)
+    }
+}

@@ -1,0 +1,71 @@
+//! Branch markers: one immutable object for each name that has had a head.
+//!
+//! A marker is written after its head and before the first record, so a marker without a head
+//! proves that the head is lost. It holds the database's ID.
+
+use tokio::time::sleep;
+use zograph_store::{Store, StoreError, SwapOutcome, decode_object, encode_object};
+
+use crate::format::{DatabaseId, Head};
+use crate::name::HEAD_PREFIX;
+use crate::{Branch, BranchName, Error, ErrorCode, MAIN_BRANCH, Result};
+
+const MAX_RESERVATION_TRIES: u32 = 12;
+
+/// Writes the marker of `name`, whose head must exist in `store`.
+pub async fn register_branch(store: &Store, name: &BranchName, id: DatabaseId) -> Result<()> {
+    Ok(store.put_immutable(&name.format_marker_key(), encode_object(&id)).await?)
+}
+
+/// Returns the ID of the database in `store`. If there is none, it reserves one for a copy of
+/// `source` in the marker of `main`, so the store is refused as damaged until `main` has a head.
+pub async fn reserve_database_id(store: &Store, source: DatabaseId) -> Result<DatabaseId> {
+    let heads = store.list_page(HEAD_PREFIX, None, 1).await?;
+    if !heads.is_empty() && read_marker(store, &BranchName::new(MAIN_BRANCH)?).await?.is_none() {
+        let message = "the destination store already holds another database";
+        return Err(Error::new(ErrorCode::InvalidRequest, message));
+    }
+    agree_on_database_id(store, DatabaseId::generate_for_copy(store.runtime(), source)).await
+}
+
+/// Returns the ID in the marker of `main`, which is created with `proposal` if it is missing.
+pub(crate) async fn agree_on_database_id(
+    store: &Store,
+    proposal: DatabaseId,
+) -> Result<DatabaseId> {
+    let name = BranchName::new(MAIN_BRANCH)?;
+    let key = name.format_marker_key();
+    for try_index in 0..MAX_RESERVATION_TRIES {
+        if let Some(id) = read_marker(store, &name).await? {
+            return Ok(id);
+        }
+        if let SwapOutcome::Applied(_) = store.swap(&key, encode_object(&proposal), None).await {
+            return Ok(proposal);
+        }
+        sleep(store.get_median_put_latency() * try_index).await;
+    }
+    Err(Error::new(ErrorCode::Unavailable, format!("the store does not apply puts of {key}")))
+}
+
+/// An object that does not decode counts as none, since it may be another program's.
+pub(super) async fn read_marker(store: &Store, name: &BranchName) -> Result<Option<DatabaseId>> {
+    let key = name.format_marker_key();
+    match store.get(&key).await {
+        Ok(object) => Ok(decode_object(&key, &object.bytes).ok()),
+        Err(StoreError::NotFound { .. }) => Ok(None),
+        Err(error) => Err(error.into()),
+    }
+}
+
+impl Branch {
+    /// Checks the marker that must exist once `head` has a record.
+    pub(crate) async fn verify_marker(&self, head: &Head) -> Result<()> {
+        if head.state.position == 0
+            || read_marker(self.store(), self.name()).await? == Some(head.database_id)
+        {
+            return Ok(());
+        }
+        let reason = "it is missing or does not name this database; `zograph upgrade` rewrites it";
+        Err(StoreError::damaged(self.name().format_marker_key(), reason).into())
+    }
+}

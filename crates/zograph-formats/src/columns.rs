@@ -15,6 +15,8 @@ pub(crate) struct Target {
     pub(crate) locator: Locator,
     pub(crate) options: ReadOptions,
     pub(crate) memory: Arc<DecodeMemory>,
+    /// A row may omit a required column outside the key, since it may update an existing row.
+    pub(crate) is_update: bool,
 }
 
 impl Target {
@@ -38,10 +40,7 @@ impl Target {
             let position = self.find_column(name);
             match position {
                 Some(position) if std::mem::replace(&mut is_given[position], true) => {
-                    let name = quote_excerpt(name);
-                    return Err(create_invalid_request_error(format!(
-                        "column {name} is given twice"
-                    )));
+                    return Err(reject_repeated_column(name));
                 }
                 None if !name.is_empty() && !self.options.ignore_unknown_columns => {
                     return Err(self.reject_unknown_column(name));
@@ -49,12 +48,26 @@ impl Target {
                 _ => positions.push(position),
             }
         }
-        for (position, column) in self.table.columns.iter().enumerate() {
-            if !is_given[position] {
-                self.table.convert_value(position, column.default.clone())?;
-            }
+        for position in self.list_omitted_positions(&positions) {
+            self.get_omitted_value(position)?;
         }
         Ok(positions)
+    }
+
+    /// Returns the ascending positions of the columns that are not among `given_positions`.
+    pub(crate) fn list_omitted_positions(&self, given_positions: &[Option<usize>]) -> Vec<usize> {
+        let mut is_given = vec![false; self.table.columns.len()];
+        given_positions.iter().flatten().for_each(|&position| is_given[position] = true);
+        (0..is_given.len()).filter(|&position| !is_given[position]).collect()
+    }
+
+    /// Returns the default of the column at `position`, or an error if a row must give a value.
+    pub(crate) fn get_omitted_value(&self, position: usize) -> Result<Value> {
+        let default = self.table.columns[position].default.clone();
+        match self.is_update && position >= self.table.key_column_count {
+            true => Ok(default),
+            false => self.table.convert_value(position, default),
+        }
     }
 
     pub(crate) fn reject_unknown_column(&self, name: &str) -> Error {
@@ -97,6 +110,10 @@ impl Target {
             _ => {}
         }
     }
+}
+
+pub(crate) fn reject_repeated_column(name: &str) -> Error {
+    create_invalid_request_error(format!("column {} is given twice", quote_excerpt(name)))
 }
 
 /// Returns the error for `text` in the field at `index`, which has no name in `name_source`.

@@ -1,7 +1,7 @@
 //! The content digest of an input, which tells a retry of a load from another load.
 //!
 //! It is a hash of the hashes of fixed-size parts, so a server computes it from the part IDs of an
-//! upload without reading the parts.
+//! upload without reading the parts, if they have that size.
 
 use std::fmt;
 use std::io::{self, Read, Write};
@@ -78,10 +78,11 @@ struct HasherState {
 
 /// Hashes what is written to it or to a clone of it.
 #[derive(Clone, Default)]
-pub(crate) struct SharedHasher(Arc<Mutex<HasherState>>);
+pub struct SharedHasher(Arc<Mutex<HasherState>>);
 
 impl SharedHasher {
-    pub(crate) fn update(&self, mut bytes: &[u8]) {
+    /// Appends `bytes`, which may be cut anywhere.
+    pub fn update(&self, mut bytes: &[u8]) {
         let state = &mut *self.0.lock();
         while !bytes.is_empty() {
             let length = bytes.len().min(PART_BYTES - state.current_part_bytes);
@@ -101,7 +102,8 @@ impl SharedHasher {
         state.finished_parts.len() as u64 * PART_BYTES as u64 + state.current_part_bytes as u64
     }
 
-    pub(crate) fn get_digest(&self) -> InputDigest {
+    /// Returns the digest of the bytes so far.
+    pub fn get_digest(&self) -> InputDigest {
         let state = self.0.lock();
         let mut part_ids = state.finished_parts.clone();
         if state.current_part_bytes > 0 {

@@ -49,8 +49,9 @@ pub struct Input {
     pub options: ReadOptions,
 }
 
-/// Receives a record's number and its values, which have the types of the table's columns.
-pub type RowSink<'a> = dyn FnMut(u64, &[Value]) -> Result<()> + 'a;
+/// Receives a record's number, its values, which have the types of the table's columns, and the
+/// ascending positions of the columns that it omits, whose values are their defaults.
+pub type RowSink<'a> = dyn FnMut(u64, &[Value], &[usize]) -> Result<()> + 'a;
 
 /// Consecutive records of an input, not yet parsed.
 pub trait Chunk: Send {
@@ -118,16 +119,19 @@ impl Input {
     /// Starts reading rows of `table`. May block.
     ///
     /// Parquet that is not in a plain file is first copied to `temporary_directory`. Decoding
-    /// a chunk blocks while other threads hold the `memory` that it needs.
+    /// a chunk blocks while other threads hold the `memory` that it needs. With `is_update`, a
+    /// record may omit a required column outside the key, whose value is then null.
     pub fn open(
         self,
         table: Arc<TableSchema>,
         temporary_directory: &Path,
         memory: Arc<DecodeMemory>,
+        is_update: bool,
     ) -> Result<InputReader> {
         let hasher = SharedHasher::default();
         let locator = Locator::for_rows(&self.name);
-        let mut target = Target { table, locator: locator.clone(), options: self.options, memory };
+        let mut target =
+            Target { table, locator: locator.clone(), options: self.options, memory, is_update };
         let reject = |error| locator.reject_input(error);
         let bytes = match self.source.attach_hasher(&hasher).map_err(reject)? {
             HashedSource::Bytes(bytes) => bytes,

@@ -9,7 +9,7 @@ use serde::{Deserializer, Serialize, Serializer};
 use zograph_commit::Result;
 use zograph_graph::{Name, Record, Row, TableSchema};
 
-use crate::columns::Target;
+use crate::columns::{Target, reject_repeated_column};
 use crate::input::{Chunk, ChunkReader, RowSink};
 use crate::location::create_invalid_request_error;
 use crate::output::TableWriter;
@@ -72,8 +72,9 @@ impl JsonLinesChunk {
         deserializer.end().map(|()| record)
     }
 
-    fn parse_row(&self, line: &str) -> Result<Row> {
-        let mut record = self.parse_record(line).map_err(|error| {
+    /// Returns the row, and appends the columns that it omits to `omitted_positions`.
+    fn parse_row(&self, line: &str, omitted_positions: &mut Vec<usize>) -> Result<Row> {
+        let record = self.parse_record(line).map_err(|error| {
             let position = format!(" at line {} column {}", error.line(), error.column());
             let reason = error.to_string().replace(&position, "");
             let remainder = line.get(error.column().saturating_sub(1)..).unwrap_or_default();
@@ -88,13 +89,23 @@ impl JsonLinesChunk {
             create_invalid_request_error(format!("{reason} (at byte {}){advice}", error.column()))
         })?;
         let table = &self.target.table;
-        for (name, value) in &mut record.0 {
-            let position = self.target.find_column(name);
-            let position = position.ok_or_else(|| self.target.reject_unknown_column(name))?;
-            name.clone_from(&table.columns[position].name);
-            self.target.add_utc_offset(position, value);
+        let mut given_values = vec![None; table.columns.len()];
+        for (name, mut value) in record.0 {
+            let position = self.target.find_column(&name);
+            let position = position.ok_or_else(|| self.target.reject_unknown_column(&name))?;
+            self.target.add_utc_offset(position, &mut value);
+            if given_values[position].replace(value).is_some() {
+                return Err(reject_repeated_column(&name));
+            }
         }
-        table.convert_row(record)
+        let convert_value = |(position, value)| match value {
+            Some(value) => table.convert_value(position, value),
+            None => {
+                omitted_positions.push(position);
+                self.target.get_omitted_value(position)
+            }
+        };
+        given_values.into_iter().enumerate().map(convert_value).collect()
     }
 }
 
@@ -102,10 +113,13 @@ impl Chunk for JsonLinesChunk {
     fn decode_rows(self: Box<Self>, sink: &mut RowSink<'_>) -> Result<()> {
         let locator = &self.target.locator;
         let lines = self.text.get_text(locator)?.split(char::from(self.text.terminator));
+        let mut omitted_positions = Vec::new();
         for (line_number, line) in (self.text.first_line_number..).zip(lines) {
             if !line.trim_ascii().is_empty() {
                 let _reservation = self.target.memory.reserve_record(line);
-                let result = self.parse_row(line).and_then(|row| sink(line_number, &row));
+                omitted_positions.clear();
+                let row = self.parse_row(line, &mut omitted_positions);
+                let result = row.and_then(|row| sink(line_number, &row, &omitted_positions));
                 result.map_err(|error| locator.locate_error(line_number, error))?;
             }
         }

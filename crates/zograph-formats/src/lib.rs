@@ -17,7 +17,7 @@ mod rows;
 pub mod scip;
 mod text;
 
-pub use digest::{InputDigest, PART_BYTES, PartId};
+pub use digest::{InputDigest, PART_BYTES, PartId, SharedHasher};
 pub use input::{Chunk, Input, InputReader, RowSink, Source};
 pub use location::Locator;
 pub use memory::DecodeMemory;

@@ -62,4 +62,8 @@ pub struct ReadOptions {
     pub trim: bool,
     /// CSV: removes the apostrophe that an export with `escape_formulas` added.
     pub escape_formulas: bool,
+    /// CSV: keeps the escape that an export adds to a formula by default, instead of removing it.
+    // Stored digests hash these options, and predate this one.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub exact_text: bool,
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use zograph_graph::{Row, TableSchema};
 
 use crate::columnar::ParquetWriter;
-use crate::csv::CsvWriter;
+use crate::csv::{CsvWriter, FormulaEscape};
 use crate::json_lines::JsonLinesWriter;
 use crate::options::Format;
 
@@ -15,8 +15,17 @@ use crate::options::Format;
 pub struct WriteOptions {
     /// The file format.
     pub format: Format,
-    /// CSV: puts an apostrophe before text that a spreadsheet would evaluate as a formula.
+    /// CSV: escapes a formula with only an apostrophe, which a load needs the same option to remove.
     pub escape_formulas: bool,
+    /// CSV: escapes nothing, although a spreadsheet would evaluate some text.
+    pub exact_text: bool,
+}
+
+impl From<Format> for WriteOptions {
+    /// The default: CSV text that a spreadsheet would evaluate gets an escape that a load removes.
+    fn from(format: Format) -> Self {
+        Self { format, escape_formulas: false, exact_text: false }
+    }
 }
 
 /// Writes the rows of one table.
@@ -24,8 +33,8 @@ pub trait TableWriter: Send {
     /// Appends `rows`, whose values must have the types of the table's columns.
     fn write_rows(&mut self, rows: &[Row]) -> io::Result<()>;
 
-    /// Returns the number of fields written so far that a spreadsheet would evaluate.
-    fn get_formula_count(&self) -> u64 {
+    /// Returns the number of fields written so far that were escaped for spreadsheets.
+    fn get_escaped_count(&self) -> u64 {
         0
     }
 
@@ -40,8 +49,10 @@ pub fn create_table_writer(
     output: impl Write + Send + 'static,
 ) -> io::Result<Box<dyn TableWriter>> {
     let output = BufWriter::with_capacity(1 << 20, output);
-    Ok(match options.format {
-        Format::Csv => Box::new(CsvWriter::create(table, options.escape_formulas, output)?),
+    let WriteOptions { format, escape_formulas, exact_text } = options;
+    let escape = FormulaEscape { escape_formulas, exact_text };
+    Ok(match format {
+        Format::Csv => Box::new(CsvWriter::create(&table, escape, output)?),
         Format::Jsonl => Box::new(JsonLinesWriter { table, output }),
         Format::Parquet => Box::new(ParquetWriter::create(table, output)?),
     })

@@ -88,7 +88,7 @@ impl Chunk for RowChunk {
                 target.add_utc_offset(position, value);
                 *value = target.table.convert_value(position, std::mem::take(value))?;
             }
-            sink(row_number, &row)
+            sink(row_number, &row, &[])
         };
         (self.first_row_number..).zip(self.rows).try_for_each(|(row_number, row)| {
             decode_row(row_number, row)

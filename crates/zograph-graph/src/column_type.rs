@@ -60,6 +60,14 @@ impl ScalarType {
         }
     }
 
+    /// Fails if `text` is a time with a leap second, for callers that parse other precisions.
+    pub fn check_leap_second(text: &str) -> Result<()> {
+        match has_leap_second(text) {
+            true => Err(Self::Timestamp.create_mismatch_error(&text.into())),
+            false => Ok(()),
+        }
+    }
+
     fn convert(self, value: Value) -> Result<Value> {
         let converted = match (self, &value) {
             (Self::String, Value::String(_))
@@ -97,6 +105,9 @@ impl ScalarType {
             (Self::Float64, Value::Int(_)) => " (the conversion would round the integer)",
             (Self::Bytes, _) => " (standard base64)",
             (Self::Date, _) => " (YYYY-MM-DD)",
+            (Self::Timestamp, Value::String(text)) if has_leap_second(text) => {
+                " (it cannot hold a leap second; write second 59, or 00 of the next minute)"
+            }
             (Self::Timestamp, _) => " (RFC 3339 with an offset and at most microseconds)",
             _ => "",
         };
@@ -138,10 +149,17 @@ fn parse_date(text: &str) -> Option<Value> {
     i32::try_from(days).ok().map(Value::Date)
 }
 
+/// Returns whether the time in `text` has second 60, which the parser would replace with 59.
+fn has_leap_second(text: &str) -> bool {
+    let time = text.split_once(['T', 't', ' ']).unwrap_or_default().1;
+    let digits = time.bytes().filter(|&byte| byte != b':').take_while(u8::is_ascii_digit);
+    digits.skip(4).eq(*b"60")
+}
+
 fn parse_timestamp(text: &str) -> Option<Value> {
     let pieces = Pieces::parse(text).ok()?;
     let (time, offset) = (pieces.time()?, pieces.to_numeric_offset()?);
-    if time.subsec_nanosecond() % 1_000 != 0 {
+    if time.subsec_nanosecond() % 1_000 != 0 || (time.second() == 59 && has_leap_second(text)) {
         return None;
     }
     let epoch = civil::datetime(1970, 1, 1, 0, 0, 0, 0);

@@ -52,6 +52,7 @@ class LoadOptions(WriteOptions, total=False):
     mode: Literal["insert", "upsert", "replace"]
     on_duplicate: Literal["error", "first", "last"]
     create_missing_endpoints: bool
+    reset_omitted_columns: bool
 
 
 class CompactionOptions(BranchOptions, total=False):
@@ -74,3 +75,4 @@ class FileOptions(TypedDict, total=False):
     null_value: str
     trim: bool
     escape_formulas: bool
+    exact_text: bool

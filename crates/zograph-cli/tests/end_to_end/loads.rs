@@ -41,23 +41,56 @@ async fn an_export_in_any_format_loads_into_an_empty_database() {
     run("source", "commit", &format_tables()).await.into_text();
     run("source", "load Edge=- ../Node=nodes.csv", "from,to\n=a,b\n").await.into_text();
 
-    for (name, options) in [("a", "parquet"), ("b", "jsonl"), ("c", "csv --escape-formulas")] {
+    let formats = ["parquet", "jsonl", "csv", "csv --escape-formulas", "csv --exact-text"];
+    for (name, options) in ["a", "b", "c", "d", "e"].into_iter().zip(formats) {
         let store = format!("store-{name}");
         run("source", &format!("export {name} --format {options}"), "").await.into_text();
         run(&store, &format!("commit {name}/schema.json"), "").await.into_text();
         run(&store, &format!("load {name}"), "").await.into_text();
         assert_eq!(
-            run(&store, "export --table ../Node --format csv -", "").await.into_text(),
+            run(&store, "export --table ../Node --format csv --exact-text -", "").await.into_text(),
             NODES
         );
         assert_eq!(
-            run(&store, "export --table Edge --format csv -", "").await.into_text(),
+            run(&store, "export --table Edge --format csv --exact-text -", "").await.into_text(),
             "from,to\n=a,b\n"
         );
     }
+    let escaped = run("source", "export --table Edge --format csv -", "").await;
+    assert!(
+        ["escaped 1 value ", "--exact-text", "parquet"]
+            .iter()
+            .all(|part| escaped.stderr.contains(part))
+    );
+    assert_eq!(escaped.stdout, "from,to\n\"'=a \t\",b\n");
+    run("source", "load --mode insert Edge=-", &escaped.stdout).await.assert_failure(3, "\"=a\"");
     run("source", "export a", "").await.assert_failure(2, "is not empty");
     run("source", "load .", "").await.assert_failure(2, "not a complete export");
     run("source", "load Edge=missing.csv", "").await.assert_failure(2, "missing.csv");
+}
+
+#[tokio::test]
+async fn tables_with_long_or_similar_names_get_files_of_their_own() {
+    let directory = tempfile::tempdir().unwrap();
+    let run = async |store: &str, arguments: &str, input: &str| {
+        run_in(directory.path(), ["--store", store], arguments, input).await.into_text()
+    };
+    let names = ["表".repeat(85), "表".repeat(84), "a".repeat(255), "File".into(), "file".into()];
+    for (id, name) in names.iter().enumerate() {
+        let script = format!(
+            "CREATE NODE TABLE `{name}`(id INT64 PRIMARY KEY); CREATE (:`{name}` {{id: {id}}})"
+        );
+        run("source", "query", &script).await;
+    }
+    run("source", "export files", "").await;
+    assert!(directory.path().join("files/File.parquet").exists());
+    assert!(!directory.path().join("files/file.parquet").exists());
+    run("copy", "commit files/schema.json", "").await;
+    run("copy", "load files", "").await;
+    for (id, name) in names.iter().enumerate() {
+        let text = run("copy", &format!("export --table {name} --format csv -"), "").await;
+        assert_eq!(text, format!("id\n{id}\n"));
+    }
 }
 
 #[tokio::test]

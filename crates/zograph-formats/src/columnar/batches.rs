@@ -7,7 +7,8 @@ use arrow_ipc::writer::StreamWriter;
 use zograph_commit::{Error, ErrorCode, Result};
 use zograph_graph::Value;
 
-use super::cells::{RowSize, create_cell_reader};
+use super::cells::{CellOptions, RowSize, create_cell_reader};
+use super::int96::find_int96_marker;
 use crate::columns::{Target, reject_unnamed_value};
 use crate::digest::SharedHasher;
 use crate::input::{BatchStream, Chunk, ChunkReader, RowSink};
@@ -25,7 +26,8 @@ pub(crate) fn hash_batches(batches: BatchStream, hasher: &SharedHasher) -> Batch
 /// Returns the index and the text of the first cell that is neither null nor an empty string.
 fn find_first_value(array: &dyn Array) -> Option<(usize, String)> {
     let size = RowSize::default();
-    let (nulls, reader) = (array.logical_nulls(), create_cell_reader(array, true, &size));
+    let options = CellOptions { assume_utc: true, is_int96: false };
+    let (nulls, reader) = (array.logical_nulls(), create_cell_reader(array, options, &size));
     let is_valid = |&index: &usize| nulls.as_ref().is_none_or(|nulls| nulls.is_valid(index));
     (0..array.len()).filter(is_valid).find_map(|index| {
         let text = match reader.as_ref().map(|read_cell| read_cell(index)) {
@@ -50,11 +52,17 @@ pub(super) fn decode_batch(
     };
     let names = batch.schema_ref().fields().iter().map(|field| field.name().as_str());
     let positions = target.match_fields(names).map_err(|error| locator.reject_input(error))?;
+    let omitted_positions = target.list_omitted_positions(&positions);
     let size = RowSize::default();
     let mut readers = Vec::new();
     for (field_index, (array, position)) in batch.columns().iter().zip(positions).enumerate() {
         if let Some(position) = position {
-            let reader = create_cell_reader(array, options.assume_utc, &size);
+            let has_time_zone = find_int96_marker(batch.schema_ref().field(field_index));
+            let cell_options = CellOptions {
+                assume_utc: options.assume_utc || has_time_zone == Some(true),
+                is_int96: has_time_zone.is_some(),
+            };
+            let reader = create_cell_reader(array, cell_options, &size);
             let reject = |reason| locator.reject_input(name_column(position, reason));
             readers.push((position, reader.map_err(reject)?));
         } else if !options.ignore_unknown_columns
@@ -80,7 +88,7 @@ pub(super) fn decode_batch(
                 target.add_utc_offset(position, &mut value);
                 row[position] = table.convert_value(position, value)?;
             }
-            sink(*row_number, &row)
+            sink(*row_number, &row, &omitted_positions)
         };
         decode_row().map_err(|error| locator.locate_error(*row_number, error))?;
         *row_number += 1;

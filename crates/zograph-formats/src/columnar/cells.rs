@@ -5,7 +5,8 @@ use std::fmt::Display;
 
 use arrow_array::cast::AsArray;
 use arrow_array::types::{
-    Date32Type, Date64Type, Float32Type, Float64Type, Int8Type, Int16Type, Int32Type, Int64Type,
+    Date32Type, Date64Type, Decimal32Type, Decimal64Type, Decimal128Type, Decimal256Type,
+    Float16Type, Float32Type, Float64Type, Int8Type, Int16Type, Int32Type, Int64Type,
     TimestampMicrosecondType, TimestampMillisecondType, TimestampNanosecondType,
     TimestampSecondType, UInt8Type, UInt16Type, UInt32Type, UInt64Type,
 };
@@ -13,6 +14,7 @@ use arrow_array::{Array, ArrayAccessor, ArrowPrimitiveType, GenericListArray, Of
 use arrow_schema::{DataType, TimeUnit};
 use zograph_graph::Value;
 
+use super::int96::decode_int96;
 use crate::memory::MAX_RECORD_BYTES;
 
 const MILLISECONDS_PER_DAY: i64 = 86_400_000;
@@ -21,6 +23,14 @@ const ELEMENT_BYTES: usize = 4;
 
 /// Returns the value at an index, or the reason why no value represents it.
 pub(super) type CellReader<'a> = Box<dyn Fn(usize) -> Result<Value, String> + 'a>;
+
+/// How to interpret the values of one column.
+#[derive(Clone, Copy)]
+pub(super) struct CellOptions {
+    pub(super) assume_utc: bool,
+    /// Fixed-size binary values are INT96 timestamps.
+    pub(super) is_int96: bool,
+}
 
 /// The bytes that the cells of one row have copied. A dictionary or a view can repeat a large
 /// value in any number of list elements and columns.
@@ -48,7 +58,7 @@ impl RowSize {
 /// Returns a reader of `array`, or the reason why its type is not supported.
 pub(super) fn create_cell_reader<'a>(
     array: &'a dyn Array,
-    assume_utc: bool,
+    options: CellOptions,
     size: &'a RowSize,
 ) -> Result<CellReader<'a>, String> {
     let to_string = |text: &str| size.add_bytes(text.len()).map(|()| text.into());
@@ -65,6 +75,13 @@ pub(super) fn create_cell_reader<'a>(
         DataType::UInt16 => read_integers::<UInt16Type>(array),
         DataType::UInt32 => read_integers::<UInt32Type>(array),
         DataType::UInt64 => read_integers::<UInt64Type>(array),
+        DataType::Decimal32(_, scale) => read_decimals::<Decimal32Type>(array, *scale),
+        DataType::Decimal64(_, scale) => read_decimals::<Decimal64Type>(array, *scale),
+        DataType::Decimal128(_, scale) => read_decimals::<Decimal128Type>(array, *scale),
+        DataType::Decimal256(_, scale) => read_decimals::<Decimal256Type>(array, *scale),
+        DataType::Float16 => {
+            map_cells(array.as_primitive::<Float16Type>(), |float| Ok(f64::from(float).into()))
+        }
         DataType::Float32 => {
             map_cells(array.as_primitive::<Float32Type>(), |float| Ok(f64::from(float).into()))
         }
@@ -77,27 +94,33 @@ pub(super) fn create_cell_reader<'a>(
         DataType::Binary => map_cells(array.as_binary::<i32>(), to_bytes),
         DataType::LargeBinary => map_cells(array.as_binary::<i64>(), to_bytes),
         DataType::BinaryView => map_cells(array.as_binary_view(), to_bytes),
+        DataType::FixedSizeBinary(_) if options.is_int96 => {
+            require_time_zone(options)?;
+            map_cells(array.as_fixed_size_binary(), |bytes| convert_timestamp(decode_int96(bytes)?))
+        }
         DataType::FixedSizeBinary(_) => map_cells(array.as_fixed_size_binary(), to_bytes),
         DataType::Date32 => {
             map_cells(array.as_primitive::<Date32Type>(), |days| Ok(Value::Date(days)))
         }
         DataType::Date64 => map_cells(array.as_primitive::<Date64Type>(), convert_date),
-        DataType::Timestamp(_, None) if !assume_utc => {
-            return Err(
-                "the timestamps have no time zone; pass --assume-utc if they are UTC".into()
-            );
+        DataType::Timestamp(unit, time_zone) => {
+            if time_zone.is_none() {
+                require_time_zone(options)?;
+            }
+            match unit {
+                TimeUnit::Second => read_timestamps::<TimestampSecondType>(array, 1_000_000_000),
+                TimeUnit::Millisecond => {
+                    read_timestamps::<TimestampMillisecondType>(array, 1_000_000)
+                }
+                TimeUnit::Microsecond => read_timestamps::<TimestampMicrosecondType>(array, 1_000),
+                TimeUnit::Nanosecond => read_timestamps::<TimestampNanosecondType>(array, 1),
+            }
         }
-        DataType::Timestamp(unit, _) => match unit {
-            TimeUnit::Second => read_timestamps::<TimestampSecondType>(array, 1_000_000_000),
-            TimeUnit::Millisecond => read_timestamps::<TimestampMillisecondType>(array, 1_000_000),
-            TimeUnit::Microsecond => read_timestamps::<TimestampMicrosecondType>(array, 1_000),
-            TimeUnit::Nanosecond => read_timestamps::<TimestampNanosecondType>(array, 1),
-        },
-        DataType::List(_) => read_lists(array.as_list::<i32>(), assume_utc, size)?,
-        DataType::LargeList(_) => read_lists(array.as_list::<i64>(), assume_utc, size)?,
+        DataType::List(_) => read_lists(array.as_list::<i32>(), options, size)?,
+        DataType::LargeList(_) => read_lists(array.as_list::<i64>(), options, size)?,
         DataType::FixedSizeList(_, length) => {
             let read_element =
-                create_cell_reader(array.as_fixed_size_list().values(), assume_utc, size)?;
+                create_cell_reader(array.as_fixed_size_list().values(), options, size)?;
             let length = *length as usize;
             Box::new(move |index| {
                 collect_list(&read_element, index * length..(index + 1) * length, size)
@@ -105,7 +128,7 @@ pub(super) fn create_cell_reader<'a>(
         }
         DataType::Dictionary(..) => {
             let dictionary = array.as_any_dictionary();
-            let read_value = create_cell_reader(dictionary.values(), assume_utc, size)?;
+            let read_value = create_cell_reader(dictionary.values(), options, size)?;
             let has_values = !dictionary.values().is_empty();
             let keys = if has_values { dictionary.normalized_keys() } else { Vec::new() };
             Box::new(move |index| read_value(keys[index]))
@@ -141,12 +164,46 @@ fn read_timestamps<T: ArrowPrimitiveType<Native = i64>>(
     nanoseconds_per_unit: i128,
 ) -> CellReader<'_> {
     map_cells(array.as_primitive::<T>(), move |unit_count| {
-        let nanoseconds = i128::from(unit_count) * nanoseconds_per_unit;
-        let microseconds =
-            i64::try_from(nanoseconds / 1_000).ok().filter(|_| nanoseconds % 1_000 == 0);
-        microseconds.map(Value::Timestamp).ok_or_else(|| {
-            format!("the timestamp of {nanoseconds} ns is not a 64-bit count of whole microseconds")
-        })
+        convert_timestamp(i128::from(unit_count) * nanoseconds_per_unit)
+    })
+}
+
+fn require_time_zone(options: CellOptions) -> Result<(), &'static str> {
+    let reason = "the timestamps have no time zone; pass --assume-utc if they are UTC";
+    options.assume_utc.then_some(()).ok_or(reason)
+}
+
+fn convert_timestamp(nanoseconds: i128) -> Result<Value, String> {
+    let microseconds = i64::try_from(nanoseconds / 1_000).ok().filter(|_| nanoseconds % 1_000 == 0);
+    microseconds.map(Value::Timestamp).ok_or_else(|| {
+        format!("the timestamp of {nanoseconds} ns is not a 64-bit count of whole microseconds")
+    })
+}
+
+fn read_decimals<T: ArrowPrimitiveType<Native: Display>>(
+    array: &dyn Array,
+    scale: i8,
+) -> CellReader<'_> {
+    map_cells(array.as_primitive::<T>(), move |unscaled| {
+        convert_decimal(&unscaled.to_string(), scale)
+    })
+}
+
+/// Returns the integer that equals a decimal, or else the float that prints as all its digits.
+fn convert_decimal(unscaled: &str, scale: i8) -> Result<Value, String> {
+    let (sign, digits) = unscaled.split_at(usize::from(unscaled.starts_with('-')));
+    let [fraction_length, zero_count] =
+        [scale.max(0), scale.min(0)].map(|n| n.unsigned_abs().into());
+    let digits = format!("{digits:0>0$}{1}", fraction_length + 1, "0".repeat(zero_count));
+    let (whole, fraction) = digits.split_at(digits.len() - fraction_length);
+    let fraction = fraction.trim_end_matches('0');
+    let text = format!("{sign}{whole}{}{fraction}", if fraction.is_empty() { "" } else { "." });
+    let parse_float = || {
+        let float = text.parse::<f64>().ok()?;
+        (format!("{float:.*}", fraction.len()) == text).then_some(Value::Float(float))
+    };
+    text.parse().map(Value::Int).ok().or_else(parse_float).ok_or_else(|| {
+        format!("the decimal {text} has more digits than int64 or float64 holds; cast it first")
     })
 }
 
@@ -158,10 +215,10 @@ fn convert_date(milliseconds: i64) -> Result<Value, String> {
 
 fn read_lists<'a, O: OffsetSizeTrait>(
     lists: &'a GenericListArray<O>,
-    assume_utc: bool,
+    options: CellOptions,
     size: &'a RowSize,
 ) -> Result<CellReader<'a>, String> {
-    let read_element = create_cell_reader(lists.values(), assume_utc, size)?;
+    let read_element = create_cell_reader(lists.values(), options, size)?;
     let offsets = lists.value_offsets();
     Ok(Box::new(move |index| {
         collect_list(&read_element, offsets[index].as_usize()..offsets[index + 1].as_usize(), size)

@@ -3,6 +3,7 @@
 mod batches;
 mod cells;
 mod footer;
+mod int96;
 mod page_codec;
 mod page_content;
 mod pages;

@@ -17,6 +17,7 @@ use zograph_commit::{Error, ErrorCode, Result};
 
 use super::batches::decode_batch;
 use super::footer::decode_footer;
+use super::int96::expose_int96;
 use super::pages::{Account, Interruption, RowGroupPages};
 use crate::columns::Target;
 use crate::input::{Chunk, ChunkReader, RowSink};
@@ -157,7 +158,8 @@ impl ParquetReader {
         let schema = metadata.file_metadata().schema_descr();
         let projection = ProjectionMask::roots(schema, read_fields);
         let levels = call_decoder(&target, || {
-            parquet_to_arrow_field_levels(schema, projection, Some(&fields))
+            let (schema, fields) = expose_int96(schema, &fields)?;
+            parquet_to_arrow_field_levels(&schema, projection, Some(&fields))
         })?;
         let file =
             Arc::new(OpenFile { file: Arc::new(file), file_length, metadata, levels, target });

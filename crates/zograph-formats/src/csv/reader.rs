@@ -6,13 +6,12 @@ use zograph_commit::{Error, Result};
 use zograph_graph::{ColumnType, Row, ScalarType, Value};
 
 use super::tokenizer::{Dialect, Field, Tokenizer};
-use super::{DELIMITERS, needs_apostrophe};
+use super::{BYTE_ORDER_MARK, DELIMITERS, FormulaEscape, needs_quotes};
 use crate::columns::{Target, reject_unnamed_value};
 use crate::input::{Chunk, ChunkReader, RowSink};
 use crate::location::{create_invalid_request_error, quote_excerpt};
+use crate::options::ReadOptions;
 use crate::text::{TextChunk, TextReader};
-
-const BYTE_ORDER_MARK: char = '\u{feff}';
 
 /// What the header determines.
 struct Layout {
@@ -20,6 +19,8 @@ struct Layout {
     dialect: Dialect,
     /// The column position of each field.
     positions: Vec<Option<usize>>,
+    omitted_positions: Vec<usize>,
+    /// The header line, unless a row of the column names could only be written the same way.
     header: Option<String>,
 }
 
@@ -45,7 +46,8 @@ impl CsvReader {
         let (terminator, trim) = (text.terminator, target.options.trim);
         let dialect = Dialect { delimiter: delimiter.unwrap_or(b','), terminator, trim };
         let positions = (0..target.table.columns.len()).map(Some).collect();
-        let mut layout = Layout { target, dialect, positions, header: None };
+        let mut layout =
+            Layout { target, dialect, positions, omitted_positions: Vec::new(), header: None };
         if !layout.target.options.no_header {
             let locator = layout.target.locator.clone();
             let find_line_end = |bytes: &[u8]| Some(memchr::memchr(terminator, bytes)? + 1);
@@ -77,8 +79,9 @@ impl Layout {
     }
 
     fn count_column_names(&self, fields: &[Field<'_>]) -> usize {
-        let names = fields.iter().map(|field| self.unescape_text(field.text.trim()));
-        names.filter_map(|name| self.target.find_column(name)).count()
+        let find_column = |name| self.target.find_column(self.unescape_text(name));
+        let names = fields.iter().map(|field| &*field.text);
+        names.filter_map(|name| find_column(name).or_else(|| find_column(name.trim()))).count()
     }
 
     fn read_header(&mut self, line: &str, is_delimiter_known: bool) -> Result<()> {
@@ -117,14 +120,15 @@ impl Layout {
             )));
         }
         self.positions = self.target.match_fields(names)?;
-        self.header = Some(line.trim_end_matches(['\r', '\n']).to_owned());
+        self.omitted_positions = self.target.list_omitted_positions(&self.positions);
+        let is_ambiguous = fields.iter().all(|field| field.is_quoted && needs_quotes(&field.text));
+        self.header = (!is_ambiguous).then(|| line.trim_end_matches(['\r', '\n']).to_owned());
         Ok(())
     }
 
     fn unescape_text<'a>(&self, text: &'a str) -> &'a str {
-        let is_escaped =
-            |rest: &&str| self.target.options.escape_formulas && needs_apostrophe(rest);
-        text.strip_prefix('\'').filter(is_escaped).unwrap_or(text)
+        let ReadOptions { escape_formulas, exact_text, .. } = self.target.options;
+        FormulaEscape { escape_formulas, exact_text }.unescape_text(text)
     }
 
     /// Overwrites the columns of `row` that the file has. Returns false for a blank record.
@@ -173,8 +177,8 @@ impl Layout {
         let column = &table.columns[position];
         let is_string = column.column_type == ColumnType::Scalar(ScalarType::String);
         let is_bytes = column.column_type == ColumnType::Scalar(ScalarType::Bytes);
-        let text =
-            self.unescape_text(if is_string { &field.text } else { field.text.trim_ascii() });
+        let text = self.unescape_text(&field.text);
+        let text = if is_string { text } else { text.trim_ascii() };
         // Where null is not allowed, an empty field can only be the empty value. A key is the
         // exception: a blank cell there is far more often a mistake.
         let is_empty_value = (is_string || is_bytes)
@@ -224,7 +228,7 @@ struct CsvChunk {
 
 impl Chunk for CsvChunk {
     fn decode_rows(self: Box<Self>, sink: &mut RowSink<'_>) -> Result<()> {
-        let Layout { target, dialect, .. } = &*self.layout;
+        let Layout { target, dialect, omitted_positions, .. } = &*self.layout;
         let text = self.text.get_text(&target.locator)?;
         let mut tokenizer = Tokenizer::new(*dialect, text, self.text.first_line_number);
         let (mut fields, mut row) = (Vec::new(), target.create_default_row());
@@ -236,7 +240,7 @@ impl Chunk for CsvChunk {
             };
             let reservation = target.memory.reserve_record(record);
             if self.layout.parse_record(record, &fields, &mut row).map_err(locate)? {
-                sink(line_number, &row).map_err(locate)?;
+                sink(line_number, &row, omitted_positions).map_err(locate)?;
             }
             if reservation.is_some() {
                 // Frees the values while their memory is still reserved.

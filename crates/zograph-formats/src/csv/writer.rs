@@ -1,72 +1,96 @@
 //! Writes a table as CSV with a header.
 
+use std::fmt::Write as _;
 use std::io::{self, Write};
-use std::sync::Arc;
 
 use zograph_graph::{Row, TableSchema, Value};
 
-use super::{DELIMITERS, is_formula, needs_apostrophe};
+use super::{FormulaEscape, needs_quotes};
 use crate::output::TableWriter;
 
+/// A file that starts with one of these is read as JSON Lines, Parquet or bzip2.
+const FORMAT_SIGNATURES: [&str; 4] = ["{", "[", "PAR1", "BZh"];
+
 pub(crate) struct CsvWriter<W> {
-    table: Arc<TableSchema>,
-    escape_formulas: bool,
-    formula_count: u64,
+    /// The names that the header has without quotes. The reader refuses a line that equals the
+    /// header, so a value that equals its column's is quoted.
+    unquoted_names: Vec<Option<String>>,
+    escape: FormulaEscape,
+    escaped_count: u64,
+    /// The text of a value that is not a string.
+    formatted: String,
     output: W,
 }
 
 impl<W: Write> CsvWriter<W> {
     pub(crate) fn create(
-        table: Arc<TableSchema>,
-        escape_formulas: bool,
+        table: &TableSchema,
+        escape: FormulaEscape,
         output: W,
     ) -> io::Result<Self> {
-        let names: Row = table.columns.iter().map(|column| column.name.as_str().into()).collect();
-        let mut writer = Self { table, escape_formulas, formula_count: 0, output };
-        writer.write_record(&names, true)?;
+        let (unquoted_names, formatted) = Default::default();
+        let mut writer = Self { unquoted_names, escape, escaped_count: 0, formatted, output };
+        for (position, column) in table.columns.iter().enumerate() {
+            let name = column.name.as_str();
+            let is_quoted =
+                position == 0 && FORMAT_SIGNATURES.iter().any(|prefix| name.starts_with(prefix));
+            writer.write_delimiter(position)?;
+            writer.write_field(name, escape.select_affixes(name), is_quoted)?;
+            writer.unquoted_names.push((!is_quoted).then(|| name.to_owned()));
+        }
+        writer.output.write_all(b"\n")?;
         Ok(writer)
     }
 
-    fn write_record(&mut self, row: &[Value], is_header: bool) -> io::Result<()> {
+    fn write_record(&mut self, row: &[Value]) -> io::Result<()> {
+        let mut formatted = std::mem::take(&mut self.formatted);
         for (position, value) in row.iter().enumerate() {
-            if position > 0 {
-                self.output.write_all(b",")?;
-            }
-            match value {
-                Value::Null => {}
-                Value::String(text) => {
-                    // The reader refuses a line that equals the header.
-                    let repeats_header = !is_header && self.table.columns[position].name == text;
-                    self.write_text(text, repeats_header)?;
+            self.write_delimiter(position)?;
+            let text = match value {
+                Value::Null => continue,
+                Value::String(text) => text,
+                _ => {
+                    formatted.clear();
+                    write!(formatted, "{value}").map_err(io::Error::other)?;
+                    &formatted
                 }
-                Value::Bytes(_) | Value::List(_) => self.write_text(&value.to_string(), false)?,
-                _ => write!(self.output, "{value}")?,
-            }
+            };
+            // The sign of a number is not a formula, but Base64 may start with a plus.
+            let is_text = matches!(value, Value::String(_) | Value::Bytes(_));
+            let affixes = self.escape.select_affixes(text).filter(|_| is_text);
+            self.write_field(text, affixes, self.unquoted_names[position].as_ref() == Some(text))?;
         }
+        self.formatted = formatted;
         self.output.write_all(b"\n")
     }
 
-    fn write_text(&mut self, text: &str, is_quote_forced: bool) -> io::Result<()> {
-        let apostrophe = if self.escape_formulas && needs_apostrophe(text) { "'" } else { "" };
-        self.formula_count += u64::from(!self.escape_formulas && is_formula(text));
-        // Every common delimiter is quoted, since a spreadsheet splits at that of its locale.
-        let is_special = |byte| matches!(byte, b'"' | b'\r' | b'\n') || DELIMITERS.contains(&byte);
-        let is_plain = !text.is_empty() && text.trim() == text && !text.bytes().any(is_special);
-        if is_plain && !is_quote_forced {
-            write!(self.output, "{apostrophe}{text}")
+    fn write_delimiter(&mut self, position: usize) -> io::Result<()> {
+        if position > 0 { self.output.write_all(b",") } else { Ok(()) }
+    }
+
+    fn write_field(
+        &mut self,
+        text: &str,
+        affixes: Option<[&str; 2]>,
+        is_quote_forced: bool,
+    ) -> io::Result<()> {
+        self.escaped_count += u64::from(affixes.is_some());
+        let [prefix, suffix] = affixes.unwrap_or_default();
+        if is_quote_forced || !suffix.is_empty() || needs_quotes(text) {
+            write!(self.output, "\"{prefix}{}{suffix}\"", text.replace('"', "\"\""))
         } else {
-            write!(self.output, "\"{apostrophe}{}\"", text.replace('"', "\"\""))
+            write!(self.output, "{prefix}{text}")
         }
     }
 }
 
 impl<W: Write + Send> TableWriter for CsvWriter<W> {
     fn write_rows(&mut self, rows: &[Row]) -> io::Result<()> {
-        rows.iter().try_for_each(|row| self.write_record(row, false))
+        rows.iter().try_for_each(|row| self.write_record(row))
     }
 
-    fn get_formula_count(&self) -> u64 {
-        self.formula_count
+    fn get_escaped_count(&self) -> u64 {
+        self.escaped_count
     }
 
     fn finish(mut self: Box<Self>) -> io::Result<()> {

@@ -1,10 +1,14 @@
-use arrow_array::types::Int8Type;
+use arrow_array::types::{ArrowPrimitiveType, Float16Type, Int8Type};
 use arrow_array::{
-    ArrayRef, DictionaryArray, DurationSecondArray, Float64Array, Int32Array, Int64Array,
-    RecordBatch, StringArray, TimestampNanosecondArray, UInt64Array,
+    ArrayRef, Decimal128Array, Decimal256Array, DictionaryArray, DurationSecondArray, Float16Array,
+    Float64Array, Int32Array, Int64Array, RecordBatch, StringArray, TimestampNanosecondArray,
+    UInt64Array,
 };
 use parquet::arrow::ArrowWriter;
+use parquet::data_type::{Int96, Int96Type};
 use parquet::file::properties::WriterProperties;
+use parquet::file::writer::SerializedFileWriter;
+use parquet::schema::parser::parse_message_type;
 use zograph_graph::Value;
 
 use crate::*;
@@ -121,5 +125,89 @@ fn a_page_header_cannot_cause_a_huge_allocation() {
             read_rows(&table, create_input(damaged, ReadOptions::default())),
             &[expected],
         );
+    }
+}
+
+#[test]
+fn decimals_load_only_if_no_digit_is_lost() {
+    let read_decimal = |type_name, unscaled: i128, precision, scale| {
+        let values =
+            Decimal128Array::from(vec![unscaled]).with_precision_and_scale(precision, scale);
+        read_column(type_name, values.unwrap())
+    };
+    for (type_name, unscaled, precision, scale, expected) in [
+        ("int64", 5, 4, 0, Value::Int(5)),
+        ("int64", -500, 12, 2, Value::Int(-5)),
+        ("int64", 0, 38, 18, Value::Int(0)),
+        ("int64", i128::from(i64::MIN) * 10, 38, 1, Value::Int(i64::MIN)),
+        ("float64", 500, 9, 2, Value::Float(5.0)),
+        ("float64", -5, 9, 2, Value::Float(-0.05)),
+        ("float64", 1_999 * 10_i128.pow(16), 38, 18, Value::Float(19.99)),
+        ("float64", 1 << 100, 38, 0, Value::Float(2_f64.powi(100))),
+    ] {
+        assert_eq!(read_decimal(type_name, unscaled, precision, scale).unwrap()[0][1], expected);
+    }
+    assert_refused(read_decimal("int64", 15, 9, 1), &["row 1", "expected int64, found 1.5"]);
+    assert_refused(read_decimal("int64", 1 << 63, 38, 0), &["expected int64"]);
+    assert_refused(read_decimal("float64", (1 << 53) + 1, 38, 0), &["would round"]);
+    assert_refused(read_decimal("float64", 10_i128.pow(18) + 1, 38, 18), &["1.000000000000000001"]);
+    let wide = Decimal256Array::from(vec![arrow_buffer::i256::from(250)]);
+    let rows = read_column("float64", wide.with_precision_and_scale(70, 2).unwrap());
+    assert_eq!(rows.unwrap()[0][1], Value::Float(2.5));
+}
+
+#[test]
+fn half_precision_floats_are_widened() {
+    let smallest = <Float16Type as ArrowPrimitiveType>::Native::from_bits(1);
+    let rows = read_column("float64", Float16Array::from(vec![smallest])).unwrap();
+    assert_eq!(rows[0][1], Value::Float(2_f64.powi(-24)));
+}
+
+/// Reads a file whose two columns, a scalar and a list, hold one INT96 timestamp.
+fn read_int96(julian_day: u32, nanoseconds: i64, assume_utc: bool) -> Result<Vec<Row>> {
+    let schema = "message schema { required int96 key; \
+        required group times (LIST) { repeated group list { required int96 element; } } }";
+    let schema = Arc::new(parse_message_type(schema).unwrap());
+    let mut writer = SerializedFileWriter::new(Vec::new(), schema, Arc::default()).unwrap();
+    let mut row_group = writer.next_row_group().unwrap();
+    let values = [Int96::from(vec![nanoseconds as u32, (nanoseconds >> 32) as u32, julian_day])];
+    for (definitions, repetitions) in [(None, None), (Some(&[1][..]), Some(&[0][..]))] {
+        let mut column = row_group.next_column().unwrap().unwrap();
+        column.typed::<Int96Type>().write_batch(&values, definitions, repetitions).unwrap();
+        column.close().unwrap();
+    }
+    row_group.close().unwrap();
+    let table = define_table(&[("key", "timestamp"), ("times", "list<timestamp>")]);
+    let options = ReadOptions { assume_utc, ..Default::default() };
+    read_rows(&table, create_input(writer.into_inner().unwrap(), options))
+}
+
+#[test]
+fn int96_timestamps_are_exact_in_every_year() {
+    for (julian_day, nanoseconds, expected) in [
+        (5_373_484, 86_399_999_999_000, "9999-12-31T23:59:59.999999Z"),
+        (1_721_426, 1_000, "0001-01-01T00:00:00.000001Z"),
+        (2_440_588, -1_000_000_000, "1969-12-31T23:59:59Z"),
+    ] {
+        let row = read_int96(julian_day, nanoseconds, true).unwrap().remove(0);
+        assert_eq!(row[0].to_string(), expected);
+        assert_eq!(row[1], Value::List(vec![row[0].clone()]));
+    }
+    assert_refused(read_int96(2_440_588, 0, false), &["--assume-utc"]);
+    assert_refused(read_int96(5_373_484, 1, true), &["row 1", "whole microseconds"]);
+    assert_refused(read_int96(2_457_754, 86_400_000_000_000, true), &["leap second"]);
+    assert_refused(read_int96(5_373_485, 0, true), &["expected timestamp"]);
+}
+
+#[test]
+fn a_leap_second_is_refused_in_every_spelling() {
+    let table = define_table(&[("key", "timestamp")]);
+    let options = ReadOptions { assume_utc: true, ..Default::default() };
+    let read_text = |text: String| read_rows(&table, create_input(text, options.clone()));
+    for time in ["T23:59:60Z", " 23:59:60.5+00:00", "t235960z", "T15:59:60-08", "T23:59:60"] {
+        let timestamp = format!("2016-12-31{time}");
+        assert_refused(read_text(format!("key\n{timestamp}\n")), &["line 2", "leap second"]);
+        assert_refused(read_text(format!("{{\"key\": \"{timestamp}\"}}")), &["leap second"]);
+        assert!(read_text(format!("key\n{}\n", timestamp.replace("60", "59"))).is_ok());
     }
 }

@@ -126,7 +126,7 @@ fn the_digest_of_a_read_equals_the_digest_of_the_upload_parts() {
     let part_ids: Vec<_> = text.as_bytes().chunks(PART_BYTES).map(PartId::from_content).collect();
     let create = || create_input(text.clone(), ReadOptions::default());
     let mut reader = create()
-        .open(define_table(&[("path", "string")]), &std::env::temp_dir(), create_memory())
+        .open(define_table(&[("path", "string")]), &std::env::temp_dir(), create_memory(), false)
         .unwrap();
     while reader.read_chunk(100_000).unwrap().is_some() {}
 

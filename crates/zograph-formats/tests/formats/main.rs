@@ -43,10 +43,10 @@ pub fn read_numbered_rows(
     input: Input,
     chunk_bytes: usize,
 ) -> Result<Vec<(u64, Row)>> {
-    let mut reader = input.open(table.clone(), &std::env::temp_dir(), create_memory())?;
+    let mut reader = input.open(table.clone(), &std::env::temp_dir(), create_memory(), false)?;
     let mut rows = Vec::new();
     while let Some(chunk) = reader.read_chunk(chunk_bytes)? {
-        chunk.decode_rows(&mut |number, row| {
+        chunk.decode_rows(&mut |number, row, _| {
             rows.push((number, row.to_vec()));
             Ok(())
         })?;

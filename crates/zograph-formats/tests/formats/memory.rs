@@ -79,10 +79,10 @@ fn visit_values(
 ) -> Result<()> {
     let table = define_table(&[("key", "int64"), ("value", type_name)]);
     let input = create_input(file, ReadOptions::default());
-    let mut reader = input.open(table, &std::env::temp_dir(), memory.clone())?;
+    let mut reader = input.open(table, &std::env::temp_dir(), memory.clone(), false)?;
     let mut expected_key = 0;
     while let Some(chunk) = reader.read_chunk(MIB)? {
-        chunk.decode_rows(&mut |row_number, row| {
+        chunk.decode_rows(&mut |row_number, row, _| {
             assert_eq!((row_number, &row[0]), (expected_key as u64 + 1, &Value::Int(expected_key)));
             expected_key += 1;
             visit(&row[1]);

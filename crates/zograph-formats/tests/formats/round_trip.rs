@@ -5,9 +5,13 @@ use zograph_graph::Value;
 use crate::*;
 
 fn generate_text() -> BoxedStrategy<Value> {
-    prop_oneof!["['=+@a,;\"\r\n\t é\0\u{feff}-]{0,5}", Just("key".to_owned())]
-        .prop_map(Value::String)
-        .boxed()
+    prop_oneof![
+        "['=+@a,;\"\r\n\t é\0\u{feff}-]{0,5}",
+        "'{0,2}[=a ]{0,2}( \t){0,2}",
+        Just("key".to_owned())
+    ]
+    .prop_map(Value::String)
+    .boxed()
 }
 
 fn generate_scalars() -> Vec<BoxedStrategy<Value>> {
@@ -54,9 +58,9 @@ fn write_file(
     let file = tempfile::NamedTempFile::new().unwrap();
     let mut writer = create_table_writer(table.clone(), options, file.reopen().unwrap()).unwrap();
     writer.write_rows(rows).unwrap();
-    let formula_count = writer.get_formula_count();
+    let escaped_count = writer.get_escaped_count();
     writer.finish().unwrap();
-    (file, formula_count)
+    (file, escaped_count)
 }
 
 proptest! {
@@ -68,27 +72,52 @@ proptest! {
         column_count in prop::sample::select(vec![1, 2, 15]),
         format in prop::sample::select(vec![Format::Csv, Format::Jsonl, Format::Parquet]),
         escape_formulas: bool,
+        exact_text: bool,
     ) {
         let table = define_table_of_all_types(column_count);
         rows.iter_mut().for_each(|row| row.truncate(column_count));
-        let (file, _) = write_file(&table, WriteOptions { format, escape_formulas }, &rows);
+        let (file, _) = write_file(&table, WriteOptions { format, escape_formulas, exact_text }, &rows);
         let mut input = Input::from_path(file.path());
         input.options.escape_formulas = escape_formulas;
+        input.options.exact_text = exact_text;
         input.options.format = Some(format).filter(|_| rows.is_empty());
         prop_assert_eq!(read_rows(&table, input).unwrap(), rows);
     }
 }
 
 #[test]
-fn formulas_are_escaped_or_counted() {
+fn formulas_are_escaped_and_counted() {
     let table = define_table(&[("key", "string"), ("size", "int64")]);
-    let rows = [vec!["=1+1".into(), (-1).into()], vec!["'a".into(), 0.into()]];
-    for (escape_formulas, expected_text, expected_count) in
-        [(true, "key,size\n'=1+1,-1\n'a,0\n", 0), (false, "key,size\n=1+1,-1\n'a,0\n", 1)]
-    {
-        let (file, formula_count) =
-            write_file(&table, WriteOptions { format: Format::Csv, escape_formulas }, &rows);
+    let rows = [vec!["=1+1".into(), (-1).into()], vec!["'-'".into(), 0.into()]];
+    let default = WriteOptions::from(Format::Csv);
+    for (options, expected_text, expected_count) in [
+        (default, "key,size\n\"'=1+1 \t\",-1\n'-',0\n", 1),
+        (WriteOptions { escape_formulas: true, ..default }, "key,size\n'=1+1,-1\n''-',0\n", 2),
+        (WriteOptions { exact_text: true, ..default }, "key,size\n=1+1,-1\n'-',0\n", 0),
+    ] {
+        let (file, escaped_count) = write_file(&table, options, &rows);
         assert_eq!(std::fs::read_to_string(file).unwrap(), expected_text);
-        assert_eq!(formula_count, expected_count);
+        assert_eq!(escaped_count, expected_count);
+    }
+}
+
+#[test]
+fn a_row_that_equals_the_header_reads_back() {
+    let names = ["a", "a,b", " a", "\"", "=a", "'=a", "\u{feff}a", "[a", "{a", "PAR1", "sep=;"];
+    let strings = names.map(|name| (name, "string"));
+    let other_types = [("1", "int64"), ("true", "bool"), ("2024-01-31", "date"), ("+A==", "bytes")];
+    for column in strings.into_iter().chain(other_types) {
+        for (columns, escape_formulas) in
+            [(&[column][..], false), (&[column], true), (&[column, ("[1]", "list<int64>")], false)]
+        {
+            let table = define_table(columns);
+            let values = columns.iter().enumerate();
+            let rows = [values.map(|(i, (name, _))| table.parse_value(i, name).unwrap()).collect()];
+            let options = WriteOptions { escape_formulas, ..Format::Csv.into() };
+            let (file, _) = write_file(&table, options, &rows);
+            let mut input = Input::from_path(file.path());
+            input.options.escape_formulas = escape_formulas;
+            assert_eq!(read_rows(&table, input).unwrap(), rows, "{columns:?}");
+        }
     }
 }

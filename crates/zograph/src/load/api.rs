@@ -17,7 +17,7 @@ use crate::get_main_branch;
 pub enum LoadMode {
     /// Refuses the load if one of its keys exists.
     Insert,
-    /// Overwrites whole rows with equal keys.
+    /// Overwrites the given columns of rows with equal keys.
     #[default]
     Upsert,
     /// Makes the loaded rows the only rows of their tables.
@@ -46,6 +46,10 @@ pub struct LoadOptions {
     pub on_duplicate: DuplicatePolicy,
     /// Creates a node with default values for each missing endpoint, instead of refusing the load.
     pub create_missing_endpoints: bool,
+    /// Makes an upsert set the columns that a row omits to their defaults, instead of keeping them.
+    // Stored digests hash these options, and predate this one.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub reset_omitted_columns: bool,
 }
 
 /// The rules of an import of a SCIP index.

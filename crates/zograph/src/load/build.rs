@@ -17,6 +17,7 @@ use zograph_table::{Run, RunWriter, TreeId};
 use super::context::{LoadContext, SegmentSet, Sorter, create_spill_error};
 use super::ingest::TableInput;
 use super::merge::{RangeWorker, write_record, write_run};
+use super::partial::{ColumnMask, Omissions, check_new_row, fill_omitted_columns};
 use super::plan::{LoadPlan, TableMode, TablePlan, encode_default_node, visit_index_changes};
 use super::sort::{Record, SegmentWriter};
 use super::view::TreeView;
@@ -32,12 +33,20 @@ struct TableOutput {
     /// One set for each of the table's indexes.
     index_entries: Vec<Arc<SegmentSet>>,
     summary: Mutex<TableSummary>,
+    omissions: Omissions,
+    /// The masks for [`Omissions::exceptions`].
+    exceptions: Arc<SegmentSet>,
 }
 
 type TableOutputs = BTreeMap<TableId, Arc<TableOutput>>;
 
 impl TableOutput {
-    fn new(context: &Arc<LoadContext>, table: &Arc<TableSchema>, mode: TableMode) -> Arc<Self> {
+    fn new(
+        context: &Arc<LoadContext>,
+        table: &Arc<TableSchema>,
+        mode: TableMode,
+        omissions: Omissions,
+    ) -> Arc<Self> {
         Arc::new(Self {
             context: context.clone(),
             table: table.clone(),
@@ -45,6 +54,8 @@ impl TableOutput {
             endpoints: context.create_segment_set(),
             index_entries: table.indexes.iter().map(|_| context.create_segment_set()).collect(),
             summary: Mutex::new(TableSummary { table: table.name.clone(), ..Default::default() }),
+            omissions,
+            exceptions: context.create_segment_set(),
         })
     }
 
@@ -53,6 +64,7 @@ impl TableOutput {
             schema: self.table.clone(),
             mode: self.mode,
             summary: self.summary.lock().clone(),
+            omissions: self.omissions.clone(),
         }
     }
 
@@ -75,14 +87,16 @@ pub(super) async fn build_plan(
 ) -> Result<LoadPlan> {
     let mut outputs = TableOutputs::new();
     for input in &inputs {
-        outputs.insert(input.table.id, TableOutput::new(context, &input.table, input.mode));
+        let omissions = input.omissions.lock().clone();
+        outputs
+            .insert(input.table.id, TableOutput::new(context, &input.table, input.mode, omissions));
     }
     let endpoints = inputs.iter().filter_map(|input| input.table.endpoints);
     for id in endpoints.flat_map(|endpoints| [endpoints.from, endpoints.to]) {
         let table = context.schema.get_table_by_id(id)?;
-        outputs
-            .entry(id)
-            .or_insert_with(|| TableOutput::new(context, table, TableMode::Referenced));
+        outputs.entry(id).or_insert_with(|| {
+            TableOutput::new(context, table, TableMode::Referenced, Omissions::default())
+        });
     }
     let mut plan = LoadPlan {
         checked_version: context.base.version(),
@@ -117,13 +131,18 @@ pub(super) async fn build_plan(
     for output in outputs.values() {
         for (index, segments) in output.table.indexes.iter().zip(&output.index_entries) {
             writes.push(async move {
-                let run = write_run(context, segments, None, || IndexWorker).await;
+                let run = write_run(context, segments, None, || CopyWorker).await;
                 run.map(|run| Some((index.tree, run?)))
             });
         }
     }
     plan.loaded_runs.extend(try_join_all(writes).await?.into_iter().flatten());
-    plan.tables = outputs.iter().map(|(id, output)| (*id, output.to_plan())).collect();
+    for (id, output) in &outputs {
+        let mut table = output.to_plan();
+        table.omissions.exceptions =
+            write_run(context, &output.exceptions, None, || CopyWorker).await?;
+        plan.tables.insert(*id, table);
+    }
     Ok(plan)
 }
 
@@ -144,7 +163,8 @@ async fn write_order(
             _ => !table.indexes.is_empty(),
         };
     let tree = table.get_tree(direction);
-    let existing = needs_existing_rows.then(|| TreeView::from_snapshot(&context.base, tree));
+    let existing = (needs_existing_rows || !output.omissions.is_empty())
+        .then(|| TreeView::from_snapshot(&context.base, tree));
     let nodes = table.endpoints.map(|endpoints| &outputs[&endpoints.get_origin(direction)]);
     let create_worker = || RowWorker {
         output: output.clone(),
@@ -152,6 +172,7 @@ async fn write_order(
         on_duplicate,
         endpoints: nodes.map(|nodes| EndpointCollector::new(&nodes.endpoints)),
         indexes: IndexSorters::new(output),
+        exceptions: None,
         row_count: 0,
         deleted_row_count: 0,
     };
@@ -241,8 +262,42 @@ struct RowWorker {
     on_duplicate: DuplicatePolicy,
     endpoints: Option<EndpointCollector>,
     indexes: IndexSorters,
+    exceptions: Option<SegmentWriter>,
     row_count: u64,
     deleted_row_count: u64,
+}
+
+impl RowWorker {
+    /// Returns the value of `record` with the `omitted` columns of `existing`, if it needs any.
+    fn complete_row(
+        &mut self,
+        record: Record<'_>,
+        omitted: ColumnMask<'_>,
+        existing: Option<&[u8]>,
+    ) -> Result<Option<Bytes>> {
+        let TableOutput { table, omissions, exceptions, .. } = &*self.output;
+        let (is_primary, key) = (self.direction == Direction::Outgoing, record.key);
+        let is_omitted = |position| omitted.contains(position);
+        if is_primary && existing.is_none() && !omitted.is_empty() {
+            check_new_row(table, key, is_omitted)?;
+        }
+        let is_merged = existing.is_some() && !omitted.is_empty();
+        let may_be_exception = is_primary && !omissions.is_uniform();
+        if !is_merged && !may_be_exception {
+            return Ok(None);
+        }
+        let mut row = table.decode_row(self.direction, key, record.value.unwrap_or_default())?;
+        if is_merged {
+            fill_omitted_columns(table, (self.direction, key), &mut row, existing, is_omitted)?;
+        }
+        let is_inferred = |at| omissions.infer_omission(table, &row, at) == is_omitted(at);
+        if may_be_exception && !(0..row.len()).all(is_inferred) {
+            let writer =
+                self.exceptions.get_or_insert_with(|| SegmentWriter::new(exceptions.file.clone()));
+            writer.push(Record { value: Some(omitted.0), ..record }).map_err(create_spill_error)?;
+        }
+        is_merged.then(|| table.encode_value(&row)).transpose()
+    }
 }
 
 impl RangeWorker for RowWorker {
@@ -252,6 +307,15 @@ impl RangeWorker for RowWorker {
         existing: Option<&[u8]>,
         writer: &mut RunWriter,
     ) -> Result<()> {
+        let completed_value;
+        let mut record: Record<'_> = record;
+        if let Some(value) = record.value.filter(|_| self.output.mode == TableMode::Update) {
+            let (omitted, value) = ColumnMask::split_prefix(value);
+            record.value = Some(value);
+            completed_value = (self.complete_row(record, omitted, existing))
+                .map_err(|error| self.output.context.locate_error(record.origin, error))?;
+            record.value = completed_value.as_deref().or(record.value);
+        }
         let output = &*self.output;
         if self.direction == Direction::Outgoing {
             if existing.is_some() && output.mode == TableMode::Load(LoadMode::Insert) {
@@ -287,6 +351,9 @@ impl RangeWorker for RowWorker {
     fn finish(self) -> Result<()> {
         if let Some(EndpointCollector { output, writer }) = self.endpoints {
             output.add_segment(writer.finish())?;
+        }
+        if let Some(writer) = self.exceptions {
+            self.output.exceptions.add_segment(writer.finish())?;
         }
         self.indexes.finish()?;
         let mut summary = self.output.summary.lock();
@@ -332,9 +399,10 @@ impl RangeWorker for EndpointWorker {
     }
 }
 
-struct IndexWorker;
+/// Writes records unchanged.
+struct CopyWorker;
 
-impl RangeWorker for IndexWorker {
+impl RangeWorker for CopyWorker {
     fn consume_record(
         &mut self,
         entry: Record<'_>,

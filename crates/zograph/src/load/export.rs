@@ -33,8 +33,8 @@ pub struct ExportSummary {
     pub table: String,
     /// The number of rows.
     pub row_count: u64,
-    /// The CSV fields that a spreadsheet would evaluate; zero with `escape_formulas`.
-    pub formula_count: u64,
+    /// The CSV fields that were escaped, because a spreadsheet would evaluate them.
+    pub escaped_count: u64,
 }
 
 /// Writes one table from rows that the caller reads, such as the pages of a server.
@@ -71,9 +71,9 @@ impl TableExporter {
 
     /// Completes the file. Blocks.
     pub fn finish(self) -> Result<ExportSummary> {
-        let (table, formula_count) = (self.table.name.clone(), self.writer.get_formula_count());
+        let (table, escaped_count) = (self.table.name.clone(), self.writer.get_escaped_count());
         self.writer.finish().map_err(|error| create_write_error(&table, error))?;
-        Ok(ExportSummary { table, row_count: self.row_count, formula_count })
+        Ok(ExportSummary { table, row_count: self.row_count, escaped_count })
     }
 
     fn write_entries(&mut self, entries: &[Entry]) -> Result<()> {

@@ -10,6 +10,7 @@ use zograph_formats::{Chunk, Input, InputDigest, InputReader};
 use zograph_graph::{Direction, TableId, TableSchema, Value};
 
 use super::context::{LoadContext, SegmentSet, Sorter, encode_origin};
+use super::partial::{ColumnMask, Omissions};
 use super::plan::TableMode;
 use super::sort::{Record, RecordBuffer};
 
@@ -19,6 +20,8 @@ pub(super) struct TableInput {
     pub(super) mode: TableMode,
     /// One set for each sort order of the table.
     pub(super) orders: Vec<(Direction, Arc<SegmentSet>)>,
+    /// Empty unless `mode` is [`TableMode::Update`].
+    pub(super) omissions: Mutex<Omissions>,
     sort_buffer_bytes: usize,
 }
 
@@ -32,7 +35,8 @@ impl TableInput {
         let directions = [Direction::Outgoing].into_iter().chain(incoming);
         let orders =
             directions.map(|direction| (direction, context.create_segment_set())).collect();
-        Arc::new(Self { table, mode, orders, sort_buffer_bytes: context.budget.sort_buffer_bytes })
+        let (omissions, sort_buffer_bytes) = (Mutex::default(), context.budget.sort_buffer_bytes);
+        Arc::new(Self { table, mode, orders, omissions, sort_buffer_bytes })
     }
 }
 
@@ -56,11 +60,20 @@ impl RowSorter {
         }
     }
 
-    pub(super) fn push_row(&mut self, row: &[Value], origin: u64) -> Result<()> {
+    /// With `omitted_positions`, the value starts with their mask.
+    pub(super) fn push_row(
+        &mut self,
+        row: &[Value],
+        omitted_positions: Option<&[usize]>,
+        origin: u64,
+    ) -> Result<()> {
         let mut encoded = std::mem::take(&mut self.encoded_row);
         encoded.clear();
         self.table.write_key(row, &mut encoded)?;
         let key_length = encoded.len();
+        if let Some(positions) = omitted_positions {
+            ColumnMask::write_prefix(positions, &mut encoded);
+        }
         self.table.write_value(row, &mut encoded)?;
         let (key, value) = encoded.split_at(key_length);
         self.push_record(Record { key, value: Some(value), origin })?;
@@ -114,8 +127,11 @@ impl InputCursor {
         let context = &self.context;
         if let Some(input) = self.unopened.take() {
             let (table, memory) = (self.table.table.clone(), context.decode_memory.clone());
-            let reader =
-                self.reader.insert(input.open(table, &context.temporary_directory, memory)?);
+            // Without rows to update, a file that lacks a required column fails at its header.
+            let is_update = self.table.mode == TableMode::Update
+                && !context.base.get_layers(table.get_primary_tree()).is_empty();
+            let reader = input.open(table, &context.temporary_directory, memory, is_update)?;
+            let reader = self.reader.insert(reader);
             context.register_input(self.index, reader.get_locator().clone());
         }
         let Some(reader) = &mut self.reader else { return Ok(None) };
@@ -186,8 +202,13 @@ type BufferPool = Mutex<Vec<[RecordBuffer; 2]>>;
 fn sort_chunk((chunk, input_index, table): PendingChunk, pool: &BufferPool) -> Result<()> {
     let (mut sorter, mut buffers) = (RowSorter::new(&table), pool.lock().pop().unwrap_or_default());
     sorter.swap_buffers(&mut buffers);
-    chunk
-        .decode_rows(&mut |number, row| sorter.push_row(row, encode_origin(input_index, number)))?;
+    let mut omissions = Omissions::default();
+    chunk.decode_rows(&mut |number, row, omitted_positions| {
+        let kept_positions = (table.mode == TableMode::Update).then_some(omitted_positions);
+        omissions.add_row(kept_positions.unwrap_or_default());
+        sorter.push_row(row, kept_positions, encode_origin(input_index, number))
+    })?;
+    table.omissions.lock().add_rows(&omissions);
     sorter.flush_rows()?;
     sorter.swap_buffers(&mut buffers);
     pool.lock().push(buffers);

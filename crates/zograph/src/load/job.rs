@@ -14,7 +14,7 @@ use zograph_graph::Schema;
 use super::build::build_plan;
 use super::context::LoadContext;
 use super::ingest::sort_inputs;
-use super::plan::{LoadPlan, TableMode};
+use super::plan::LoadPlan;
 use super::publish::LoadResult;
 use super::reconcile::{Reconciler, Site};
 use super::{
@@ -86,6 +86,8 @@ pub(super) struct LoadWrite {
     pub(super) branch: String,
     pub(super) write_id: String,
     pub(super) message: Option<String>,
+    /// For uploaded inputs, the digest that follows from their part IDs.
+    pub(super) upload_digest: Option<[u8; 16]>,
 }
 
 impl Database {
@@ -96,7 +98,8 @@ impl Database {
     pub async fn load(&self, request: LoadRequest) -> Result<LoadResponse> {
         let LoadRequest { branch, write_id, message, content, resources, progress } = request;
         let write_id = write_id.unwrap_or_else(|| self.generate_write_id());
-        let write = LoadWrite { database: self.clone(), branch, write_id, message };
+        let write =
+            LoadWrite { database: self.clone(), branch, write_id, message, upload_digest: None };
         let identity = LoadIdentity::from_content(&content);
         identity.check_input_count()?;
         let job = loop {
@@ -194,8 +197,7 @@ impl LoadWrite {
             LoadContent::Tables(inputs, options) => {
                 let context =
                     LoadContext::create(job.base().clone(), namer, resources, progress).await?;
-                let (tables, digests) =
-                    sort_inputs(&context, inputs, TableMode::Load(options.mode)).await?;
+                let (tables, digests) = sort_inputs(&context, inputs, options.into()).await?;
                 let plan = build_plan(&context, tables, options).await?;
                 (context, plan, digests)
             }
@@ -211,7 +213,9 @@ impl LoadWrite {
         Reconciler::new(&mut plan, &context.base, &context.schema, site)
             .check_replaced_nodes()
             .await?;
-        Ok((context, plan, identity.compute_digest(&input_digests)))
+        let digest = identity.compute_digest(&input_digests);
+        plan.upload_digest = self.upload_digest.filter(|&other| other != digest).map(format_digest);
+        Ok((context, plan, digest))
     }
 
     async fn publish_plan(
@@ -304,6 +308,10 @@ impl LoadWrite {
         let (version, write_id, replayed) = (receipt.version, receipt.write_id, receipt.replayed);
         Ok(LoadResponse { version, write_id, replayed, tables: result.tables })
     }
+}
+
+pub(super) fn format_digest(digest: [u8; 16]) -> String {
+    format!("{:032x}", u128::from_be_bytes(digest))
 }
 
 fn is_transient(error: &Error) -> bool {

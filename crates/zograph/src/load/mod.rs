@@ -7,6 +7,7 @@
 //! |---|---|
 //! | `ingest`, `scip` | Turn inputs into sorted segments |
 //! | `build` | Writes the runs and checks them against the base snapshot |
+//! | `partial` | Takes the columns that a row omits from the existing row |
 //! | `reconcile` | Checks them against later commits |
 //! | `publish` | Applies them in the committer |
 //! | `job` | Runs those steps |
@@ -21,6 +22,7 @@ mod export;
 mod ingest;
 mod job;
 mod merge;
+mod partial;
 mod plan;
 mod progress;
 mod publish;

@@ -9,8 +9,9 @@ use zograph_commit::{Error, ErrorCode, Result, Snapshot, Transaction};
 use zograph_graph::{ColumnSchema, Direction, Schema, TableId, TableSchema};
 use zograph_table::{Run, TreeId};
 
+use super::partial::Omissions;
 use super::view::TreeView;
-use super::{LoadMode, TableSummary};
+use super::{LoadMode, LoadOptions, TableSummary};
 
 /// What a load does to one table.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,6 +23,17 @@ pub(super) enum TableMode {
     AddMissing,
     /// The table only holds endpoints of loaded edges.
     Referenced,
+    /// Upserts that keep the columns that a row omits. Each sorted value starts with their mask.
+    Update,
+}
+
+impl From<LoadOptions> for TableMode {
+    fn from(options: LoadOptions) -> Self {
+        match options.mode {
+            LoadMode::Upsert if !options.reset_omitted_columns => Self::Update,
+            mode => Self::Load(mode),
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -30,6 +42,7 @@ pub(super) struct TablePlan {
     pub(super) schema: Arc<TableSchema>,
     pub(super) mode: TableMode,
     pub(super) summary: TableSummary,
+    pub(super) omissions: Omissions,
 }
 
 impl TablePlan {
@@ -63,6 +76,8 @@ pub(super) struct LoadPlan {
     /// Applied to this version, the runs keep every constraint and index exact.
     pub(super) checked_version: u64,
     pub(super) create_missing_endpoints: bool,
+    /// Becomes `LoadResult::upload_digest`.
+    pub(super) upload_digest: Option<String>,
     pub(super) tables: BTreeMap<TableId, TablePlan>,
     /// The rows of the inputs, and the index entries.
     pub(super) loaded_runs: BTreeMap<TreeId, Run>,

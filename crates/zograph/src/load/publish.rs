@@ -16,6 +16,10 @@ use crate::payload::decode_payload;
 #[derive(Serialize, Deserialize)]
 pub(super) struct LoadResult {
     pub(super) tables: Vec<TableSummary>,
+    /// Identifies the request if its parts were not cut every `PART_BYTES`. Its digest then cannot
+    /// be computed from the part IDs, and the parts are deleted.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) upload_digest: Option<String>,
 }
 
 /// Evaluates a payload of this module, given without its first byte.
@@ -48,5 +52,7 @@ pub(crate) async fn evaluate(payload: Bytes, transaction: &mut Transaction) -> R
     }
     let names = tables.iter().map(|summary| summary.table.clone()).collect();
     CommitDetails::new(CommitKind::Load, names).attach(transaction);
-    Ok(serde_json::json!(LoadResult { tables }).to_string().into())
+    Ok(serde_json::json!(LoadResult { tables, upload_digest: plan.upload_digest })
+        .to_string()
+        .into())
 }

@@ -6,6 +6,7 @@
 //! | Concurrent change | Outcome |
 //! |---|---|
 //! | A loaded key is written | A conflict for `insert`; otherwise its index entries are deleted |
+//! | A loaded row is written or deleted | The columns that the load omits take their new values |
 //! | An endpoint of a loaded edge is deleted | A violation, or the node is created |
 //! | A node that the load creates is written | The written row is kept |
 //! | An edge is added to a node that the load removes | A violation |
@@ -18,6 +19,7 @@ use zograph_graph::{Direction, Schema, TableSchema, create_row_error, run_concur
 use zograph_table::{Entry, FileNamer, KeyRange, ScanOptions, Scanner, TreeId};
 
 use super::LoadMode;
+use super::partial::{ColumnMask, check_new_row, fill_omitted_columns};
 use super::plan::{LoadPlan, TableMode, TablePlan, encode_default_node, visit_index_changes};
 use super::view::TreeView;
 
@@ -106,8 +108,9 @@ impl<'a> Reconciler<'a> {
     }
 
     /// Returns whether a concurrent write to a loaded key matters.
-    fn depends_on_loaded_keys(table: &TablePlan) -> bool {
+    fn depends_on_loaded_keys(&self, table: &TablePlan) -> bool {
         match table.mode {
+            TableMode::Update => self.keeps_columns(table) || !table.schema.indexes.is_empty(),
             TableMode::Load(LoadMode::Insert) | TableMode::Guarded => true,
             TableMode::Load(LoadMode::Upsert) | TableMode::AddMissing => {
                 !table.schema.indexes.is_empty()
@@ -116,9 +119,18 @@ impl<'a> Reconciler<'a> {
         }
     }
 
+    /// Returns whether the load omits any column of `table`, such as one added since it began.
+    fn keeps_columns(&self, table: &TablePlan) -> bool {
+        let current = self.schema.find_table_by_id(table.schema.id);
+        let mut columns = current.into_iter().flat_map(|current| &current.columns);
+        table.mode == TableMode::Update
+            && (!table.omissions.is_empty()
+                || columns.any(|column| table.schema.find_column_by_id(column.id).is_none()))
+    }
+
     fn depends_on_rows(&self, table: &TablePlan) -> bool {
         !table.is_replaced()
-            && (Self::depends_on_loaded_keys(table) || !self.list_referring_trees(table).is_empty())
+            && (self.depends_on_loaded_keys(table) || !self.list_referring_trees(table).is_empty())
     }
 
     /// Returns a scan of the keys of `tree` that changed after `version`, if any did.
@@ -182,17 +194,36 @@ impl<'a> Reconciler<'a> {
     async fn check_page(&mut self, table: &TablePlan, mut changes: Vec<Entry>) -> Result<()> {
         let (schema, tree) = (&*table.schema, table.schema.get_primary_tree());
         let created = self.plan.view_patches(self.snapshot, tree);
-        if created.is_empty() && !Self::depends_on_loaded_keys(table) {
+        if created.is_empty() && !self.depends_on_loaded_keys(table) {
             changes.retain(|change| change.value.is_none());
         }
         let loaded = self.plan.view_loaded_rows(self.snapshot, tree);
         let keys = list_keys(&changes);
-        let (loaded_rows, created_rows) =
-            futures::try_join!(loaded.get_entries(&keys), created.get_entries(&keys))?;
-        let mut deleted_keys = Vec::new();
-        for (change, rows) in changes.into_iter().zip(loaded_rows.into_iter().zip(created_rows)) {
+        let exceptions = TreeView::from_runs(self.snapshot, &table.omissions.exceptions);
+        let (loaded_rows, created_rows, masks) = futures::try_join!(
+            loaded.get_entries(&keys),
+            created.get_entries(&keys),
+            exceptions.get_entries(&keys)
+        )?;
+        let (mut deleted_keys, keeps_columns) = (Vec::new(), self.keeps_columns(table));
+        let planned_rows = loaded_rows.into_iter().zip(created_rows);
+        for ((change, rows), mask) in changes.into_iter().zip(planned_rows).zip(masks) {
             let Entry { key, value, .. } = change;
             match rows {
+                (Some(Some(loaded_value)), patched_value) if keeps_columns => {
+                    let (mask, current) = (mask.flatten(), value.as_deref());
+                    let mask = mask.as_deref().map(ColumnMask);
+                    let completed = self.complete_row(table, &key, &loaded_value, mask, current)?;
+                    let planned = patched_value.flatten().unwrap_or(loaded_value);
+                    self.patch_indexes(schema, &key, current, Some(&completed))?;
+                    self.patch_indexes(schema, &key, Some(&planned), Some(&completed))?;
+                    if schema.is_edge() {
+                        let incoming_key = schema.reverse_edge_key(Direction::Outgoing, &key)?;
+                        let incoming_tree = schema.get_tree(Direction::Incoming);
+                        self.patch_row(incoming_tree, incoming_key, Some(completed.clone()));
+                    }
+                    self.patch_row(tree, key, Some(completed));
+                }
                 (Some(loaded_value), _) => {
                     if table.mode == TableMode::Guarded
                         || (table.mode == TableMode::Load(LoadMode::Insert) && value.is_some())
@@ -211,9 +242,45 @@ impl<'a> Reconciler<'a> {
         }
         self.check_deleted_nodes(table, &deleted_keys).await?;
         if self.patch_bytes > MAX_PATCH_BYTES {
+            if matches!(self.site, Site::Committer(_)) {
+                return Err(request_catch_up());
+            }
             self.upload_patch().await?;
         }
         Ok(())
+    }
+
+    /// Returns `loaded_value` with the columns that its row omits taken from the `current` value.
+    fn complete_row(
+        &self,
+        table: &TablePlan,
+        key: &[u8],
+        loaded_value: &[u8],
+        mask: Option<ColumnMask<'_>>,
+        current: Option<&[u8]>,
+    ) -> Result<Bytes> {
+        let TablePlan { schema: loaded_schema, omissions, .. } = table;
+        let schema = self.schema.get_table_by_id(loaded_schema.id)?;
+        let loaded_row = loaded_schema.decode_row(Direction::Outgoing, key, loaded_value)?;
+        let is_omitted = |position: usize| match (
+            loaded_schema.find_column_by_id(schema.columns[position].id),
+            mask,
+        ) {
+            (None, _) => true,
+            (Some(position), Some(mask)) => mask.contains(position),
+            (Some(position), None) => {
+                omissions.infer_omission(loaded_schema, &loaded_row, position)
+            }
+        };
+        if current.is_none() {
+            check_new_row(schema, key, is_omitted).map_err(|error| {
+                let message = format!("a commit deleted a row during the load: {}", error.message);
+                Error::new(ErrorCode::Conflict, message).with_details(error.get_details())
+            })?;
+        }
+        let mut row = schema.decode_row(Direction::Outgoing, key, loaded_value)?;
+        fill_omitted_columns(schema, (Direction::Outgoing, key), &mut row, current, is_omitted)?;
+        schema.encode_value(&row)
     }
 
     async fn check_deleted_nodes(&mut self, table: &TablePlan, keys: &[Bytes]) -> Result<()> {

@@ -3,20 +3,23 @@
 //! A part is an object named by the branch, the write ID and its own hash. No server keeps any
 //! state of an upload, and sending a part twice is harmless.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{Seek, Write};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
+use zograph_commit::format::WriteRecord;
 use zograph_commit::{Error, ErrorCode, Job, Result};
-use zograph_formats::{Input, InputDigest, PART_BYTES, PartId, ReadOptions, Source};
-use zograph_store::{Store, StoreError};
+use zograph_formats::{Input, InputDigest, PART_BYTES, PartId, ReadOptions, SharedHasher, Source};
+use zograph_store::{ObjectInfo, Store, StoreError};
 
 use super::context::create_spill_error;
-use super::job::{LoadIdentity, LoadWrite};
+use super::job::{LoadIdentity, LoadWrite, format_digest};
+use super::publish::LoadResult;
 use super::{
     DuplicatePolicy, LoadContent, LoadMode, LoadOptions, LoadProgress, LoadResources, LoadResponse,
     ScipOptions,
@@ -95,6 +98,9 @@ pub struct UploadedLoadRequest {
     /// Creates a node with default values for each missing endpoint, instead of refusing the load.
     #[serde(default)]
     pub create_missing_endpoints: bool,
+    /// Makes an upsert set the columns that a row omits to their defaults, instead of keeping them.
+    #[serde(default)]
+    pub reset_omitted_columns: bool,
     /// Imports the only input as a SCIP index.
     pub scip: Option<ScipOptions>,
     /// The files.
@@ -125,11 +131,26 @@ impl UploadId {
     }
 }
 
+/// Returns the ID of the part in `object`, unless its key or size shows that it is not one.
+fn parse_part_id(object: &ObjectInfo) -> Option<PartId> {
+    let parse_hash = |text: &str| text.parse::<PartId>().ok().filter(|id| id.to_string() == text);
+    let (upload_hash, part_id) = object.key.strip_prefix(UPLOAD_PREFIX)?.split_once('/')?;
+    parse_hash(upload_hash).and(parse_hash(part_id)).filter(|_| object.size <= PART_BYTES as u64)
+}
+
 impl UploadedLoadRequest {
     fn get_identity(&self) -> Result<LoadIdentity> {
         let reject = |message: &str| Error::new(ErrorCode::InvalidRequest, message);
-        let Self { mode, on_duplicate, create_missing_endpoints, ref inputs, .. } = *self;
-        let options = LoadOptions { mode, on_duplicate, create_missing_endpoints };
+        let Self {
+            mode,
+            on_duplicate,
+            create_missing_endpoints,
+            reset_omitted_columns,
+            ref inputs,
+            ..
+        } = *self;
+        let options =
+            LoadOptions { mode, on_duplicate, create_missing_endpoints, reset_omitted_columns };
         if inputs.len() > MAX_UPLOADED_INPUT_COUNT
             || inputs.iter().any(|input| input.name.len() > MAX_NAME_BYTES)
         {
@@ -145,8 +166,8 @@ impl UploadedLoadRequest {
                 Ok(LoadIdentity::Scip(scip.clone()))
             }
             (Some(_), _) => Err(reject(
-                "`scip` takes exactly one input without `table`, and none of `mode`, `on_duplicate` \
-                 and `create_missing_endpoints`",
+                "`scip` takes exactly one input without `table`, and none of `mode`, `on_duplicate`, \
+                 `create_missing_endpoints` and `reset_omitted_columns`",
             )),
             (None, _) => {
                 let tables =
@@ -176,16 +197,14 @@ impl Database {
 
     /// Lists the stored parts of `upload`, so that an interrupted client can skip them.
     pub async fn list_uploaded_parts(&self, upload: &UploadId) -> Result<UploadedParts> {
-        let prefix = upload.get_prefix();
-        let objects = self.store().list(&prefix).await?;
-        let part_ids =
-            objects.iter().filter_map(|object| object.key.strip_prefix(&prefix)?.parse().ok());
-        Ok(UploadedParts { part_ids: part_ids.collect() })
+        let objects = self.store().list(&upload.get_prefix()).await?;
+        Ok(UploadedParts { part_ids: objects.iter().filter_map(parse_part_id).collect() })
     }
 
     /// Deletes the stored parts of `upload`. A load that still needs them fails.
     pub async fn delete_uploaded_parts(&self, upload: &UploadId) -> Result<()> {
-        let objects = self.store().list(&upload.get_prefix()).await?;
+        let mut objects = self.store().list(&upload.get_prefix()).await?;
+        objects.retain(|object| parse_part_id(object).is_some());
         Ok(self.store().delete(objects.into_iter().map(|object| object.key).collect()).await?)
     }
 
@@ -194,8 +213,21 @@ impl Database {
         let mut objects = self.store().list(UPLOAD_PREFIX).await?;
         let now_ms = if objects.is_empty() { 0 } else { self.store().read_clock_ms().await? };
         objects.retain(|object| object.modified_ms.saturating_add(UPLOAD_RETENTION_MS) < now_ms);
-        let part_count = objects.len();
-        self.store().delete(objects.into_iter().map(|object| object.key).collect()).await?;
+        // Another program may own the object, unless its name is the hash of its content.
+        let select_part = async |object: ObjectInfo| {
+            let Some(part_id) = parse_part_id(&object) else { return Ok(None) };
+            match self.store().get(&object.key).await {
+                Ok(part) => {
+                    Ok((PartId::from_content(&part.bytes) == part_id).then_some(object.key))
+                }
+                Err(StoreError::NotFound { .. }) => Ok(None),
+                Err(error) => Err(error),
+            }
+        };
+        let parts = stream::iter(objects).map(select_part).buffered(DOWNLOAD_CONCURRENCY).boxed();
+        let keys: Vec<_> = parts.try_collect::<Vec<_>>().await?.into_iter().flatten().collect();
+        let part_count = keys.len();
+        self.store().delete(keys).await?;
         Ok(part_count)
     }
 
@@ -208,12 +240,19 @@ impl Database {
         let identity = request.get_identity()?;
         identity.check_input_count()?;
         let UploadedLoadRequest { branch, write_id, message, inputs, .. } = request;
-        let write = LoadWrite { database: self.clone(), branch, write_id, message };
+        let digests: Vec<_> =
+            inputs.iter().map(|input| InputDigest::from_parts(&input.part_ids)).collect();
+        let upload_digest = identity.compute_digest(&digests);
+        let write = LoadWrite {
+            database: self.clone(),
+            branch,
+            write_id,
+            message,
+            upload_digest: Some(upload_digest),
+        };
         let Some(job) = write.open_job().await? else {
-            let digests: Vec<_> =
-                inputs.iter().map(|input| InputDigest::from_parts(&input.part_ids)).collect();
-            let response = write.replay_load(identity.compute_digest(&digests)).await?;
-            return Ok(UploadedLoadStart::Replayed(response));
+            let digest = write.find_replay_digest(&identity, &inputs, upload_digest).await?;
+            return Ok(UploadedLoadStart::Replayed(write.replay_load(digest).await?));
         };
         let byte_count =
             inputs.iter().map(|input| (input.part_ids.len() * PART_BYTES) as u64).sum();
@@ -227,6 +266,52 @@ impl Database {
     }
 }
 
+impl LoadWrite {
+    fn get_upload_id(&self) -> UploadId {
+        UploadId { branch: self.branch.clone(), write_id: self.write_id.clone() }
+    }
+
+    /// Returns the digest of a request whose write ID is committed, however its parts are cut.
+    async fn find_replay_digest(
+        &self,
+        identity: &LoadIdentity,
+        inputs: &[UploadedInput],
+        upload_digest: [u8; 16],
+    ) -> Result<[u8; 16]> {
+        let record = self.database.get_branch(&self.branch)?.find_write(&self.write_id).await?;
+        if let Some(WriteRecord::Committed { digest, result, .. }) = record {
+            let result = serde_json::from_slice::<LoadResult>(&result).ok();
+            let committed_upload = result.and_then(|result| result.upload_digest);
+            if digest == upload_digest || committed_upload == Some(format_digest(upload_digest)) {
+                return Ok(digest);
+            }
+        }
+        let (store, upload) = (self.database.store(), self.get_upload_id());
+        let objects = store.list(&upload.get_prefix()).await?;
+        let sizes: BTreeMap<_, _> =
+            objects.iter().filter_map(|part| Some((parse_part_id(part)?, part.size))).collect();
+        let mut digests = Vec::new();
+        for UploadedInput { part_ids, .. } in inputs {
+            let sizes: Option<Vec<_>> = part_ids.iter().map(|id| sizes.get(id).copied()).collect();
+            let needs_hashing =
+                sizes.as_deref().and_then(<[u64]>::split_last).is_some_and(|(&last, others)| {
+                    last == 0 || others.iter().any(|&size| size != PART_BYTES as u64)
+                });
+            if needs_hashing {
+                let hasher = SharedHasher::default();
+                let mut parts = stream_parts(store, &upload, part_ids.clone()).boxed();
+                while let Some(content) = parts.try_next().await? {
+                    hasher.update(&content);
+                }
+                digests.push(hasher.get_digest());
+            } else {
+                digests.push(InputDigest::from_parts(part_ids));
+            }
+        }
+        Ok(identity.compute_digest(&digests))
+    }
+}
+
 impl UploadedLoad {
     /// Returns the ID under which any server reports the job's state.
     pub fn format_job_id(&self) -> String {
@@ -236,7 +321,7 @@ impl UploadedLoad {
     /// Runs the load. If it commits, its parts are deleted.
     pub async fn run_load(self, resources: LoadResources) -> Result<LoadResponse> {
         let Self { write, job, identity, inputs, byte_count } = self;
-        let upload = UploadId { branch: write.branch.clone(), write_id: write.write_id.clone() };
+        let upload = write.get_upload_id();
         let (progress, directory) =
             (Arc::<LoadProgress>::default(), resources.temporary_directory.clone());
         let download_content = async {
@@ -269,24 +354,18 @@ impl UploadedLoad {
     }
 }
 
-/// Appends the parts of each input to its file, and returns the files rewound.
-async fn download_parts(
+/// Returns the content of each of `part_ids`, in order.
+fn stream_parts(
     store: &Store,
     upload: &UploadId,
-    inputs: &[UploadedInput],
-    mut files: Vec<File>,
-    progress: &LoadProgress,
-) -> Result<Vec<File>> {
-    let mut parts = Vec::new();
-    for (index, input) in inputs.iter().enumerate() {
-        parts.extend(input.part_ids.iter().map(|&part_id| (index, part_id)));
-    }
+    part_ids: Vec<PartId>,
+) -> impl Stream<Item = Result<Bytes>> + Send + use<> {
     let (task_store, prefix) = (store.clone(), upload.get_prefix());
-    let start_download = move |(index, part_id): (usize, PartId)| {
+    let start_download = move |part_id: PartId| {
         let (store, key) = (task_store.clone(), format!("{prefix}{part_id}"));
         task_store.runtime().spawn(async move {
             match store.get(&key).await {
-                Ok(part) if PartId::from_content(&part.bytes) == part_id => Ok((index, part.bytes)),
+                Ok(part) if PartId::from_content(&part.bytes) == part_id => Ok(part.bytes),
                 Ok(_) => Err(StoreError::damaged(&key, "the part does not match its hash").into()),
                 Err(StoreError::NotFound { .. }) => {
                     let message =
@@ -297,12 +376,26 @@ async fn download_parts(
             }
         })
     };
-    let mut downloads =
-        stream::iter(parts).map(start_download).buffered(DOWNLOAD_CONCURRENCY).boxed();
-    while let Some((index, content)) = downloads.try_next().await? {
-        let append_part = move || files[index].write_all(&content).map(|()| files);
-        files = store.runtime().run_blocking(append_part).await.map_err(create_spill_error)?;
-        progress.add_completed(PART_BYTES as u64);
+    stream::iter(part_ids).map(start_download).buffered(DOWNLOAD_CONCURRENCY)
+}
+
+/// Appends the parts of each input to its file, and returns the files rewound.
+async fn download_parts(
+    store: &Store,
+    upload: &UploadId,
+    inputs: &[UploadedInput],
+    mut files: Vec<File>,
+    progress: &LoadProgress,
+) -> Result<Vec<File>> {
+    let part_ids = inputs.iter().flat_map(|input| input.part_ids.clone()).collect();
+    let mut parts = stream_parts(store, upload, part_ids).boxed();
+    for (index, input) in inputs.iter().enumerate() {
+        for _ in &input.part_ids {
+            let content = parts.try_next().await?.unwrap_or_default();
+            let append_part = move || files[index].write_all(&content).map(|()| files);
+            files = store.runtime().run_blocking(append_part).await.map_err(create_spill_error)?;
+            progress.add_completed(PART_BYTES as u64);
+        }
     }
     files.iter_mut().try_for_each(File::rewind).map_err(create_spill_error)?;
     Ok(files)

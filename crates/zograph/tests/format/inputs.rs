@@ -44,7 +44,7 @@ fn build_table() -> (Arc<TableSchema>, Vec<Row>) {
 
 fn write_file(format: Format) -> Vec<u8> {
     let ((table, rows), mut file) = (build_table(), tempfile::tempfile().unwrap());
-    let options = WriteOptions { format, escape_formulas: false };
+    let options = WriteOptions::from(format);
     let mut writer = create_table_writer(table, options, file.try_clone().unwrap()).unwrap();
     writer.write_rows(&rows).unwrap();
     writer.finish().unwrap();
@@ -63,10 +63,11 @@ fn read_rows(table: &Arc<TableSchema>, bytes: Vec<u8>) -> Result<Vec<Row>> {
         table.clone(),
         &std::env::temp_dir(),
         DecodeMemory::new(64 << 20),
+        false,
     )?;
     let mut rows = Vec::new();
     while let Some(chunk) = reader.read_chunk(200)? {
-        chunk.decode_rows(&mut |_, row| {
+        chunk.decode_rows(&mut |_, row, _| {
             assert_eq!(row.len(), table.columns.len());
             for (column, value) in table.columns.iter().zip(row) {
                 assert_eq!(column.column_type.convert(value.clone()).as_ref(), Ok(value));

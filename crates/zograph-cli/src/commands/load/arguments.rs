@@ -29,7 +29,7 @@ pub(in crate::commands) struct LoadArguments {
     branch: BranchArgument,
     #[command(flatten)]
     write: WriteArguments,
-    /// insert refuses existing keys, upsert overwrites them, replace removes all other rows
+    /// insert refuses existing keys, upsert updates them, replace removes all other rows
     #[arg(long, default_value = "upsert", value_parser = parse_choice::<LoadMode>(["insert", "upsert", "replace"]))]
     mode: LoadMode,
     /// Which row to keep if the inputs repeat a key
@@ -39,6 +39,9 @@ pub(in crate::commands) struct LoadArguments {
     /// Create a node with default values for each missing endpoint of an edge
     #[arg(long)]
     create_missing_endpoints: bool,
+    /// In an upsert, set the columns that a file omits to their defaults instead of keeping them
+    #[arg(long)]
+    reset_omitted_columns: bool,
     /// Show no progress
     #[arg(long, short)]
     pub(super) quiet: bool,
@@ -83,6 +86,9 @@ struct ReadArguments {
     /// CSV: the file was exported with --escape-formulas
     #[arg(long)]
     escape_formulas: bool,
+    /// CSV: keep the escape that an export adds to a formula by default
+    #[arg(long, conflicts_with = "escape_formulas")]
+    exact_text: bool,
 }
 
 #[derive(Args)]
@@ -90,7 +96,7 @@ struct ReadArguments {
 struct ScipArguments {
     /// Import a SCIP index; only files that differ from the branch's are written
     #[arg(long, value_name = "FILE",
-        conflicts_with_all = ["inputs", "mode", "on_duplicate", "create_missing_endpoints", "ReadArguments"])]
+        conflicts_with_all = ["inputs", "mode", "on_duplicate", "create_missing_endpoints", "reset_omitted_columns", "ReadArguments"])]
     scip: Option<PathBuf>,
     /// The first component of every path [default: the name of the index's project root]
     #[arg(long, value_name = "NAME", conflicts_with = "inputs")]
@@ -147,6 +153,7 @@ impl ReadArguments {
             null_value: self.null_value,
             trim: self.trim,
             escape_formulas: self.escape_formulas,
+            exact_text: self.exact_text,
         }
     }
 }
@@ -171,9 +178,14 @@ fn parse_inputs(arguments: &[String], options: &ReadOptions) -> Result<Vec<(Stri
     let mut inputs = Vec::new();
     for argument in arguments {
         if Path::new(argument).is_dir() {
-            let (files, WriteOptions { format, escape_formulas }) =
+            let (files, WriteOptions { format, escape_formulas, exact_text }) =
                 list_exported_files(Path::new(argument))?;
-            let options = ReadOptions { format: Some(format), escape_formulas, ..options.clone() };
+            let options = ReadOptions {
+                format: Some(format),
+                escape_formulas,
+                exact_text,
+                ..options.clone()
+            };
             for (table, path) in files {
                 inputs.push((table, create_input(&path, options.clone())?));
             }
@@ -199,7 +211,7 @@ impl LoadArguments {
     pub(super) fn into_request(self) -> Result<LoadRequest> {
         let reserved_mib = PROCESS_MIB + self.get_cache_mib();
         let load_mib = self.resources.memory_mib.saturating_sub(reserved_mib).max(MIN_LOAD_MIB);
-        let Self { mode, on_duplicate, create_missing_endpoints, .. } = self;
+        let Self { mode, on_duplicate, create_missing_endpoints, reset_omitted_columns, .. } = self;
         let ScipArguments { scip, repository, table_prefix, prune } = self.scip;
         let content = match scip {
             Some(path) => {
@@ -214,7 +226,12 @@ impl LoadArguments {
                 let inputs = parse_inputs(&self.inputs, &self.read.into_options())?;
                 LoadContent::Tables(
                     inputs,
-                    LoadOptions { mode, on_duplicate, create_missing_endpoints },
+                    LoadOptions {
+                        mode,
+                        on_duplicate,
+                        create_missing_endpoints,
+                        reset_omitted_columns,
+                    },
                 )
             }
         };

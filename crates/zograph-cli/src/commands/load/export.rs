@@ -1,5 +1,6 @@
 //! `zograph export`, and the layout of the directory that it writes.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
@@ -29,6 +30,8 @@ const MANIFEST_NAME: &str = "manifest.json";
 /// The mutations that create the tables, for `zograph commit`.
 const SCHEMA_NAME: &str = "schema.json";
 const ESCAPED_IN_FILE_NAMES: &AsciiSet = &NON_ALPHANUMERIC.remove(b'_');
+/// With its suffix and extension, a file name stays within the usual limit of 255 bytes.
+const MAX_FILE_STEM_BYTES: usize = 240;
 const TABLE_CONCURRENCY: usize = 8;
 const PAGE_ROW_COUNT: usize = 10_000;
 
@@ -47,7 +50,11 @@ pub(in crate::commands) struct ExportArguments {
     branch: BranchArgument,
     #[command(flatten)]
     snapshot: SnapshotArguments,
-    /// CSV: put an apostrophe before text that a spreadsheet would evaluate as a formula
+    /// CSV: escape nothing. By default, text that a spreadsheet would evaluate as a formula gets an
+    /// apostrophe before it and white space after it, which a load removes
+    #[arg(long, conflicts_with = "escape_formulas")]
+    exact_text: bool,
+    /// CSV: escape a formula with only the apostrophe, which a load needs this option to remove
     #[arg(long)]
     escape_formulas: bool,
 }
@@ -58,6 +65,8 @@ struct Manifest {
     version: u64,
     format: Format,
     escape_formulas: bool,
+    #[serde(default)]
+    exact_text: bool,
     files: Vec<ExportedFile>,
 }
 
@@ -91,7 +100,8 @@ pub(super) fn list_exported_files(
         }
         files.push((table, directory.join(file)));
     }
-    Ok((files, WriteOptions { format: manifest.format, escape_formulas: manifest.escape_formulas }))
+    let Manifest { format, escape_formulas, exact_text, .. } = manifest;
+    Ok((files, WriteOptions { format, escape_formulas, exact_text }))
 }
 
 /// Returns the definitions of all tables, nodes first, and the version that has them.
@@ -135,7 +145,12 @@ pub(super) async fn run_export(
 ) -> Result<()> {
     let (mut definitions, version) = read_definitions(client, &arguments).await?;
     let ExportArguments {
-        output_directory: directory, tables: names, format, escape_formulas, ..
+        output_directory: directory,
+        tables: names,
+        format,
+        escape_formulas,
+        exact_text,
+        ..
     } = arguments;
     let mut schema = Schema::default();
     definitions.iter().try_for_each(|definition| schema.add_table(definition).map(drop))?;
@@ -146,14 +161,14 @@ pub(super) async fn run_export(
     }
     let branch = arguments.branch.branch;
     let export_table = async |name: &str, file: Box<dyn Write + Send>| {
-        let options = WriteOptions { format, escape_formulas };
+        let options = WriteOptions { format, escape_formulas, exact_text };
         let request =
             ExportRequest { branch: branch.clone(), version, table: name.to_owned(), options };
         let summary = match client.open_local_database(IfMissing::Fail).await? {
             Some(database) => database.export_table(request, file).await?,
             None => export_through_server(client, schema.get_table(name)?, request, file).await?,
         };
-        warn_of_formulas(&summary);
+        report_escapes(&summary);
         anyhow::Ok(summary)
     };
     if directory == Path::new("-") {
@@ -172,12 +187,9 @@ pub(super) async fn run_export(
         let path = directory.join(name);
         File::create_new(&path).with_context(|| format!("cannot create {}", path.display()))
     };
-    let exports = stream::iter(&definitions).map(async |TableDefinition { table, .. }| {
-        let name = format!(
-            "{}.{}",
-            utf8_percent_encode(table, ESCAPED_IN_FILE_NAMES),
-            format.get_extension()
-        );
+    let stems = name_files(definitions.iter().map(|definition| &*definition.table));
+    let exports = stream::iter(definitions.iter().zip(stems)).map(async |(definition, stem)| {
+        let (table, name) = (&definition.table, format!("{stem}.{}", format.get_extension()));
         let file = create_file(&name)?;
         let summary = export_table(table, Box::new(file.try_clone()?)).await?;
         Runtime::system().run_blocking(move || file.sync_all()).await?;
@@ -189,7 +201,7 @@ pub(super) async fn run_export(
         .map(|definition| Mutation::CreateTable(definition.into()))
         .collect();
     create_file(SCHEMA_NAME)?.write_all(&serde_json::to_vec_pretty(&mutations)?)?;
-    let manifest = Manifest { branch, version, format, escape_formulas, files };
+    let manifest = Manifest { branch, version, format, escape_formulas, exact_text, files };
     create_file(MANIFEST_NAME)?.write_all(&serde_json::to_vec_pretty(&manifest)?)?;
     output.print_value(&manifest, |manifest| {
         let rows = manifest
@@ -204,11 +216,27 @@ pub(super) async fn run_export(
     })
 }
 
-fn warn_of_formulas(ExportSummary { table, formula_count, .. }: &ExportSummary) {
-    if *formula_count > 0 {
-        tracing::warn!(
-            "a spreadsheet would evaluate {formula_count} fields of table {table:?} as formulas; \
-             to open the file in one, export with --escape-formulas"
+/// Returns a file name for each table, without its extension. The names differ in more than case.
+fn name_files<'a>(tables: impl Iterator<Item = &'a str>) -> Vec<String> {
+    let mut used_stems = BTreeSet::new();
+    let name_file = |(index, table)| {
+        let stem = utf8_percent_encode(table, ESCAPED_IN_FILE_NAMES).to_string();
+        match stem.len() <= MAX_FILE_STEM_BYTES && used_stems.insert(stem.to_ascii_lowercase()) {
+            true => stem,
+            // An encoded name has no hyphen.
+            false => format!("{stem:.MAX_FILE_STEM_BYTES$}-{index}"),
+        }
+    };
+    tables.enumerate().map(name_file).collect()
+}
+
+fn report_escapes(ExportSummary { table, escaped_count, .. }: &ExportSummary) {
+    if *escaped_count > 0 {
+        eprintln!(
+            "note: escaped {escaped_count} value{} of table {table:?} with an apostrophe, so that a \
+             spreadsheet does not evaluate text as a formula. For the exact text, pass \
+             --exact-text, --format jsonl or --format parquet",
+            if *escaped_count == 1 { "" } else { "s" }
         );
     }
 }

@@ -63,7 +63,8 @@ pub(super) async fn load_through_server(
             .with_context(|| format!("cannot upload {name}"))?;
         inputs.push(UploadedInput { table, name, part_ids, options });
     }
-    let LoadOptions { mode, on_duplicate, create_missing_endpoints } = options;
+    let LoadOptions { mode, on_duplicate, create_missing_endpoints, reset_omitted_columns } =
+        options;
     let UploadId { branch, write_id } = upload;
     let request = UploadedLoadRequest {
         branch,
@@ -72,6 +73,7 @@ pub(super) async fn load_through_server(
         mode,
         on_duplicate,
         create_missing_endpoints,
+        reset_omitted_columns,
         scip,
         inputs,
     };

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use serde_json::json;
 use tokio::time::sleep;
-use zograph::load::{LoadMode, LoadOptions};
+use zograph::load::{LoadMode, LoadOptions, LoadRequest, LoadResponse};
 use zograph::{Database, ErrorCode, Result};
 
 use super::fixture::*;
@@ -15,9 +15,9 @@ const NODE_COUNT: u64 = 10;
 
 /// Sizes by key.
 #[derive(Clone, Debug, Default)]
-struct Rows {
-    nodes: BTreeMap<u64, u64>,
-    edges: BTreeMap<(u64, u64), u64>,
+struct Rows<Size = u64> {
+    nodes: BTreeMap<u64, Size>,
+    edges: BTreeMap<(u64, u64), Size>,
 }
 
 #[derive(Debug)]
@@ -25,8 +25,8 @@ enum Operation {
     UpsertNode(u64, u64),
     DetachNode(u64),
     UpsertEdge((u64, u64), u64),
-    /// A table without rows is not part of the load.
-    Load(Rows, LoadOptions),
+    /// A table without rows is not part of the load. A row may omit its size.
+    Load(Rows<Option<u64>>, LoadOptions),
 }
 
 impl Rows {
@@ -47,8 +47,8 @@ impl Rows {
                 self.edges.retain(|(from, to), _| from != key && to != key);
             }
             Operation::Load(rows, options) => {
-                apply_table(&mut self.nodes, &rows.nodes, options.mode);
-                apply_table(&mut self.edges, &rows.edges, options.mode);
+                apply_table(&mut self.nodes, &rows.nodes, options);
+                apply_table(&mut self.edges, &rows.edges, options);
                 for &(from, to) in rows.edges.keys().filter(|_| options.create_missing_endpoints) {
                     self.nodes.entry(from).or_default();
                     self.nodes.entry(to).or_default();
@@ -60,14 +60,15 @@ impl Rows {
 
 fn apply_table<K: Ord + Copy>(
     table: &mut BTreeMap<K, u64>,
-    loaded: &BTreeMap<K, u64>,
-    mode: LoadMode,
+    loaded: &BTreeMap<K, Option<u64>>,
+    &LoadOptions { mode, reset_omitted_columns, .. }: &LoadOptions,
 ) {
     if mode == LoadMode::Replace && !loaded.is_empty() {
         table.clear();
     }
     for (&key, &size) in loaded {
-        let is_new = table.insert(key, size).is_none();
+        let kept_size = table.get(&key).copied().filter(|_| !reset_omitted_columns);
+        let is_new = table.insert(key, size.or(kept_size).unwrap_or(0)).is_none();
         assert!(is_new || mode != LoadMode::Insert, "an insert overwrote a row");
     }
 }
@@ -85,12 +86,24 @@ fn draw_operation(cluster: &Cluster, is_load: bool) -> Operation {
         [cluster.draw_below(4) as usize];
     let (node_count, edge_count) =
         [(0, 3), (1, 2), (12, 0), (4, 4)][cluster.draw_below(4) as usize];
+    // No row, about half of the rows, or every row omits the size.
+    let omission_rate = cluster.draw_below(3);
+    let draw_size = || (cluster.draw_below(2) >= omission_rate).then(draw_size);
     let rows = Rows {
         nodes: (0..node_count).map(|_| (draw_key(), draw_size())).collect(),
         edges: (0..edge_count).map(|_| ((draw_key(), draw_key()), draw_size())).collect(),
     };
     let create_missing_endpoints = cluster.draw_below(2) == 0;
-    Operation::Load(rows, LoadOptions { mode, create_missing_endpoints, ..LoadOptions::default() })
+    let reset_omitted_columns = cluster.draw_below(4) == 0;
+    Operation::Load(
+        rows,
+        LoadOptions {
+            mode,
+            create_missing_endpoints,
+            reset_omitted_columns,
+            ..LoadOptions::default()
+        },
+    )
 }
 
 async fn run_operation(database: &Database, operation: &Operation) -> Result<u64> {
@@ -106,10 +119,20 @@ async fn run_operation(database: &Database, operation: &Operation) -> Result<u64
             json!({"op": "delete", "table": "File", "key": {"path": key.to_string()}, "detach": true})
         }
         Operation::Load(rows, options) => {
-            let [nodes, edges] = rows.format_tables().map(|lines| lines.join("\n"));
-            let texts = [format!("path,size\n{nodes}"), format!("from,to,size\n{edges}")];
-            let mut files = vec![("File", &*texts[0]), ("Imports", &*texts[1])];
-            files.retain(|(_, text)| !text.ends_with('\n'));
+            let format_line = |mut row: serde_json::Value, size: &Option<u64>| {
+                size.inspect(|&size| row["size"] = size.into());
+                format!("{row}\n")
+            };
+            let nodes: String = (rows.nodes.iter())
+                .map(|(key, size)| format_line(json!({"path": key.to_string()}), size))
+                .collect();
+            let edges: String = (rows.edges.iter())
+                .map(|((from, to), size)| {
+                    format_line(json!({"from": from.to_string(), "to": to.to_string()}), size)
+                })
+                .collect();
+            let mut files = vec![("File", &*nodes), ("Imports", &*edges)];
+            files.retain(|(_, text)| !text.is_empty());
             return Ok(database.load(create_request(&files, *options)).await?.version);
         }
     };
@@ -175,6 +198,20 @@ async fn every_version_equals_a_serial_execution() {
     assert!(committed_count > 200 && overtaken_count > 20, "{committed_count}, {overtaken_count}");
 }
 
+/// Returns the load once it has taken its base snapshot.
+async fn start_load(
+    database: &Database,
+    request: LoadRequest,
+) -> impl Future<Output = Result<LoadResponse>> {
+    let progress = request.progress.clone();
+    let mut load = Box::pin(database.load(request));
+    while progress.get_state().phase.is_empty() {
+        assert!(futures::poll!(&mut load).is_pending());
+        sleep(Duration::from_millis(1)).await;
+    }
+    load
+}
+
 #[tokio::test(start_paused = true)]
 async fn only_an_incompatible_schema_change_refuses_a_running_load() {
     let column = json!({"name": "note", "type": "string", "nullable": true});
@@ -186,16 +223,47 @@ async fn only_an_incompatible_schema_change_refuses_a_running_load() {
     ] {
         let database = Cluster::with_tables(1, false).await.open_database().await;
         let request = create_request(&[("File", "path,size\na,1\n")], LoadOptions::default());
-        let progress = request.progress.clone();
-        let mut load = Box::pin(database.load(request));
-        while progress.get_state().phase.is_empty() {
-            assert!(futures::poll!(&mut load).is_pending());
-            sleep(Duration::from_millis(1)).await;
-        }
+        let load = start_load(&database, request).await;
         commit_json(&database, json!([mutation])).await.unwrap();
         if let Err(error) = load.await {
             assert_error(&error, ErrorCode::Conflict, &["definition of table \"File\" changed"]);
         }
         assert_eq!(list_rows(&database, "File").await, expected_rows);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_column_that_is_added_and_written_during_a_load_keeps_its_values() {
+    let database = Cluster::with_tables(1, false).await.open_database().await;
+    let request = create_request(&[("File", "path,size\na,1\nb,2\n")], LoadOptions::default());
+    let load = start_load(&database, request).await;
+    let column = json!({"name": "note", "type": "string", "nullable": true});
+    let mutations = json!([
+        {"op": "add_column", "table": "File", "column": column},
+        {"op": "upsert", "table": "File", "row": {"path": "a", "size": 9, "note": "kept"}},
+    ]);
+    commit_json(&database, mutations).await.unwrap();
+    load.await.unwrap();
+    assert_eq!(list_rows(&database, "File").await, ["a,1,kept", "b,2,null"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_an_existing_row_may_omit_a_required_column() {
+    let database = Cluster::with_tables(1, true).await.open_database().await;
+    let mutations = json!([
+        {"op": "add_column", "table": "File", "column": {"name": "note", "type": "string"}},
+        {"op": "upsert", "table": "File", "row": {"path": "a", "note": "kept"}},
+    ]);
+    commit_json(&database, mutations).await.unwrap();
+    let create_request = |text| create_request(&[("File", text)], LoadOptions::default());
+
+    database.load(create_request("path,size\na,1\n")).await.unwrap();
+    assert_eq!(list_rows(&database, "File").await, ["a,1,kept"]);
+    let error = database.load(create_request("path,size\na,2\nb,2\n")).await.unwrap_err();
+    assert_error(&error, ErrorCode::InvalidRequest, &["line 3", "\"note\"", "required"]);
+
+    let load = start_load(&database, create_request("path,size\na,3\n")).await;
+    let deletion = json!([{"op": "delete", "table": "File", "key": {"path": "a"}}]);
+    commit_json(&database, deletion).await.unwrap();
+    assert_error(&load.await.unwrap_err(), ErrorCode::Conflict, &["during the load", "\"note\""]);
 }

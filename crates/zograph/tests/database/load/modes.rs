@@ -37,8 +37,12 @@ async fn unsorted_input_larger_than_memory_is_one_commit() {
                 expected.insert(key, row);
             }
         }
-        let options =
-            LoadOptions { mode: LoadMode::Replace, on_duplicate, create_missing_endpoints: true };
+        let options = LoadOptions {
+            mode: LoadMode::Replace,
+            on_duplicate,
+            create_missing_endpoints: true,
+            ..LoadOptions::default()
+        };
         let previous_version = get_snapshot(&database, None).await.version();
 
         let request = create_request(&[("Imports", &texts[0]), ("Imports", &texts[1])], options);
@@ -195,8 +199,7 @@ async fn an_export_of_an_earlier_version_restores_it() {
         commit_json(&database, mutations).await.unwrap();
         let mut inputs = Vec::new();
         for table in ["File", "Imports"].map(str::to_owned) {
-            let (path, options) =
-                (directory.path().join(&table), WriteOptions { format, escape_formulas: false });
+            let (path, options) = (directory.path().join(&table), WriteOptions::from(format));
             let request = ExportRequest {
                 branch: "main".into(),
                 version: snapshot.version(),

@@ -71,10 +71,52 @@ async fn parts_are_limited_in_size_and_age() {
         .unwrap_err();
     assert_eq!(error.code, ErrorCode::LimitExceeded);
     database.close().await;
+    let foreign_keys = ["uploads/photo.jpg".to_owned(), format!("uploads/{0:032x}/{0:032x}", 1)];
+    for key in &foreign_keys {
+        database.store().put_immutable(key, "foreign".into()).await.unwrap();
+    }
     for write_id in ["old", "new"] {
         database.upload_part(&name_upload(write_id), "path\n".into()).await.unwrap();
         tokio::time::advance(Duration::from_secs(4 * 24 * 3_600)).await;
     }
     assert_eq!(database.delete_expired_parts().await.unwrap(), 1);
+    assert_eq!(database.store().list("uploads/").await.unwrap().len(), foreign_keys.len() + 1);
     assert_eq!(database.list_uploaded_parts(&name_upload("new")).await.unwrap().part_ids.len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replay_does_not_depend_on_the_sizes_of_parts() {
+    let database = Cluster::with_tables(1, false).await.open_database().await;
+    let upload_parts = async |write_id, parts: &[&'static str]| {
+        let mut part_ids = Vec::new();
+        for &part in parts {
+            let uploaded = database.upload_part(&name_upload(write_id), part.into()).await;
+            part_ids.push(uploaded.unwrap().part_id);
+        }
+        part_ids
+    };
+    let cuts: [&[_]; 4] = [
+        &["path\na\nb\n"],
+        &["path\na\n", "b\n"],
+        &["pa", "th\na", "\nb\n"],
+        &["path\na\nb\n", ""],
+    ];
+    for (write_id, first_cut) in ["0", "1", "2", "3"].into_iter().zip(cuts) {
+        let part_ids = upload_parts(write_id, first_cut).await;
+        let response = load_parts(&database, write_id, &part_ids).await.unwrap();
+        let expected = LoadResponse { replayed: true, ..response };
+
+        // The commit has deleted these parts.
+        assert_eq!(load_parts(&database, write_id, &part_ids).await.unwrap(), expected);
+        for cut in cuts {
+            let part_ids = upload_parts(write_id, cut).await;
+            assert_eq!(load_parts(&database, write_id, &part_ids).await.unwrap(), expected);
+        }
+        let direct = create_request(&[("File", cuts[0][0])], LoadOptions::default());
+        let direct = LoadRequest { write_id: Some(write_id.into()), ..direct };
+        assert_eq!(database.load(direct).await.unwrap(), expected);
+        let part_ids = upload_parts(write_id, &["path\na\n", "c\n"]).await;
+        let error = load_parts(&database, write_id, &part_ids).await.unwrap_err();
+        assert_eq!(error.code, ErrorCode::WriteIdReused);
+    }
 }

@@ -185,7 +185,7 @@ async fn paused_export_continues_in_the_compacted_files() {
     writer.compact(json!({})).await;
     for request_count in (1..).step_by(3) {
         let version = writer.commit_fragment("main", json!([upsert_file("small", 1)])).await;
-        let options = WriteOptions { format: Format::Csv, escape_formulas: false };
+        let options = WriteOptions::from(Format::Csv);
         let request =
             ExportRequest { branch: "main".to_owned(), version, table: "File".to_owned(), options };
         let exporter = cluster.start_process();

@@ -211,6 +211,9 @@ def test_branches_tags_and_merges(client):
 
     assert [tag.tag for tag in client.list_tags()] == ["v1"]
     client.delete_tag("v1")
+    client.commit([upsert_file("unmerged", 1)], branch=fork)
+    with pytest.raises(zograph.ConflictError, match="unmerged commits"):
+        client.delete_branch(fork, force=False)
     client.delete_branch(fork)
     assert client.list_tags() == []
     with pytest.raises(zograph.NotFoundError):

@@ -108,7 +108,8 @@ impl Snapshot {
         self.scan_rows(PIN_TREE, range, limit).await
     }
 
-    pub(crate) async fn list_all_pins(&self) -> Result<Vec<Pin>> {
+    /// Returns every pin, in ID order.
+    pub async fn list_all_pins(&self) -> Result<Vec<Pin>> {
         let mut pins: Vec<Pin> = Vec::new();
         loop {
             let after = pins.last().map(|pin| pin.id.as_str());

@@ -65,10 +65,18 @@ class BranchOperations(Operations):
         return await self._session.send_write("POST", "/v1/branches", fields, Receipt)
 
     async def delete_branch(
-        self, name: str, *, expected_version: int | None = None, **options: Unpack[LogOptions]
+        self,
+        name: str,
+        *,
+        expected_version: int | None = None,
+        force: bool = True,
+        **options: Unpack[LogOptions],
     ) -> Receipt:
-        """Deletes a branch. Its retained versions, its tags and its forks stay readable."""
-        fields = {**options, "branch": name, "expected_version": expected_version}
+        """Deletes a branch. Its retained versions, its tags and its forks stay readable.
+
+        With `force=False`, raises `ConflictError` if the branch has unmerged commits.
+        """
+        fields = {**options, "branch": name, "expected_version": expected_version, "force": force}
         return await self._session.send_write("DELETE", "/v1/branches", fields, Receipt)
 
     async def list_branches(self) -> list[BranchInfo]:
@@ -145,7 +153,8 @@ class BranchOperations(Operations):
             total.updated += counts.updated
             total.deleted += counts.deleted
         states = (first.from_branch, first.from_version, first.to_branch, first.to_version)
-        return DiffSummary(*states, first.schema_changes, list(totals.values()))
+        tables, other_bases = list(totals.values()), first.other_merge_bases
+        return DiffSummary(*states, first.schema_changes, tables, first.index_changes, other_bases)
 
     async def get_changes(
         self,

@@ -142,6 +142,20 @@ class SchemaChange(Struct, frozen=True):
     table: str
     before: dict[str, Any] | None
     after: dict[str, Any] | None
+    renamed_columns: dict[str, str]
+
+
+class IndexChange(Struct, frozen=True):
+    """`before` is None for a created index, and `after` for a dropped one."""
+
+    table: str
+    before: dict[str, Any] | None
+    after: dict[str, Any] | None
+
+
+class MergeBaseInfo(Struct, frozen=True):
+    branch: str
+    version: int
 
 
 class ChangeCounts(Struct):
@@ -160,10 +174,13 @@ class DiffSummary(Struct):
     to_version: int
     schema_changes: list[SchemaChange]
     tables: list[ChangeCounts]
+    index_changes: list[IndexChange]
+    other_merge_bases: list[MergeBaseInfo]
 
 
 class FeedCommit(CommitInfo, frozen=True, kw_only=True):
     schema_changes: list[SchemaChange]
+    index_changes: list[IndexChange]
 
 
 class ChangePage(Struct, frozen=True):

@@ -49,13 +49,16 @@ pub(super) enum BranchCommand {
     },
     /// List the branches with their latest versions
     List,
-    /// Delete a branch; its retained versions and its forks stay readable
+    /// Delete a merged branch; its retained versions and its forks stay readable
     Delete {
         /// The branch to delete
         name: String,
         /// Refuse unless the branch is at this version
         #[arg(long, value_name = "VERSION")]
         expected_version: Option<u64>,
+        /// Delete the branch even if it has unmerged commits
+        #[arg(long, short)]
+        force: bool,
         #[command(flatten)]
         write: WriteArguments,
     },
@@ -117,9 +120,10 @@ async fn run_branch_command(command: BranchCommand, client: &Client, output: Out
             }
             output.print_receipt(&client.send_write(Method::POST, PATH, &request).await?)
         }
-        BranchCommand::Delete { name: branch, expected_version, write } => {
+        BranchCommand::Delete { name: branch, expected_version, force, write } => {
             let WriteArguments { write_id, message } = write;
-            let request = DeleteBranchRequest { branch, expected_version, write_id, message };
+            let request =
+                DeleteBranchRequest { branch, expected_version, force, write_id, message };
             output.print_receipt(&client.send_write(Method::DELETE, PATH, &request).await?)
         }
         BranchCommand::List => {

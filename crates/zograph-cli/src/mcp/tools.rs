@@ -43,7 +43,7 @@ define_tools! {
     "create_branch" POST "/v1/branches" is_write: true
         "Create `branch` as a fork of `source`. It copies no rows.",
     "delete_branch" DELETE "/v1/branches" is_write: true
-        "Delete a branch.",
+        "Delete a branch. One with unmerged commits is deleted only with `force`, which abandons them.",
     "diff" GET "/v1/diff" is_write: false
         "Show the rows that differ between two states; with only `branch`, what it changed since it left main.",
     "merge" POST "/v1/merge" is_write: true
@@ -58,6 +58,9 @@ impl Endpoint {
     ) -> zograph::Result<Value> {
         match self.name {
             "query" => arguments.extend([("read_only".to_owned(), true.into())]),
+            "delete_branch" if arguments.get("force").is_none_or(Value::is_null) => {
+                arguments.insert("force".to_owned(), false.into());
+            }
             "log" | "list_branches" | "diff" if arguments.get("summary") != Some(&true.into()) => {
                 arguments.entry("limit").or_insert(DEFAULT_PAGE_SIZE.into());
             }

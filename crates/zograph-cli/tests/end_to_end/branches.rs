@@ -29,6 +29,12 @@ async fn forks_compares_merges_and_restores() {
     assert_eq!(run("diff main@v1 3").await.into_text(), format_change(0, 1));
     assert!(run("diff pr/1 --summary").await.into_text().contains("UPDATED"));
 
+    let refused = run("branch delete pr/1").await;
+    assert!(refused.exit_code != Some(0) && refused.stderr.contains("--force"), "{refused:?}");
+    run("branch create pr/2").await.into_text();
+    run_with_input("commit -b pr/2", build_increment().to_string()).await.into_text();
+    run("branch delete pr/2 --force").await.into_text();
+
     let refused = run("merge pr/1").await;
     assert!(
         refused.exit_code != Some(0) && refused.stdout.contains("column \"value\""),

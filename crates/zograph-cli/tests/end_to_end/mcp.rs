@@ -53,6 +53,12 @@ async fn agent_works_on_its_own_branches_and_cannot_change_main() {
     call("write_query", json!({"branch": "agent/a", "query": update})).await.unwrap();
     let diff = call("diff", json!({"branch": "agent/a"})).await.unwrap();
     assert_eq!(diff["changes"][0]["after"]["value"], 11);
+    for arguments in [json!({"branch": "agent/a"}), json!({"branch": "agent/a", "force": null})] {
+        assert_eq!(call("delete_branch", arguments).await.unwrap_err(), "conflict");
+    }
+    call("create_branch", json!({"branch": "agent/c"})).await.unwrap();
+    call("write_query", json!({"branch": "agent/c", "query": update})).await.unwrap();
+    call("delete_branch", json!({"branch": "agent/c", "force": true})).await.unwrap();
     call("merge", json!({"branch": "agent/b", "source": "agent/a"})).await.unwrap();
     call("delete_branch", json!({"branch": "agent/a"})).await.unwrap();
     let branches = call("list_branches", json!({})).await.unwrap();

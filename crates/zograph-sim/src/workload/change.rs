@@ -160,7 +160,7 @@ impl Change {
             }
             Self::Delete => {
                 let request =
-                    DeleteBranchRequest { branch, write_id, message, expected_version: None };
+                    DeleteBranchRequest { branch, write_id, message, ..Default::default() };
                 return database.delete_branch(request).await.map(Response::from);
             }
             Self::Restore { version } => {

@@ -1,4 +1,4 @@
-//! Creating, listing, deleting and restoring branches. None of these copies a row.
+//! Creating, listing and restoring branches. None of these copies a row.
 
 use std::collections::BTreeSet;
 
@@ -9,8 +9,8 @@ use zograph_graph::{Schema, check_expected_version};
 use zograph_table::FileNamer;
 
 use super::{
-    BranchInfo, CreateBranchRequest, DeleteBranchRequest, ListBranchesRequest,
-    ListBranchesResponse, Payload, RestoreRequest,
+    BranchInfo, CreateBranchRequest, ListBranchesRequest, ListBranchesResponse, Payload,
+    RestoreRequest,
     adoption::Adoption,
     lineage::{AncestorUpdate, Lineage},
 };
@@ -66,16 +66,6 @@ pub(super) fn create_branch(
     }
     lineage.write(transaction);
     details.attach(transaction);
-    Ok(())
-}
-
-pub(super) fn delete_branch(
-    expected_version: Option<u64>,
-    transaction: &mut Transaction,
-) -> Result<()> {
-    check_expected_version(expected_version, transaction)?;
-    transaction.set_live(false);
-    CommitDetails::new(CommitKind::DeleteBranch, Vec::new()).attach(transaction);
     Ok(())
 }
 
@@ -164,16 +154,6 @@ impl Database {
             }
         };
         Ok(self.submit_with_pin(&options, &payload, Some(pin)).await?.0)
-    }
-
-    /// Deletes a branch other than `main`. Its name can be used again, and its versions continue.
-    pub async fn delete_branch(&self, request: DeleteBranchRequest) -> Result<WriteResponse> {
-        let DeleteBranchRequest { branch, expected_version, write_id, message } = request;
-        if branch == MAIN_BRANCH {
-            return Err(Error::new(ErrorCode::InvalidRequest, "branch \"main\" cannot be deleted"));
-        }
-        let options = self.prepare_write(&branch, write_id, message, &("delete", expected_version));
-        Ok(self.submit_payload(&options, &Payload::Delete { expected_version }).await?.0)
     }
 
     /// Returns a page of the branches that exist. Neither the page nor its cursor reveals a name

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | `lineage`, `state` | Ancestry, merge bases and origins |
 //! | `base_retention` | Which merge bases a collection keeps |
-//! | `adoption`, `lifecycle` | Forks, deletions and restores, which copy no row |
+//! | `adoption`, `lifecycle`, `deletion` | Forks, deletions and restores, which copy no row |
 //! | `candidates`, `diff`, `feed`, `row_history` | What changed between two states |
 //! | `merge` | Three-way merges and reverts |
 
@@ -12,6 +12,7 @@ mod adoption;
 mod api;
 mod base_retention;
 mod candidates;
+mod deletion;
 mod diff;
 mod feed;
 mod lifecycle;
@@ -62,7 +63,7 @@ pub(crate) async fn evaluate(payload: Bytes, transaction: &mut Transaction) -> R
     match decode_payload(&payload)? {
         Payload::Create { branch, fork } => lifecycle::create_branch(&branch, fork, transaction)?,
         Payload::Delete { expected_version } => {
-            lifecycle::delete_branch(expected_version, transaction)?;
+            deletion::delete_branch(expected_version, transaction)?;
         }
         Payload::Restore { adoption, expected_version } => {
             lifecycle::restore_version(adoption, expected_version, transaction).await?;

@@ -5,6 +5,7 @@ mod branch_model;
 mod branches;
 mod commits;
 mod delayed_store;
+mod deletions;
 mod harness;
 mod load;
 mod maintenance;

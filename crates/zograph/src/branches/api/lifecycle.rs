@@ -6,6 +6,10 @@ use utoipa::{IntoParams, ToSchema};
 
 use crate::get_main_branch;
 
+fn get_default_force() -> bool {
+    true
+}
+
 /// Creates a branch from a retained version of another, without copying rows.
 #[derive(Clone, Debug, SmartDefault, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -27,7 +31,9 @@ pub struct CreateBranchRequest {
 }
 
 /// Deletes a branch. Its retained versions, its tags and its forks stay readable.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema, IntoParams)]
+#[derive(
+    Clone, Debug, SmartDefault, PartialEq, Eq, Serialize, Deserialize, ToSchema, IntoParams,
+)]
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct DeleteBranchRequest {
@@ -35,6 +41,11 @@ pub struct DeleteBranchRequest {
     pub branch: String,
     /// Refuses the deletion unless the branch is at this version.
     pub expected_version: Option<u64>,
+    /// If false, refuses the deletion while the branch has unmerged commits. The default is true,
+    /// but false on the command line and in MCP.
+    #[serde(default = "get_default_force")]
+    #[default(get_default_force())]
+    pub force: bool,
     /// Makes the write take effect at most once. Generated if absent.
     pub write_id: Option<String>,
     /// Shown in the log.

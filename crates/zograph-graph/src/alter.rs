@@ -4,17 +4,18 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use zograph_commit::{Error, ErrorCode, Result};
-use zograph_table::{KeyRange, TreeId};
+use zograph_table::KeyRange;
 
 use crate::{
-    ColumnDefinition, ColumnType, Direction, Graph, IndexSchema, IndexState, OWNER_INDEX_NAME,
-    Schema, TableDefinition, TableSchema,
+    ColumnDefinition, ColumnType, Direction, Graph, Identity, IndexSchema, IndexState,
+    OWNER_INDEX_NAME, Schema, TableDefinition, TableSchema,
     errors::{
         create_conflict_error, create_invalid_request_error, create_limit_exceeded_error,
         truncate_text,
     },
+    identity::derive_index_tree,
     limits::{MAX_INDEX_COUNT, MAX_KEY_COLUMN_COUNT},
-    schema::{check_name, derive_id},
+    schema::check_name,
 };
 
 fn create_violation_error(message: String) -> Error {
@@ -46,7 +47,8 @@ impl Graph<'_> {
     /// Creates an empty table; a conflict if its name exists.
     pub fn create_table(&mut self, definition: &TableDefinition) -> Result<Arc<TableSchema>> {
         self.record_table_change(&definition.table);
-        self.modify_schema().add_table(definition)?;
+        let seed = self.transaction.get_seed();
+        self.modify_schema().add_seeded_table(definition, seed)?;
         if let Some(owner) = &definition.owner
             && self.declare_owner(&definition.table, owner)?
         {
@@ -74,8 +76,14 @@ impl Graph<'_> {
 
     /// Renames a table.
     pub fn rename_table(&mut self, name: &str, new_name: &str) -> Result<()> {
-        let table = self.copy_table(name)?;
+        let mut table = self.copy_table(name)?;
         self.schema.check_new_table_name(new_name)?;
+        // This tells a merge that the new name does not come from a reuse of the ID by format 1.
+        if table.identities.iter().all(|identity| identity.is_name_hash()) {
+            let seed = self.transaction.get_seed() ^ table.id.0;
+            table.identities.push(Identity::generate(seed, new_name, |_| false));
+            table.identities.sort_unstable();
+        }
         self.store_table(TableSchema { name: new_name.to_owned(), ..table });
         Ok(())
     }
@@ -83,7 +91,7 @@ impl Graph<'_> {
     /// Adds a column. Unless the table is empty, the column must be nullable or have a default.
     pub async fn add_column(&mut self, table_name: &str, column: &ColumnDefinition) -> Result<()> {
         let mut table = self.copy_table(table_name)?;
-        table.append_column(column)?;
+        table.append_column(column, self.transaction.get_seed())?;
         if !column.nullable && column.default.is_null() {
             let rows = self.transaction.scan(table.get_primary_tree(), KeyRange::all(), 1).await?;
             if !rows.is_empty() {
@@ -150,14 +158,13 @@ impl Graph<'_> {
             let message = format!("index {name:?} needs 1 to {MAX_KEY_COLUMN_COUNT} columns");
             return Err(create_invalid_request_error(message));
         }
-        let (mut columns, mut description) = (Vec::new(), table.id.0.to_string());
+        let mut columns = Vec::new();
         for column_name in column_names {
             let column = &table.columns[table.get_column_position(column_name)?];
             if matches!(column.column_type, ColumnType::List(_)) || columns.contains(&column.id) {
                 return Err(table.reject_value(column, "an index takes distinct scalar columns"));
             }
             columns.push(column.id);
-            description += &format!(",{}", column.id.0);
         }
         let is_duplicate = |index: &&IndexSchema| index.name == name || index.columns == columns;
         if let Some(index) = table.indexes.iter().find(is_duplicate) {
@@ -166,11 +173,8 @@ impl Graph<'_> {
                 index.name
             )));
         }
-        let tree = derive_id(&description, |hash| {
-            // The high bits 0b10 separate indexes from tables and system trees.
-            let tree = TreeId(hash >> 2 | 1 << 63);
-            indexes().all(|index| index.tree != tree).then_some(tree)
-        });
+        let is_used = |tree| indexes().any(|index| index.tree == tree);
+        let tree = derive_index_tree(table.id, &columns, is_used);
         let index = IndexSchema { name: name.into(), tree, columns, state: IndexState::Building };
         table.indexes.push(index.clone());
         self.store_table(table);

@@ -8,9 +8,9 @@ use xxhash_rust::xxh3::xxh3_128;
 use zograph_commit::{CATALOG_TREE, Result, Snapshot, Transaction};
 
 use crate::{
-    Schema, TableId, TableSchema, catalog_format_1,
+    Identity, Schema, TableId, TableSchema, catalog_format_1,
     errors::{create_damaged_error, create_limit_exceeded_error},
-    limits::MAX_SCHEMA_BYTES,
+    limits::{MAX_IDENTITY_COUNT, MAX_SCHEMA_BYTES},
 };
 
 /// The value is a 16-byte hash of the encoded schema, followed by the encoded schema.
@@ -68,24 +68,44 @@ impl Schema {
             (1 + usize::from(table.is_edge())..=table.columns.len())
                 .contains(&table.key_column_count)
         };
-        if !schema.list_tables().iter().all(has_key) {
+        if !schema.list_tables().iter().all(has_key)
+            || schema.list_identities().any(<[_]>::is_empty)
+        {
             return Err(create_damage_error());
         }
         CACHE.insert(hash, (Arc::clone(&schema), stored.len() as u64));
         Ok(schema)
     }
 
-    /// Stores this schema in place of `previous`.
-    pub(crate) fn write(&self, previous: &Self, transaction: &mut Transaction) -> Result<()> {
+    /// Lists the identities of each table and column.
+    fn list_identities(&self) -> impl Iterator<Item = &[Identity]> {
+        self.list_tables().iter().flat_map(|table| {
+            let columns = table.columns.iter().map(|column| &column.identities[..]);
+            columns.chain([&table.identities[..]])
+        })
+    }
+
+    /// Stores this schema in place of `previous`. The caller makes the trees match it.
+    pub fn write(&self, previous: &Self, transaction: &mut Transaction) -> Result<()> {
         let body = postcard::to_vec(&(FORMAT_MARKER, self)).map_err(|error| {
             create_damaged_error(format!("the schema cannot be encoded: {error}"))
         })?;
-        if body.len() > MAX_SCHEMA_BYTES {
+        let identity_count: usize = self.list_identities().map(<[_]>::len).sum();
+        if identity_count > MAX_IDENTITY_COUNT {
+            return Err(create_limit_exceeded_error(format!(
+                "the tables and columns exceed {MAX_IDENTITY_COUNT}, counting each that a merge has \
+                 unified with another"
+            )));
+        }
+        let identity_bytes =
+            identity_count * size_of::<Identity>() + self.list_identities().count();
+        if body.len() - identity_bytes > MAX_SCHEMA_BYTES {
             let message = format!("the encoded schema exceeds {MAX_SCHEMA_BYTES} bytes");
             return Err(create_limit_exceeded_error(message));
         }
         let stored = [&xxh3_128(&body).to_le_bytes(), body.as_slice()].concat();
         transaction.put(CATALOG_TREE, Bytes::from_static(SCHEMA_KEY), stored.into());
+        self.write_released_names(previous, transaction);
         for table in self.list_tables() {
             if previous.find_table(&table.name) != Some(table) {
                 transaction.put(CATALOG_TREE, encode_definition_key(table.id), Bytes::new());

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use serde::Deserialize;
 
 use crate::{
-    ColumnId, ColumnSchema, ColumnType, Endpoints, IndexSchema, Name, Ownership, Schema, TableId,
-    TableSchema, Value,
+    ColumnId, ColumnSchema, ColumnType, Endpoints, Identity, IndexSchema, Name, Ownership, Schema,
+    TableId, TableSchema, Value,
 };
 
 #[derive(Deserialize)]
@@ -31,7 +31,8 @@ struct StoredTable {
 
 impl From<StoredColumn> for ColumnSchema {
     fn from(StoredColumn { id, name, column_type, nullable, default }: StoredColumn) -> Self {
-        Self { id, name, column_type, nullable, default }
+        let identities = vec![Identity::from_format_1_column(id, column_type)];
+        Self { id, name, column_type, nullable, default, identities }
     }
 }
 
@@ -46,6 +47,7 @@ impl From<StoredTable> for TableSchema {
             indexes: table.indexes,
             dropped_column_ids: table.dropped_column_ids,
             owner: None,
+            identities: vec![Identity::from_format_1_table(table.id)],
         }
     }
 }

@@ -53,7 +53,14 @@ impl Graph<'_> {
             (Some(limit), None, None, None) => {
                 let tree = table.get_primary_tree();
                 let version = self.transaction.get_change_version(tree, &key).await?;
-                (version > limit).then(|| format!("has changed since version {limit}"))
+                if version > limit {
+                    Some(format!("has changed since version {limit}"))
+                } else {
+                    let name = table.find_reused_name(self.transaction.snapshot(), limit).await?;
+                    name.map(|name| {
+                        format!("has changed since version {limit}: {name} was replaced")
+                    })
+                }
             }
             (None, Some(expected), None, None) => self.compare_row(table, &key, expected).await?,
             (None, None, Some(expected), None) => (self.contains_row(table, &key).await?

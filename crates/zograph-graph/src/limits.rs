@@ -12,8 +12,11 @@ pub const MAX_COLUMN_COUNT: usize = 1_000;
 pub const MAX_KEY_COLUMN_COUNT: usize = 8;
 /// The rows up to which an index is built within the commit that creates it.
 pub const MAX_INLINE_INDEX_ROWS: usize = 10_000;
-/// Largest encoded schema of a branch, in bytes.
+/// Largest encoded schema of a branch, identities aside, in bytes.
 pub const MAX_SCHEMA_BYTES: usize = 1 << 20;
+/// Most identities of the tables and columns of a branch. An object has one, and gains those of
+/// the objects that merges unify with it.
+pub const MAX_IDENTITY_COUNT: usize = 400_000;
 /// Longest `string` or `bytes` value in a key column or an indexed column, in bytes.
 pub const MAX_KEY_VALUE_BYTES: usize = 4_096;
 /// Largest encoded row, key aside, in bytes.

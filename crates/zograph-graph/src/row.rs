@@ -4,7 +4,7 @@
 //! the column ID above a 4-bit wire type. Decoders skip unknown IDs and use the default of a
 //! column that has no field, so adding, dropping and renaming a column rewrite no row.
 
-use std::ops::Range;
+use std::{collections::BTreeMap, ops::Range};
 
 use bytes::Bytes;
 use zograph_commit::Result;
@@ -172,6 +172,25 @@ impl TableSchema {
             ))),
             _ => Ok(()),
         }
+    }
+
+    /// Returns the encoded row `value` with each column ID replaced by its entry in `new_ids`. Omits
+    /// the fields without an entry.
+    pub(crate) fn replace_column_ids(
+        &self,
+        mut value: &[u8],
+        new_ids: &BTreeMap<ColumnId, ColumnId>,
+    ) -> Result<Bytes> {
+        let mut output = Vec::with_capacity(value.len());
+        while let Some(&first_byte) = value.first() {
+            let (id, body) =
+                read_field(&mut value).ok_or_else(|| self.create_damage_error("row"))?;
+            if let Some(new_id) = new_ids.get(&id) {
+                output.extend((new_id.0 << 4 | u32::from(first_byte & 0xf)).to_le_bytes());
+                output.extend_from_slice(body);
+            }
+        }
+        Ok(output.into())
     }
 
     /// Decodes an entry of the tree with the sort order `direction` into `visitor`.

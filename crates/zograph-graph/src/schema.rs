@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 use zograph_commit::{Error, ErrorCode, Result};
 
 use crate::{
-    ColumnType, Direction, Endpoints, OwnerDefinition, ScalarType, TableId, TableSchema, Value,
+    ColumnType, Direction, Endpoints, Identity, OwnerDefinition, ScalarType, TableId, TableSchema,
+    Value,
     errors::{
         create_conflict_error, create_invalid_request_error, create_limit_exceeded_error,
         truncate_text,
@@ -158,6 +158,15 @@ impl Schema {
 
     /// Validates `definition` and adds its table, without its `owner`.
     pub fn add_table(&mut self, definition: &TableDefinition) -> Result<Arc<TableSchema>> {
+        self.add_seeded_table(definition, 0)
+    }
+
+    /// Like [`Self::add_table`], with identities from `seed`, the random number of the request.
+    pub(crate) fn add_seeded_table(
+        &mut self,
+        definition: &TableDefinition,
+        seed: u64,
+    ) -> Result<Arc<TableSchema>> {
         let name = &definition.table;
         self.check_new_table_name(name)?;
         if self.tables.len() >= MAX_TABLE_COUNT {
@@ -185,8 +194,11 @@ impl Schema {
             }
             key_columns.push(column.clone());
         }
+        let is_used = |new| self.tables.iter().any(|table| table.identities.contains(&new));
+        let identity = Identity::generate(seed, name, is_used);
         let mut table = TableSchema {
-            id: self.derive_table_id(name, endpoints, &key_columns),
+            id: identity.derive_table_id(|id| self.find_table_by_id(id).is_some()),
+            identities: vec![identity],
             name: name.clone(),
             endpoints,
             columns: Vec::new(),
@@ -205,7 +217,7 @@ impl Schema {
                 let hint = if table.is_edge() { " (`from` and `to` are implicit)" } else { "" };
                 return Err(reject(format!("column {:?} is defined twice{hint}", column.name)));
             }
-            table.append_column(column)?;
+            table.append_column(column, seed)?;
         }
         Ok(self.put_table(table))
     }
@@ -249,26 +261,6 @@ impl Schema {
         }
     }
 
-    fn derive_table_id(
-        &self,
-        name: &str,
-        endpoints: Option<Endpoints>,
-        key_columns: &[ColumnDefinition],
-    ) -> TableId {
-        let mut description = name.to_owned();
-        for id in endpoints.iter().flat_map(|endpoints| [endpoints.from, endpoints.to]) {
-            description += &format!("\0{}", id.0);
-        }
-        for column in key_columns {
-            description += &format!("\0{}:{}", column.column_type, column.name);
-        }
-        derive_id(&description, |hash| {
-            // The high bits separate tables from indexes and system trees; the low bit is the direction.
-            let id = TableId((hash | 0b11 << 62) & !1);
-            self.find_table_by_id(id).is_none().then_some(id)
-        })
-    }
-
     pub(crate) fn check_new_table_name(&self, name: &str) -> Result<()> {
         check_name("table", name)?;
         match self.find_table(name) {
@@ -288,17 +280,6 @@ impl Schema {
 
     pub(crate) fn remove_table(&mut self, id: TableId) {
         self.tables.retain(|table| table.id != id);
-    }
-}
-
-/// Hashes `description` with the seeds 0, 1, 2 and so on until `accept` returns an unused ID.
-pub(crate) fn derive_id<T>(description: &str, accept: impl Fn(u64) -> Option<T>) -> T {
-    let mut seed = 0;
-    loop {
-        if let Some(id) = accept(xxh3_64_with_seed(description.as_bytes(), seed)) {
-            return id;
-        }
-        seed += 1;
     }
 }
 

@@ -7,23 +7,20 @@ use zograph_commit::{Error, Result};
 use zograph_table::TreeId;
 
 use crate::{
-    ColumnDefinition, ColumnType, IndexSchema, Name, Value,
+    ColumnDefinition, ColumnType, Identity, IndexSchema, Name, Value,
     errors::{
         add_context, create_conflict_error, create_invalid_request_error,
         create_limit_exceeded_error, truncate_text,
     },
     limits::MAX_COLUMN_COUNT,
-    schema::{check_name, derive_id},
+    schema::check_name,
 };
 
-/// Identifies a table across renames and branches.
-///
-/// It is a hash of the table's original name and key, so two branches that create the same table
-/// agree on it, and a merge needs no mapping of IDs.
+/// Names the trees of a table. On another branch the same table can have another ID.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct TableId(pub u64);
 
-/// Identifies a column within its table: a 28-bit hash of its original name and type.
+/// The 28-bit tag of a column's values. On another branch the same column can have another ID.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ColumnId(pub u32);
 
@@ -67,6 +64,8 @@ pub struct ColumnSchema {
     pub nullable: bool,
     /// The value in rows that omit the column, those older than the column included; often null.
     pub default: Value,
+    /// Sorted, and never empty. Columns of two versions are one if they share an identity.
+    pub identities: Vec<Identity>,
 }
 
 /// One node or edge table.
@@ -89,6 +88,8 @@ pub struct TableSchema {
     pub dropped_column_ids: Vec<ColumnId>,
     /// `Some` if nodes own the rows.
     pub owner: Option<Ownership>,
+    /// Sorted, and never empty. Tables of two versions are one if they share an identity.
+    pub identities: Vec<Identity>,
 }
 
 impl TableId {
@@ -112,6 +113,14 @@ impl TableSchema {
     /// Returns whether this is an edge table.
     pub fn is_edge(&self) -> bool {
         self.endpoints.is_some()
+    }
+
+    /// Returns the relationship type of an edge table: its name, or `Type` for a further endpoint
+    /// pair, whose table is named `Type(Source->Target)`.
+    pub fn find_relationship_type(&self) -> Option<&str> {
+        let parts = self.name.strip_suffix(')').and_then(|name| name.split_once('('));
+        let parts = parts.filter(|(_, pair)| pair.contains("->"));
+        self.is_edge().then(|| parts.map_or(&*self.name, |(name, _)| name))
     }
 
     /// Returns the tree in primary key order.
@@ -149,6 +158,12 @@ impl TableSchema {
     /// Returns the position of the column `id`.
     pub fn find_column_by_id(&self, id: ColumnId) -> Option<usize> {
         self.columns.iter().position(|column| column.id == id)
+    }
+
+    /// Like [`Self::find_column_by_id`], in constant time if the column is at `position`.
+    pub fn find_aligned_column(&self, position: usize, id: ColumnId) -> Option<usize> {
+        let is_aligned = self.columns.get(position).is_some_and(|column| column.id == id);
+        if is_aligned { Some(position) } else { self.find_column_by_id(id) }
     }
 
     /// Returns the position of the column `name`, or an error that names it.
@@ -193,18 +208,19 @@ impl TableSchema {
         }
     }
 
-    /// Appends the column `definition` under an ID that the table has never used.
-    pub(crate) fn append_column(&mut self, definition: &ColumnDefinition) -> Result<()> {
+    /// Appends the column `definition` under an ID that the table has never used. `seed` is the
+    /// random number of the request.
+    pub(crate) fn append_column(&mut self, definition: &ColumnDefinition, seed: u64) -> Result<()> {
         self.check_new_column_name(&definition.name)?;
         if self.columns.len() >= MAX_COLUMN_COUNT {
             let message = format!("table {:?} exceeds {MAX_COLUMN_COUNT} columns", self.name);
             return Err(create_limit_exceeded_error(message));
         }
-        let description = format!("{}:{}", definition.column_type, definition.name);
-        let id = derive_id(&description, |hash| {
-            let id = ColumnId((hash >> 36) as u32);
-            let is_dropped = self.dropped_column_ids.binary_search(&id).is_ok();
-            (!is_dropped && self.find_column_by_id(id).is_none()).then_some(id)
+        let is_used = |new| self.columns.iter().any(|column| column.identities.contains(&new));
+        let identity = Identity::generate(seed ^ self.id.0, &definition.name, is_used);
+        let id = identity.derive_column_id(|id| {
+            self.dropped_column_ids.binary_search(&id).is_ok()
+                || self.find_column_by_id(id).is_some()
         });
         let mut column = ColumnSchema {
             id,
@@ -212,6 +228,7 @@ impl TableSchema {
             column_type: definition.column_type,
             nullable: definition.nullable,
             default: Value::Null,
+            identities: vec![identity],
         };
         let default = column.column_type.convert(definition.default.clone());
         column.default = default.map_err(|error| self.name_column(&column, error))?;

@@ -36,11 +36,9 @@ impl Deref for Table {
 
 /// Returns the label of a node table, or the relationship type of an edge table.
 pub(crate) fn get_label(table: &TableSchema) -> Option<&str> {
-    if !table.is_edge() {
-        return (table.name != UNLABELED_TABLE).then_some(&table.name);
-    }
-    let parts = table.name.strip_suffix(')').and_then(|name| name.split_once('('));
-    Some(parts.filter(|(_, pair)| pair.contains("->")).map_or(&table.name, |(label, _)| label))
+    table
+        .find_relationship_type()
+        .or_else(|| (table.name != UNLABELED_TABLE).then_some(&table.name))
 }
 
 /// Returns the name of the table for a further pair of endpoints of `relationship_type`.

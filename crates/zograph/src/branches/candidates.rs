@@ -78,10 +78,17 @@ impl ChangePath {
         self.scan_by_version(table, &range).unwrap_or_else(|| self.scan_by_layer(table, &range))
     }
 
+    /// Returns whether a commit between the ends may have replaced all rows of `table`, or dropped it.
+    pub(super) fn may_have_replaced_rows(&self, table: TableId) -> bool {
+        self.scan_by_version(table, &KeyRange::all()).is_none()
+    }
+
     /// Returns `None` if row versions do not reveal every change.
     fn scan_by_version(&self, table: TableId, range: &KeyRange) -> Option<KeyScanner> {
         let (old, new) = (self.chains[0].last()?, self.chains[1].last()?);
-        let has_table = self.chains.iter().flatten().all(|state| state.find_table(table).is_some());
+        let [table, new_id] = self.get_ends().map(|state| state.get_stored_id(table));
+        let mut schemas = self.chains.iter().flatten().map(State::get_stored_schema);
+        let has_table = table == new_id && schemas.all(|it| it.find_table_by_id(table).is_some());
         if !has_table || old.get_segment() != new.get_segment() {
             return None;
         }
@@ -107,9 +114,10 @@ impl ChangePath {
 
     /// Compares the layers above the runs that both ends share.
     fn scan_by_layer(&self, table: TableId, range: &KeyRange) -> KeyScanner {
-        let tree = table.get_tree(Direction::Outgoing);
         let snapshots = self.get_ends().map(|state| &state.snapshot);
-        let [old, new] = snapshots.map(|snapshot| snapshot.get_layers(tree));
+        let [old, new] = self.get_ends().map(|state| {
+            state.snapshot.get_layers(state.get_stored_id(table).get_tree(Direction::Outgoing))
+        });
         let is_shared = |pair: &(&Layer, &Layer)| matches!(pair, (Layer::Run(old), Layer::Run(new)) if old.id() == new.id());
         let shared_count = old.iter().rev().zip(new.iter().rev()).take_while(is_shared).count();
         let mut keys = KeyScanner { skips_equal_entries: true, ..KeyScanner::default() };
@@ -182,17 +190,17 @@ impl KeyScanner {
         Self { listed_keys: keys.collect::<Vec<_>>().into_iter(), ..Self::default() }
     }
 
-    /// Returns every key of `table` in `snapshot`.
-    pub(super) fn scan_table(snapshot: &Snapshot, table: TableId) -> Self {
+    /// Returns every key of `table` in `state`.
+    pub(super) fn scan_table(state: &State, table: TableId) -> Self {
         let mut keys = Self::default();
-        keys.add_table(snapshot, table, None);
+        keys.add_table(state, table, None);
         keys
     }
 
-    /// Adds the keys after `after` that `table` has in `snapshot`.
-    pub(super) fn add_table(&mut self, snapshot: &Snapshot, table: TableId, after: Option<&[u8]>) {
-        let tree = table.get_tree(Direction::Outgoing);
-        self.add_scanner(snapshot.scan(tree, create_range(after), ScanOptions::default()), 0);
+    /// Adds the keys after `after` that `table` has in `state`.
+    pub(super) fn add_table(&mut self, state: &State, table: TableId, after: Option<&[u8]>) {
+        let tree = state.get_stored_id(table).get_tree(Direction::Outgoing);
+        self.add_scanner(state.snapshot.scan(tree, create_range(after), ScanOptions::default()), 0);
     }
 
     pub(super) fn add_scanner(&mut self, scanner: Scanner, prefix_length: usize) {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use zograph_commit::{Error, ErrorCode, Result, Snapshot};
-use zograph_graph::{Direction, Schema, TableId, TableSchema};
+use zograph_graph::{Direction, IdTranslator, Schema, TableId, TableSchema, Translation};
 
 use super::lineage::{Ancestry, Lineage};
 use crate::{Database, history::Revision};
@@ -14,8 +14,10 @@ use crate::{Database, history::Revision};
 pub(super) struct State {
     pub(super) revision: Revision,
     pub(super) snapshot: Snapshot,
+    /// After [`Self::translate_ids`], its IDs can differ from those in `snapshot`.
     pub(super) schema: Arc<Schema>,
     pub(super) lineage: Lineage,
+    translation: Option<Arc<Translation>>,
 }
 
 impl State {
@@ -25,13 +27,41 @@ impl State {
             Lineage::read_snapshot(&snapshot)
         )?;
         let revision = Revision { branch: branch.to_owned(), version: snapshot.version() };
-        Ok(Self { revision, snapshot, schema, lineage })
+        Ok(Self { revision, snapshot, schema, lineage, translation: None })
     }
 
     /// Returns a state without tables, for a version at which the branch does not exist.
     pub(super) fn create_empty(database: &Database, revision: Revision) -> Self {
         let snapshot = Snapshot::empty(database.node().tables().clone());
-        Self { revision, snapshot, schema: Arc::default(), lineage: Lineage::default() }
+        Self {
+            revision,
+            snapshot,
+            schema: Arc::default(),
+            lineage: Lineage::default(),
+            translation: None,
+        }
+    }
+
+    /// Gives `schema`, and the rows of [`Self::get_value`], the IDs that `translator` assigns.
+    pub(super) fn translate_ids(&mut self, translator: &mut IdTranslator) {
+        let translation = translator.translate_schema(self.get_stored_schema());
+        self.schema = Arc::clone(&translation.schema);
+        self.translation = Some(Arc::new(translation));
+    }
+
+    /// Returns the schema with the IDs of `snapshot`.
+    pub(super) fn get_stored_schema(&self) -> &Arc<Schema> {
+        self.translation.as_ref().map_or(&self.schema, |translation| &translation.stored_schema)
+    }
+
+    /// Returns the ID that the table `id` of `schema` has in `snapshot`.
+    pub(super) fn get_stored_id(&self, id: TableId) -> TableId {
+        self.translation.as_ref().map_or(id, |translation| translation.get_stored_id(id))
+    }
+
+    /// Returns the names of a table or column that the translation could not match one to one.
+    pub(super) fn find_ambiguous_object(&self) -> Option<&(String, Option<String>)> {
+        self.translation.as_ref()?.ambiguous_object.as_ref()
     }
 
     pub(super) fn find_table(&self, id: TableId) -> Option<&TableSchema> {
@@ -40,8 +70,12 @@ impl State {
 
     /// Returns the encoded row `key` of the table `id`. A table that does not exist has no rows.
     pub(super) async fn get_value(&self, id: TableId, key: &[u8]) -> Result<Option<Bytes>> {
-        let cell = self.snapshot.get(id.get_tree(Direction::Outgoing), key).await?;
-        Ok(cell.and_then(|cell| cell.value))
+        let tree = self.get_stored_id(id).get_tree(Direction::Outgoing);
+        let value = self.snapshot.get(tree, key).await?.and_then(|cell| cell.value);
+        match (&self.translation, value) {
+            (Some(translation), Some(value)) => translation.translate_row(id, value).map(Some),
+            (_, value) => Ok(value),
+        }
     }
 
     pub(super) async fn read_ancestry(&self) -> Result<Ancestry> {

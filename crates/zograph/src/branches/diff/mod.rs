@@ -8,7 +8,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use zograph_commit::{Error, ErrorCode, Result};
-use zograph_graph::{Row, TableId, run_concurrently};
+use zograph_graph::{IdTranslator, Row, TableId, run_concurrently};
 
 pub(super) use self::pairs::{OldState, StatePair, TablePair};
 use super::{
@@ -164,13 +164,16 @@ impl Database {
         let scope = DiffRequest { limit: None, cursor: None, ..request.clone() };
         // Anyone can compute a cursor, so it selects only versions, never branches.
         let cursor = decode_cursor::<([u64; 2], DiffPosition)>(&scope, request.cursor.as_deref())?;
-        let (old, new) =
+        let (mut old, mut new) =
             self.open_diff_states(request, cursor.as_ref().map(|cursor| cursor.0)).await?;
         let versions = [old.revision.version, new.revision.version];
-        let mut base = None;
+        let (mut base, translator) = (None, &mut IdTranslator::default());
+        new.translate_ids(translator);
+        old.translate_ids(translator);
         if !request.has_old_state() || request.merge_base {
             let ancestries = futures::try_join!(old.read_ancestry(), new.read_ancestry())?;
-            let opened = self.open_base(ancestries.0.intersect(&ancestries.1), 0).await?;
+            let opened =
+                self.open_base(ancestries.0.intersect(&ancestries.1), 0, translator).await?;
             base = opened.map(|opened| opened.resolve_conflicts(&new, old.clone()));
         }
         let old = base.as_ref().map_or(&old as &dyn OldState, |base| base);

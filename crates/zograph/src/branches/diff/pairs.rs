@@ -191,7 +191,7 @@ impl<'a> TablePair<'a> {
             for (table, state) in
                 table.iter().flat_map(|table| states.iter().map(move |it| (table, it)))
             {
-                keys.add_table(&state.snapshot, table.id, after);
+                keys.add_table(state, table.id, after);
             }
         }
         keys

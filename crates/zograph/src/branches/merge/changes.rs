@@ -228,7 +228,7 @@ impl SideChanges<'_> {
 
     pub(super) fn scan_keys(&self, plan: &TablePlan) -> KeyScanner {
         let id = plan.get_table().id;
-        let scan_table = |state: &State| KeyScanner::scan_table(&state.snapshot, id);
+        let scan_table = |state: &State| KeyScanner::scan_table(state, id);
         let mut scanners = match plan.merger.tables.base {
             Some(_) => self.paths.iter().map(|path| path.scan_candidates(id, None)).collect(),
             None => vec![scan_table(self.applied)],

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, future::ready, sync::Arc};
 
 use zograph_commit::{Error, ErrorCode, Result, Snapshot};
-use zograph_graph::Schema;
+use zograph_graph::{IdTranslator, Schema};
 
 use super::{
     Merge, MergeSource,
@@ -39,7 +39,13 @@ impl Merge {
         let mut side = states.open_changes(database, &plan.schema, KeptSide::Target).await?;
         let mut is_adopting = false;
         // The files of `main` stay its own, and a revert has no other side to take files from.
-        if may_adopt && plan.kind == CommitKind::Merge && self.options.branch != MAIN_BRANCH {
+        // The target's tables and columns keep their IDs, so the source's files must have those.
+        let has_common_ids = states.source.schema == *states.source.get_stored_schema();
+        if may_adopt
+            && has_common_ids
+            && plan.kind == CommitKind::Merge
+            && self.options.branch != MAIN_BRANCH
+        {
             let target_side = states.open_changes(database, &plan.schema, KeptSide::Source).await?;
             if has_fewer_changes(&target_side, &side).await? {
                 plan.outcome.tables.extend(side.list_changed_tables().await?);
@@ -113,8 +119,9 @@ impl Merge {
         source: &str,
         version: Option<u64>,
         common: Ancestry,
+        translator: &mut IdTranslator,
     ) -> Result<Base> {
-        let base = self.database.open_base(common.clone(), 0).await;
+        let base = self.database.open_base(common.clone(), 0, translator).await;
         let is_unavailable = match &base {
             Ok(base) => base.as_ref().is_some_and(|base| !base.is_complete()),
             Err(error) => error.code == ErrorCode::VersionExpired,
@@ -132,23 +139,25 @@ impl Merge {
         })
     }
 
-    /// Opens the three states, and returns them with a plan that changes nothing yet.
+    /// Opens the three states in the IDs of the target, and returns them with a plan that changes nothing yet.
     async fn open_states(&self) -> Result<(MergeStates, MergePlan)> {
         let (database, branch) = (&self.database, &self.options.branch);
+        let translator = &mut IdTranslator::default();
         let (states, kind, source, ancestor_updates) = match &self.source {
             MergeSource::Branch { name, version } => {
-                let [(target, known), (source, merged)] = self.open_sides(name, *version).await?;
-                let base = self.open_base(name, *version, known.intersect(&merged)).await?;
+                let [(mut target, known), (mut source, merged)] =
+                    self.open_sides(name, *version).await?;
+                target.translate_ids(translator);
+                source.translate_ids(translator);
+                let common = known.intersect(&merged);
+                let base = self.open_base(name, *version, common, translator).await?;
                 let revision = source.revision.clone();
-                (
-                    MergeStates { base, source, target },
-                    CommitKind::Merge,
-                    revision,
-                    known.list_updates(&merged),
-                )
+                let mut states = MergeStates { base, source, target };
+                states.unify_added_objects(translator);
+                (states, CommitKind::Merge, revision, known.list_updates(&merged))
             }
             MergeSource::Revert(version) => {
-                let (target, base) = futures::try_join!(
+                let (mut target, mut base) = futures::try_join!(
                     database.open_state(branch, None),
                     database.open_state(branch, Some(*version))
                 )?;
@@ -158,8 +167,11 @@ impl Merge {
                     );
                     return Err(Error::new(ErrorCode::InvalidRequest, message));
                 }
-                let (source, revision) =
+                let (mut source, revision) =
                     (database.open_state(branch, Some(version - 1)).await?, base.revision.clone());
+                for state in [&mut target, &mut source, &mut base] {
+                    state.translate_ids(translator);
+                }
                 (
                     MergeStates { base: Base::State(base), source, target },
                     CommitKind::Revert,
@@ -190,6 +202,7 @@ impl Merge {
         states: &MergeStates,
         outcome: &mut MergeOutcome,
     ) -> Result<Schema> {
+        states.check_matching(&self.database).await?;
         let schemas = states.get_schemas();
         let [source, target] = [&states.source, &states.target].map(|it| Base::State(it.clone()));
         let sides = Sides { base: &states.base, source: &source, target: &target };

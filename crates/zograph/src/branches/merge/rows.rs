@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zograph_commit::Result;
-use zograph_graph::{ColumnId, Direction, Record, Row, TableSchema, Value};
+use zograph_graph::{ColumnId, ColumnSchema, Direction, Record, Row, TableSchema, Value};
 
 use super::conflicts::{Conflicts, Sides};
 use crate::branches::{ConflictKind, MergeConflict};
@@ -96,10 +96,8 @@ impl RowMerger {
     ) -> Result<Option<ProjectedRow>> {
         let (Some(table), Some(value)) = (table, value) else { return Ok(None) };
         let mut row = table.decode_row(Direction::Outgoing, key, value)?;
-        let take_value = |(position, column): (usize, &zograph_graph::ColumnSchema)| {
-            let is_aligned = table.columns.get(position).is_some_and(|own| own.id == column.id);
-            let position =
-                if is_aligned { position } else { table.find_column_by_id(column.id)? };
+        let take_value = |(position, column): (usize, &ColumnSchema)| {
+            let position = table.find_aligned_column(position, column.id)?;
             Some(std::mem::take(&mut row[position]))
         };
         Ok(Some(self.result.columns.iter().enumerate().map(take_value).collect()))
@@ -120,6 +118,23 @@ impl RowMerger {
         Ok(self.project(table, key, value)?.map(|row| self.complete(row)))
     }
 
+    /// Lists the columns of the result that both sides have added with different defaults: the
+    /// position of each, and its default in the source and the target.
+    fn list_disputed_defaults(&self) -> Vec<(usize, [&Value; 2])> {
+        let Sides { base: Some(base), source: Some(source), target: Some(target) } = &self.tables
+        else {
+            return Vec::new();
+        };
+        let find_dispute = |(position, column): (usize, &ColumnSchema)| {
+            base.find_aligned_column(position, column.id).is_none().then_some(())?;
+            let [source, target] = [source, target].map(|table| {
+                Some(&table.columns[table.find_aligned_column(position, column.id)?].default)
+            });
+            Some((position, [source?, target?])).filter(|_| source != target)
+        };
+        self.result.columns.iter().enumerate().filter_map(find_dispute).collect()
+    }
+
     fn compare_rows(
         &self,
         key: &[u8],
@@ -128,18 +143,30 @@ impl RowMerger {
     ) -> Result<Comparison> {
         let tables = self.tables.as_ref().map(Option::as_deref);
         let base_row = self.convert_row(tables.base, key, base.get_value())?;
-        let source = self.project(tables.source, key, source)?;
-        let target = self.project(tables.target, key, target)?;
+        let mut source = self.project(tables.source, key, source)?;
+        let mut target = self.project(tables.target, key, target)?;
+        let mut unknown_positions = Vec::new();
+        // In a row of the base, a side's own default is no value that it has written.
+        for (position, defaults) in base_row.iter().flat_map(|_| self.list_disputed_defaults()) {
+            for (row, default) in [&mut source, &mut target].into_iter().zip(defaults) {
+                row.as_mut().and_then(|row| row[position].take_if(|value| value == default));
+            }
+            unknown_positions.push(position);
+        }
         Ok(match (source, target) {
             (None, None) => Comparison::Absent,
-            (Some(source), Some(target)) => {
-                self.compare_properties(base, base_row.as_deref(), [source, target])
-            }
+            (Some(source), Some(target)) => self.compare_properties(
+                base,
+                base_row.as_deref(),
+                &unknown_positions,
+                [source, target],
+            ),
             (Some(row), None) | (None, Some(row)) if *base == BaseValue::Known(None) => {
                 Comparison::Present(self.complete(row), Vec::new())
             }
             (Some(row), None) | (None, Some(row))
-                if self.is_unchanged(&row, base, base_row.as_deref()) =>
+                if self.is_unchanged(&row, base, base_row.as_deref())
+                    && unknown_positions.iter().all(|position| row[*position].is_none()) =>
             {
                 Comparison::Absent
             }
@@ -151,17 +178,20 @@ impl RowMerger {
         })
     }
 
-    /// Without `base_row`, both sides inserted the row, and every difference is a conflict.
+    /// Without `base_row`, both sides inserted the row, and every difference is a conflict. So
+    /// is a difference at `unknown_positions`, where the base has no value.
     fn compare_properties(
         &self,
         base: &BaseValue,
         base_row: Option<&[Value]>,
+        unknown_positions: &[usize],
         [source, target]: [ProjectedRow; 2],
     ) -> Comparison {
         let mut conflicts = Vec::new();
         let merge_property = |(position, values): (usize, (Option<Value>, Option<Value>))| {
             let (Some(source), Some(target)) = values else { return values.0.or(values.1) };
-            let is_ambiguous = base.is_ambiguous(self.result.columns[position].id);
+            let is_ambiguous = base.is_ambiguous(self.result.columns[position].id)
+                || unknown_positions.contains(&position);
             let base_value = base_row.filter(|_| !is_ambiguous).map(|row| &row[position]);
             let values = Sides { base: base_value, source: Some(&source), target: Some(&target) };
             let Some(&merged) = values.merge() else {
@@ -206,6 +236,13 @@ impl RowMerger {
             }
             Comparison::Present(row, conflicts) => {
                 columns.extend(conflicts.iter().map(|conflict| self.result.columns[conflict.0].id));
+                // A value that comes from a disputed default is disputed too.
+                for (position, _) in
+                    base.get_value().iter().flat_map(|_| self.list_disputed_defaults())
+                {
+                    let column = &self.result.columns[position];
+                    columns.extend((row[position] == column.default).then_some(column.id));
+                }
                 Some(row)
             }
             Comparison::RowConflict(rows) => {

@@ -1,10 +1,10 @@
-//! The three-way merge of schemas. Tables, columns and indexes are matched by ID, not by name.
+//! The three-way merge of schemas. They have common IDs, by which their objects are matched.
 
 use std::{collections::BTreeSet, sync::Arc};
 
 use serde::Serialize;
 use zograph_graph::{
-    ColumnDefinition, ColumnId, ColumnSchema, IndexSchema, IndexState, Schema, TableId,
+    ColumnDefinition, ColumnId, ColumnSchema, Identity, IndexSchema, IndexState, Schema, TableId,
     TableSchema,
     limits::{MAX_COLUMN_COUNT, MAX_INDEX_COUNT, MAX_TABLE_COUNT},
 };
@@ -12,6 +12,7 @@ use zograph_graph::{
 use super::{
     conflicts::{Conflicts, Sides},
     drops::DroppedItem,
+    relationship_types::{AddedPair, list_added_pairs},
 };
 use crate::branches::{ConflictKind, MergeConflict};
 
@@ -32,6 +33,19 @@ fn find_column(table: Option<&TableSchema>, id: ColumnId) -> Option<&ColumnSchem
     table?.columns.iter().find(|column| column.id == id)
 }
 
+/// Returns the identities of an object that both sides have.
+fn unite_identities(source: &[Identity], target: &[Identity]) -> Vec<Identity> {
+    BTreeSet::from_iter(source.iter().chain(target).copied()).into_iter().collect()
+}
+
+/// Returns whether the definitions are equal. Dropped columns and gained identities do not count.
+fn has_equal_definition(first: &TableSchema, second: &TableSchema) -> bool {
+    let [first_columns, second_columns] = [first, second]
+        .map(|table| table.columns.iter().map(|it| (it.id, ColumnDefinition::from(it))));
+    (&first.name, &first.indexes, first.owner) == (&second.name, &second.indexes, second.owner)
+        && first_columns.eq(second_columns)
+}
+
 pub(super) struct SchemaMerger<'a> {
     pub(super) schemas: Sides<&'a Schema>,
     /// The dropped items whose rows or values the other side changed.
@@ -41,14 +55,26 @@ pub(super) struct SchemaMerger<'a> {
 
 /// Names the subject of a schema conflict.
 #[derive(Clone, Copy)]
-struct Subject<'a> {
+pub(super) struct Subject<'a> {
     table: &'a str,
     /// The word `column` or `index`, and its name.
     member: Option<(&'a str, &'a str)>,
 }
 
-impl Subject<'_> {
-    fn describe(self, values: Sides<impl Serialize>, reason: &str) -> MergeConflict {
+impl<'a> Subject<'a> {
+    pub(super) fn from_table(table: &'a str) -> Self {
+        Self { table, member: None }
+    }
+
+    pub(super) fn from_column(table: &'a str, column: &'a str) -> Self {
+        Self { table, member: Some(("column", column)) }
+    }
+
+    pub(super) fn describe_without_values(self, reason: &str) -> MergeConflict {
+        self.describe(Sides { base: (), source: (), target: () }, reason)
+    }
+
+    pub(super) fn describe(self, values: Sides<impl Serialize>, reason: &str) -> MergeConflict {
         let member = self.member.map(|(kind, name)| format!("{kind} {name:?} of "));
         let message = format!("{}table {:?} {reason}", member.unwrap_or_default(), self.table);
         let property = self.member.map(|(_, name)| name);
@@ -58,18 +84,29 @@ impl Subject<'_> {
 
 const DROP_CONFLICT: &str = "was dropped on one side and changed on the other";
 const NAME_CONFLICT: &str = "names different definitions on the two sides; rename or drop one";
-const NO_VALUES: Sides<()> = Sides { base: (), source: (), target: () };
+const MISSED_CHANGE_CONFLICT: &str = "is a new endpoint pair of a relationship type whose name or \
+    columns the other side changed; make the same change on both branches";
 
 impl SchemaMerger<'_> {
     pub(super) fn merge(mut self) -> Schema {
         let schemas = self.schemas;
         let ids = schemas.map(|schema| schema.list_tables().iter().map(|table| table.id).collect());
-        let tables: Vec<_> =
-            list_ids(ids).into_iter().filter_map(|id| self.merge_table(id)).collect();
+        let pairs = list_added_pairs(schemas);
+        let extended_ids: BTreeSet<_> =
+            pairs.iter().flat_map(AddedPair::list_dropped_tables).collect();
+        let merge_table = |id| self.merge_table(id, extended_ids.contains(&id));
+        let mut tables: Vec<_> = list_ids(ids).into_iter().filter_map(merge_table).collect();
+        // If the drop of a relationship type prevails, it includes the new pairs.
+        for pair in &pairs {
+            let ids = pair.list_dropped_tables();
+            if !ids.is_empty() && tables.iter().all(|table| !ids.contains(&table.id)) {
+                tables.retain(|table| table.id != pair.table.id);
+            }
+        }
         if let Some(name) = find_duplicate(tables.iter().map(|table| table.name.as_str())) {
             let definitions =
                 schemas.map(|schema| schema.describe_table(schema.find_table(name)?).ok());
-            let subject = Subject { table: name, member: None };
+            let subject = Subject::from_table(name);
             self.conflicts.report(|| subject.describe(definitions, NAME_CONFLICT));
         }
         let schema = Schema::from_tables(tables);
@@ -77,8 +114,15 @@ impl SchemaMerger<'_> {
         for (position, table) in schema.list_tables().iter().enumerate() {
             index_count += table.indexes.len();
             let mut nodes = table.endpoints.iter().flat_map(|nodes| [nodes.from, nodes.to]);
+            let mut new_pairs = pairs.iter().filter(|pair| pair.table.id == table.id);
             let reason = if nodes.any(|id| schema.find_table_by_id(id).is_none()) {
                 "refers to a node table that the other side dropped"
+            } else if schema.find_ownership_fault(table).is_some() {
+                "declares an owner that the other side's changes make invalid"
+            } else if new_pairs.clone().any(|pair| pair.has_missed_change(&schema)) {
+                MISSED_CHANGE_CONFLICT
+            } else if new_pairs.any(|pair| pair.is_duplicated(&schema)) {
+                "is an endpoint pair that the other side added under another name; rename one"
             } else if position >= MAX_TABLE_COUNT
                 || index_count > MAX_INDEX_COUNT
                 || table.columns.len() > MAX_COLUMN_COUNT
@@ -87,24 +131,21 @@ impl SchemaMerger<'_> {
             } else {
                 continue;
             };
-            let subject = Subject { table: &table.name, member: None };
-            self.conflicts.report(|| subject.describe(NO_VALUES, reason));
+            let subject = Subject::from_table(&table.name);
+            self.conflicts.report(|| subject.describe_without_values(reason));
         }
         schema
     }
 
-    fn merge_table(&mut self, id: TableId) -> Option<Arc<TableSchema>> {
+    /// `has_new_pair` says that one side dropped the table's type, and the other added a pair to it.
+    fn merge_table(&mut self, id: TableId, has_new_pair: bool) -> Option<Arc<TableSchema>> {
         let schemas = self.schemas;
         let tables = schemas.map(|schema| schema.find_table_by_id(id));
         let table = tables.target.or(tables.source)?;
-        let subject = Subject { table: &table.name, member: None };
+        let subject = Subject::from_table(&table.name);
         if tables.source.is_none() || tables.target.is_none() {
-            // A column that was added and dropped again is no change.
-            let is_unchanged = |base: &Arc<TableSchema>| {
-                (&base.name, &base.columns, &base.indexes)
-                    == (&table.name, &table.columns, &table.indexes)
-            };
-            if tables.base.is_some_and(is_unchanged) && !self.modified_items.contains(&(id, None)) {
+            let is_modified = has_new_pair || self.modified_items.contains(&(id, None));
+            if !is_modified && tables.base.is_some_and(|base| has_equal_definition(base, table)) {
                 return None;
             } else if tables.base.is_none() {
                 return Some(Arc::clone(table));
@@ -119,7 +160,14 @@ impl SchemaMerger<'_> {
         let name = names.merge().copied().unwrap_or_else(|| {
             self.conflicts.resolve(names, || subject.describe(names, "has different new names"))
         });
-        let mut merged = TableSchema { name: name?.clone(), ..TableSchema::clone(table) };
+        let owners = tables.map(|table| table.and_then(|table| table.owner));
+        let owner = owners.merge().copied().unwrap_or_else(|| {
+            let definitions = schemas.map(|it| it.describe_owner(it.find_table_by_id(id)?));
+            self.conflicts.resolve(owners, || subject.describe(definitions, "has different owners"))
+        });
+        let identities = unite_identities(&tables.source?.identities, &tables.target?.identities);
+        let mut merged =
+            TableSchema { name: name?.clone(), identities, owner, ..TableSchema::clone(table) };
         self.merge_columns(tables, &mut merged);
         self.merge_indexes(tables, &mut merged);
         Some(Arc::new(merged))
@@ -143,7 +191,7 @@ impl SchemaMerger<'_> {
             let definitions = tables.map(|table| {
                 Some(ColumnDefinition::from(&table?.columns[table?.find_column(name)?]))
             });
-            let subject = Subject { table: &merged.name, member: Some(("column", name)) };
+            let subject = Subject::from_column(&merged.name, name);
             self.conflicts.report(|| subject.describe(definitions, NAME_CONFLICT));
         }
     }
@@ -154,26 +202,21 @@ impl SchemaMerger<'_> {
         columns: Sides<Option<&ColumnSchema>>,
     ) -> Option<ColumnSchema> {
         let column = columns.target.or(columns.source)?;
-        let subject = Subject { table: &table.name, member: Some(("column", &column.name)) };
-        let describe = |reason| {
-            subject.describe(columns.map(|column| column.map(ColumnDefinition::from)), reason)
-        };
+        let subject = Subject::from_column(&table.name, &column.name);
+        let definitions = columns.map(|column| column.map(ColumnDefinition::from));
         let is_modified = self.modified_items.contains(&(table.id, Some(column.id)));
-        match (columns.source, columns.target) {
-            // Two definitions whose 28-bit IDs collide.
-            (Some(source), Some(target)) if source.column_type != target.column_type => {
-                self.conflicts.report(|| describe("has the ID of another column; drop one"));
-                Some(column.clone())
+        let merged = match definitions.merge().filter(|_| !is_modified) {
+            Some(merged) if *merged == definitions.target => columns.target,
+            Some(_) => columns.source,
+            None => {
+                let is_drop = columns.source.is_none() || columns.target.is_none();
+                let reason = if is_drop { DROP_CONFLICT } else { "has different definitions" };
+                self.conflicts.resolve(columns, || subject.describe(definitions.as_ref(), reason))
             }
-            (source, target) => match columns.merge().filter(|_| !is_modified) {
-                Some(merged) => merged.cloned(),
-                None => {
-                    let is_drop = source.is_none() || target.is_none();
-                    let reason = if is_drop { DROP_CONFLICT } else { "has different definitions" };
-                    self.conflicts.resolve(columns, || describe(reason)).cloned()
-                }
-            },
-        }
+        }?;
+        let [source, target] = [columns.source, columns.target].map(|it| it.unwrap_or(merged));
+        let identities = unite_identities(&source.identities, &target.identities);
+        Some(ColumnSchema { identities, ..merged.clone() })
     }
 
     /// An index that is still building counts only in the target, where its build can finish.
@@ -201,7 +244,7 @@ impl SchemaMerger<'_> {
                 continue;
             };
             let subject = Subject { table: &merged.name, member: Some(("index", &index.name)) };
-            self.conflicts.report(|| subject.describe(NO_VALUES, reason));
+            self.conflicts.report(|| subject.describe_without_values(reason));
         }
     }
 }

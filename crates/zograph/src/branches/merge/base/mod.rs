@@ -11,7 +11,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use futures::{FutureExt, future::BoxFuture};
 use zograph_commit::{Error, ErrorCode, Result};
-use zograph_graph::{Schema, TableId};
+use zograph_graph::{IdTranslator, Schema, TableId};
 
 use self::schema::merge_base_schemas;
 use super::{
@@ -44,19 +44,23 @@ pub(in crate::branches) struct MergedBase {
 }
 
 impl Database {
-    /// Opens the base whose ancestors are `common`. Returns `None` if that set is empty.
-    pub(in crate::branches) fn open_base(
-        &self,
+    /// Opens the base whose ancestors are `common`, in the IDs of `translator`. Returns `None` if
+    /// that set is empty.
+    pub(in crate::branches) fn open_base<'a>(
+        &'a self,
         common: Ancestry,
         depth: usize,
-    ) -> BoxFuture<'_, Result<Option<Base>>> {
+        translator: &'a mut IdTranslator,
+    ) -> BoxFuture<'a, Result<Option<Base>>> {
         let open = async move {
             if depth > MAX_BASE_DEPTH {
                 let message =
                     format!("a merge reads at most {MAX_BASE_DEPTH} levels of their bases");
                 return Err(Error::new(ErrorCode::VersionExpired, message));
             }
-            let mut states = self.find_merge_bases(&common).await?.into_iter().peekable();
+            let mut states = self.find_merge_bases(&common).await?;
+            states.iter_mut().for_each(|state| state.translate_ids(translator));
+            let mut states = states.into_iter().peekable();
             let Some(first) = states.next() else { return Ok(None) };
             let mut ancestry = Ancestry::default();
             if states.peek().is_some() {
@@ -66,7 +70,7 @@ impl Database {
             for right in states {
                 let right_ancestry = right.read_ancestry().await?;
                 let common = ancestry.intersect(&right_ancestry);
-                let base = match self.open_base(common, depth + 1).await {
+                let base = match self.open_base(common, depth + 1, translator).await {
                     Err(mut error) if error.code == ErrorCode::VersionExpired => {
                         // Only their base tells whether one added a definition or the other
                         // dropped it.

@@ -1,5 +1,8 @@
 //! Properties of merges after random schema changes.
 
+mod identity;
+mod tree_limit;
+
 use std::collections::BTreeSet;
 
 use serde_json::{Value as Json, json};

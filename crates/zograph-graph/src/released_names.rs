@@ -1,0 +1,67 @@
+//! Records when a name stopped denoting a table or column, for the guard `unchanged_since`.
+//!
+//! A row that no commit wrote still changes for a reader if another table takes the name of its
+//! table, or another column the name of one of its columns. Each name that a drop or a rename has
+//! released has an empty row in the catalog tree, whose version is that of the last release.
+
+use bytes::Bytes;
+use zograph_commit::{CATALOG_TREE, Result, Snapshot, Transaction};
+use zograph_table::{KeyRange, ScanOptions};
+
+use crate::{Schema, TableId, TableSchema};
+
+fn encode_table_key(name: &str) -> Bytes {
+    [b"released-table/", name.as_bytes()].concat().into()
+}
+
+fn encode_column_key(table: TableId, name: &str) -> Bytes {
+    [b"released-column/".as_slice(), &table.0.to_be_bytes(), name.as_bytes()].concat().into()
+}
+
+impl Schema {
+    /// Records the names that denote another object, or none, than in `previous`.
+    pub(crate) fn write_released_names(&self, previous: &Self, transaction: &mut Transaction) {
+        for old in previous.list_tables() {
+            if self.find_table(&old.name).is_none_or(|new| new.id != old.id) {
+                transaction.put(CATALOG_TREE, encode_table_key(&old.name), Bytes::new());
+            }
+            let Some(new) = self.find_table_by_id(old.id).filter(|new| *new != old) else {
+                continue;
+            };
+            for column in &old.columns {
+                if new.find_column(&column.name).is_none_or(|it| new.columns[it].id != column.id) {
+                    let key = encode_column_key(old.id, &column.name);
+                    transaction.put(CATALOG_TREE, key, Bytes::new());
+                }
+            }
+        }
+    }
+}
+
+impl TableSchema {
+    /// Describes a name of this table or its columns that was released after `version`, and so
+    /// may have denoted another object then. These rows change only together with the schema.
+    pub(crate) async fn find_reused_name(
+        &self,
+        snapshot: &Snapshot,
+        version: u64,
+    ) -> Result<Option<String>> {
+        if snapshot.get_tree_version(CATALOG_TREE) <= version {
+            return Ok(None);
+        }
+        let release = snapshot.get(CATALOG_TREE, &encode_table_key(&self.name)).await?;
+        if release.is_some_and(|cell| cell.version > version) {
+            return Ok(Some(format!("table {:?}", self.name)));
+        }
+        let prefix = encode_column_key(self.id, "");
+        let options = ScanOptions { changed_after: Some(version), ..ScanOptions::default() };
+        let mut releases = snapshot.scan(CATALOG_TREE, KeyRange::with_prefix(&prefix), options);
+        while let Some(entry) = releases.next().await? {
+            let name = String::from_utf8_lossy(&entry.key[prefix.len()..]);
+            if self.find_column(&name).is_some() {
+                return Ok(Some(format!("column {name:?}")));
+            }
+        }
+        Ok(None)
+    }
+}

@@ -4,8 +4,10 @@
 mod branch_model;
 mod branches;
 mod commits;
+mod criss_cross;
 mod delayed_store;
 mod deletions;
+mod diffs;
 mod harness;
 mod load;
 mod maintenance;

@@ -77,6 +77,24 @@ async fn base_on_a_deleted_branch_is_kept_until_a_merge_replaces_it() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn base_of_a_branch_that_was_forked_from_its_own_name_is_kept() {
+    let (cluster, writer) = create_cluster(1).await;
+    writer.fork("b", "main").await;
+    let base_version = overwrite_row(&writer, "b", "a", 1).await;
+    overwrite_row(&writer, "b", "a", 3).await;
+    writer.fork("a", "b").await;
+    overwrite_row(&writer, "a", "a", 2).await;
+    writer.delete_branch("b").await;
+    let request = json!({"branch": "b", "source": "b", "source_version": base_version});
+    writer.database.create_branch(parse(request)).await.unwrap();
+    overwrite_row(&writer, "b", "b", 1).await;
+    for _ in 0..2 {
+        writer.collect_all().await;
+    }
+    assert_merges_from_a(&cluster, "b").await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn base_of_a_retained_or_tagged_version_is_kept_for_a_later_fork() {
     for is_tagged in [false, true] {
         let (cluster, writer) = create_cluster(1).await;
@@ -245,6 +263,16 @@ async fn random_histories_keep_the_base_of_every_pair_and_finally_release_every_
                 5 if branch != "main" => {
                     writer.delete_branch(branch).await;
                     branches.retain(|other| *other != branch);
+                }
+                6 if branch != "main" => {
+                    let version =
+                        writer.commit(branch, json!([upsert_file("shared", -step)])).await;
+                    writer.commit(branch, json!([upsert_file("shared", 0)])).await;
+                    writer.merge(branch, "main", "source").await.unwrap();
+                    writer.delete_branch(branch).await;
+                    let request =
+                        json!({"branch": branch, "source": branch, "source_version": version});
+                    writer.database.create_branch(parse(request)).await.unwrap();
                 }
                 _ => {}
             }

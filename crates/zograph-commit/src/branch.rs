@@ -13,7 +13,7 @@ use crate::format::{Bounds, LogEntry, StoredHead, WRITE_ID_TREE, WriteRecord, de
 use crate::node::Context;
 use crate::reader::{Forwarder, HeadTracker, View};
 use crate::request::{Request, validate_write_id};
-use crate::routing::{Link, RetryPacer, RoleSlot, Shedder};
+use crate::routing::{FlowControl, Link, RoleSlot};
 use crate::{BranchName, Counter, Error, ErrorCode, Receipt, Result, Snapshot, Write, WriteError};
 
 /// Leaves the HTTP layer time to answer within 25 s.
@@ -28,7 +28,7 @@ const MIN_PUT_LATENCY: Duration = Duration::from_millis(10);
 const POLLS_PER_CHECKPOINT_REQUEST: usize = 25;
 
 /// How often a read resolves its version again after meeting a missing file.
-const MAX_READ_RETRIES: usize = 2;
+pub(crate) const MAX_READ_RETRIES: usize = 2;
 
 /// One process's state for one branch name. All of it is a cache.
 pub(crate) struct BranchState {
@@ -41,8 +41,7 @@ pub(crate) struct BranchState {
     pub(crate) history_lock: tokio::sync::Mutex<()>,
     pub(crate) role: RoleSlot,
     pub(crate) link: Link,
-    pub(crate) shedder: Shedder,
-    pub(crate) retry_pacer: RetryPacer,
+    pub(crate) flow: Arc<FlowControl>,
 }
 
 /// A handle to one branch name. Cheap to clone. Dropping a call's future is safe, though a write
@@ -61,8 +60,7 @@ impl Branch {
             history_lock: tokio::sync::Mutex::default(),
             role: RoleSlot::default(),
             link: Link::default(),
-            shedder: Shedder::default(),
-            retry_pacer: RetryPacer::default(),
+            flow: Arc::default(),
         }))
     }
 

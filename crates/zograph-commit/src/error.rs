@@ -133,6 +133,11 @@ impl Error {
         }
     }
 
+    /// The memory of the error's texts.
+    pub(crate) fn measure_bytes(&self) -> usize {
+        self.message.len() + self.details.as_ref().map_or(0, String::len)
+    }
+
     /// Returns the attached JSON object, or an empty one.
     pub fn get_details(&self) -> serde_json::Value {
         let parsed = self.details.as_deref().and_then(|text| serde_json::from_str(text).ok());

@@ -8,6 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
+use tokio::runtime::Handle;
 use tokio::time::Instant;
 use zograph_store::{Runtime, Store};
 use zograph_table::{DiskCache, TableOptions, TableStore};
@@ -15,6 +16,7 @@ use zograph_table::{DiskCache, TableOptions, TableStore};
 use crate::branch::{REQUEST_TIMEOUT, retry_after_missing_file};
 use crate::identity::Identity;
 use crate::reader::{HistoryCache, ReadQuota};
+use crate::state::MemoryBudget;
 use crate::statistics::Counters;
 use crate::{Branch, BranchName, Evaluator, NodeStatistics, Result, Transport, peer};
 
@@ -41,12 +43,15 @@ pub struct NodeOptions {
     pub checkpoint_intent_count: usize,
     /// The number of requests that this process queues as the committer of one branch.
     pub max_pending_requests: usize,
+    /// A commit that produces more bytes stores its rows as runs before it is sequenced, and the log
+    /// refers to them. See `journal/isolation.md`.
+    pub max_logged_commit_bytes: usize,
     /// Trades store requests against commit latency.
     pub publishing: PublishOptions,
     /// Whether a process that rarely reads a busy branch sends its reads to the committer instead
     /// of following the log. `journal/read-forwarding.md` has the gains and the costs.
     pub forwards_reads: bool,
-    /// Where committers and forwarded reads run. Without it, they use the runtime of the store.
+    /// Where committers, heavy evaluations and forwarded reads run. Without it, they use the runtime of the store.
     pub thread_pools: Option<ThreadPools>,
 }
 
@@ -57,6 +62,10 @@ pub struct ThreadPools {
     pub commits: Runtime,
     /// Runs the reads that other processes forward.
     pub reads: Runtime,
+    /// Runs the evaluations that need more than about a millisecond.
+    pub evaluations: Runtime,
+    /// The number of threads of `evaluations`.
+    pub thread_count: usize,
 }
 
 /// How a committer spends store requests to cut latency. The defaults spend under one put a commit;
@@ -93,6 +102,7 @@ impl Default for NodeOptions {
             disk_cache: None,
             checkpoint_intent_count: 128,
             max_pending_requests: 24_576,
+            max_logged_commit_bytes: 4 << 20,
             publishing: PublishOptions::default(),
             forwards_reads: true,
             thread_pools: None,
@@ -111,6 +121,7 @@ pub(crate) struct Context {
     pub(crate) identity: Identity,
     pub(crate) pools: ThreadPools,
     pub(crate) read_quota: ReadQuota,
+    pub(crate) evaluation_memory: Arc<MemoryBudget>,
     /// Identifies this process.
     pub(crate) nonce: u64,
     pub(crate) is_shut_down: AtomicBool,
@@ -146,11 +157,15 @@ impl Node {
         options: NodeOptions,
     ) -> Self {
         let store = tables.store().clone();
-        let shared_pools =
-            || ThreadPools { commits: store.runtime().clone(), reads: store.runtime().clone() };
+        let shared_pools = || {
+            let [commits, reads, evaluations] = [(); 3].map(|()| store.runtime().clone());
+            let thread_count = Handle::try_current().map_or(1, |it| it.metrics().num_workers());
+            ThreadPools { commits, reads, evaluations, thread_count }
+        };
         let context = Context {
             pools: options.thread_pools.clone().unwrap_or_else(shared_pools),
             read_quota: ReadQuota::default(),
+            evaluation_memory: Arc::default(),
             nonce: store.runtime().generate_u64(),
             store,
             tables,

@@ -1,12 +1,11 @@
 //! Messages between processes. They only make things faster: no commit depends on them.
-//!
-//! Releases that run side by side exchange them, so variants are only appended.
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zograph_store::{ETag, decode_object, encode_object};
 
+use crate::flow::{Credit, Demand, SenderId, SizeClass};
 use crate::format::{EncodedBatch, Epoch, Head, Role};
 use crate::reader::ReadAnswer;
 use crate::request::{Attempt, Reply};
@@ -43,6 +42,12 @@ struct Envelope {
 #[derive(Serialize, Deserialize)]
 pub(crate) enum PeerRequest {
     Submit(Attempt),
+    /// Says that writes of `sender` wait for credit.
+    RequestCredit {
+        sender: SenderId,
+        class: SizeClass,
+        demand: Demand,
+    },
     Ping,
     /// Asks for a head read that starts after this request arrives.
     ReadHead {
@@ -70,7 +75,10 @@ pub(crate) enum PeerResponse {
     Reply {
         reply: Reply,
         generation: u64,
+        /// For the class of the request.
+        credit: Credit,
     },
+    Credit(Credit),
     Acknowledged,
     /// `None` if the head still has the known sequence.
     Head(Option<(Bytes, ETag)>),
@@ -136,8 +144,20 @@ async fn answer_request(
         PeerRequest::Submit(attempt) => {
             committer.record_network_request();
             match committer.submit(attempt).await {
-                Reply::NotCommitter => PeerResponse::NotCommitter,
-                reply => PeerResponse::Reply { reply, generation: committer.get_generation() },
+                Some((reply, credit)) => {
+                    PeerResponse::Reply { reply, generation: committer.get_generation(), credit }
+                }
+                None => PeerResponse::NotCommitter,
+            }
+        }
+        PeerRequest::RequestCredit { sender, class, demand } => {
+            match committer.grant_credit(sender, class, demand) {
+                Some(credit) => PeerResponse::Credit(credit),
+                None => {
+                    // The sender reads the head next, and should find the role vacant.
+                    committer.wait_for_end().await;
+                    PeerResponse::NotCommitter
+                }
             }
         }
         PeerRequest::Ping => PeerResponse::Acknowledged,

@@ -8,10 +8,10 @@ use serde::{Deserialize, Serialize};
 use zograph_store::Runtime;
 
 use crate::committer::MaintenanceOperation;
+use crate::flow::{Cost, SenderId};
 use crate::format::{Epoch, JobId};
 use crate::jobs::JobOperation;
 use crate::pins::PinOperation;
-use crate::shares::AuthorHash;
 use crate::{Error, ErrorCode, Result, Snapshot, Transaction};
 
 /// The limit on the length of a write ID.
@@ -21,7 +21,6 @@ pub const MAX_WRITE_ID_BYTES: usize = 256;
 pub const MAX_RESULT_BYTES: usize = 1 << 20;
 
 const MAX_MESSAGE_BYTES: usize = 64 * 1024;
-const SMALL_PAYLOAD_BYTES: usize = 32 * 1024;
 /// Bounds the write that publishes a job. The layer above has a lower limit for other writes.
 const MAX_JOB_PAYLOAD_BYTES: usize = 64 << 20;
 
@@ -94,10 +93,11 @@ pub(crate) struct AttemptId(u128);
 pub(crate) struct Attempt {
     pub(crate) id: AttemptId,
     pub(crate) epoch: Epoch,
-    /// Bounds how long the committer must remember the attempt; see the ledger.
+    /// Bounds how long the committer must remember the attempt; see `committer/decisions.rs`.
     pub(crate) generation: u64,
-    /// An earlier attempt has an unknown outcome, so a throttled reply would settle nothing.
-    pub(crate) is_repeated: bool,
+    pub(crate) sender: SenderId,
+    /// Its client sends clearly less than the other clients of its sender.
+    pub(crate) is_light_client: bool,
     pub(crate) request: Arc<Request>,
 }
 
@@ -157,18 +157,12 @@ impl Request {
         }
     }
 
-    /// `None` if the request is not a write.
-    pub(crate) fn hash_author(&self) -> Option<AuthorHash> {
-        self.get_write().map(|write| AuthorHash::new(write.author.as_deref()))
-    }
-
     pub(crate) fn get_payload_bytes(&self) -> usize {
         self.get_write().map_or(0, |write| write.payload.len())
     }
 
-    /// Whether the payload is small enough to evaluate without delaying other requests.
-    pub(crate) fn is_small(&self) -> bool {
-        self.get_payload_bytes() <= SMALL_PAYLOAD_BYTES
+    pub(crate) fn get_cost(&self) -> Cost {
+        Cost::from_payload_bytes(self.get_payload_bytes())
     }
 
     /// Whether the committer itself makes the request.

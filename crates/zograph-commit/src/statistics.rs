@@ -33,7 +33,10 @@ define_counters! {
     Conflicts "conflicts" "Requests refused with a conflict or a constraint violation.",
     Throttled "throttled" "Requests refused because a queue was full.",
     Reevaluations "reevaluations" "Evaluations repeated because their reads had changed.",
-    ExclusiveEvaluations "exclusive_evaluations" "Evaluations that made other requests wait.",
+    HeavyEvaluations "heavy_evaluations" "Evaluations that moved to the evaluation threads.",
+    SpilledCommits "spilled_commits" "Evaluations whose rows were stored as runs instead of in the log.",
+    Reservations "reservations" "Evaluations that reserved their reads after losing to other writes.",
+    ReservationWaits "reservation_waits" "Times that a request waited for a conflicting reservation.",
     DuplicateAttempts "duplicate_attempts" "Copies of an attempt that was already received.",
     ExpiredAttempts "expired_attempts" "Attempts too old to be checked for duplicates.",
     RepeatedAttempts "repeated_attempts" "Attempts sent after one with an unknown outcome.",
@@ -48,7 +51,7 @@ define_counters! {
     Takeovers "takeovers" "Epochs started by replacing a committer.",
     IntentsFinished "intents_finished" "Intents of a failed committer published by a takeover.",
     IntentsUndone "intents_undone" "Intents of a failed committer invalidated by a takeover.",
-    Depositions "depositions" "Epochs that another process ended.",
+    LostEpochs "lost_epochs" "Epochs that another process ended.",
     Releases "releases" "Epochs that this process ended.",
     Resignations "resignations" "Times that a committer found its peers unable to reach it.",
     Checkpoints "checkpoints" "Checkpoints installed.",
@@ -86,10 +89,15 @@ impl NodeStatistics {
     }
 }
 
-#[derive(Default)]
 pub(crate) struct Counters {
     values: [AtomicU64; Counter::ALL.len()],
     batch_size_counts: [AtomicU64; BATCH_SIZE_BOUNDS.len()],
+}
+
+impl Default for Counters {
+    fn default() -> Self {
+        Self { values: std::array::from_fn(|_| 0.into()), batch_size_counts: Default::default() }
+    }
 }
 
 impl Counters {

@@ -187,6 +187,7 @@ impl<'a> Graph<'a> {
         key: Bytes,
         value: Option<Bytes>,
     ) -> Result<()> {
+        self.transaction.yield_if_due(1).await;
         let mut previous = None;
         if !table.indexes.is_empty() {
             previous = self.transaction.get(table.get_primary_tree(), &key).await?;

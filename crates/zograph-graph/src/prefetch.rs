@@ -8,7 +8,7 @@ use std::{future::pending, pin::pin};
 
 use bytes::Bytes;
 use futures::future::{Either, select};
-use zograph_commit::{Result, Snapshot, Transaction};
+use zograph_commit::{Result, Transaction};
 use zograph_table::{KeyRange, TreeId};
 
 use crate::{
@@ -25,7 +25,8 @@ pub async fn evaluate_batch(
     encoded_batch: &[u8],
     transaction: &mut Transaction,
 ) -> Result<Vec<String>> {
-    let snapshot = transaction.snapshot().clone();
+    // It shares the time slice, so an evaluation that only yields does not start it.
+    let reader = transaction.create_reader();
     let evaluation = pin!(async {
         let mut graph = Graph::open(transaction).await?;
         graph.apply_batch(MutationBatch::decode(encoded_batch)?).await?;
@@ -33,7 +34,7 @@ pub async fn evaluate_batch(
     });
     let prefetch = pin!(async {
         // The evaluation repeats any read that fails here, and reports the error.
-        _ = Box::pin(prefetch_batch(encoded_batch, snapshot)).await;
+        _ = Box::pin(prefetch_batch(encoded_batch, &reader)).await;
         pending().await
     });
     // `select` polls its first argument first.
@@ -54,8 +55,7 @@ impl Read {
     }
 }
 
-async fn prefetch_batch(encoded_batch: &[u8], snapshot: Snapshot) -> Result<()> {
-    let transaction = &Transaction::read_only(snapshot);
+async fn prefetch_batch(encoded_batch: &[u8], transaction: &Transaction) -> Result<()> {
     let schema = Schema::read(transaction).await?;
     let batch = MutationBatch::decode(encoded_batch)?;
     let mut reads = Vec::new();

@@ -6,12 +6,15 @@ use zograph_commit::{
     BranchName, Error, ErrorCode, JobId, Result, Write, WriteError, compute_digest,
     generate_write_id, validate_write_id,
 };
-use zograph_graph::MutationBatch;
+use zograph_graph::{Mutation, MutationBatch};
 
 use crate::{
     CommitRequest, Database, WriteResponse, WriteStatus, WriteStatusRequest,
     limits::MAX_PAYLOAD_BYTES, payload::PayloadKind,
 };
+
+/// A commit with more rows is encoded on a blocking thread, so that it delays no other request.
+const MAX_INLINE_ROW_COUNT: usize = 1000;
 
 /// Everything about a write except its payload.
 #[derive(Clone, Default)]
@@ -53,6 +56,16 @@ pub(crate) fn decode_result<T: DeserializeOwned>(
 }
 
 impl CommitRequest {
+    fn count_rows(&self) -> usize {
+        let row_counts = self.mutations.iter().map(|mutation| match mutation {
+            Mutation::ReplaceEdges { rows, .. } | Mutation::ReplaceRows { rows, .. } => {
+                1 + rows.len()
+            }
+            _ => 1,
+        });
+        self.preconditions.len() + row_counts.sum::<usize>()
+    }
+
     /// Encodes the guards and mutations as the payload that
     /// [`PayloadEvaluator`](crate::PayloadEvaluator) takes. Requests that differ only in the order
     /// of fields or in omitted defaults have equal payloads.
@@ -70,8 +83,13 @@ impl Database {
     pub async fn commit(&self, mut request: CommitRequest) -> Result<WriteResponse> {
         let branch = std::mem::take(&mut request.branch);
         let (write_id, message) = (request.write_id.take(), request.message.take());
-        let payload = request.into_payload()?;
-        let digest = compute_digest(&payload);
+        let is_large = request.count_rows() > MAX_INLINE_ROW_COUNT;
+        let encode =
+            move || request.into_payload().map(|payload| (compute_digest(&payload), payload));
+        let (digest, payload) = match is_large {
+            true => self.store().runtime().run_blocking(encode).await?,
+            false => encode()?,
+        };
         let options = WriteOptions { branch, write_id, message, digest, ..WriteOptions::default() };
         Ok(self.submit_write(options, payload).await?.0)
     }

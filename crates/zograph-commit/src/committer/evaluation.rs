@@ -1,215 +1,175 @@
-//! Evaluates requests concurrently, each on a recent snapshot, so that parsing and cold reads use
-//! all cores and delay no other request.
+//! One evaluation of a request: its decision on a snapshot, as a record that is ready to append.
 
 use std::panic::AssertUnwindSafe;
-use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::BoxFuture;
-use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout_at};
+use zograph_table::TreeId;
 
-use super::Committer;
 use super::decision::decide_request;
-use super::request_queue::RequestQueue;
-use super::sequencer::Input;
-use crate::branch::REQUEST_TIMEOUT;
-use crate::format::{LogState, Record};
+use super::reservations::Ticket;
+use super::{Committer, spill};
+use crate::format::{Control, LogState, Record};
 use crate::request::{AttemptId, Request};
-use crate::state::{PreparedRows, ReadSet};
-use crate::{Error, ErrorCode, Receipt, Result, Snapshot, Transaction};
+use crate::state::{Meter, PreparedRows, ReadSet, Validity};
+use crate::{Error, ErrorCode, Receipt, Result, Snapshot, Transaction, compute_digest};
 
-/// With a task per request, a burst would queue thousands of tasks ahead of every step of a swap,
-/// and waiting processes would take the stalled head for a failed committer.
-const MAX_WORKER_COUNT: usize = 16;
-
-/// A further worker starts when this many requests per worker are queued.
-const QUEUE_LENGTH_PER_WORKER: usize = 2;
-
-/// A worker yields after this many payload bytes, and counts each request as at least an eighth.
-const BYTES_PER_YIELD: usize = 24 << 10;
-const MIN_REQUEST_BYTES: usize = BYTES_PER_YIELD / 8;
-
-/// A large evaluation that is still waiting after this long, for example for cold blocks, lets the
-/// next one start.
-const LARGE_PERMIT_TIMEOUT: Duration = Duration::from_millis(10);
+/// A decoded payload takes about this many times its encoded size.
+const PAYLOAD_EXPANSION: usize = 4;
 
 /// An admitted attempt that has no record yet.
 pub(super) struct QueuedRequest {
     pub(super) id: AttemptId,
+    pub(super) ticket: Ticket,
     pub(super) request: Arc<Request>,
     /// Whether the reply must travel through the log.
     pub(super) came_through_store: bool,
-    /// The number of evaluations that were invalidated.
-    pub(super) round: u32,
+    /// After this time its sender no longer waits.
+    pub(super) deadline: Instant,
+    /// The number of evaluations that other records invalidated.
+    pub(super) loss_count: u32,
+    /// The number of evaluations that met a missing file.
+    pub(super) retry_count: usize,
+    /// The trees that changed outside the request's reservation, which now covers them whole.
+    pub(super) contended_trees: Vec<TreeId>,
 }
 
 pub(super) struct Evaluation {
-    pub(super) base: LogState,
+    /// The latest state at which `reads` were checked.
+    base: LogState,
+    /// The result of that check.
+    validity: Validity,
     pub(super) outcome: Result<Receipt>,
     pub(super) record: Record,
     pub(super) rows: PreparedRows,
     pub(super) reads: ReadSet,
+    /// Whether the outcome may depend on any job or bulk edit, rather than on the rows alone.
+    pub(super) depends_on_control: bool,
+    /// Holds the memory of the record until it is published.
+    pub(super) meter: Arc<Meter>,
 }
 
-#[derive(Default)]
-pub(super) struct EvaluationQueue {
-    requests: RequestQueue<QueuedRequest>,
-    worker_count: usize,
-}
+impl Evaluation {
+    /// Whether a fault has ended the evaluation, so that it says nothing about any state.
+    pub(super) fn is_fault(&self) -> bool {
+        self.outcome.as_ref().is_err_and(|error| error.code.is_fault())
+    }
 
-/// One permit per thread. Further large evaluations would only delay each other, the steps of every
-/// swap and the replies, and invalidate each other's reads.
-pub(super) fn create_large_permits() -> Semaphore {
-    Semaphore::new(Handle::try_current().map_or(1, |handle| handle.metrics().num_workers()))
-}
+    /// Discards the effects, and makes `error`, which must be a fault, the outcome.
+    pub(super) fn decline(&mut self, error: Error) {
+        assert!(error.code.is_fault(), "a decision cannot be replaced by {error}");
+        (self.outcome, self.record, self.rows) =
+            (Err(error), Record::default(), PreparedRows::default());
+        self.meter.release_memory();
+    }
 
-impl Committer {
-    /// `has_small_share` lets a small request pass those of the clients that have filled the queue.
-    pub(super) fn queue_request(self: &Arc<Self>, queued: QueuedRequest, has_small_share: bool) {
-        // The caller may run on another thread pool.
-        let pool = &self.branch.0.context.pools.commits;
-        // The memtables grow for as long as the two requests of a checkpoint wait.
-        if queued.request.is_internal() {
-            return pool.spawn(self.clone().evaluate_alone(queued)).detach();
-        }
-        // A large request would keep a worker busy, with small ones queued behind it.
-        if !queued.request.is_small() {
-            return pool.spawn(self.clone().evaluate_large(queued)).detach();
-        }
-        let mut queue = self.evaluation_queue.lock();
-        queue.requests.push_item(queued, has_small_share);
-        if queue.worker_count < MAX_WORKER_COUNT
-            && queue.requests.count_items() > queue.worker_count * QUEUE_LENGTH_PER_WORKER
-        {
-            queue.worker_count += 1;
-            drop(queue);
-            pool.spawn(self.clone().run_worker()).detach();
+    /// Whether `request` would have the same evaluation on `current`, the newest state.
+    pub(super) fn check_validity(&self, request: &Request, current: &Snapshot) -> Validity {
+        match self.validity {
+            Validity::Valid if self.has_same_control(request, current.control()) => {
+                self.reads.check_memtables(&self.base, current)
+            }
+            Validity::Valid => Validity::Invalid(None),
+            validity => validity,
         }
     }
 
-    /// Lets an evaluation that waits, for example for a cold block, finish in a task of its own.
-    pub(super) fn park_evaluation(
-        self: &Arc<Self>,
-        queued: QueuedRequest,
-        evaluation: BoxFuture<'static, Evaluation>,
-    ) {
-        self.warm_up.record_parking();
-        let committer = self.clone();
-        let remainder = async move {
-            let evaluation = evaluation.await;
-            committer.warm_up.record_finish();
-            let _ = committer.sequencer.send(Input::Evaluated(queued, evaluation)).await;
-        };
-        self.branch.runtime().spawn(remainder).detach();
-    }
-
-    pub(super) fn evaluate(
-        self: &Arc<Self>,
-        queued: &QueuedRequest,
-        snapshot: Snapshot,
-        time_limit: Duration,
-    ) -> BoxFuture<'static, Evaluation> {
-        Box::pin(evaluate_request(self.clone(), queued.request.clone(), snapshot, time_limit))
-    }
-
-    async fn evaluate_alone(self: Arc<Self>, queued: QueuedRequest) {
-        if let Some(snapshot) = self.wait_for_snapshot().await {
-            let evaluation = self.evaluate(&queued, snapshot, REQUEST_TIMEOUT).await;
-            let _ = self.sequencer.send(Input::Evaluated(queued, evaluation)).await;
-        }
-    }
-
-    async fn evaluate_large(self: Arc<Self>, queued: QueuedRequest) {
-        let permit = self.large_permits.acquire().await;
-        // Lets the thread poll its sockets and timers between two large evaluations.
-        tokio::task::yield_now().await;
-        if self.sequencer.is_closed() {
+    /// Checks the reads of a heavy evaluation up to the present state, so that the sequencer has
+    /// only the last few commits to check, and a checkpoint invalidates nothing.
+    pub(super) async fn advance_base(&mut self, committer: &Committer, request: &Request) {
+        let Some(current) = committer.speculative.borrow().clone() else { return };
+        if self.validity != Validity::Valid || self.is_fault() {
             return;
         }
-        let mut evaluation = pin!(self.clone().evaluate_alone(queued));
-        if timeout(LARGE_PERMIT_TIMEOUT, &mut evaluation).await.is_err() {
-            drop(permit);
-            evaluation.await;
+        if !self.has_same_control(request, current.control()) {
+            self.validity = Validity::Invalid(None);
+            return;
+        }
+        match self.reads.check_all_layers(&self.base, &current, &self.meter).await {
+            Ok(validity) => (self.validity, self.base) = (validity, current.state),
+            Err(error) => self.decline(error),
         }
     }
 
-    async fn run_worker(self: Arc<Self>) {
-        let mut byte_count = 0;
-        loop {
-            self.warm_up.wait_for_slow_start().await;
-            // Waiting for the sequencer first keeps the snapshot recent when that is the bottleneck.
-            let Ok(permit) = self.sequencer.reserve().await else { return };
-            let Some(snapshot) = self.wait_for_snapshot().await else { return };
-            let Some(queued) = self.take_request() else { return };
-            byte_count += queued.request.get_payload_bytes().max(MIN_REQUEST_BYTES);
-            let mut evaluation = self.evaluate(&queued, snapshot, REQUEST_TIMEOUT);
-            match (&mut evaluation).now_or_never() {
-                Some(evaluation) => permit.send(Input::Evaluated(queued, evaluation)),
-                None => self.park_evaluation(queued, evaluation),
-            }
-            if byte_count >= BYTES_PER_YIELD {
-                byte_count = 0;
-                tokio::task::yield_now().await;
-            }
+    /// A write without a job and without edits depends only on the liveness of the branch, on a job
+    /// that holds its write ID, and, if it is spilled, on the bounds.
+    fn has_same_control(&self, request: &Request, current: &Control) -> bool {
+        let base = &*self.base.control;
+        if base.revision == current.revision {
+            return true;
         }
-    }
-
-    /// The worker must end if there is none.
-    fn take_request(&self) -> Option<QueuedRequest> {
-        let mut queue = self.evaluation_queue.lock();
-        let queued = queue.requests.pop_item();
-        queue.worker_count -= usize::from(queued.is_none());
-        queued
-    }
-
-    /// The speculative state, or `None` if the epoch ends before it is loaded.
-    async fn wait_for_snapshot(&self) -> Option<Snapshot> {
-        if let Some(snapshot) = &*self.speculative.borrow() {
-            return Some(snapshot.clone());
-        }
-        let mut speculative = self.speculative.subscribe();
-        tokio::select! {
-            biased;
-            loaded = speculative.wait_for(Option::is_some) => loaded.ok()?.clone(),
-            () = self.wait_for_end() => None,
-        }
+        let Some(write) = request.get_write().filter(|_| !self.depends_on_control) else {
+            return false;
+        };
+        let hash = Some(compute_digest(&write.write_id));
+        (base.is_live, base.bounds) == (current.is_live, current.bounds)
+            && base.jobs.iter().chain(&current.jobs).all(|job| job.write_id_hash != hash)
     }
 }
 
-async fn evaluate_request(
+/// Evaluates `request` on `snapshot`. Once `meter` is heavy, the future is pending until its driver
+/// starts a slice.
+pub(super) async fn evaluate_request(
     committer: Arc<Committer>,
     request: Arc<Request>,
     snapshot: Snapshot,
-    time_limit: Duration,
+    meter: Arc<Meter>,
+    deadline: Instant,
 ) -> Evaluation {
     let base = snapshot.state.clone();
-    let mut transaction = Transaction::new(snapshot);
-    let decision = AssertUnwindSafe(decide_request(&committer.branch, &request, &mut transaction));
-    let outcome = match timeout(time_limit, decision.catch_unwind()).await {
+    // The steps of jobs and maintenance are small, and must not be refused for memory.
+    let write_meter = request.get_write().map(|_| meter.clone());
+    let mut transaction = Transaction::with_meter(snapshot, write_meter);
+    meter.add_memory(request.get_payload_bytes() * PAYLOAD_EXPANSION);
+    let decision = async {
+        transaction.check_size()?;
+        decide_request(&committer.branch, &request, &mut transaction).await
+    };
+    let outcome = match timeout_at(deadline, AssertUnwindSafe(decision).catch_unwind()).await {
         Ok(Ok(outcome)) => outcome,
         Ok(Err(_)) => {
             Err(Error::new(ErrorCode::Internal, "the evaluation of the request panicked"))
         }
-        Err(_) => {
-            let message =
-                format!("the request was not evaluated within {} s", time_limit.as_secs());
-            Err(Error::new(ErrorCode::Unavailable, message))
-        }
+        Err(_) => Err(Error::new(ErrorCode::Unavailable, "the request was not evaluated in time")),
     };
-    if let Err(error) = &outcome {
+    if outcome.is_err() {
         transaction.discard_effects();
-        if error.code == ErrorCode::Damaged {
-            // The collector may have deleted a file that only this older snapshot refers to.
-            transaction.watch_position();
+        meter.release_memory();
+    }
+    meter.subtract_memory(request.get_payload_bytes() * PAYLOAD_EXPANSION);
+    let max_logged_bytes = committer.branch.0.context.options.max_logged_commit_bytes;
+    let is_spilled =
+        transaction.commit.is_some() && transaction.count_written_bytes() > max_logged_bytes;
+    if is_spilled {
+        meter.mark_heavy();
+    }
+    meter.wait_for_slice().await;
+    let depends_on_control = !transaction.edits.is_empty()
+        || request.get_write().is_none_or(|write| write.job.is_some());
+    let (record, reads) = transaction.finish();
+    let (validity, rows) = (Validity::Valid, PreparedRows::default());
+    let mut evaluation =
+        Evaluation { base, validity, outcome, record, rows, reads, depends_on_control, meter };
+    if is_spilled {
+        evaluation.advance_base(&committer, &request).await;
+    }
+    if is_spilled && evaluation.validity == Validity::Valid {
+        let spill = spill::spill_rows(&committer.branch, &mut evaluation.record);
+        match Box::pin(timeout_at(deadline, spill)).await {
+            Ok(Ok(())) => evaluation.meter.release_memory(),
+            Ok(Err(error)) => evaluation.decline(error),
+            Err(_) => {
+                let message = "the rows of the write were not stored in time";
+                evaluation.decline(Error::new(ErrorCode::Unavailable, message));
+            }
         }
     }
-    let (record, reads) = transaction.finish();
-    let rows = PreparedRows::from_record(&record).unwrap_or_else(|error| {
+    evaluation.rows = PreparedRows::from_record(&evaluation.record).unwrap_or_else(|error| {
         panic!("a record that this process encoded does not decode: {error}")
     });
-    Evaluation { base, outcome, record, rows, reads }
+    if evaluation.meter.is_heavy() {
+        Box::pin(evaluation.advance_base(&committer, &request)).await;
+    }
+    evaluation
 }

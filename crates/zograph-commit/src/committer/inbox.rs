@@ -10,9 +10,10 @@ use tokio::time::{Instant, sleep_until};
 use zograph_store::{ObjectInfo, StoreError, Task, decode_object};
 
 use super::Committer;
-use super::ledger::Admission;
+use super::admission::Admission;
 use super::sequencer::Input;
 use crate::Counter;
+use crate::flow::SizeClass;
 use crate::request::{Attempt, AttemptId, Reply};
 
 /// A listing is billed like a put, so the inbox is listed slowly until it is used.
@@ -168,23 +169,24 @@ fn admit_submission(committer: &Arc<Committer>, attempt: Attempt) {
     let id = attempt.id;
     let admission = committer.admit_attempt(attempt, true);
     // The copy of an attempt that the network has delivered shows a slow committer, not a partition.
-    if matches!(admission, Admission::New(_)) {
+    if matches!(admission, Admission::New(..)) {
         committer.routes.lock().record_request(true);
     }
     match admission {
-        Admission::New(_) | Admission::Closed => {}
-        Admission::Settled(reply) => echo_reply(committer, id, reply),
+        Admission::New(..) | Admission::Closed => {}
+        Admission::Settled((reply, _)) => echo_reply(committer, id, reply),
         Admission::Duplicate(receiver) => {
             let owner = committer.clone();
-            let echo = async move { receiver.await.map(|reply| echo_reply(&owner, id, reply)) };
+            let echo =
+                async move { receiver.await.map(|(reply, _)| echo_reply(&owner, id, reply)) };
             committer.branch.runtime().spawn(echo).detach();
         }
     }
 }
 
 fn echo_reply(committer: &Committer, id: AttemptId, reply: Reply) {
-    if !committer.ledger.lock().is_backlogged {
+    if !committer.attempts.lock().is_backlogged(SizeClass::Small) {
         // If the queue is full, the submitter sends again.
-        let _ = committer.sequencer.try_send(Input::Echo(id, reply));
+        let _ = committer.light_inputs.try_send(Input::Echo(id, reply));
     }
 }

@@ -16,6 +16,7 @@ use super::sequencer::Group;
 use crate::format::{Batch, EncodedBatch, Head, Intent, IntentRef};
 use crate::reader::BLOCKING_BATCH_BYTES;
 use crate::request::{AttemptId, Reply};
+use crate::state::Meter;
 use crate::{Counter, Snapshot};
 
 /// An intent repeats at most this much, before compression: beyond it, the transfer costs more
@@ -29,6 +30,8 @@ const MAX_UNPUBLISHED_BATCHES: usize = 48;
 const BYTES_PER_MICROSECOND: usize = 100;
 
 const MAX_REPEAT_DELAY: Duration = Duration::from_secs(2);
+
+const MAX_CONSECUTIVE_FAILURES: u32 = 4;
 
 struct SharedBatch {
     batch: Batch,
@@ -46,7 +49,7 @@ pub(super) struct UnpublishedBatch {
     put_count: u32,
     /// When to put the batch again if it is still not durable.
     repeat_at: Instant,
-    replies: Vec<(AttemptId, Reply)>,
+    replies: Vec<(AttemptId, Reply, Arc<Meter>)>,
     pub(super) snapshot: Snapshot,
 }
 
@@ -66,6 +69,8 @@ pub(super) struct IntentPipeline {
     intents: Vec<StartedIntent>,
     next_number: u64,
     next_batch_at: Instant,
+    /// The puts that have failed since the last success.
+    failure_count: u32,
     /// Each put yields its intent's number if it succeeds.
     pub(super) puts: FuturesUnordered<Task<Option<u64>>>,
 }
@@ -79,10 +84,14 @@ impl SharedBatch {
 impl UnpublishedBatch {
     /// Answers the batch's requests. Call it only when a head has published the batch.
     pub(super) fn send_replies(self, committer: &Committer) {
-        for (id, reply) in self.replies {
-            let waiters = committer.ledger.lock().settle_attempt(id, &reply);
+        for (id, reply, _) in self.replies {
+            // There is none if the epoch has ended.
+            let Some((answer, waiters)) = committer.attempts.lock().settle_attempt(id, reply)
+            else {
+                return;
+            };
             for waiter in waiters {
-                let _ = waiter.send(reply.clone());
+                let _ = waiter.send(answer.clone());
             }
         }
         committer.publisher_wakeup.notify_one();
@@ -98,17 +107,13 @@ impl IntentPipeline {
             intents: Vec::new(),
             next_number: 0,
             next_batch_at: Instant::now(),
+            failure_count: 0,
             puts: FuturesUnordered::new(),
         }
     }
 
     pub(super) fn is_empty(&self) -> bool {
         self.open_group.is_none() && self.batches.is_empty()
-    }
-
-    pub(super) fn count_records(&self) -> usize {
-        let batches = self.batches.iter().map(|batch| &batch.shared.batch.records);
-        batches.chain(self.open_group.as_ref().map(|group| &group.records)).map(Vec::len).sum()
     }
 
     /// The time since the oldest unpublished batch was closed.
@@ -147,8 +152,16 @@ impl IntentPipeline {
         repeats.map(|batch| batch.repeat_at).chain(next_batch).min()
     }
 
-    pub(super) fn record_durable(&mut self, number: u64) {
-        let Some(intent) = self.intents.iter_mut().find(|intent| intent.number == number) else {
+    /// Whether the store has refused the recent puts, so that another process may do better.
+    pub(super) fn is_failing(&self) -> bool {
+        self.failure_count >= MAX_CONSECUTIVE_FAILURES && !self.batches.is_empty()
+    }
+
+    /// Takes the `number` of an intent that is durable, or `None` for a put that has failed.
+    pub(super) fn record_put(&mut self, number: Option<u64>) {
+        self.failure_count = if number.is_some() { 0 } else { self.failure_count + 1 };
+        let Some(intent) = self.intents.iter_mut().find(|intent| Some(intent.number) == number)
+        else {
             return;
         };
         intent.is_durable = true;

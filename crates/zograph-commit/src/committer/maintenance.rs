@@ -92,8 +92,8 @@ impl Maintenance {
             return true;
         }
         let (is_idle, pending_count) = {
-            let ledger = committer.ledger.lock();
-            (ledger.last_request.elapsed() > IDLE_TIMEOUT, ledger.count_pending())
+            let attempts = committer.attempts.lock();
+            (attempts.get_last_request_time().elapsed() > IDLE_TIMEOUT, attempts.count_pending())
         };
         self.schedule_checkpoint(published, is_idle || is_exiting);
         self.schedule_merges(published, is_exiting);

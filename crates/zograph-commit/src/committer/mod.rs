@@ -1,57 +1,69 @@
 //! The committer of one branch for one epoch.
 //!
 //! ```text
-//! peers, inbox -> ledger -> evaluation (concurrent) -> sequencer -> intents -> swap -> ledger
+//! peers, inbox -> admission -> evaluation (concurrent) -> sequencer -> intents -> swap -> reply
 //! ```
 //!
 //! Every outcome, refusals and replays included, waits for the swap that publishes its record. A
 //! replaced committer therefore never answers from a state that did not become history.
 
+mod admission;
 mod checkpointer;
+mod credits;
 mod decision;
+mod decisions;
 mod evaluation;
 mod inbox;
 mod intents;
-mod ledger;
 mod maintenance;
 mod merger;
 mod operations;
 mod publisher;
-mod queue_limit;
 mod recent_batches;
 mod request_queue;
+mod reservations;
 mod routes;
+mod scheduler;
 mod sequencer;
-mod warm_up;
+mod spill;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::{Notify, Semaphore, mpsc, oneshot, watch};
+use tokio::sync::{Notify, mpsc, oneshot, watch};
+use tokio::time::Instant;
 
 pub(crate) use operations::{MaintenanceOperation, RewriteWriter};
 
+use crate::flow::{Credit, Demand, SenderId, SizeClass};
 use crate::format::{Epoch, StoredHead};
 use crate::observable::Observable;
 use crate::request::{Attempt, AttemptId, Reply, Request};
 use crate::{Branch, Counter, Error, ErrorCode, PublishOptions, Receipt, Result, Snapshot};
-use evaluation::{EvaluationQueue, QueuedRequest};
-use ledger::{Admission, Ledger};
+use admission::{Admission, Answer, AttemptTable};
+use evaluation::{Evaluation, QueuedRequest};
 use publisher::EndReason;
 use recent_batches::RecentBatches;
+use reservations::Ticket;
 use routes::RouteMonitor;
-use sequencer::{Input, MAX_QUEUED_INPUTS};
-use warm_up::WarmUp;
+use scheduler::EvaluationQueue;
+use sequencer::{Input, Inputs, MAX_QUEUED_INPUTS};
+
+/// The time for all evaluations of one request. It leaves its sender time to learn the outcome.
+const EVALUATION_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub(crate) struct Committer {
     branch: Branch,
     epoch: Epoch,
-    warm_up: WarmUp,
-    ledger: Mutex<Ledger>,
+    attempts: Mutex<AttemptTable>,
+    next_ticket: AtomicU64,
     evaluation_queue: Mutex<EvaluationQueue>,
-    large_permits: Semaphore,
-    sequencer: mpsc::Sender<Input>,
+    light_inputs: mpsc::Sender<Input>,
+    heavy_inputs: mpsc::UnboundedSender<(QueuedRequest, Evaluation)>,
+    /// When the sequencer began its present round, unless it is idle.
+    sequencing_since: Mutex<Option<Instant>>,
     /// The state after every sequenced record, published or not; `None` while it loads.
     speculative: watch::Sender<Option<Snapshot>>,
     /// Takes the state at the next seal to the checkpointer.
@@ -67,14 +79,23 @@ pub(crate) struct Committer {
 impl Committer {
     /// Starts the committer of the epoch that `stored` begins.
     pub(crate) fn start(branch: Branch, stored: Arc<StoredHead>) {
-        let (sequencer, inputs) = mpsc::channel(MAX_QUEUED_INPUTS);
+        let (light_inputs, light) = mpsc::channel(MAX_QUEUED_INPUTS);
+        let (heavy_inputs, heavy) = mpsc::unbounded_channel();
+        let context = &branch.0.context;
+        let (max_pending_count, thread_count) =
+            (context.options.max_pending_requests, context.pools.thread_count);
         let committer = Arc::new(Self {
             epoch: stored.head.epoch,
-            warm_up: WarmUp::start(),
-            ledger: Mutex::new(Ledger::new(branch.0.context.options.max_pending_requests)),
+            attempts: Mutex::new(AttemptTable::new(
+                max_pending_count,
+                thread_count,
+                Instant::now(),
+            )),
+            next_ticket: AtomicU64::new(0),
             evaluation_queue: Mutex::default(),
-            large_permits: evaluation::create_large_permits(),
-            sequencer,
+            light_inputs,
+            heavy_inputs,
+            sequencing_since: Mutex::default(),
             speculative: watch::Sender::new(None),
             seal_sender: Mutex::default(),
             recent_batches: Mutex::default(),
@@ -87,10 +108,10 @@ impl Committer {
         });
         branch.0.role.install_committer(committer.clone());
         // The tasks that it spawns inherit its thread pool.
-        branch.0.context.pools.commits.spawn(committer.run(stored, inputs)).detach();
+        context.pools.commits.spawn(committer.run(stored, Inputs { light, heavy })).detach();
     }
 
-    async fn run(self: Arc<Self>, stored: Arc<StoredHead>, inputs: mpsc::Receiver<Input>) {
+    async fn run(self: Arc<Self>, stored: Arc<StoredHead>, inputs: Inputs) {
         // Dropped on a panic too, so that no request waits for a committer that is gone.
         let mut guard = EndGuard { committer: self.clone(), end_reason: EndReason::Abandoned };
         let runtime = self.branch.runtime();
@@ -119,11 +140,11 @@ impl Committer {
     }
 
     pub(crate) fn get_generation(&self) -> u64 {
-        self.ledger.lock().get_generation()
+        self.attempts.lock().get_generation()
     }
 
     pub(crate) fn count_pending(&self) -> usize {
-        self.ledger.lock().count_pending()
+        self.attempts.lock().count_pending()
     }
 
     pub(crate) fn count_unmerged_runs(&self) -> usize {
@@ -142,18 +163,28 @@ impl Committer {
         drop(self.has_ended.wait_for(|has_ended| *has_ended).await);
     }
 
-    /// Returns the published outcome of `attempt`.
-    pub(crate) async fn submit(self: &Arc<Self>, attempt: Attempt) -> Reply {
-        let reply = match self.admit_attempt(attempt, false) {
-            Admission::New(receiver) | Admission::Duplicate(receiver) => receiver.await.ok(),
-            Admission::Settled(reply) => Some(reply),
+    /// Answers a sender whose requests wait for credit; `None` if the epoch is ending.
+    pub(crate) fn grant_credit(
+        &self,
+        sender: SenderId,
+        class: SizeClass,
+        demand: Demand,
+    ) -> Option<Credit> {
+        self.attempts.lock().grant_credit(sender, class, demand)
+    }
+
+    /// Returns the published outcome of `attempt`, or `None` if the epoch has ended.
+    pub(crate) async fn submit(self: &Arc<Self>, attempt: Attempt) -> Option<Answer> {
+        let answer = match self.admit_attempt(attempt, false) {
+            Admission::New(receiver, _) | Admission::Duplicate(receiver) => receiver.await.ok(),
+            Admission::Settled(answer) => Some(answer),
             Admission::Closed => None,
         };
-        if reply.is_none() {
+        if answer.is_none() {
             // The sender reads the head next, and should find the role vacant.
             self.wait_for_end().await;
         }
-        reply.unwrap_or(Reply::NotCommitter)
+        answer
     }
 
     /// Starts the evaluation of `attempt` if it is new. `came_through_store` puts its reply in the log.
@@ -161,24 +192,28 @@ impl Committer {
         if attempt.epoch != self.epoch {
             return Admission::Closed;
         }
-        let (has_small_share, admission) = {
-            let mut ledger = self.ledger.lock();
-            (ledger.has_small_share(attempt.request.hash_author()), ledger.admit_attempt(&attempt))
-        };
+        let now = Instant::now();
+        let admission = self.attempts.lock().admit_attempt(&attempt, now);
         match &admission {
-            Admission::New(_) => {
+            Admission::New(_, priority) => {
                 let queued = QueuedRequest {
                     id: attempt.id,
+                    ticket: Ticket(self.next_ticket.fetch_add(1, Ordering::Relaxed)),
                     request: attempt.request,
                     came_through_store,
-                    round: 0,
+                    deadline: now + EVALUATION_TIMEOUT,
+                    loss_count: 0,
+                    retry_count: 0,
+                    contended_trees: Vec::new(),
                 };
-                self.queue_request(queued, has_small_share);
+                self.queue_request(queued, *priority);
             }
-            Admission::Settled(Reply::Expired) => {
+            Admission::Settled((Reply::Expired, _)) => {
                 self.branch.increment_counter(Counter::ExpiredAttempts)
             }
-            Admission::Settled(Reply::Declined(error)) if error.code == ErrorCode::Throttled => {
+            Admission::Settled((Reply::Declined(error), _))
+                if error.code == ErrorCode::Throttled =>
+            {
                 self.branch.increment_counter(Counter::Throttled);
             }
             Admission::Duplicate(_) | Admission::Settled(_) => {
@@ -195,10 +230,11 @@ impl Committer {
             id: AttemptId::generate(self.branch.runtime()),
             epoch: self.epoch,
             generation: u64::MAX,
-            is_repeated: false,
+            sender: self.branch.get_sender_id(),
+            is_light_client: false,
             request: Arc::new(request),
         };
-        match self.submit(attempt).await {
+        match self.submit(attempt).await.map_or(Reply::NotCommitter, |(reply, _)| reply) {
             Reply::Decided(outcome) => outcome,
             Reply::Declined(error) | Reply::NeedsNewPlan(error) => Err(error),
             Reply::Expired | Reply::NotCommitter => {
@@ -209,7 +245,7 @@ impl Committer {
 
     /// Stops accepting requests. The publisher gives up the role after answering the others.
     fn begin_release(&self) {
-        self.ledger.lock().close();
+        self.attempts.lock().close();
         self.publisher_wakeup.notify_one();
     }
 
@@ -229,8 +265,8 @@ struct EndGuard {
 
 impl Drop for EndGuard {
     fn drop(&mut self) {
-        let Committer { branch, epoch, ledger, has_ended, .. } = &*self.committer;
-        ledger.lock().abandon_attempts();
+        let Committer { branch, epoch, attempts, has_ended, .. } = &*self.committer;
+        attempts.lock().abandon_attempts();
         has_ended.send_replace(true);
         branch.0.view.end_appends(*epoch, self.end_reason == EndReason::Released);
         branch.0.role.clear_epoch(*epoch);
@@ -238,7 +274,7 @@ impl Drop for EndGuard {
             branch.increment_counter(Counter::Releases);
             tracing::debug!(branch = %branch.name(), %epoch, "released the committer role");
         } else {
-            branch.increment_counter(Counter::Depositions);
+            branch.increment_counter(Counter::LostEpochs);
             tracing::info!(branch = %branch.name(), %epoch, end_reason = ?self.end_reason, "lost the committer role");
         }
     }

@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep_until};
 use zograph_store::{SwapOutcome, Task, encode_object};
 
 use super::Committer;
+use super::credits::{PublisherLoad, QUEUE_TIME};
 use super::intents::IntentPipeline;
 use super::sequencer::Group;
 use crate::Counter;
@@ -40,9 +41,15 @@ const HEDGING_SUSPENSION: Duration = Duration::from_secs(60);
 /// Every request of the epoch has timed out by then.
 const ABANDON_TIMEOUT: Duration = Duration::from_secs(30);
 
+/// The store is the bottleneck if a batch waits this many put latencies for its publication.
+const MAX_PUBLICATION_PUT_COUNT: u32 = 12;
+
+/// Bounds the queue if the store throttles every swap.
+const MAX_DEFERRED_COUNT: u64 = 8192;
+
 /// New requests are throttled beyond these limits, which bound the head and the memtables.
 const MAX_TAIL_INTENTS: usize = 700;
-const MAX_MEMTABLE_BYTES: u64 = 640 << 20;
+const MAX_MEMTABLE_BYTES: u64 = 512 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum EndReason {
@@ -77,7 +84,7 @@ struct Publisher {
     hedging_resumes_at: Instant,
     /// Since when requests have been pending without the head advancing.
     waiting_since: Option<Instant>,
-    /// When the store last throttled a swap, if that was recently.
+    /// When the store last throttled a swap.
     throttled_at: Option<Instant>,
     /// Swaps yield the sequence that they tried to replace, and their outcome. Probes yield none.
     requests: FuturesUnordered<Task<Option<(u64, SwapOutcome)>>>,
@@ -109,8 +116,7 @@ pub(super) async fn run_publisher(
             return EndReason::Abandoned;
         }
         let deadlines = [publisher.start_swap_requests(now), publisher.pipeline.start_puts(now)];
-        publisher.update_publishing_count(now);
-        publisher.update_deferred_count(now);
+        publisher.report_load(now);
         let wakeup = deadlines.into_iter().flatten().fold(now + TICK_INTERVAL, Instant::min);
         let is_accepting = matches!(publisher.next.role, Role::Held { .. });
         tokio::select! {
@@ -124,7 +130,7 @@ pub(super) async fn run_publisher(
                 }
             }
             Some(number) = publisher.pipeline.puts.next() => {
-                number.into_iter().for_each(|number| publisher.pipeline.record_durable(number));
+                publisher.pipeline.record_put(number);
             }
             Some(response) = publisher.requests.next() => {
                 response.into_iter().for_each(|(sequence, outcome)| publisher.handle_response(sequence, &outcome));
@@ -182,28 +188,21 @@ impl Publisher {
         Some(deadline)
     }
 
-    fn update_publishing_count(&self, now: Instant) {
-        let (record_count, age) =
-            (self.pipeline.count_records(), self.pipeline.get_oldest_age(now));
+    /// Tells flow control what waits for the store.
+    fn report_load(&mut self, now: Instant) {
         let put_latency = self.committer.branch.store().get_median_put_latency();
-        self.committer.ledger.lock().queue_limit.set_publishing_count(
-            record_count,
-            age,
-            put_latency,
-        );
-    }
-
-    /// Tells the ledger how many records wait only for the store's rate limit.
-    fn update_deferred_count(&mut self, now: Instant) {
-        let Some(throttled_at) = self.throttled_at else { return };
-        let mut record_count = 0;
-        if now < throttled_at + THROTTLING_PERIOD {
+        let max_age = QUEUE_TIME.max(put_latency * MAX_PUBLICATION_PUT_COUNT);
+        let is_behind = self.pipeline.get_oldest_age(now) > max_age;
+        let mut deferred_count = 0;
+        if self.throttled_at.is_some_and(|time| now < time + THROTTLING_PERIOD) {
             self.pipeline.extend_head(&mut self.next);
-            record_count = self.next.state.position - self.current.head.state.position;
-        } else {
-            self.throttled_at = None;
+            let record_count = self.next.state.position - self.current.head.state.position;
+            deferred_count = record_count.min(MAX_DEFERRED_COUNT) as usize;
         }
-        self.committer.ledger.lock().queue_limit.set_deferred_count(record_count);
+        self.committer
+            .attempts
+            .lock()
+            .update_load(PublisherLoad { is_behind, deferred_count }, now);
     }
 
     fn is_swap_needed(&mut self, now: Instant) -> bool {
@@ -211,14 +210,19 @@ impl Publisher {
         if self.next.state.position > self.current.head.state.position {
             return true;
         }
-        let ledger = self.committer.ledger.lock();
-        if ledger.is_drained() && self.pipeline.is_empty() {
+        let attempts = self.committer.attempts.lock();
+        if attempts.is_drained() && self.pipeline.is_empty() {
             self.next.role = Role::Vacant { is_contended: self.committer.is_contended() };
             return true;
         }
         self.waiting_since =
-            (ledger.count_pending() > 0).then(|| self.waiting_since.unwrap_or(now));
+            (attempts.count_pending() > 0).then(|| self.waiting_since.unwrap_or(now));
+        drop(attempts);
+        // A heartbeat claims that requests can commit, so it stops if the sequencer or the puts do.
+        let sequencing_since = *self.committer.sequencing_since.lock();
         self.waiting_since.is_some_and(|start| now >= start + HEARTBEAT_INTERVAL)
+            && sequencing_since.is_none_or(|start| now < start + HEARTBEAT_INTERVAL)
+            && !self.pipeline.is_failing()
     }
 
     fn start_swap(&mut self) {
@@ -300,14 +304,10 @@ impl Publisher {
         branch.0.context.counters.record_swap(head.state.version - previous.head.state.version);
         if let Some(last) = batches.last() {
             let snapshot = last.snapshot.clone();
-            let is_backlogged = head.count_tail_intents() > MAX_TAIL_INTENTS
-                || snapshot.layout.count_memtable_bytes() > MAX_MEMTABLE_BYTES;
-            let record_count = head.state.position - previous.head.state.position;
-            self.committer.warm_up.record_swap(record_count);
-            let mut ledger = self.committer.ledger.lock();
-            ledger.is_backlogged = is_backlogged;
-            ledger.queue_limit.record_swap(record_count, branch.store().get_median_put_latency());
-            drop(ledger);
+            let intent_ratio = head.count_tail_intents() as f64 / MAX_TAIL_INTENTS as f64;
+            let byte_ratio =
+                snapshot.layout.count_memtable_bytes() as f64 / MAX_MEMTABLE_BYTES as f64;
+            self.committer.attempts.lock().set_backlog_ratio(intent_ratio.max(byte_ratio));
             branch.0.view.adopt_published(
                 self.committer.epoch,
                 Published { head: stored.clone(), snapshot },

@@ -1,19 +1,29 @@
 //! A queue in which the backlog of busy clients does not delay the others.
 //!
-//! It serves two lists in turn, so no item waits more than twice as long as in a single list. A
-//! list per client has no such bound. See `journal/overload.md`.
+//! It serves three lists in turn, so no item waits more than three times as long as in a single
+//! list. A list per client has no such bound. See `journal/overload.md`.
 
 use std::collections::VecDeque;
 
+const LIST_COUNT: usize = 3;
+
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Priority {
+    /// Status calls and the steps of jobs and maintenance.
+    Control,
+    Normal,
+    /// A write of a busy client whose sender offers more than its credit.
+    Excess,
+}
+
 pub(super) struct RequestQueue<Item> {
-    /// The ordinary items, and those with priority.
-    lists: [VecDeque<Item>; 2],
-    last_list_index: usize,
+    lists: [VecDeque<Item>; LIST_COUNT],
+    next_list_index: usize,
 }
 
 impl<Item> Default for RequestQueue<Item> {
     fn default() -> Self {
-        Self { lists: Default::default(), last_list_index: 0 }
+        Self { lists: Default::default(), next_list_index: 0 }
     }
 }
 
@@ -22,15 +32,16 @@ impl<Item> RequestQueue<Item> {
         self.lists.iter().map(VecDeque::len).sum()
     }
 
-    pub(super) fn push_item(&mut self, item: Item, has_priority: bool) {
-        self.lists[usize::from(has_priority)].push_back(item);
+    pub(super) fn push_item(&mut self, item: Item, priority: Priority) {
+        self.lists[priority as usize].push_back(item);
     }
 
     pub(super) fn pop_item(&mut self) -> Option<Item> {
-        if !self.lists[1 - self.last_list_index].is_empty() {
-            self.last_list_index = 1 - self.last_list_index;
-        }
-        self.lists[self.last_list_index].pop_front()
+        (0..LIST_COUNT).find_map(|_| {
+            let index = self.next_list_index;
+            self.next_list_index = (index + 1) % LIST_COUNT;
+            self.lists[index].pop_front()
+        })
     }
 }
 
@@ -39,12 +50,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn items_with_priority_take_every_second_turn() {
+    fn the_lists_take_turns() {
         let mut queue = RequestQueue::default();
-        for item in ['a', 'b', 'c', 'd', 'A', 'B'] {
-            queue.push_item(item, item.is_uppercase());
+        for (items, priority) in
+            [("abcd", Priority::Excess), ("AB", Priority::Normal), ("1", Priority::Control)]
+        {
+            items.chars().for_each(|item| queue.push_item(item, priority));
         }
-        assert_eq!(queue.count_items(), 6);
-        assert_eq!(std::iter::from_fn(|| queue.pop_item()).collect::<String>(), "AaBbcd");
+        assert_eq!(queue.count_items(), 7);
+        assert_eq!(std::iter::from_fn(|| queue.pop_item()).collect::<String>(), "1AaBbcd");
     }
 }

@@ -1,39 +1,31 @@
-//! Puts evaluated requests in a serial order: it checks that what a request read is unchanged,
-//! evaluates it again if not, and applies its record.
+//! Puts evaluated requests in a serial order: it checks that what a request read is unchanged, and
+//! applies its record. It never waits for a request, and evaluates only light ones again itself.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
-use futures::FutureExt;
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::Instant;
 
 use super::Committer;
 use super::evaluation::{Evaluation, QueuedRequest};
-use crate::branch::REQUEST_TIMEOUT;
+use super::reservations::{Reservations, Ticket};
+use crate::branch::MAX_READ_RETRIES;
+use crate::flow::PerClass;
 use crate::format::{Edit, Record, StoredHead};
 use crate::request::{AttemptId, Reply, Request};
-use crate::state::{Layout, PreparedRows, ReadSet};
+use crate::state::{Layout, Meter, PreparedRows, ReadSet, Validity};
 use crate::{Counter, Error, ErrorCode, Snapshot};
 
-/// The most inputs that are sequenced before their records are handed to the publisher.
+/// The most light inputs that are sequenced before their records are handed to the publisher.
 const MAX_GROUP_SIZE: usize = 128;
 
-/// Evaluation waits while this many inputs are queued, so that few go stale in the queue.
+/// Evaluation waits while this many light inputs are queued, so that few go stale in the queue.
 pub(super) const MAX_QUEUED_INPUTS: usize = 1024;
 
-/// A small request that read at most this many rows is evaluated again on the sequencer itself.
-const MAX_INLINE_ROWS: usize = 256;
-
-/// After this many invalid evaluations, the other requests wait for the next one.
-const MAX_OPTIMISTIC_ROUNDS: u32 = 3;
-const EXCLUSIVE_TIMEOUT: Duration = Duration::from_secs(1);
-
-/// An exclusive evaluation is followed by this many times its duration without another, so they
-/// take at most a tenth of the branch's time. A request that keeps missing its turn is refused.
-const EXCLUSIVE_PAUSE_FACTOR: u32 = 9;
-const MAX_ROUNDS: u32 = 8;
-const MAX_ROUND_DELAY: Duration = Duration::from_secs(1);
+/// A light request reserves its reads after this many losses. Its second evaluation usually finds
+/// them cached, and so needs no reservation.
+const MAX_UNRESERVED_LOSSES: u32 = 3;
 
 #[expect(clippy::large_enum_variant, reason = "nearly every input is the large variant")]
 pub(super) enum Input {
@@ -42,10 +34,17 @@ pub(super) enum Input {
     Echo(AttemptId, Reply),
 }
 
+/// The channels from the evaluations. Heavy ones have their own, so that light ones can pass them.
+pub(super) struct Inputs {
+    pub(super) light: mpsc::Receiver<Input>,
+    pub(super) heavy: mpsc::UnboundedReceiver<(QueuedRequest, Evaluation)>,
+}
+
 /// Consecutive records, the replies that wait for them, and the state after them.
 pub(super) struct Group {
     pub(super) records: Vec<Record>,
-    pub(super) replies: Vec<(AttemptId, Reply)>,
+    /// Each with the meter that holds the memory of its record.
+    pub(super) replies: Vec<(AttemptId, Reply, Arc<Meter>)>,
     pub(super) byte_count: usize,
     pub(super) snapshot: Snapshot,
 }
@@ -55,77 +54,188 @@ struct Sequencer {
     groups: mpsc::UnboundedSender<Group>,
     /// The records not yet handed to the publisher, and the speculative state.
     group: Group,
-    next_exclusive_at: Instant,
-    /// Freed by another task, because this one is the serial part of every commit.
+    group_units: PerClass<usize>,
+    reservations: Reservations<(QueuedRequest, Evaluation)>,
+    /// The requests that waited for a reservation which has ended.
+    released: BTreeMap<Ticket, (QueuedRequest, Evaluation)>,
+    /// The remains of the light requests of `group`, which are freed together.
     finished: Vec<(Arc<Request>, ReadSet)>,
+}
+
+impl Group {
+    fn new(snapshot: Snapshot) -> Self {
+        Self { records: Vec::new(), replies: Vec::new(), byte_count: 0, snapshot }
+    }
 }
 
 pub(super) async fn run_sequencer(
     committer: Arc<Committer>,
     stored: Arc<StoredHead>,
-    mut inputs: mpsc::Receiver<Input>,
+    mut inputs: Inputs,
     groups: mpsc::UnboundedSender<Group>,
 ) {
-    let snapshot = match committer.branch.take_state(stored).await {
-        Ok(snapshot) => snapshot,
-        Err(mut error) => {
-            // After a takeover, the collector may delete the files that this epoch starts from.
-            if error.code == ErrorCode::Damaged {
-                match committer.branch.read_head().await {
-                    Ok(Some(latest)) if !latest.head.is_held_by(committer.epoch) => return,
-                    Ok(_) => {}
-                    Err(read_error) => error = read_error,
-                }
-            }
-            tracing::warn!(branch = %committer.branch.name(), %error, "cannot load the branch");
-            committer.ledger.lock().refuse_all(&error);
-            return committer.begin_release();
-        }
-    };
-    if *committer.has_ended.borrow() {
-        // The epoch ended on another thread before the view was handed over.
-        return committer.branch.0.view.end_appends(committer.epoch, true);
-    }
+    let Some(snapshot) = load_state(&committer, stored).await else { return };
     committer.speculative.send_replace(Some(snapshot.clone()));
     committer.wake_maintenance();
-    let group = Group { records: Vec::new(), replies: Vec::new(), byte_count: 0, snapshot };
     let mut sequencer = Sequencer {
         committer,
         groups,
-        group,
-        next_exclusive_at: Instant::now(),
+        group: Group::new(snapshot),
+        group_units: PerClass::default(),
+        reservations: Reservations::default(),
+        released: BTreeMap::new(),
         finished: Vec::new(),
     };
-    let mut buffer = Vec::new();
-    while inputs.recv_many(&mut buffer, MAX_GROUP_SIZE).await > 0 {
-        for input in buffer.drain(..) {
-            match input {
-                Input::Evaluated(queued, evaluation) => {
-                    sequencer.sequence(queued, evaluation).await
-                }
-                Input::Echo(id, reply) => {
-                    let record = Record { reply: Some((id, reply)), ..Record::default() };
-                    sequencer.append(record, PreparedRows::default())
-                }
-            }
+    let mut light = Vec::new();
+    loop {
+        let mut heavy = None;
+        tokio::select! {
+            biased;
+            _ = inputs.light.recv_many(&mut light, MAX_GROUP_SIZE) => {}
+            input = inputs.heavy.recv() => heavy = input,
+            () = std::future::ready(()), if !sequencer.released.is_empty() => {}
         }
-        sequencer.flush_group();
+        let heavy = heavy.or_else(|| inputs.heavy.try_recv().ok());
+        let must_yield = heavy.is_some() || !sequencer.released.is_empty();
+        *sequencer.committer.sequencing_since.lock() = Some(Instant::now());
+        sequencer.run_round(&mut light, heavy);
+        *sequencer.committer.sequencing_since.lock() = None;
+        if must_yield {
+            tokio::task::yield_now().await;
+        }
     }
 }
 
+/// Returns `None` if the epoch has ended, or ends because its state cannot be loaded.
+async fn load_state(committer: &Committer, stored: Arc<StoredHead>) -> Option<Snapshot> {
+    let mut error = match committer.branch.take_state(stored).await {
+        Ok(_) if *committer.has_ended.borrow() => {
+            // The epoch ended on another thread before the view was handed over.
+            committer.branch.0.view.end_appends(committer.epoch, true);
+            return None;
+        }
+        Ok(snapshot) => return Some(snapshot),
+        Err(error) => error,
+    };
+    // After a takeover, the collector may delete the files that this epoch starts from.
+    if error.code == ErrorCode::Damaged {
+        match committer.branch.read_head().await {
+            Ok(Some(latest)) if !latest.head.is_held_by(committer.epoch) => return None,
+            Ok(_) => {}
+            Err(read_error) => error = read_error,
+        }
+    }
+    tracing::warn!(branch = %committer.branch.name(), %error, "cannot load the branch");
+    committer.attempts.lock().decline_all(&error);
+    committer.begin_release();
+    None
+}
+
 impl Sequencer {
-    async fn sequence(&mut self, mut queued: QueuedRequest, mut evaluation: Evaluation) {
-        let has_timed_out =
-            matches!(&evaluation.outcome, Err(error) if error.code == ErrorCode::Unavailable);
-        if !has_timed_out && !evaluation.reads.is_valid(&evaluation.base, &self.group.snapshot) {
-            self.committer.branch.increment_counter(Counter::Reevaluations);
-            queued.round += 1;
-            match Box::pin(self.evaluate_again(queued, evaluation)).await {
+    /// Sequences a bounded amount from each source, so that none starves another.
+    fn run_round(&mut self, light: &mut Vec<Input>, heavy: Option<(QueuedRequest, Evaluation)>) {
+        for _ in 0..MAX_GROUP_SIZE / 4 {
+            let Some((_, (queued, evaluation))) = self.released.pop_first() else { break };
+            self.sequence_request(queued, evaluation);
+        }
+        for input in light.drain(..) {
+            match input {
+                Input::Evaluated(queued, evaluation) => self.sequence_request(queued, evaluation),
+                Input::Echo(id, reply) => {
+                    let record = Record { reply: Some((id, reply)), ..Record::default() };
+                    self.append_record(record, PreparedRows::default())
+                }
+            }
+        }
+        if let Some((queued, evaluation)) = heavy {
+            self.flush_group();
+            self.sequence_request(queued, evaluation);
+        }
+        self.flush_group();
+    }
+
+    /// Appends the record of `queued`, or arranges for the request to come back.
+    fn sequence_request(&mut self, mut queued: QueuedRequest, mut evaluation: Evaluation) {
+        loop {
+            if let Some(holder) = self.reservations.find_holder(queued.ticket, &evaluation.record) {
+                self.committer.branch.increment_counter(Counter::ReservationWaits);
+                return self.reservations.add_waiter(holder, queued.ticket, (queued, evaluation));
+            }
+            let validity = self.check_evaluation(&queued, &evaluation);
+            if validity == Validity::Valid {
+                return self.finish_request(queued, evaluation);
+            }
+            if Instant::now() >= queued.deadline {
+                let message = "other commits keep changing what this write reads; send it again, or read less";
+                evaluation.decline(Error::new(ErrorCode::Throttled, message));
+                return self.finish_request(queued, evaluation);
+            }
+            if validity == Validity::Unknown && evaluation.meter.is_heavy() {
+                // The check reads the speculative state.
+                self.flush_group();
+                let check = self.committer.start_check(&queued, evaluation);
+                return self.committer.spawn_evaluation(queued, check);
+            }
+            match self.evaluate_again(queued, evaluation, validity) {
                 Some(current) => (queued, evaluation) = current,
                 None => return,
             }
         }
-        let Evaluation { mut outcome, mut record, rows, reads, .. } = evaluation;
+    }
+
+    fn check_evaluation(&self, queued: &QueuedRequest, evaluation: &Evaluation) -> Validity {
+        match &evaluation.outcome {
+            // The collector may have deleted a file that only an older snapshot refers to.
+            Err(Error { code: ErrorCode::Damaged, .. })
+                if queued.retry_count < MAX_READ_RETRIES =>
+            {
+                Validity::Invalid(None)
+            }
+            _ if evaluation.is_fault() => Validity::Valid,
+            _ => evaluation.check_validity(&queued.request, &self.group.snapshot),
+        }
+    }
+
+    /// Returns an evaluation on the current state, or `None` if it continues concurrently.
+    fn evaluate_again(
+        &mut self,
+        mut queued: QueuedRequest,
+        previous: Evaluation,
+        validity: Validity,
+    ) -> Option<(QueuedRequest, Evaluation)> {
+        self.committer.branch.increment_counter(Counter::Reevaluations);
+        let is_loss = !previous.is_fault();
+        queued.loss_count += u32::from(is_loss);
+        queued.retry_count += usize::from(!is_loss);
+        let snapshot = self.group.snapshot.clone();
+        let is_heavy = previous.meter.is_heavy() && queued.request.get_write().is_some();
+        let mut evaluating = self.committer.start_evaluation(&queued, snapshot, is_heavy);
+        if let Some(evaluation) = evaluating.try_finish() {
+            return Some((queued, evaluation));
+        }
+        // Its check must not find a state from before its own.
+        self.flush_group();
+        let Evaluation { mut reads, depends_on_control, record, rows, .. } = previous;
+        if is_heavy {
+            self.drop_elsewhere((record, rows));
+        }
+        if is_loss && (evaluating.is_heavy() || queued.loss_count >= MAX_UNRESERVED_LOSSES) {
+            self.committer.branch.increment_counter(Counter::Reservations);
+            // A request that lost despite its reservation reads other keys each time.
+            if let Validity::Invalid(Some(tree)) = validity
+                && self.reservations.is_held_by(queued.ticket)
+            {
+                queued.contended_trees.push(tree);
+            }
+            reads.add_whole_trees(&queued.contended_trees);
+            self.reservations.reserve_reads(queued.ticket, reads, depends_on_control);
+        }
+        self.committer.spawn_evaluation(queued, evaluating);
+        None
+    }
+
+    fn finish_request(&mut self, queued: QueuedRequest, evaluation: Evaluation) {
+        let Evaluation { mut outcome, mut record, rows, reads, meter, .. } = evaluation;
         match &mut outcome {
             Ok(receipt) if record.commit.is_some() => {
                 receipt.version = self.group.snapshot.version() + 1
@@ -133,55 +243,42 @@ impl Sequencer {
             Ok(receipt) if receipt.replayed => {
                 self.committer.branch.increment_counter(Counter::Replays)
             }
-            Err(Error { code: ErrorCode::Conflict | ErrorCode::ConstraintViolation, .. }) => {
-                self.committer.branch.increment_counter(Counter::Conflicts);
+            Ok(_) => {}
+            Err(error) => {
+                assert!(
+                    record.commit.is_none() && record.changes.is_empty(),
+                    "a refusal has an effect"
+                );
+                if matches!(error.code, ErrorCode::Conflict | ErrorCode::ConstraintViolation) {
+                    self.committer.branch.increment_counter(Counter::Conflicts);
+                }
             }
-            _ => {}
         }
-        let reply = Reply::from_outcome(outcome);
+        let (reply, cost) = (Reply::from_outcome(outcome), queued.request.get_cost());
         record.reply = queued.came_through_store.then(|| (queued.id, reply.clone()));
-        self.group.replies.push((queued.id, reply));
-        self.finished.push((queued.request, reads));
-        self.append(record, rows);
+        self.group_units[cost.class] += cost.units;
+        self.released.extend(self.reservations.release_reads(queued.ticket));
+        match meter.is_heavy() {
+            true => self.drop_elsewhere((queued.request, reads)),
+            false => self.finished.push((queued.request, reads)),
+        }
+        self.group.replies.push((queued.id, reply, meter));
+        self.append_record(record, rows);
     }
 
-    /// Returns an evaluation on the current state, or `None` if it continues concurrently.
-    async fn evaluate_again(
-        &mut self,
-        queued: QueuedRequest,
-        previous: Evaluation,
-    ) -> Option<(QueuedRequest, Evaluation)> {
-        let snapshot = self.group.snapshot.clone();
-        let start = Instant::now();
-        if queued.round >= MAX_OPTIMISTIC_ROUNDS && start >= self.next_exclusive_at {
-            self.committer.branch.increment_counter(Counter::ExclusiveEvaluations);
-            self.flush_group();
-            let evaluation = self.committer.evaluate(&queued, snapshot, EXCLUSIVE_TIMEOUT).await;
-            self.next_exclusive_at = Instant::now() + start.elapsed() * EXCLUSIVE_PAUSE_FACTOR;
-            return Some((queued, evaluation));
-        }
-        if queued.round >= MAX_ROUNDS {
-            let message =
-                "other commits keep changing what this write reads; send it again, or read less";
-            let outcome = Err(Error::new(ErrorCode::Throttled, message));
-            let (record, rows) = Default::default();
-            return Some((queued, Evaluation { outcome, record, rows, ..previous }));
-        }
-        if queued.round >= MAX_OPTIMISTIC_ROUNDS {
-            let pause = sleep_until(self.next_exclusive_at.min(start + MAX_ROUND_DELAY));
-            self.committer.park_evaluation(queued, Box::pin(pause.map(|()| previous)));
-            return None;
-        }
-        let mut evaluation = self.committer.evaluate(&queued, snapshot, REQUEST_TIMEOUT);
-        let is_cheap = previous.reads.row_count <= MAX_INLINE_ROWS && queued.request.is_small();
-        if is_cheap && let Some(evaluation) = (&mut evaluation).now_or_never() {
-            return Some((queued, evaluation));
-        }
-        self.committer.park_evaluation(queued, evaluation);
-        None
+    /// Frees a large `value` on another thread, because this task is the serial part of every commit.
+    fn drop_elsewhere(&self, value: impl Send + 'static) {
+        self.committer
+            .branch
+            .0
+            .context
+            .pools
+            .evaluations
+            .spawn(async move { drop(value) })
+            .detach();
     }
 
-    fn append(&mut self, record: Record, rows: PreparedRows) {
+    fn append_record(&mut self, record: Record, rows: PreparedRows) {
         let snapshot = &mut self.group.snapshot;
         snapshot.apply_prepared(&record, rows);
         Layout::apply_deferred_edits(&mut snapshot.layout);
@@ -200,11 +297,11 @@ impl Sequencer {
         }
         let snapshot = self.group.snapshot.clone();
         self.committer.speculative.send_replace(Some(snapshot.clone()));
-        let next = Group { records: Vec::new(), replies: Vec::new(), byte_count: 0, snapshot };
+        self.committer.attempts.lock().record_sequenced(&std::mem::take(&mut self.group_units));
         let finished = std::mem::take(&mut self.finished);
         if finished.len() > MAX_GROUP_SIZE / 8 {
-            self.committer.branch.runtime().spawn(async move { drop(finished) }).detach();
+            self.drop_elsewhere(finished);
         }
-        let _ = self.groups.send(std::mem::replace(&mut self.group, next));
+        let _ = self.groups.send(std::mem::replace(&mut self.group, Group::new(snapshot)));
     }
 }

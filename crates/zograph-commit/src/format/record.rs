@@ -139,6 +139,10 @@ impl Changes {
         Self { tree, rows: buffer.into() }
     }
 
+    pub(crate) fn count_bytes(&self) -> usize {
+        self.rows.len()
+    }
+
     /// Calls `visitor` with each key and its value, or `None` for a deletion, without copying.
     pub fn visit_rows(
         &self,

@@ -72,9 +72,6 @@ impl Branch {
             let snapshot = self.find_recent_snapshot(version).await.filter(Snapshot::is_live);
             let Some(snapshot) = snapshot else { return Ok(None) };
             let _permit = context.read_quota.permits.acquire().await;
-            if let Some(committer) = self.0.role.get_committer() {
-                committer.wait_for_backlog().await;
-            }
             context.evaluator.answer_read(payload, snapshot).await
         };
         match self.limit_read_time(read).await {

@@ -1,15 +1,20 @@
 //! Delivers one attempt: over the network if possible, and through the store if not.
 
 use std::future::pending;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use crate::Branch;
-use crate::format::{Head, StoredHead};
+use super::flow_control::Permit;
+use super::window::Claimant;
+use crate::committer::Committer;
+use crate::format::StoredHead;
+use crate::observable::Observable;
 use crate::peer::{PeerRequest, PeerResponse};
 use crate::request::{Attempt, Reply};
+use crate::{Branch, Result};
 
 /// Nearly every reply arrives before this, so a healthy branch is not watched at all.
 const WATCH_DELAY: Duration = Duration::from_millis(300);
@@ -22,24 +27,34 @@ const FIRST_RETRY_DELAY: Duration = Duration::from_millis(500);
 
 struct Delivery<'a> {
     branch: &'a Branch,
-    head: &'a Head,
+    stored: &'a Arc<StoredHead>,
     attempt: Attempt,
+    /// Whether an attempt of the request has left this process and is not declined.
+    may_have_effect: &'a AtomicBool,
     /// Whether a call of this attempt has failed, or none is possible.
-    has_failed: watch::Sender<bool>,
+    has_failed: Observable<bool>,
+    /// Whether flow control lets the attempt leave, by either route.
+    may_leave: Observable<bool>,
 }
 
 impl Branch {
-    /// Returns `NotCommitter` only once this process knows that the attempt's epoch has ended.
-    pub(super) async fn deliver(&self, stored: &StoredHead, mut attempt: Attempt) -> Reply {
-        if let Some(committer) = self.0.role.find_committer(attempt.epoch).await {
-            attempt.generation = committer.get_generation();
-            match committer.submit(attempt.clone()).await {
-                Reply::NotCommitter => {}
-                reply => return reply,
-            }
+    /// Returns `NotCommitter` only once this process knows that the attempt's epoch has ended. Sets
+    /// `may_have_effect` before the attempt leaves, and declines it for lack of credit only before.
+    pub(super) async fn deliver(
+        &self,
+        stored: &Arc<StoredHead>,
+        attempt: Attempt,
+        may_have_effect: &AtomicBool,
+    ) -> Reply {
+        let (has_failed, may_leave) =
+            (Observable::new(!self.has_route(&stored.head)), Observable::new(false));
+        let delivery =
+            Delivery { branch: self, stored, attempt, may_have_effect, has_failed, may_leave };
+        if let Some(committer) = self.0.role.find_committer(stored.head.epoch).await
+            && let Some(reply) = delivery.send_locally(&committer).await
+        {
+            return reply;
         }
-        let has_failed = watch::Sender::new(false);
-        let delivery = Delivery { branch: self, head: &stored.head, attempt, has_failed };
         if delivery.has_epoch_ended() {
             return Reply::NotCommitter;
         }
@@ -58,8 +73,43 @@ impl Branch {
 }
 
 impl Delivery<'_> {
+    /// Waits for credit, unless the request needs none.
+    async fn acquire_permit(&self) -> Result<Option<Permit>> {
+        let Attempt { request, is_light_client, .. } = &self.attempt;
+        let mut permit = None;
+        if !request.has_priority() {
+            let (cost, may_be_refused) = (request.get_cost(), !self.may_have_effect.load(Relaxed));
+            let claimant =
+                Claimant { units: cost.units, is_light_client: *is_light_client, may_be_refused };
+            permit = Some(self.branch.acquire_permit(self.stored, cost.class, claimant).await?);
+        }
+        self.may_have_effect.store(true, Relaxed);
+        self.may_leave.send_replace(true);
+        Ok(permit)
+    }
+
+    /// Returns `None` if the epoch of `committer` has ended.
+    async fn send_locally(&self, committer: &Arc<Committer>) -> Option<Reply> {
+        let _permit = tokio::select! {
+            biased;
+            permit = self.acquire_permit() => match permit {
+                Ok(permit) => permit,
+                Err(error) => return Some(Reply::Declined(error)),
+            },
+            () = committer.wait_for_end() => return None,
+        };
+        let attempt = Attempt { generation: committer.get_generation(), ..self.attempt.clone() };
+        let (reply, credit) = committer.submit(attempt).await?;
+        self.branch.0.flow.apply_credit(
+            self.attempt.epoch,
+            self.attempt.request.get_cost().class,
+            credit,
+        );
+        Some(reply)
+    }
+
     async fn wait_for_failure(&self) {
-        let _ = self.has_failed.subscribe().wait_for(|has_failed| *has_failed).await;
+        drop(self.has_failed.wait_for(|has_failed| *has_failed).await);
     }
 
     fn has_epoch_ended(&self) -> bool {
@@ -68,15 +118,32 @@ impl Delivery<'_> {
     }
 
     async fn send_to_peer(&self) -> Reply {
+        let (branch, head) = (self.branch, &self.stored.head);
+        let _permit = tokio::select! {
+            biased;
+            permit = self.acquire_permit() => match permit {
+                Ok(permit) => permit,
+                Err(error) => return Reply::Declined(error),
+            },
+            () = branch.0.heads.wait_for_epoch_end(head.epoch) => {
+                // The fallback returns, after it has looked for a reply that came through the store.
+                self.has_failed.send_replace(true);
+                return pending().await;
+            }
+        };
         let (mut resend_delay, mut retry_delay) = (FIRST_RESEND_DELAY, FIRST_RETRY_DELAY);
         loop {
             let request = PeerRequest::Submit(self.attempt.clone());
-            match timeout(resend_delay, self.branch.call_committer(self.head, request)).await {
-                Ok(Some(Ok(PeerResponse::Reply { reply, .. }))) => return reply,
-                Ok(None) => {
-                    self.has_failed.send_replace(true);
-                    return pending().await;
+            match timeout(resend_delay, branch.call_committer(head, request)).await {
+                Ok(Some(Ok(PeerResponse::Reply { reply, credit, .. }))) => {
+                    branch.0.flow.apply_credit(
+                        head.epoch,
+                        self.attempt.request.get_cost().class,
+                        credit,
+                    );
+                    return reply;
                 }
+                Ok(None) => return pending().await,
                 Ok(Some(_)) => {
                     self.has_failed.send_replace(true);
                     sleep(retry_delay).await;
@@ -88,7 +155,7 @@ impl Delivery<'_> {
     }
 
     async fn run_fallback(&self) -> Reply {
-        let Some(watcher) = self.branch.join_watcher(self.head) else {
+        let Some(watcher) = self.branch.join_watcher(&self.stored.head) else {
             return Reply::NotCommitter;
         };
         let store_route = async {
@@ -105,7 +172,16 @@ impl Delivery<'_> {
                 }
                 watcher.wait_for_store_route().await;
             }
-            watcher.get_outbox().submit(self.branch, &self.attempt).await
+            let (flow, class) = (&self.branch.0.flow, self.attempt.request.get_cost().class);
+            flow.open_store_route(
+                self.attempt.epoch,
+                class,
+                !self.branch.has_route(&self.stored.head),
+            );
+            drop(self.may_leave.wait_for(|may_leave| *may_leave).await);
+            let reply = watcher.get_outbox().submit(self.branch, &self.attempt).await;
+            flow.open_store_route(self.attempt.epoch, class, true);
+            reply
         };
         tokio::select! {
             biased;

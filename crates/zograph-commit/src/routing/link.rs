@@ -122,11 +122,6 @@ impl Link {
         self.lock_epoch(head.epoch).map_or(generation, |state| state.generation.max(generation))
     }
 
-    /// The number of this process's requests whose replies are late.
-    pub(super) fn count_late_requests(&self) -> usize {
-        self.0.lock().watcher.strong_count()
-    }
-
     /// Whether the last call was refused, or none has been answered for a long time.
     fn is_failing(&self, epoch: Epoch) -> bool {
         self.lock_epoch(epoch).is_some_and(|state| state.is_failing())
@@ -203,6 +198,12 @@ impl Branch {
         state.watcher = Arc::downgrade(&watcher);
         state.last_watch = Some(Instant::now());
         Some(watcher)
+    }
+
+    /// Whether this process can call the committer that `head` names at all.
+    pub(super) fn has_route(&self, head: &Head) -> bool {
+        self.0.context.options.transport.is_some()
+            && matches!(head.role, Role::Held { address: Some(_), .. })
     }
 
     /// Whether `head` names another process as committer, and both have a network.

@@ -1,27 +1,27 @@
 //! Delivers a request to whichever process is the committer, until it has a definite outcome.
 
 mod delivery;
+mod flow_control;
 mod link;
 mod outbox;
-mod probe;
-mod retries;
 mod role;
-mod shedder;
 mod takeover;
 mod watcher;
+mod window;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
 use zograph_store::compute_backoff;
 
+pub(crate) use flow_control::FlowControl;
 pub(crate) use link::Link;
-pub(crate) use retries::RetryPacer;
 pub(crate) use role::RoleSlot;
-pub(crate) use shedder::Shedder;
 
 use crate::branch::REQUEST_TIMEOUT;
+use crate::flow::SenderId;
 use crate::format::{Head, Role, StoredHead};
 use crate::reader::POLL_INTERVAL;
 use crate::request::{Attempt, AttemptId, Reply, Request};
@@ -49,16 +49,8 @@ impl Branch {
         self.find_committer_head(true, &mut 0).await.map(drop)
     }
 
-    /// Returns the `Throttled` error that a write of `author` would get without leaving this
-    /// process, so that the caller can refuse the write before building it.
-    pub fn check_write_capacity(&self, author: Option<&str>) -> Result<()> {
-        let late_count = self.0.link.count_late_requests();
-        self.0.shedder.check_capacity(author, late_count).inspect_err(|_| self.record_shed_write())
-    }
-
-    fn record_shed_write(&self) {
-        self.increment_counter(Counter::Throttled);
-        *self.0.context.last_shed_write.lock() = Some(Instant::now());
+    pub(crate) fn get_sender_id(&self) -> SenderId {
+        SenderId(self.0.context.nonce)
     }
 
     /// Like [`send_request`](Self::send_request), for a caller that reports either error as it is.
@@ -69,19 +61,12 @@ impl Branch {
     /// Sends `request` until it is decided, or until the request timeout.
     pub(crate) async fn send_request(&self, request: Request) -> Result<Receipt, WriteError> {
         let request = Arc::new(request);
-        let permit = self
-            .0
-            .shedder
-            .admit_request(&request, self.0.link.count_late_requests())
-            .inspect_err(|_| self.record_shed_write())
-            .map_err(WriteError::Refused)?;
-        if permit.needs_probe {
-            self.start_probe();
-        }
-        let mut may_have_effect = false;
+        let may_have_effect = AtomicBool::new(false);
         let (mut last_error, start) = (None, Instant::now());
-        let attempts = self.repeat_attempts(&request, &mut may_have_effect, &mut last_error);
-        let Ok(outcome) = timeout(REQUEST_TIMEOUT, attempts).await else {
+        let attempts = self.repeat_attempts(&request, &may_have_effect, &mut last_error);
+        let outcome = timeout(REQUEST_TIMEOUT, attempts).await;
+        let may_have_effect = may_have_effect.into_inner();
+        let Ok(outcome) = outcome else {
             return Err(self.create_timeout_error(&request, may_have_effect, last_error, start));
         };
         if let (true, Err(damage)) =
@@ -89,7 +74,6 @@ impl Branch {
         {
             return Err(create_unanswered_error(&request, true, damage));
         }
-        permit.record_answer(outcome.as_ref().err());
         outcome.map_err(WriteError::Refused)
     }
 
@@ -98,12 +82,15 @@ impl Branch {
     async fn repeat_attempts(
         &self,
         request: &Arc<Request>,
-        may_have_effect: &mut bool,
+        may_have_effect: &AtomicBool,
         last_error: &mut Option<Error>,
     ) -> Result<Receipt> {
         let (mut failure_count, mut vacancy_count) = (0, 0);
+        let plain_write = request.get_write().filter(|_| !request.has_priority());
+        let is_light_client =
+            plain_write.is_some_and(|write| self.0.flow.record_write(write.author.as_deref()));
         loop {
-            let is_repeated = *may_have_effect;
+            let is_repeated = may_have_effect.load(Relaxed);
             let head = self.find_committer_head(request.creates_head(), &mut vacancy_count).await;
             let error = match head {
                 Ok(stored) => {
@@ -111,15 +98,12 @@ impl Branch {
                         id: AttemptId::generate(self.runtime()),
                         epoch: stored.head.epoch,
                         generation: self.0.link.get_generation(&stored.head),
-                        is_repeated,
+                        sender: self.get_sender_id(),
+                        is_light_client,
                         request: request.clone(),
                     };
-                    *may_have_effect = true;
-                    match self.deliver(&stored, attempt).await {
-                        Reply::Decided(outcome) => {
-                            self.0.retry_pacer.record_answer();
-                            return outcome;
-                        }
+                    match self.deliver(&stored, attempt, may_have_effect).await {
+                        Reply::Decided(outcome) => return outcome,
                         Reply::NeedsNewPlan(error) => return Err(error.with_new_plan_request()),
                         Reply::Declined(error) => error,
                         Reply::Expired | Reply::NotCommitter => {
@@ -130,7 +114,7 @@ impl Branch {
                 }
                 Err(error) => error,
             };
-            *may_have_effect = is_repeated;
+            may_have_effect.store(is_repeated, Relaxed);
             let is_throttled = error.code == ErrorCode::Throttled;
             if !(is_repeated || is_throttled && request.waits_for_queue())
                 || self.check_head_integrity().is_err()
@@ -138,11 +122,7 @@ impl Branch {
                 return Err(error);
             }
             *last_error = Some(error);
-            let backoff = compute_backoff(self.runtime(), failure_count, BASE_BACKOFF, MAX_BACKOFF);
-            match is_throttled && !request.has_priority() {
-                true => self.0.retry_pacer.wait_for_turn(backoff).await,
-                false => sleep(backoff).await,
-            }
+            sleep(compute_backoff(self.runtime(), failure_count, BASE_BACKOFF, MAX_BACKOFF)).await;
             failure_count += 1;
         }
     }

@@ -1,93 +1,280 @@
 //! What an evaluation read, and whether it would read the same from a later state.
 
-use std::ops::Range;
+use std::ops::{ControlFlow, Range};
 
-use zograph_table::{KeyRange, TreeId};
+use bytes::Bytes;
+use zograph_table::{KeyRange, ScanOptions, TreeId};
 
-use super::Snapshot;
+use super::{Meter, Snapshot};
+use crate::Result;
 use crate::format::{LogState, is_system_tree};
 
-enum Dependency {
-    /// `key` indexes `ReadSet::keys`. With `existed`, only the key's existence matters.
-    Key {
-        key: Range<usize>,
-        existed: Option<bool>,
-    },
-    Range(KeyRange),
-    Tree,
+/// Up to this many keys of a tree are looked up. For more, the changes are searched in the keys.
+const MAX_PROBED_KEYS: usize = 256;
+
+struct KeyRead {
+    tree: TreeId,
+    /// Indexes `ReadSet::key_bytes`.
+    key: Range<usize>,
+    /// If present, only the key's existence matters.
+    existed: Option<bool>,
 }
 
-/// The reads of one evaluation.
+/// The reads of one evaluation. Every check needs [`sort`](Self::sort) to have been called.
 #[derive(Default)]
 pub(crate) struct ReadSet {
-    dependencies: Vec<(TreeId, Dependency)>,
+    keys: Vec<KeyRead>,
     /// All keys in one buffer, which saves an allocation per read.
-    keys: Vec<u8>,
-    /// The number of rows read: a deterministic measure of the cost of evaluating again.
-    pub(crate) row_count: usize,
+    key_bytes: Vec<u8>,
+    ranges: Vec<(TreeId, KeyRange)>,
     /// Any later commit invalidates the evaluation.
     pub(crate) depends_on_version: bool,
     /// Any later record invalidates the evaluation.
     pub(crate) depends_on_position: bool,
 }
 
-impl ReadSet {
-    pub(crate) fn add_key(&mut self, tree: TreeId, key: &[u8], existed: Option<bool>) {
-        if self.keys.is_empty() {
-            self.keys.reserve(1024);
-            self.dependencies.reserve(16);
-        }
-        let start = self.keys.len();
-        self.keys.extend_from_slice(key);
-        self.dependencies.push((tree, Dependency::Key { key: start..self.keys.len(), existed }));
-        self.row_count += 1;
+/// Whether reads hold at a later state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Validity {
+    Valid,
+    /// With the tree in which something read has changed, if that is the cause.
+    Invalid(Option<TreeId>),
+    /// The changes have left the memtables, so only [`ReadSet::check_all_layers`] can tell.
+    Unknown,
+}
+
+/// The reads of one tree.
+pub(crate) struct TreeReads<'a> {
+    tree: TreeId,
+    keys: &'a [KeyRead],
+    key_bytes: &'a [u8],
+    ranges: &'a [(TreeId, KeyRange)],
+}
+
+fn get_stamp(tree: TreeId, state: &LogState) -> u64 {
+    if is_system_tree(tree) { state.position } else { state.version }
+}
+
+fn select_tree<T>(items: &[T], tree: TreeId, get_tree: impl Fn(&T) -> TreeId) -> &[T] {
+    let items = &items[items.partition_point(|item| get_tree(item) < tree)..];
+    &items[..items.partition_point(|item| get_tree(item) == tree)]
+}
+
+impl TreeReads<'_> {
+    pub(crate) fn is_empty(&self) -> bool {
+        self.keys.is_empty() && self.ranges.is_empty()
     }
 
-    pub(crate) fn add_range(&mut self, tree: TreeId, range: KeyRange, row_count: usize) {
-        self.dependencies.push((tree, Dependency::Range(range)));
-        self.row_count += 1 + row_count;
+    /// Whether the reads differ after a write that leaves `key` with a row, or without one.
+    pub(crate) fn is_affected_by(&self, key: &[u8], exists: bool) -> bool {
+        let range_count = self.ranges.partition_point(|(_, range)| range.start <= key);
+        let key_index = self.keys.binary_search_by(|read| self.get_key(read).cmp(key));
+        self.ranges[..range_count].last().is_some_and(|(_, range)| range.contains(key))
+            || key_index.is_ok_and(|index| self.keys[index].existed != Some(exists))
     }
 
-    pub(crate) fn add_tree(&mut self, tree: TreeId) {
-        self.dependencies.push((tree, Dependency::Tree));
+    fn get_key(&self, read: &KeyRead) -> &[u8] {
+        &self.key_bytes[read.key.clone()]
     }
 
-    /// Whether reads made at `base` hold at `current`. It consults only memtables, and so reports
-    /// false if a change since `base` has already been flushed.
-    pub(crate) fn is_valid(&self, base: &LogState, current: &Snapshot) -> bool {
-        if base.position == current.position() {
-            return true;
+    /// The smallest range that contains every read.
+    fn compute_span(&self) -> KeyRange {
+        let keys = [self.keys.first(), self.keys.last()].into_iter().flatten().map(|read| {
+            let key = self.get_key(read);
+            KeyRange {
+                start: Bytes::copy_from_slice(key),
+                end: Some(KeyRange::all().after(key).start),
+            }
+        });
+        let ranges = [self.ranges.first(), self.ranges.last()].into_iter().flatten();
+        let mut parts = keys.chain(ranges.map(|(_, range)| range.clone()));
+        let mut span = parts.next().unwrap_or_else(KeyRange::all);
+        parts.for_each(|part| extend_range(&mut span, &part));
+        span
+    }
+
+    fn check_memtables(&self, stamp: u64, current: &Snapshot) -> Validity {
+        let Some(tree) = current.layout.trees.get(&self.tree) else { return Validity::Valid };
+        if tree.run_version.max(tree.purged_version) > stamp {
+            return Validity::Unknown;
         }
-        if self.depends_on_position
-            || (self.depends_on_version && base.version != current.version())
-            || base.control.revision != current.control().revision
-        {
-            return false;
+        let mut memtables =
+            tree.list_memtables().take_while(|memtable| memtable.get_last_version() > stamp);
+        let is_changed = if self.ranges.is_empty() && self.keys.len() <= MAX_PROBED_KEYS {
+            // Endpoint checks are most reads, and most trees see no deletion.
+            let has_deletion =
+                memtables.clone().any(|memtable| memtable.get_last_deletion_version() > stamp);
+            let mut reads =
+                self.keys.iter().filter(|read| has_deletion || read.existed != Some(true));
+            reads.any(|read| {
+                let cell =
+                    memtables.clone().find_map(|table| table.get(self.get_key(read), u64::MAX));
+                cell.is_some_and(|cell| {
+                    cell.version > stamp && read.existed != Some(cell.value.is_some())
+                })
+            })
+        } else {
+            memtables.any(|memtable| {
+                let mut changes = memtable.list_changes_after(stamp);
+                changes.any(|entry| self.is_affected_by(&entry.key, entry.value.is_some()))
+            })
+        };
+        if is_changed { Validity::Invalid(Some(self.tree)) } else { Validity::Valid }
+    }
+
+    async fn has_change(&self, stamp: u64, current: &Snapshot, meter: &Meter) -> Result<bool> {
+        if current.get_tree_version(self.tree) <= stamp {
+            return Ok(false);
         }
-        self.dependencies.iter().all(|(tree, dependency)| {
-            let stamp = if is_system_tree(*tree) { base.position } else { base.version };
-            let Some(tree) = current.layout.trees.get(tree) else { return true };
-            let mut changed_memtables =
-                tree.list_memtables().take_while(|memtable| memtable.get_last_version() > stamp);
-            tree.run_version <= stamp
-                && match dependency {
-                    // Endpoint checks are most reads, and most trees see no deletion.
-                    Dependency::Key { existed: Some(true), .. }
-                        if (changed_memtables.clone())
-                            .all(|memtable| memtable.get_last_deletion_version() <= stamp) =>
-                    {
-                        true
-                    }
-                    Dependency::Key { key, existed } => changed_memtables
-                        .find_map(|memtable| memtable.get(&self.keys[key.clone()], u64::MAX))
-                        .is_none_or(|cell| {
-                            cell.version <= stamp || *existed == Some(cell.value.is_some())
-                        }),
-                    Dependency::Range(range) => {
-                        !changed_memtables.any(|memtable| memtable.has_change_in(range, stamp))
-                    }
-                    Dependency::Tree => changed_memtables.next().is_none(),
+        if current.get_purged_version(self.tree) > stamp {
+            return Ok(true);
+        }
+        let options = ScanOptions {
+            include_tombstones: true,
+            changed_after: Some(stamp),
+            ..Default::default()
+        };
+        let mut scanner = current.scan(self.tree, self.compute_span(), options);
+        loop {
+            meter.wait_for_slice().await;
+            let visit = scanner.visit_entries(|key, value| {
+                meter.add_work(1);
+                match self.is_affected_by(key, value.is_some()) {
+                    false if !meter.is_slice_exhausted() => ControlFlow::Continue(()),
+                    is_affected => ControlFlow::Break(is_affected),
                 }
+            });
+            match visit.await? {
+                Some(false) => {}
+                is_affected => return Ok(is_affected.is_some()),
+            }
+        }
+    }
+}
+
+fn extend_range(range: &mut KeyRange, other: &KeyRange) {
+    if other.start < range.start {
+        range.start = other.start.clone();
+    }
+    range.end = range.end.take().zip(other.end.clone()).map(|(left, right)| left.max(right));
+}
+
+impl ReadSet {
+    /// Returns the memory that the read takes.
+    pub(crate) fn add_key(&mut self, tree: TreeId, key: &[u8], existed: Option<bool>) -> usize {
+        if self.keys.is_empty() {
+            self.key_bytes.reserve(1024);
+            self.keys.reserve(16);
+        }
+        let start = self.key_bytes.len();
+        self.key_bytes.extend_from_slice(key);
+        self.keys.push(KeyRead { tree, key: start..self.key_bytes.len(), existed });
+        size_of::<KeyRead>() + key.len()
+    }
+
+    /// Returns the memory that the read takes.
+    pub(crate) fn add_range(&mut self, tree: TreeId, range: KeyRange) -> usize {
+        let byte_count = size_of::<(TreeId, KeyRange)>() + range.start.len() * 2;
+        self.ranges.push((tree, range));
+        byte_count
+    }
+
+    /// Adds every key of `trees` to a sorted set.
+    pub(crate) fn add_whole_trees(&mut self, trees: &[TreeId]) {
+        if !trees.is_empty() {
+            self.ranges.extend(trees.iter().map(|&tree| (tree, KeyRange::all())));
+            self.sort_ranges();
+        }
+    }
+
+    /// Orders the reads by tree and key, and merges those that overlap.
+    pub(crate) fn sort(&mut self) {
+        let locate = |read: &KeyRead| (read.tree, &self.key_bytes[read.key.clone()]);
+        self.keys.sort_unstable_by(|left, right| locate(left).cmp(&locate(right)));
+        self.keys.dedup_by(|read, kept| {
+            let is_same_key = locate(read) == locate(kept);
+            if is_same_key && read.existed != kept.existed {
+                kept.existed = None;
+            }
+            is_same_key
+        });
+        self.sort_ranges();
+    }
+
+    fn sort_ranges(&mut self) {
+        self.ranges.sort_by(|left, right| (left.0, &left.1.start).cmp(&(right.0, &right.1.start)));
+        self.ranges.dedup_by(|(tree, range), (kept_tree, kept)| {
+            let touches =
+                tree == kept_tree && kept.end.as_ref().is_none_or(|end| range.start <= end);
+            if touches {
+                extend_range(kept, range);
+            }
+            touches
+        });
+    }
+
+    pub(crate) fn get_tree_reads(&self, tree: TreeId) -> TreeReads<'_> {
+        TreeReads {
+            tree,
+            keys: select_tree(&self.keys, tree, |read| read.tree),
+            key_bytes: &self.key_bytes,
+            ranges: select_tree(&self.ranges, tree, |read| read.0),
+        }
+    }
+
+    fn list_tree_reads(&self) -> impl Iterator<Item = TreeReads<'_>> {
+        let (mut keys, mut ranges) = (&self.keys[..], &self.ranges[..]);
+        std::iter::from_fn(move || {
+            let first_trees =
+                [keys.first().map(|read| read.tree), ranges.first().map(|read| read.0)];
+            let tree = first_trees.into_iter().flatten().min()?;
+            Some(TreeReads {
+                tree,
+                keys: keys.split_off(..keys.partition_point(|read| read.tree == tree))?,
+                key_bytes: &self.key_bytes,
+                ranges: ranges.split_off(..ranges.partition_point(|read| read.0 == tree))?,
+            })
         })
+    }
+
+    fn is_invalid_as_a_whole(&self, base: &LogState, current: &Snapshot) -> bool {
+        self.depends_on_position
+            || (self.depends_on_version && base.version != current.version())
+            || current.layout.dropped_version > base.version
+    }
+
+    /// Checks the reads made at `base` against the memtables of `current`, which must be the newest
+    /// state. The time is at most proportional to the rows written since `base`.
+    pub(crate) fn check_memtables(&self, base: &LogState, current: &Snapshot) -> Validity {
+        if base.position == current.position() {
+            return Validity::Valid;
+        }
+        if self.is_invalid_as_a_whole(base, current) {
+            return Validity::Invalid(None);
+        }
+        let mut results = (self.list_tree_reads())
+            .map(|reads| reads.check_memtables(get_stamp(reads.tree, base), current));
+        results.find(|validity| *validity != Validity::Valid).unwrap_or(Validity::Valid)
+    }
+
+    /// Checks the reads made at `base` against any later state, and never returns `Unknown`.
+    pub(crate) async fn check_all_layers(
+        &self,
+        base: &LogState,
+        current: &Snapshot,
+        meter: &Meter,
+    ) -> Result<Validity> {
+        if base.position == current.position() {
+            return Ok(Validity::Valid);
+        }
+        if self.is_invalid_as_a_whole(base, current) {
+            return Ok(Validity::Invalid(None));
+        }
+        for reads in self.list_tree_reads().collect::<Vec<_>>() {
+            if reads.has_change(get_stamp(reads.tree, base), current, meter).await? {
+                return Ok(Validity::Invalid(Some(reads.tree)));
+            }
+        }
+        Ok(Validity::Valid)
     }
 }

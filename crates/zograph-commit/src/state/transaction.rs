@@ -2,13 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
-use zograph_table::{Cell, KeyRange, Layer, Run, ScanOptions, TreeId};
+use zograph_table::{Cell, Entry, KeyRange, Layer, Run, ScanOptions, Scanner, TreeId};
 
-use super::{ReadSet, Snapshot};
+use super::{Meter, ReadSet, Snapshot};
 use crate::format::{BulkEdit, Changes, CommitInfo, Edit, Record, decode_row};
 use crate::{Error, ErrorCode, Result};
 
@@ -50,8 +51,11 @@ pub struct Transaction {
     snapshot: Snapshot,
     /// `None` in a read-only transaction.
     read_set: Option<Mutex<ReadSet>>,
+    /// Present in the committer's evaluation of a write.
+    meter: Option<Arc<Meter>>,
+    /// Set by the first write that exceeds a limit. No later write is kept, and every read fails.
+    size_error: Option<Error>,
     writes: BTreeMap<TreeId, Rows>,
-    /// The size of `writes`. Beyond the limit no write is kept, and every read fails.
     written_bytes: usize,
     /// The layers of the trees that have bulk edits.
     edited_layers: BTreeMap<TreeId, Vec<Layer>>,
@@ -69,12 +73,32 @@ impl Transaction {
         Self { read_set: Some(Mutex::default()), ..Self::read_only(snapshot) }
     }
 
+    pub(crate) fn with_meter(snapshot: Snapshot, meter: Option<Arc<Meter>>) -> Self {
+        Self { meter, ..Self::new(snapshot) }
+    }
+
+    /// Starts a read-only transaction on the same snapshot, whose work counts as this one's.
+    pub fn create_reader(&self) -> Self {
+        Self { meter: self.meter.clone(), ..Self::read_only(self.snapshot.clone()) }
+    }
+
+    /// Counts `work_units` of computation, of about a microsecond each, and yields if the committer
+    /// needs the thread. Reads do both themselves, and writes count their work.
+    pub async fn yield_if_due(&self, work_units: usize) {
+        if let Some(meter) = &self.meter {
+            meter.add_work(work_units);
+            meter.wait_for_slice().await;
+        }
+    }
+
     /// Starts a transaction that is never committed, and so records no reads.
     pub fn read_only(snapshot: Snapshot) -> Self {
         Self {
             seed: snapshot.position(),
             snapshot,
             read_set: None,
+            meter: None,
+            size_error: None,
             writes: BTreeMap::new(),
             written_bytes: 0,
             edited_layers: BTreeMap::new(),
@@ -93,8 +117,9 @@ impl Transaction {
 
     /// Returns the value of `key`.
     pub async fn get(&self, tree: TreeId, key: &[u8]) -> Result<Option<Bytes>> {
-        self.check_size()?;
+        self.begin_read().await?;
         if let Some(value) = self.find_write(tree, key) {
+            self.count_entry(value.as_ref().map_or(0, Bytes::len));
             return Ok(value.clone());
         }
         self.record_read(|reads| reads.add_key(tree, key, None));
@@ -103,7 +128,7 @@ impl Transaction {
 
     /// Whether `key` exists. Concurrent changes to its value do not invalidate the transaction.
     pub async fn contains(&self, tree: TreeId, key: &[u8]) -> Result<bool> {
-        self.check_size()?;
+        self.begin_read().await?;
         if let Some(value) = self.find_write(tree, key) {
             return Ok(value.is_some());
         }
@@ -115,6 +140,7 @@ impl Transaction {
     /// The version of the last change to `key` before this transaction. For a key without a row
     /// or a tombstone it is an upper bound.
     pub async fn get_change_version(&self, tree: TreeId, key: &[u8]) -> Result<u64> {
+        self.begin_read().await?;
         self.record_read(|reads| reads.add_key(tree, key, None));
         let cell = self.snapshot.get(tree, key).await?;
         Ok(cell.map_or_else(|| self.snapshot.get_purged_version(tree), |cell| cell.version))
@@ -147,11 +173,15 @@ impl Transaction {
         limit: usize,
         max_bytes: usize,
     ) -> Result<ScanPage> {
-        self.check_size()?;
+        self.begin_read().await?;
         if limit == 0 || range.is_empty() {
             return Ok(ScanPage::default());
         }
-        let options = ScanOptions { limit_hint: Some(limit), ..ScanOptions::default() };
+        let options = ScanOptions {
+            limit_hint: Some(limit),
+            include_tombstones: true,
+            ..ScanOptions::default()
+        };
         let stamp = self.snapshot.get_stamp(tree);
         let tables = self.snapshot.tables();
         let mut scanner = tables.scan(self.get_layers(tree), range.clone(), stamp, options);
@@ -168,7 +198,7 @@ impl Transaction {
             }
         };
         while !page.is_full {
-            let stored = scanner.next().await?;
+            let stored = self.read_next_row(&mut scanner).await?;
             let mut is_overridden = false;
             while !page.is_full
                 && let Some((key, value)) = writes
@@ -186,20 +216,45 @@ impl Transaction {
             if let Some((last_key, _)) = page.rows.last().filter(|_| page.is_full) {
                 range.end = Some(KeyRange::all().after(last_key).start);
             }
-            reads.add_range(tree, range, page.rows.len());
+            reads.add_range(tree, range)
         });
         Ok(page)
     }
 
+    /// Returns the next entry that has a value. Tombstones count as work too.
+    async fn read_next_row(&self, scanner: &mut Scanner) -> Result<Option<Entry>> {
+        loop {
+            self.yield_if_due(1).await;
+            match scanner.next().await? {
+                Some(Entry { value: None, .. }) => {}
+                entry => {
+                    self.count_entry(
+                        entry.as_ref().and_then(|it| it.value.as_ref()).map_or(0, Bytes::len),
+                    );
+                    return Ok(entry);
+                }
+            }
+        }
+    }
+
+    async fn begin_read(&self) -> Result<()> {
+        self.yield_if_due(1).await;
+        self.check_size()
+    }
+
+    fn count_entry(&self, byte_count: usize) {
+        self.meter.iter().for_each(|meter| meter.add_bytes(byte_count));
+    }
+
     /// The version before this transaction. The commit then takes exactly the next version.
     pub fn read_version(&self) -> u64 {
-        self.record_read(|reads| reads.depends_on_version = true);
+        self.update_read_set(|reads| reads.depends_on_version = true);
         self.snapshot.version()
     }
 
     /// Makes the transaction depend on every key of `tree`.
     pub fn watch_tree(&self, tree: TreeId) {
-        self.record_read(|reads| reads.add_tree(tree));
+        self.record_read(|reads| reads.add_range(tree, KeyRange::all()));
     }
 
     /// Sets the value of `key`.
@@ -212,23 +267,33 @@ impl Transaction {
         self.write_entry(tree, key, None);
     }
 
-    /// Fails with `LimitExceeded` if the writes exceed [`MAX_COMMIT_BYTES`]. The committer checks
-    /// this too; an evaluator that writes without reading calls it to fail early.
+    /// Fails if the writes exceed [`MAX_COMMIT_BYTES`], or the committer has no memory for them.
+    /// The committer checks this too; an evaluator that writes without reading calls it to fail early.
     pub fn check_size(&self) -> Result<()> {
+        if let Some(error) = &self.size_error {
+            return Err(error.clone());
+        }
         if self.written_bytes > MAX_COMMIT_BYTES {
             return Err(create_size_error("the rows that the commit writes"));
         }
-        Ok(())
+        self.meter.as_deref().map_or(Ok(()), Meter::reserve_memory)
     }
 
     fn write_entry(&mut self, tree: TreeId, key: Bytes, value: Option<Bytes>) {
-        if self.written_bytes > MAX_COMMIT_BYTES {
-            return;
+        let (key_bytes, entry_bytes) =
+            (measure_entry(&key, None), measure_entry(&key, value.as_ref()));
+        self.written_bytes += entry_bytes;
+        if let Some(meter) = &self.meter {
+            meter.add_work(1);
+            meter.add_bytes(entry_bytes);
+            meter.add_memory(entry_bytes);
         }
-        let key_bytes = measure_entry(&key, None);
-        self.written_bytes += measure_entry(&key, value.as_ref());
-        if let Some(previous) = self.writes.entry(tree).or_default().insert(key, value) {
-            self.written_bytes -= key_bytes + previous.map_or(0, |value| value.len());
+        if let Err(error) = self.check_size() {
+            self.size_error = Some(error);
+        } else if let Some(previous) = self.writes.entry(tree).or_default().insert(key, value) {
+            let freed_bytes = key_bytes + previous.map_or(0, |value| value.len());
+            self.written_bytes -= freed_bytes;
+            self.meter.iter().for_each(|meter| meter.subtract_memory(freed_bytes));
         }
     }
 
@@ -312,7 +377,7 @@ impl Transaction {
 
     /// Makes the transaction depend on the exact position, including layers and heartbeats.
     pub(crate) fn watch_position(&self) {
-        self.record_read(|reads| reads.depends_on_position = true);
+        self.update_read_set(|reads| reads.depends_on_position = true);
     }
 
     /// The trees that the transaction writes rows to.
@@ -320,27 +385,44 @@ impl Transaction {
         self.writes.keys().copied()
     }
 
+    /// The size of the writes, as [`MAX_COMMIT_BYTES`] counts it.
+    pub(crate) fn count_written_bytes(&self) -> usize {
+        self.written_bytes
+    }
+
     /// Forgets all effects and keeps the reads.
     pub(crate) fn discard_effects(&mut self) {
         self.writes.clear();
-        self.written_bytes = 0;
+        (self.written_bytes, self.size_error) = (0, None);
         self.edited_layers.clear();
         self.edits.clear();
         self.commit = None;
     }
 
     pub(crate) fn finish(self) -> (Record, ReadSet) {
-        let changes = self.writes.iter().map(|(&tree, rows)| Changes::encode(tree, rows.iter()));
+        assert!(self.size_error.is_none(), "a transaction that has lost writes is being committed");
+        let changes =
+            self.writes.into_iter().map(|(tree, rows)| Changes::encode(tree, rows.iter()));
         let record = Record {
             commit: self.commit,
             edits: self.edits,
             changes: changes.collect(),
             reply: None,
         };
-        (record, self.read_set.map(Mutex::into_inner).unwrap_or_default())
+        let mut reads = self.read_set.map(Mutex::into_inner).unwrap_or_default();
+        reads.sort();
+        (record, reads)
     }
 
-    fn record_read(&self, update: impl FnOnce(&mut ReadSet)) {
+    /// `add_read` returns the memory that it has taken.
+    fn record_read(&self, add_read: impl FnOnce(&mut ReadSet) -> usize) {
+        self.update_read_set(|reads| {
+            let byte_count = add_read(reads);
+            self.meter.iter().for_each(|meter| meter.add_memory(byte_count));
+        });
+    }
+
+    fn update_read_set(&self, update: impl FnOnce(&mut ReadSet)) {
         if let Some(read_set) = &self.read_set {
             update(&mut read_set.lock());
         }
@@ -356,6 +438,8 @@ impl Transaction {
 
     async fn read_cell(&self, tree: TreeId, key: &[u8]) -> Result<Option<Cell>> {
         let stamp = self.snapshot.get_stamp(tree);
-        Ok(self.snapshot.tables().get(self.get_layers(tree), key, stamp).await?)
+        let cell = self.snapshot.tables().get(self.get_layers(tree), key, stamp).await?;
+        self.count_entry(cell.as_ref().and_then(|it| it.value.as_ref()).map_or(0, Bytes::len));
+        Ok(cell)
     }
 }

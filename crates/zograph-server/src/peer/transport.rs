@@ -26,11 +26,19 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
 /// Callers wait while this many bytes are queued for one peer. The largest call fits.
 const MAX_QUEUED_BYTES: usize = MAX_FRAME_BYTES + (1 << 20);
+const MAX_SMALL_CALL_BYTES: usize = 64 << 10;
 
 type Reply = Result<Bytes, TransportError>;
-type Connections = Mutex<HashMap<String, Arc<Connection>>>;
+type Connections = Mutex<HashMap<Route, Arc<Connection>>>;
 
-/// Calls peers over one connection each, opened on demand and again after a failure.
+#[derive(Clone, PartialEq, Eq, Hash)]
+struct Route {
+    address: String,
+    /// Large calls have a connection of their own, so that no small one waits for their transfer.
+    is_for_large_calls: bool,
+}
+
+/// Calls peers over up to two connections each, opened on demand and again after a failure.
 pub(crate) struct PeerTransport {
     secret: Arc<PeerSecret>,
     connections: Arc<Connections>,
@@ -66,11 +74,11 @@ impl PeerTransport {
     }
 
     /// Registers a call under the lock of `connections`, so a closing connection cannot miss it.
-    fn register_call(&self, address: &str, reply_sender: oneshot::Sender<Reply>) -> PendingCall {
+    fn register_call(&self, route: Route, reply_sender: oneshot::Sender<Reply>) -> PendingCall {
         let mut connections = self.connections.lock();
-        let connection = connections.get(address).cloned().unwrap_or_else(|| {
-            let connection = self.spawn_connection(address.to_owned());
-            connections.insert(address.to_owned(), connection.clone());
+        let connection = connections.get(&route).cloned().unwrap_or_else(|| {
+            let connection = self.spawn_connection(route.clone());
+            connections.insert(route, connection.clone());
             connection
         });
         let mut calls = connection.calls.lock();
@@ -81,19 +89,19 @@ impl PeerTransport {
         PendingCall { connection, call_id }
     }
 
-    fn spawn_connection(&self, address: String) -> Arc<Connection> {
+    fn spawn_connection(&self, route: Route) -> Arc<Connection> {
         let (queue, mut receiver) = mpsc::unbounded_channel();
         let queue_capacity = Arc::new(Semaphore::new(MAX_QUEUED_BYTES));
         let connection = Arc::new(Connection { queue, queue_capacity, calls: Mutex::default() });
         let task = ConnectionTask {
-            address,
+            route,
             secret: self.secret.clone(),
             connections: self.connections.clone(),
             connection: connection.clone(),
         };
         tokio::spawn(async move {
             let Err(error) = task.run_connection(&mut receiver).await else { return };
-            task.connections.lock().remove(&task.address);
+            task.connections.lock().remove(&task.route);
             for (_, reply_sender) in task.connection.calls.lock().pending.drain() {
                 let _ = reply_sender.send(Err(error));
             }
@@ -103,7 +111,7 @@ impl PeerTransport {
 }
 
 struct ConnectionTask {
-    address: String,
+    route: Route,
     secret: Arc<PeerSecret>,
     connections: Arc<Connections>,
     connection: Arc<Connection>,
@@ -115,7 +123,7 @@ impl ConnectionTask {
         &self,
         queue: &mut mpsc::UnboundedReceiver<QueuedFrame>,
     ) -> Result<(), TransportError> {
-        let peer = self.address.as_str();
+        let peer = self.route.address.as_str();
         let stream = self.open_stream().await?;
         let (reader, writer) = tokio::io::split(stream);
         let result = tokio::select! {
@@ -131,7 +139,7 @@ impl ConnectionTask {
 
     /// A collector may have deleted the store proof, so a rejected one is replaced once.
     async fn open_stream(&self) -> Result<TokioIo<Upgraded>, TransportError> {
-        let (peer, mut rejected_nonce) = (self.address.as_str(), None);
+        let (peer, mut rejected_nonce) = (self.route.address.as_str(), None);
         let error = loop {
             let credentials = self.secret.prepare_credentials(rejected_nonce).await;
             let (secret, nonce) = credentials.map_err(|error| {
@@ -178,7 +186,7 @@ impl ConnectionTask {
             let mut connections = self.connections.lock();
             let calls = self.connection.calls.lock();
             if calls.last_call_id == last_call_id && calls.pending.is_empty() {
-                connections.remove(&self.address);
+                connections.remove(&self.route);
                 return;
             }
         }
@@ -190,7 +198,9 @@ impl Transport for PeerTransport {
     async fn call(&self, address: &str, request: Bytes) -> Reply {
         check_payload_length(request.len()).map_err(|_| TransportError::Failed)?;
         let (reply_sender, reply) = oneshot::channel();
-        let call = self.register_call(address, reply_sender);
+        let is_for_large_calls = request.len() > MAX_SMALL_CALL_BYTES;
+        let call = self
+            .register_call(Route { address: address.to_owned(), is_for_large_calls }, reply_sender);
         let capacity = call.connection.queue_capacity.clone();
         let permit = capacity.acquire_many_owned(get_permit_count(&request)).await.ok();
         // If the queue is closed, the connection task has already sent its error to `reply`.

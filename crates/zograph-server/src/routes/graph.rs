@@ -37,7 +37,7 @@ async fn commit_mutations(caller: Caller, body: JsonBody) -> JsonResult<WriteRes
     {
         let name = branch.as_deref().unwrap_or(MAIN_BRANCH);
         let database = caller.authorize_branch(Right::Write, name)?;
-        database.node().get_branch(name)?.check_write_capacity(database.author())?;
+        database.node().get_branch(name)?.check_write_capacity(database.author(), 0)?;
     }
     let mut request: CommitRequest = body.parse_value().await?;
     let database = caller.authorize_write(&request.branch, &mut request.write_id)?;

@@ -151,7 +151,7 @@ fn a_large_commit_lands_although_others_keep_changing_what_it_reads() {
             Step::Fill { row_count: 2000, label: 1 },
         ]);
         for index in 0.. {
-            assert!(index < 100, "no evaluation was exclusive");
+            assert!(index < 100, "no write waited for a reservation");
             let (server, write_id) = (session.cluster.choose_server(), format!("large-{index}"));
             let load = offer_load(&session, &[0, 1], Duration::from_millis(5), 200);
             let large_commit = async {
@@ -159,7 +159,7 @@ fn a_large_commit_lands_although_others_keep_changing_what_it_reads() {
                 session.write(&server, MAIN_BRANCH, &write_id, &change, None).await
             };
             futures::join!(load, large_commit).1.unwrap().unwrap();
-            if session.cluster.sum_counter(Counter::ExclusiveEvaluations) > 0 {
+            if session.cluster.sum_counter(Counter::ReservationWaits) > 0 {
                 break;
             }
         }

@@ -17,8 +17,12 @@ fn every_promise_holds_and_every_rare_path_runs() {
     let summary = run_seeds(0..SEED_COUNT, 2, |_, _| {});
     assert_eq!(summary.failures, BTreeMap::new(), "run `zograph-sim --seed SEED --log debug`");
     // These occur in at most one run of 200, so a scripted scenario covers each.
-    let scripted =
-        [Counter::ExclusiveEvaluations, Counter::MissingFileRetries, Counter::Resignations];
+    let scripted = [
+        Counter::Reservations,
+        Counter::ReservationWaits,
+        Counter::MissingFileRetries,
+        Counter::Resignations,
+    ];
     let counters = Counter::ALL.iter().filter(|counter| !scripted.contains(counter));
     let counters = counters.map(|counter| format!("counter/{}", counter.get_name()));
     let outcomes = [

@@ -142,14 +142,12 @@ impl Memtable {
         Some(Cell { value: entry.value.clone(), version: entry.version })
     }
 
-    /// Whether a key in `range` was written at a version greater than `after_version`. Takes time
-    /// proportional to the number of inserts since that version.
-    pub fn has_change_in(&self, range: &KeyRange, after_version: u64) -> bool {
+    /// The inserts with a version greater than `after_version`, newest first.
+    pub fn list_changes_after(&self, after_version: u64) -> impl Iterator<Item = &Entry> {
         (0..self.record_count.load(Acquire))
             .rev()
             .map(|position| &self.get_record(position).entry)
-            .take_while(|entry| entry.version > after_version)
-            .any(|entry| range.contains(&entry.key))
+            .take_while(move |entry| entry.version > after_version)
     }
 
     /// The version of the last insert, or 0 if there was none.

@@ -32,7 +32,8 @@ proptest! {
         let mut scanner = tables.scan(&[Layer::Memory(memtable.clone())], KeyRange::all(), max_version, options);
         prop_assert_eq!(block_on(scanner.next_page(usize::MAX)).unwrap(), changes.collect::<Vec<_>>());
         let has_change = entries.iter().any(|it| it.version > after_version && range.contains(&it.key));
-        prop_assert_eq!(memtable.has_change_in(&range, after_version), has_change);
+        let mut changes = memtable.list_changes_after(after_version);
+        prop_assert_eq!(changes.any(|entry| range.contains(&entry.key)), has_change);
         prop_assert_eq!(memtable.get_last_version_at(max_version), visible().map(|it| it.version).max());
         prop_assert_eq!(memtable.get_last_version(), entries.last().map_or(0, |it| it.version));
     }

@@ -1,0 +1,207 @@
+//! Admits each attempt once, and tracks it until its reply. A state machine without I/O.
+
+use std::collections::BTreeMap;
+
+use tokio::sync::oneshot;
+use tokio::time::Instant;
+
+use super::credits::{CreditAllocator, PublisherLoad};
+use super::decisions::DecisionCache;
+use super::request_queue::Priority;
+use crate::flow::{Cost, Credit, Demand, MAX_COST_UNITS, PerClass, SenderId, SizeClass};
+use crate::request::{Attempt, AttemptId, Reply, Request};
+use crate::{Error, ErrorCode};
+
+/// The least queue of small requests, which leaves room for a burst on a quiet branch.
+const MIN_SMALL_QUEUE_UNITS: usize = 4096;
+
+/// The queue of large requests holds two of the largest per evaluation thread, and at most this many.
+const MAX_LARGE_REQUEST_COUNT: usize = 16;
+
+/// A reply, and the credit of its sender for the class of the request.
+pub(crate) type Answer = (Reply, Credit);
+
+pub(super) enum Admission {
+    /// The caller must evaluate the attempt. The channel closes if the epoch ends first.
+    New(oneshot::Receiver<Answer>, Priority),
+    /// Another copy is being evaluated or published.
+    Duplicate(oneshot::Receiver<Answer>),
+    Settled(Answer),
+    Closed,
+}
+
+struct Pending {
+    waiters: Vec<oneshot::Sender<Answer>>,
+    sender: SenderId,
+    cost: Cost,
+}
+
+pub(super) struct AttemptTable {
+    pending: BTreeMap<AttemptId, Pending>,
+    decisions: DecisionCache,
+    credits: PerClass<CreditAllocator>,
+    is_closed: bool,
+    /// The log since the last checkpoint, as a share of its limit.
+    backlog_ratio: f64,
+    /// When a request other than maintenance last arrived.
+    last_request: Instant,
+}
+
+impl AttemptTable {
+    pub(super) fn new(max_pending_count: usize, thread_count: usize, now: Instant) -> Self {
+        let small_limits = MIN_SMALL_QUEUE_UNITS..=max_pending_count;
+        let max_large_units = MAX_COST_UNITS * MAX_LARGE_REQUEST_COUNT;
+        let large_limits = MAX_COST_UNITS * 2 * thread_count..=max_large_units;
+        Self {
+            pending: BTreeMap::new(),
+            decisions: DecisionCache::new(max_pending_count),
+            credits: PerClass([
+                CreditAllocator::new(SizeClass::Small, small_limits, now),
+                CreditAllocator::new(SizeClass::Large, large_limits, now),
+            ]),
+            is_closed: false,
+            backlog_ratio: 0.0,
+            last_request: now,
+        }
+    }
+
+    pub(super) fn get_generation(&self) -> u64 {
+        self.decisions.get_generation()
+    }
+
+    pub(super) fn get_last_request_time(&self) -> Instant {
+        self.last_request
+    }
+
+    pub(super) fn count_pending(&self) -> usize {
+        self.pending.len()
+    }
+
+    /// Whether every admitted attempt is answered and no other will be admitted.
+    pub(super) fn is_drained(&self) -> bool {
+        self.is_closed && self.pending.is_empty()
+    }
+
+    /// Whether checkpoints have fallen so far behind that `class` must not extend the log.
+    pub(super) fn is_backlogged(&self, class: SizeClass) -> bool {
+        self.backlog_ratio > if class == SizeClass::Small { 1.0 } else { 0.6 }
+    }
+
+    pub(super) fn set_backlog_ratio(&mut self, ratio: f64) {
+        self.backlog_ratio = ratio;
+    }
+
+    pub(super) fn update_load(&mut self, load: PublisherLoad, now: Instant) {
+        self.credits.0.iter_mut().for_each(|credits| credits.update_load(load, now));
+    }
+
+    /// `None` if the committer accepts no more requests.
+    pub(super) fn grant_credit(
+        &mut self,
+        sender: SenderId,
+        class: SizeClass,
+        demand: Demand,
+    ) -> Option<Credit> {
+        let credit = self.credits[class].grant_credit(sender, demand);
+        (!self.is_closed).then(|| self.apply_backlog(class, credit))
+    }
+
+    pub(super) fn admit_attempt(&mut self, attempt: &Attempt, now: Instant) -> Admission {
+        let (waiter, receiver) = oneshot::channel();
+        if let Some(pending) = self.pending.get_mut(&attempt.id) {
+            pending.waiters.push(waiter);
+            return Admission::Duplicate(receiver);
+        }
+        let (sender, cost) = (attempt.sender, attempt.request.get_cost());
+        if let Some(reply) = self.decisions.find_reply(attempt.id).cloned() {
+            return Admission::Settled((reply, self.compute_credit(sender, cost.class)));
+        }
+        if self.is_closed {
+            return Admission::Closed;
+        }
+        if self.decisions.has_expired(attempt.generation) {
+            return Admission::Settled((Reply::Expired, self.compute_credit(sender, cost.class)));
+        }
+        if !matches!(*attempt.request, Request::Maintenance(_)) {
+            self.last_request = now;
+        }
+        if let Some(cause) = self.find_overload(attempt, cost.class) {
+            // Remembered, so that no other copy of the attempt commits after this refusal.
+            let reply = Reply::Declined(Error::new(ErrorCode::Throttled, cause));
+            self.decisions.insert_reply(attempt.id, reply.clone());
+            return Admission::Settled((reply, self.compute_credit(sender, cost.class)));
+        }
+        let is_limited = self.credits[cost.class].add_pending(sender, cost.units);
+        self.pending.insert(attempt.id, Pending { waiters: vec![waiter], sender, cost });
+        let priority = match attempt.request.has_priority() {
+            true => Priority::Control,
+            false if is_limited && !attempt.is_light_client => Priority::Excess,
+            false => Priority::Normal,
+        };
+        Admission::New(receiver, priority)
+    }
+
+    /// Counts the `units` of requests that now wait only for the store.
+    pub(super) fn record_sequenced(&mut self, units: &PerClass<usize>) {
+        (self.credits.0.iter_mut().zip(units.0))
+            .for_each(|(credits, units)| credits.record_sequenced(units));
+    }
+
+    /// Records the published `reply`, and returns the answer with the channels that wait for it.
+    pub(super) fn settle_attempt(
+        &mut self,
+        id: AttemptId,
+        reply: Reply,
+    ) -> Option<(Answer, Vec<oneshot::Sender<Answer>>)> {
+        let Pending { waiters, sender, cost } = self.pending.remove(&id)?;
+        self.credits[cost.class].remove_pending(sender, cost.units);
+        self.decisions.insert_reply(id, reply.clone());
+        Some(((reply, self.compute_credit(sender, cost.class)), waiters))
+    }
+
+    pub(super) fn close(&mut self) {
+        self.is_closed = true;
+    }
+
+    /// Declines every pending attempt. Only correct if none has been, or will be, sequenced.
+    pub(super) fn decline_all(&mut self, error: &Error) {
+        self.close();
+        for (id, Pending { waiters, cost, .. }) in std::mem::take(&mut self.pending) {
+            let reply = Reply::Declined(error.clone());
+            for waiter in waiters {
+                let _ = waiter.send((reply.clone(), cost.class.get_initial_credit()));
+            }
+            self.decisions.insert_reply(id, reply);
+        }
+    }
+
+    /// Leaves every pending attempt without an outcome.
+    pub(super) fn abandon_attempts(&mut self) {
+        self.close();
+        self.pending.clear();
+    }
+
+    fn compute_credit(&mut self, sender: SenderId, class: SizeClass) -> Credit {
+        let credit = self.credits[class].compute_credit(sender);
+        self.apply_backlog(class, credit)
+    }
+
+    fn apply_backlog(&self, class: SizeClass, credit: Credit) -> Credit {
+        if self.is_backlogged(class) { Credit { units: 0, is_limited: true } } else { credit }
+    }
+
+    /// Senders make nearly all refusals. This bounds the requests that need no credit: those that
+    /// come through the store, and those within credits that were granted for an earlier load.
+    fn find_overload(&self, attempt: &Attempt, class: SizeClass) -> Option<&'static str> {
+        if attempt.request.is_internal() {
+            return None;
+        }
+        if self.is_backlogged(class) {
+            return Some("the branch's checkpoints have fallen behind its commits");
+        }
+        let is_favored = attempt.is_light_client || attempt.request.has_priority();
+        let limit = self.credits[class].get_capacity() * if is_favored { 4 } else { 2 };
+        (self.credits[class].get_pending_units() >= limit)
+            .then_some("the branch's commit queue is full")
+    }
+}

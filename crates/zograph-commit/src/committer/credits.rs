@@ -1,0 +1,240 @@
+//! Divides the capacity of one size class among the senders. A state machine without I/O.
+//!
+//! The capacity is what the committer can sequence in [`QUEUE_TIME`], plus the requests that only
+//! wait for the store. Refusals for contention and slow evaluations do not change it.
+
+use std::collections::HashMap;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use crate::flow::{Credit, Demand, MAX_COST_UNITS, SenderId, SizeClass};
+
+/// A full queue takes this long to evaluate and sequence. Rates are measured over the same period.
+pub(super) const QUEUE_TIME: Duration = Duration::from_millis(400);
+
+/// What the publisher reports about the records that wait for the store.
+#[derive(Clone, Copy, Default)]
+pub(super) struct PublisherLoad {
+    /// The store is the bottleneck, so those records count as queued.
+    pub(super) is_behind: bool,
+    /// Durable records that wait only for a store that limits the rate of swaps. If they filled the
+    /// queue, an idle committer would publish one queue per second.
+    pub(super) deferred_count: usize,
+}
+
+#[derive(Default)]
+struct Share {
+    /// Admitted and not yet answered.
+    pending: usize,
+    /// Granted to waiting requests that have not arrived.
+    promised: usize,
+    /// The highest demand in this period and in the previous one.
+    peak_demands: [usize; 2],
+    is_limited: bool,
+}
+
+pub(super) struct CreditAllocator {
+    class: SizeClass,
+    /// The bounds of `queue_limit`. The upper one bounds the whole capacity.
+    limits: RangeInclusive<usize>,
+    queue_limit: usize,
+    shares: HashMap<SenderId, Share>,
+    /// The sums over `shares`.
+    pending: usize,
+    promised: usize,
+    /// The part of `pending` that is sequenced.
+    publishing: usize,
+    /// The credit that fills the capacity if no sender gets more: its max-min fair share.
+    fair_share: usize,
+    period_start: Instant,
+    sequenced_in_period: usize,
+    publisher: PublisherLoad,
+}
+
+impl Share {
+    /// Twice the recent demand, so that a sender under a steady load never has to ask.
+    fn get_desired_credit(&self, class: SizeClass) -> usize {
+        self.peak_demands[0].max(self.peak_demands[1]) * 2 + class.get_initial_credit().units
+    }
+}
+
+impl CreditAllocator {
+    pub(super) fn new(class: SizeClass, limits: RangeInclusive<usize>, now: Instant) -> Self {
+        Self {
+            class,
+            // A new committer first receives everything that waited for it.
+            queue_limit: *limits.end(),
+            limits,
+            shares: HashMap::new(),
+            pending: 0,
+            promised: 0,
+            publishing: 0,
+            fair_share: usize::MAX,
+            period_start: now,
+            sequenced_in_period: 0,
+            publisher: PublisherLoad::default(),
+        }
+    }
+
+    /// The units that may be pending.
+    pub(super) fn get_capacity(&self) -> usize {
+        let publishing = if self.publisher.is_behind { 0 } else { self.publishing };
+        (self.queue_limit + publishing).min(*self.limits.end()) + self.publisher.deferred_count
+    }
+
+    pub(super) fn get_pending_units(&self) -> usize {
+        self.pending
+    }
+
+    /// Answers a sender that has requests waiting, and keeps the room for them.
+    pub(super) fn grant_credit(&mut self, sender: SenderId, demand: Demand) -> Credit {
+        let total = demand.in_flight.saturating_add(demand.waiting).min(u32::MAX as usize);
+        let share = self.shares.entry(sender).or_default();
+        share.peak_demands[0] = share.peak_demands[0].max(total);
+        let credit = self.compute_credit(sender);
+        // The last request that is sent may end beyond the credit.
+        let overshoot = if self.class == SizeClass::Large { MAX_COST_UNITS } else { 0 };
+        let sendable = if credit.units > demand.in_flight { credit.units + overshoot } else { 0 };
+        let share = self.shares.entry(sender).or_default();
+        self.promised -= share.promised;
+        share.promised = total.min(sendable).saturating_sub(share.pending);
+        self.promised += share.promised;
+        credit
+    }
+
+    /// Counts an admitted request, and returns whether its sender's credit is limited.
+    pub(super) fn add_pending(&mut self, sender: SenderId, units: usize) -> bool {
+        let share = self.shares.entry(sender).or_default();
+        let arrived = share.promised.min(units);
+        share.promised -= arrived;
+        self.promised -= arrived;
+        share.pending += units;
+        self.pending += units;
+        share.peak_demands[0] = share.peak_demands[0].max(share.pending);
+        share.is_limited
+    }
+
+    pub(super) fn record_sequenced(&mut self, units: usize) {
+        self.publishing += units;
+        self.sequenced_in_period += units;
+    }
+
+    /// Removes a request that was sequenced and is now answered.
+    pub(super) fn remove_pending(&mut self, sender: SenderId, units: usize) {
+        self.publishing -= units;
+        self.pending -= units;
+        self.shares.entry(sender).or_default().pending -= units;
+    }
+
+    /// The credit that accompanies a reply to `sender`.
+    pub(super) fn compute_credit(&mut self, sender: SenderId) -> Credit {
+        let (capacity, sender_count) = (self.get_capacity(), self.shares.len().max(1));
+        let share = self.shares.entry(sender).or_default();
+        let used_by_others = self.pending + self.promised - share.pending - share.promised;
+        // A sender of small requests gets an equal share at once, before the others have shrunk.
+        // That of a large class is below the cost of one request, which all would then send.
+        let guaranteed = match self.class {
+            SizeClass::Small => capacity.div_ceil(sender_count),
+            SizeClass::Large => 0,
+        };
+        let available =
+            capacity.saturating_sub(used_by_others).min(self.fair_share).max(guaranteed);
+        let desired = share.get_desired_credit(self.class);
+        share.is_limited = available < desired;
+        Credit { units: desired.min(available), is_limited: share.is_limited }
+    }
+
+    /// Takes the publisher's report, and starts a new period if one is due.
+    pub(super) fn update_load(&mut self, publisher: PublisherLoad, now: Instant) {
+        self.publisher = publisher;
+        let elapsed = now - self.period_start;
+        if elapsed < QUEUE_TIME {
+            return;
+        }
+        let drained = self.sequenced_in_period as f64 * QUEUE_TIME.div_duration_f64(elapsed);
+        // The limit falls gradually, so that one slow period refuses nothing.
+        let limit = (drained as usize).max(self.queue_limit * 3 / 4);
+        self.queue_limit = limit.max(*self.limits.start()).min(*self.limits.end());
+        (self.period_start, self.sequenced_in_period, self.promised) = (now, 0, 0);
+        self.shares.retain(|_, share| {
+            share.promised = 0;
+            share.peak_demands = [share.pending, share.peak_demands[0]];
+            share.peak_demands != [0, 0]
+        });
+        // A limited sender refuses its excess, so its demand is unknown.
+        let demands = (self.shares.values())
+            .map(|share| if share.is_limited { usize::MAX } else { share.peak_demands[1] });
+        self.fair_share = compute_fair_share(demands.collect(), self.get_capacity());
+    }
+}
+
+/// The highest bound on each of `demands` under which their sum fits in `capacity`.
+fn compute_fair_share(mut demands: Vec<usize>, mut capacity: usize) -> usize {
+    demands.sort_unstable();
+    for (index, &demand) in demands.iter().enumerate() {
+        let equal_share = capacity.div_ceil(demands.len() - index);
+        if demand > equal_share {
+            return equal_share;
+        }
+        capacity = capacity.saturating_sub(demand);
+    }
+    usize::MAX
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn ask(allocator: &mut CreditAllocator, sender: u64, waiting: usize) -> (usize, bool) {
+        let credit = allocator.grant_credit(SenderId(sender), Demand { in_flight: 0, waiting });
+        (credit.units, credit.is_limited)
+    }
+
+    #[test]
+    fn the_fair_share_gives_small_demands_their_full_size() {
+        assert_eq!(compute_fair_share(vec![500, 10, 900, 30], 240), 100);
+        assert_eq!(compute_fair_share(vec![10, 30], 40), usize::MAX);
+    }
+
+    #[test]
+    fn a_late_sender_of_small_requests_gets_an_equal_share_of_a_full_queue() {
+        let mut allocator = CreditAllocator::new(SizeClass::Small, 100..=100, Instant::now());
+        assert_eq!(ask(&mut allocator, 1, 20), (48, false));
+        assert_eq!(ask(&mut allocator, 1, 5000), (100, true));
+        assert_eq!(ask(&mut allocator, 2, 5000), (50, true));
+        assert_eq!(ask(&mut allocator, 3, 1), (10, false));
+    }
+
+    #[test]
+    fn many_senders_of_large_requests_get_no_more_than_the_capacity() {
+        let capacity = MAX_COST_UNITS * 4;
+        let limits = capacity..=capacity;
+        let mut allocator = CreditAllocator::new(SizeClass::Large, limits, Instant::now());
+        let credits = (0..400).map(|sender| ask(&mut allocator, sender, MAX_COST_UNITS).0);
+        assert_eq!(credits.filter(|&units| units > 0).count(), 4);
+    }
+
+    #[test]
+    fn the_capacity_follows_the_sequenced_rate_and_ignores_records_that_wait_for_the_store() {
+        let (mut now, sender) = (Instant::now(), SenderId(1));
+        let mut allocator = CreditAllocator::new(SizeClass::Small, 100..=10_000, now);
+        for (units_per_period, expected_capacity) in [(10, 100), (700, 700), (50_000, 10_000)] {
+            for _ in 0..20 {
+                now += QUEUE_TIME;
+                allocator.add_pending(sender, units_per_period);
+                allocator.record_sequenced(units_per_period);
+                allocator.remove_pending(sender, units_per_period);
+                allocator.update_load(PublisherLoad::default(), now);
+            }
+            assert_eq!(allocator.get_capacity(), expected_capacity);
+        }
+        allocator.queue_limit = 100;
+        allocator.add_pending(sender, 3000);
+        allocator.record_sequenced(3000);
+        assert_eq!(allocator.get_capacity(), 3100);
+        allocator.update_load(PublisherLoad { is_behind: true, deferred_count: 0 }, now);
+        assert_eq!(allocator.get_capacity(), 100);
+    }
+}

@@ -1,0 +1,85 @@
+//! Lets a request that has lost its evaluation to other writes win the next one. A state machine
+//! without I/O.
+//!
+//! The request reserves what it read. Later requests whose records would change that wait until it
+//! is sequenced, and all others pass. A request waits only for earlier ones, so none deadlocks or
+//! starves. Validation alone decides what commits: a reservation only orders the candidates.
+
+use std::collections::BTreeMap;
+
+use crate::format::{Edit, Record};
+use crate::state::ReadSet;
+
+/// Orders the requests of an epoch by their admission.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Ticket(pub(super) u64);
+
+struct Reservation<Waiter> {
+    reads: ReadSet,
+    /// Whether the holder also depends on the jobs, the bounds and every bulk edit.
+    covers_control: bool,
+    waiters: Vec<(Ticket, Waiter)>,
+}
+
+pub(super) struct Reservations<Waiter>(BTreeMap<Ticket, Reservation<Waiter>>);
+
+impl<Waiter> Default for Reservations<Waiter> {
+    fn default() -> Self {
+        Self(BTreeMap::new())
+    }
+}
+
+impl<Waiter> Reservation<Waiter> {
+    fn conflicts_with(&self, record: &Record) -> bool {
+        let ReadSet { depends_on_version, depends_on_position, .. } = self.reads;
+        let is_conflicting_edit = |edit: &Edit| match edit {
+            _ if self.covers_control => edit.invalidates_evaluations(),
+            Edit::Bulk(bulk) => {
+                bulk.runs.is_empty() || !self.reads.get_tree_reads(bulk.tree).is_empty()
+            }
+            _ => false,
+        };
+        ((depends_on_version || depends_on_position) && record.commit.is_some())
+            || record.edits.iter().any(is_conflicting_edit)
+            || record.changes.iter().any(|changes| {
+                let (reads, mut is_affected) = (self.reads.get_tree_reads(changes.tree), false);
+                if !reads.is_empty() {
+                    // This process has encoded the rows, so they decode.
+                    let _ = changes.visit_rows(|key, value| {
+                        is_affected = is_affected || reads.is_affected_by(&key, value.is_some());
+                    });
+                }
+                is_affected
+            })
+    }
+}
+
+impl<Waiter> Reservations<Waiter> {
+    pub(super) fn is_held_by(&self, ticket: Ticket) -> bool {
+        self.0.contains_key(&ticket)
+    }
+
+    /// Reserves `reads` for `ticket`, in place of what it has reserved before.
+    pub(super) fn reserve_reads(&mut self, ticket: Ticket, reads: ReadSet, covers_control: bool) {
+        let waiters = self.0.remove(&ticket).map(|held| held.waiters).unwrap_or_default();
+        self.0.insert(ticket, Reservation { reads, covers_control, waiters });
+    }
+
+    /// The latest of the requests before `ticket` whose reserved reads `record` would change.
+    pub(super) fn find_holder(&self, ticket: Ticket, record: &Record) -> Option<Ticket> {
+        let mut earlier = self.0.range(..ticket).rev();
+        earlier.find(|(_, held)| held.conflicts_with(record)).map(|(holder, _)| *holder)
+    }
+
+    /// Keeps `waiter` until `holder`, a result of [`find_holder`](Self::find_holder), releases.
+    pub(super) fn add_waiter(&mut self, holder: Ticket, ticket: Ticket, waiter: Waiter) {
+        assert!(holder < ticket, "a request waits for a later one");
+        let Some(held) = self.0.get_mut(&holder) else { panic!("{holder:?} holds no reservation") };
+        held.waiters.push((ticket, waiter));
+    }
+
+    /// Ends the reservation of `ticket`, if it has one, and returns the requests that waited for it.
+    pub(super) fn release_reads(&mut self, ticket: Ticket) -> Vec<(Ticket, Waiter)> {
+        self.0.remove(&ticket).map(|held| held.waiters).unwrap_or_default()
+    }
+}

@@ -1,0 +1,206 @@
+//! Decides where evaluations run. Each starts on the committer's threads, and moves to the
+//! evaluation threads as soon as its measured work makes it heavy. So the sequencer, the publisher
+//! and small writes share their threads with no step of more than about a millisecond.
+
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use tokio::time::Instant;
+
+use super::Committer;
+use super::evaluation::{Evaluation, QueuedRequest, evaluate_request};
+use super::request_queue::{Priority, RequestQueue};
+use super::sequencer::Input;
+use crate::flow::SizeClass;
+use crate::state::Meter;
+use crate::{Counter, Snapshot};
+
+/// With a task per request, a burst would queue thousands of tasks ahead of every step of a swap,
+/// and waiting processes would take the stalled head for a failed committer.
+const MAX_WORKER_COUNT: usize = 16;
+
+/// A further worker starts when this many requests per worker are queued.
+const QUEUE_LENGTH_PER_WORKER: usize = 2;
+
+/// A worker yields after requests of this cost.
+const UNITS_PER_YIELD: usize = 8;
+
+/// An evaluation that reads little may still compute, so its time counts as work too. The rate is
+/// low, because the time includes that for which the thread was preempted.
+const MICROSECONDS_PER_WORK_UNIT: u128 = 4;
+
+#[derive(Default)]
+pub(super) struct EvaluationQueue {
+    requests: RequestQueue<QueuedRequest>,
+    worker_count: usize,
+}
+
+/// An evaluation that has not finished.
+pub(super) struct Evaluating {
+    future: BoxFuture<'static, Evaluation>,
+    meter: Arc<Meter>,
+}
+
+impl Evaluating {
+    /// Runs the evaluation of a light request until it waits for a cold read or becomes heavy.
+    pub(super) fn try_finish(&mut self) -> Option<Evaluation> {
+        match self.poll_light(&mut Context::from_waker(Waker::noop())) {
+            Poll::Ready(evaluation) => evaluation,
+            Poll::Pending => None,
+        }
+    }
+
+    pub(super) fn is_heavy(&self) -> bool {
+        self.meter.is_heavy()
+    }
+
+    /// Is ready with `None` once the evaluation is heavy.
+    fn poll_light(&mut self, context: &mut Context<'_>) -> Poll<Option<Evaluation>> {
+        if !self.is_heavy() {
+            let start = Instant::now();
+            if let Poll::Ready(evaluation) = self.future.poll_unpin(context) {
+                return Poll::Ready(Some(evaluation));
+            }
+            self.meter
+                .add_work((start.elapsed().as_micros() / MICROSECONDS_PER_WORK_UNIT) as usize);
+        }
+        if self.is_heavy() { Poll::Ready(None) } else { Poll::Pending }
+    }
+}
+
+impl Committer {
+    pub(super) fn queue_request(self: &Arc<Self>, queued: QueuedRequest, priority: Priority) {
+        // The caller may run on another thread pool.
+        let pool = &self.branch.0.context.pools.commits;
+        // The memtables grow for as long as the two requests of a checkpoint wait, and credits
+        // bound the large requests.
+        if queued.request.is_internal() || queued.request.get_cost().class == SizeClass::Large {
+            let committer = self.clone();
+            let evaluation = async move {
+                if let Some(snapshot) = committer.wait_for_snapshot().await {
+                    let evaluating = committer.start_evaluation(&queued, snapshot, false);
+                    committer.finish_evaluation(queued, evaluating).await;
+                }
+            };
+            return pool.spawn(evaluation).detach();
+        }
+        let mut queue = self.evaluation_queue.lock();
+        queue.requests.push_item(queued, priority);
+        if queue.worker_count < MAX_WORKER_COUNT
+            && queue.requests.count_items() > queue.worker_count * QUEUE_LENGTH_PER_WORKER
+        {
+            queue.worker_count += 1;
+            drop(queue);
+            pool.spawn(self.clone().run_worker()).detach();
+        }
+    }
+
+    /// `is_heavy` says that an earlier evaluation of the request was.
+    pub(super) fn start_evaluation(
+        self: &Arc<Self>,
+        queued: &QueuedRequest,
+        snapshot: Snapshot,
+        is_heavy: bool,
+    ) -> Evaluating {
+        let meter = Arc::new(Meter::new(self.branch.0.context.evaluation_memory.clone()));
+        if is_heavy || queued.request.get_cost().class == SizeClass::Large {
+            meter.mark_heavy();
+        }
+        let (request, deadline) = (queued.request.clone(), queued.deadline);
+        let future = evaluate_request(self.clone(), request, snapshot, meter.clone(), deadline);
+        Evaluating { future: Box::pin(future), meter }
+    }
+
+    /// Continues the check of a heavy evaluation whose reads the sequencer could not check.
+    pub(super) fn start_check(
+        self: &Arc<Self>,
+        queued: &QueuedRequest,
+        mut evaluation: Evaluation,
+    ) -> Evaluating {
+        let (committer, request) = (self.clone(), queued.request.clone());
+        let meter = evaluation.meter.clone();
+        let future = async move {
+            evaluation.advance_base(&committer, &request).await;
+            evaluation
+        };
+        Evaluating { future: Box::pin(future), meter }
+    }
+
+    /// Lets an evaluation finish in a task of its own, and then passes it to the sequencer.
+    pub(super) fn spawn_evaluation(
+        self: &Arc<Self>,
+        queued: QueuedRequest,
+        evaluating: Evaluating,
+    ) {
+        let remainder = self.clone().finish_evaluation(queued, evaluating);
+        self.branch.0.context.pools.commits.spawn(remainder).detach();
+    }
+
+    async fn finish_evaluation(self: Arc<Self>, queued: QueuedRequest, mut evaluating: Evaluating) {
+        if let Some(evaluation) = poll_fn(|context| evaluating.poll_light(context)).await {
+            let _ = self.light_inputs.send(Input::Evaluated(queued, evaluation)).await;
+            return;
+        }
+        self.branch.increment_counter(Counter::HeavyEvaluations);
+        let Evaluating { mut future, meter } = evaluating;
+        let sliced = poll_fn(move |context| {
+            meter.start_slice();
+            future.poll_unpin(context)
+        });
+        // Dropping the task at the end of the epoch frees its threads and memory for the successor.
+        tokio::select! {
+            biased;
+            evaluation = self.branch.0.context.pools.evaluations.spawn(sliced) => {
+                let _ = self.heavy_inputs.send((queued, evaluation));
+            }
+            () = self.wait_for_end() => {}
+        }
+    }
+
+    async fn run_worker(self: Arc<Self>) {
+        let mut units = 0;
+        loop {
+            // Waiting for the sequencer first keeps the snapshot recent when that is the bottleneck.
+            let Ok(permit) = self.light_inputs.reserve().await else { return };
+            let Some(snapshot) = self.wait_for_snapshot().await else { return };
+            let Some(queued) = self.take_request() else { return };
+            units += queued.request.get_cost().units;
+            let mut evaluating = self.start_evaluation(&queued, snapshot, false);
+            match evaluating.try_finish() {
+                Some(evaluation) => permit.send(Input::Evaluated(queued, evaluation)),
+                None => {
+                    units += if evaluating.is_heavy() { UNITS_PER_YIELD } else { 0 };
+                    self.spawn_evaluation(queued, evaluating);
+                }
+            }
+            if units >= UNITS_PER_YIELD {
+                units = 0;
+                tokio::task::yield_now().await;
+            }
+        }
+    }
+
+    /// The worker must end if there is none.
+    fn take_request(&self) -> Option<QueuedRequest> {
+        let mut queue = self.evaluation_queue.lock();
+        let queued = queue.requests.pop_item();
+        queue.worker_count -= usize::from(queued.is_none());
+        queued
+    }
+
+    /// The speculative state, or `None` if the epoch ends before it is loaded.
+    async fn wait_for_snapshot(&self) -> Option<Snapshot> {
+        if let Some(snapshot) = &*self.speculative.borrow() {
+            return Some(snapshot.clone());
+        }
+        let mut speculative = self.speculative.subscribe();
+        tokio::select! {
+            biased;
+            loaded = speculative.wait_for(Option::is_some) => loaded.ok()?.clone(),
+            () = self.wait_for_end() => None,
+        }
+    }
+}

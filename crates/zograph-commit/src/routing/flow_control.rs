@@ -1,0 +1,242 @@
+//! Runs the send windows of one branch: asks the committer for credit, and wakes the waiting writes.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::{Mutex, MutexGuard};
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::window::{CREDIT_REFRESH_INTERVAL, Claimant, ClientActivity, SendWindow, Verdict};
+use crate::flow::{Cost, Credit, PerClass, SizeClass};
+use crate::format::{Epoch, StoredHead};
+use crate::peer::{PeerRequest, PeerResponse};
+use crate::reader::POLL_INTERVAL;
+use crate::{Branch, Counter, Error, ErrorCode, Result};
+
+/// A request for credit that is unanswered for this long is sent again.
+const CREDIT_TIMEOUT: Duration = Duration::from_secs(1);
+
+const STORE_ROUTE_UNITS: usize = 4096;
+const UNPROVEN_STORE_ROUTE_UNITS: usize = 64;
+
+struct State {
+    /// The epoch whose committer has granted the credits.
+    epoch: Epoch,
+    /// A waiter is refused by dropping its channel.
+    windows: PerClass<SendWindow<oneshot::Sender<Permit>>>,
+    /// The epoch whose committer a task is asking for credit.
+    asked_epochs: PerClass<Option<Epoch>>,
+    clients: ClientActivity,
+}
+
+pub(crate) struct FlowControl(Mutex<State>);
+
+/// The share of the credit that one attempt holds while it is in flight.
+pub(super) struct Permit {
+    flow: Arc<FlowControl>,
+    class: SizeClass,
+    claimant: Claimant,
+}
+
+/// Removes a waiter whose caller is gone.
+struct WaiterGuard<'a>(&'a FlowControl, SizeClass, u64);
+
+impl Default for FlowControl {
+    fn default() -> Self {
+        let now = Instant::now();
+        Self(Mutex::new(State {
+            epoch: Epoch::default(),
+            windows: PerClass(
+                [SizeClass::Small, SizeClass::Large].map(|class| SendWindow::new(class, now)),
+            ),
+            asked_epochs: PerClass::default(),
+            clients: ClientActivity::new(now),
+        }))
+    }
+}
+
+impl FlowControl {
+    /// Counts a write of `author`, and returns whether that is a light client.
+    pub(super) fn record_write(&self, author: Option<&str>) -> bool {
+        let clients = &mut self.0.lock().clients;
+        let is_light_client = clients.is_light_client(author);
+        clients.record_request(author, Instant::now());
+        is_light_client
+    }
+
+    /// Takes a `credit` from the committer of `epoch`.
+    pub(super) fn apply_credit(self: &Arc<Self>, epoch: Epoch, class: SizeClass, credit: Credit) {
+        let mut state = self.lock_epoch(epoch);
+        if state.epoch == epoch {
+            state.windows[class].set_credit(credit, Instant::now());
+            self.wake_waiters(state, class, true);
+        }
+    }
+
+    /// Lets writes go through the store, where no credit can be asked for. Until `is_proven` says
+    /// that the committer answers there, it may have failed, and few writes are put at risk.
+    pub(super) fn open_store_route(
+        self: &Arc<Self>,
+        epoch: Epoch,
+        class: SizeClass,
+        is_proven: bool,
+    ) {
+        let mut state = self.lock_epoch(epoch);
+        if state.epoch == epoch {
+            let units = if is_proven { STORE_ROUTE_UNITS } else { UNPROVEN_STORE_ROUTE_UNITS };
+            state.windows[class].assume_credit(units, Instant::now());
+            self.wake_waiters(state, class, false);
+        }
+    }
+
+    /// Locks the state, and ends the credits of an epoch before `epoch`.
+    fn lock_epoch(&self, epoch: Epoch) -> MutexGuard<'_, State> {
+        let mut state = self.0.lock();
+        if state.epoch.sequence < epoch.sequence {
+            state.epoch = epoch;
+            for class in [SizeClass::Small, SizeClass::Large] {
+                state.windows[class].set_credit(class.get_initial_credit(), Instant::now());
+            }
+        }
+        state
+    }
+
+    fn wake_waiters(
+        self: &Arc<Self>,
+        mut state: MutexGuard<'_, State>,
+        class: SizeClass,
+        has_new_credit: bool,
+    ) {
+        let sendable = state.windows[class].take_sendable();
+        let refused = has_new_credit.then(|| state.windows[class].take_refused());
+        // A permit that its waiter no longer takes locks the state when it is dropped.
+        drop((state, refused));
+        for (claimant, waiter) in sendable {
+            let _ = waiter.send(Permit { flow: self.clone(), class, claimant });
+        }
+    }
+}
+
+impl Drop for Permit {
+    fn drop(&mut self) {
+        let mut state = self.flow.0.lock();
+        state.windows[self.class].remove_in_flight(self.claimant);
+        self.flow.wake_waiters(state, self.class, false);
+    }
+}
+
+impl Drop for WaiterGuard<'_> {
+    fn drop(&mut self) {
+        self.0.0.lock().windows[self.1].remove_waiter(self.2);
+    }
+}
+
+impl Branch {
+    /// Returns the `Throttled` error that a write of `author` with about `payload_bytes` would get
+    /// without leaving this process, so that the caller can refuse the write before building it.
+    pub fn check_write_capacity(&self, author: Option<&str>, payload_bytes: usize) -> Result<()> {
+        let Some(stored) = self.0.heads.get_latest() else { return Ok(()) };
+        let (Cost { class, units }, now) =
+            (Cost::from_payload_bytes(payload_bytes), Instant::now());
+        let mut state = self.0.flow.lock_epoch(stored.head.epoch);
+        let is_light_client = state.clients.is_light_client(author);
+        let claimant = Claimant { units, is_light_client, may_be_refused: true };
+        if state.windows[class].judge_claimant(claimant, now) != Verdict::Refuse {
+            return Ok(());
+        }
+        state.clients.record_request(author, now);
+        self.refresh_credit(state, &stored, class);
+        Err(self.refuse_write())
+    }
+
+    /// Waits until the committer that `stored` names has room for `claimant`, or refuses it.
+    pub(super) async fn acquire_permit(
+        &self,
+        stored: &Arc<StoredHead>,
+        class: SizeClass,
+        claimant: Claimant,
+    ) -> Result<Permit> {
+        let flow = &self.0.flow;
+        let (sender, receiver) = oneshot::channel();
+        let _guard = {
+            let mut state = flow.lock_epoch(stored.head.epoch);
+            let window = &mut state.windows[class];
+            let guard = match window.judge_claimant(claimant, Instant::now()) {
+                Verdict::Send => {
+                    window.add_in_flight(claimant);
+                    return Ok(Permit { flow: flow.clone(), class, claimant });
+                }
+                Verdict::Wait => {
+                    Some(WaiterGuard(flow, class, window.add_waiter(claimant, sender)))
+                }
+                Verdict::Refuse => {
+                    drop(sender);
+                    None
+                }
+            };
+            self.refresh_credit(state, stored, class);
+            guard
+        };
+        receiver.await.map_err(|_| self.refuse_write())
+    }
+
+    fn refuse_write(&self) -> Error {
+        self.increment_counter(Counter::Throttled);
+        *self.0.context.last_shed_write.lock() = Some(Instant::now());
+        Error::new(ErrorCode::Throttled, "the branch's commit queue is full, or is not moving")
+    }
+
+    /// Starts asking for credit if writes wait for it or it is stale, unless a task already does.
+    fn refresh_credit(
+        &self,
+        mut state: MutexGuard<'_, State>,
+        stored: &Arc<StoredHead>,
+        class: SizeClass,
+    ) {
+        let (window, epoch) = (&state.windows[class], stored.head.epoch);
+        if (window.has_waiters() || window.is_credit_stale(Instant::now()))
+            && state.epoch == epoch
+            && state.asked_epochs[class].replace(epoch) != Some(epoch)
+        {
+            drop(state);
+            self.runtime().spawn(self.clone().ask_for_credit(stored.clone(), class)).detach();
+        }
+    }
+
+    async fn ask_for_credit(self, stored: Arc<StoredHead>, class: SizeClass) {
+        let (flow, epoch) = (&self.0.flow, stored.head.epoch);
+        loop {
+            let credit = self.request_credit(&stored, class).await;
+            if let Some(credit) = credit {
+                flow.apply_credit(epoch, class, credit);
+            }
+            if credit.is_none_or(|credit| credit.is_limited) {
+                sleep(CREDIT_REFRESH_INTERVAL).await;
+            }
+            let mut state = flow.0.lock();
+            if state.epoch != epoch || !state.windows[class].has_waiters() {
+                state.asked_epochs[class].take_if(|asked| *asked == epoch);
+                return;
+            }
+        }
+    }
+
+    async fn request_credit(&self, stored: &StoredHead, class: SizeClass) -> Option<Credit> {
+        let (sender, demand) =
+            (self.get_sender_id(), self.0.flow.0.lock().windows[class].get_demand());
+        if let Some(committer) = self.0.role.find_committer(stored.head.epoch).await {
+            return committer.grant_credit(sender, class, demand);
+        }
+        let call =
+            self.call_committer(&stored.head, PeerRequest::RequestCredit { sender, class, demand });
+        match timeout(CREDIT_TIMEOUT, call).await.ok()?? {
+            Ok(PeerResponse::Credit(credit)) => Some(credit),
+            _ => {
+                // The usual cause is a stale head. A newer one ends the waits for this epoch.
+                let _ = self.poll_head(POLL_INTERVAL).await;
+                None
+            }
+        }
+    }
+}

@@ -1,0 +1,266 @@
+//! Keeps the writes that this process has in flight within its credit. A state machine without I/O.
+//!
+//! A write without credit waits while the committer is asked, which takes a network round trip, or
+//! while a failed committer is replaced. It has not left the process then, so it can be refused at
+//! any time, and a successor receives only what it has granted.
+
+use std::collections::{BTreeMap, HashMap};
+use std::time::Duration;
+
+use tokio::time::Instant;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::flow::{Credit, Demand, SizeClass};
+
+/// A credit older than this is confirmed again before, or while, it causes refusals.
+pub(super) const CREDIT_REFRESH_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The requests of each client are counted with this half-life, and an unused credit ends after it.
+const ACTIVITY_PERIOD: Duration = Duration::from_secs(1);
+
+/// Bounds what piles up for a committer that does not answer.
+const MAX_WAITING_COUNT: usize = 4096;
+
+/// A write that asks for a share of the credit.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Claimant {
+    pub(super) units: usize,
+    /// Its client sends clearly less than the others, and so may exceed the credit by half.
+    pub(super) is_light_client: bool,
+    /// False if an earlier attempt has an unknown outcome.
+    pub(super) may_be_refused: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Verdict {
+    Send,
+    Wait,
+    Refuse,
+}
+
+/// The writes of one size class to one branch. `Waiter` is the caller's handle of a waiting write.
+pub(super) struct SendWindow<Waiter> {
+    class: SizeClass,
+    credit: Credit,
+    granted_at: Instant,
+    in_flight_units: usize,
+    /// The part of them that is from light clients.
+    light_units: usize,
+    waiting_units: usize,
+    /// By the order of their arrival.
+    waiters: BTreeMap<u64, (Claimant, Waiter)>,
+    next_waiter_number: u64,
+}
+
+/// The recent requests of each client, refused ones included.
+pub(super) struct ClientActivity {
+    /// By the hash of the author. All writes without one have the same client.
+    request_counts: HashMap<u64, usize>,
+    total_count: usize,
+    halved_at: Instant,
+}
+
+impl<Waiter> SendWindow<Waiter> {
+    pub(super) fn new(class: SizeClass, now: Instant) -> Self {
+        Self {
+            class,
+            credit: class.get_initial_credit(),
+            granted_at: now,
+            in_flight_units: 0,
+            light_units: 0,
+            waiting_units: 0,
+            waiters: BTreeMap::new(),
+            next_waiter_number: 0,
+        }
+    }
+
+    pub(super) fn get_demand(&self) -> Demand {
+        Demand { in_flight: self.in_flight_units, waiting: self.waiting_units }
+    }
+
+    pub(super) fn has_waiters(&self) -> bool {
+        !self.waiters.is_empty()
+    }
+
+    pub(super) fn is_credit_stale(&self, now: Instant) -> bool {
+        now >= self.granted_at + CREDIT_REFRESH_INTERVAL
+    }
+
+    /// What becomes of `claimant` now. The caller acts on it with the methods below.
+    pub(super) fn judge_claimant(&mut self, claimant: Claimant, now: Instant) -> Verdict {
+        // With nothing in flight no reply renews the credit, and its committer may be gone.
+        let lifetime =
+            if self.credit.is_limited { CREDIT_REFRESH_INTERVAL } else { ACTIVITY_PERIOD };
+        if self.in_flight_units == 0 && now >= self.granted_at + lifetime {
+            self.credit = self.class.get_initial_credit();
+        }
+        let max_waiting_count = MAX_WAITING_COUNT << usize::from(claimant.is_light_client);
+        if self.has_room(claimant) && (self.waiters.is_empty() || claimant.is_light_client) {
+            Verdict::Send
+        } else if claimant.may_be_refused
+            && (self.credit.is_limited || self.waiters.len() >= max_waiting_count)
+        {
+            Verdict::Refuse
+        } else {
+            Verdict::Wait
+        }
+    }
+
+    pub(super) fn add_in_flight(&mut self, claimant: Claimant) {
+        self.in_flight_units += claimant.units;
+        self.light_units += claimant.units * usize::from(claimant.is_light_client);
+    }
+
+    pub(super) fn remove_in_flight(&mut self, claimant: Claimant) {
+        self.in_flight_units -= claimant.units;
+        self.light_units -= claimant.units * usize::from(claimant.is_light_client);
+    }
+
+    /// Returns the number by which [`remove_waiter`](Self::remove_waiter) finds it.
+    pub(super) fn add_waiter(&mut self, claimant: Claimant, waiter: Waiter) -> u64 {
+        self.next_waiter_number += 1;
+        self.waiting_units += claimant.units;
+        self.waiters.insert(self.next_waiter_number, (claimant, waiter));
+        self.next_waiter_number
+    }
+
+    pub(super) fn remove_waiter(&mut self, number: u64) {
+        self.waiting_units -=
+            self.waiters.remove(&number).map_or(0, |(claimant, _)| claimant.units);
+    }
+
+    pub(super) fn set_credit(&mut self, credit: Credit, now: Instant) {
+        (self.credit, self.granted_at) = (credit, now);
+    }
+
+    /// Raises the credit to `units` without a grant, for a committer that cannot be asked.
+    pub(super) fn assume_credit(&mut self, units: usize, now: Instant) {
+        self.set_credit(Credit { units: self.credit.units.max(units), is_limited: false }, now);
+    }
+
+    /// Removes the waiters that the credit covers, and counts them as in flight.
+    pub(super) fn take_sendable(&mut self) -> Vec<(Claimant, Waiter)> {
+        let mut sendable = Vec::new();
+        while self.in_flight_units < self.credit.units
+            && let Some((_, (claimant, waiter))) = self.waiters.pop_first()
+        {
+            self.waiting_units -= claimant.units;
+            self.add_in_flight(claimant);
+            sendable.push((claimant, waiter));
+        }
+        sendable
+    }
+
+    /// Removes the waiters that must be refused, because the committer has no more credit.
+    pub(super) fn take_refused(&mut self) -> Vec<Waiter> {
+        if !self.credit.is_limited {
+            return Vec::new();
+        }
+        let is_refused = |_: &u64, (claimant, _): &mut (Claimant, Waiter)| {
+            claimant.may_be_refused && !claimant.is_light_client
+        };
+        let refused = self.waiters.extract_if(.., is_refused).map(|(_, (claimant, waiter))| {
+            self.waiting_units -= claimant.units;
+            waiter
+        });
+        refused.collect()
+    }
+
+    fn has_room(&self, claimant: Claimant) -> bool {
+        let reserve = self.credit.units / 2 + self.class.get_initial_credit().units;
+        self.in_flight_units < self.credit.units
+            || (claimant.is_light_client && self.light_units < reserve)
+    }
+}
+
+impl ClientActivity {
+    pub(super) fn new(now: Instant) -> Self {
+        Self { request_counts: HashMap::new(), total_count: 0, halved_at: now }
+    }
+
+    /// Whether one more request leaves `author` at three quarters of the mean client, or below.
+    pub(super) fn is_light_client(&self, author: Option<&str>) -> bool {
+        let own_count = self.request_counts.get(&hash_author(author)).copied().unwrap_or(0);
+        let client_count = self.request_counts.len() + usize::from(own_count == 0);
+        (own_count + 1) * client_count * 4 <= self.total_count * 3
+    }
+
+    pub(super) fn record_request(&mut self, author: Option<&str>, now: Instant) {
+        let period_count = (now - self.halved_at).div_duration_f64(ACTIVITY_PERIOD) as u32;
+        if period_count > 0 {
+            self.request_counts.retain(|_, count| {
+                *count = count.checked_shr(period_count).unwrap_or(0);
+                *count > 0
+            });
+            (self.total_count, self.halved_at) = (self.request_counts.values().sum(), now);
+        }
+        *self.request_counts.entry(hash_author(author)).or_default() += 1;
+        self.total_count += 1;
+    }
+}
+
+fn hash_author(author: Option<&str>) -> u64 {
+    xxh3_64(author.unwrap_or_default().as_bytes())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const CLAIMANT: Claimant = Claimant { units: 1, is_light_client: false, may_be_refused: true };
+
+    /// Offers `claimant` until it is not sent, and returns the number sent and the last verdict.
+    fn fill_window(
+        window: &mut SendWindow<u32>,
+        claimant: Claimant,
+        now: Instant,
+    ) -> (usize, Verdict) {
+        let mut sent_count = 0;
+        loop {
+            match window.judge_claimant(claimant, now) {
+                Verdict::Send => window.add_in_flight(claimant),
+                verdict => return (sent_count, verdict),
+            }
+            sent_count += 1;
+        }
+    }
+
+    #[test]
+    fn a_write_beyond_the_credit_waits_unless_the_committer_has_limited_it() {
+        let now = Instant::now();
+        let mut window = SendWindow::new(SizeClass::Small, now);
+        assert_eq!(fill_window(&mut window, CLAIMANT, now), (8, Verdict::Wait));
+        let repeated = Claimant { may_be_refused: false, ..CLAIMANT };
+        for (waiter, claimant) in [(1, CLAIMANT), (2, CLAIMANT), (3, repeated)] {
+            window.add_waiter(claimant, waiter);
+        }
+        window.set_credit(Credit { units: 9, is_limited: true }, now);
+        assert_eq!(Vec::from_iter(window.take_sendable().into_iter().map(|it| it.1)), [1]);
+        assert_eq!(window.take_refused(), [2]);
+        assert_eq!(window.judge_claimant(CLAIMANT, now), Verdict::Refuse);
+        assert_eq!(window.judge_claimant(repeated, now), Verdict::Wait);
+        let light = Claimant { is_light_client: true, ..CLAIMANT };
+        assert_eq!(fill_window(&mut window, light, now), (12, Verdict::Refuse));
+    }
+
+    #[test]
+    fn a_limit_ends_when_nothing_is_in_flight_to_renew_it() {
+        let now = Instant::now();
+        let mut window = SendWindow::<u32>::new(SizeClass::Large, now);
+        window.set_credit(Credit { units: 0, is_limited: true }, now);
+        assert_eq!(window.judge_claimant(CLAIMANT, now), Verdict::Refuse);
+        assert_eq!(window.judge_claimant(CLAIMANT, now + CREDIT_REFRESH_INTERVAL), Verdict::Wait);
+    }
+
+    #[test]
+    fn only_a_client_below_the_others_is_light() {
+        let now = Instant::now();
+        let mut activity = ClientActivity::new(now);
+        (0..100).for_each(|_| activity.record_request(None, now));
+        assert!(!activity.is_light_client(None));
+        (0..5).for_each(|_| activity.record_request(Some("light"), now));
+        assert!(activity.is_light_client(Some("light")) && !activity.is_light_client(None));
+        activity.record_request(Some("light"), now + ACTIVITY_PERIOD * 100);
+        assert!(!activity.is_light_client(Some("light")));
+    }
+}

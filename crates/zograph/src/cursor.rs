@@ -1,40 +1,70 @@
 //! Opaque cursors.
 //!
-//! A cursor is a position followed by a checksum of that position and of the request that it
-//! continues, so a cursor that is truncated or sent with another request is refused. It grants no
-//! access, so the checksum needs no secret.
+//! A cursor is a position followed by a checksum of that position, of the request that it continues
+//! and of the database's ID, so a cursor that is truncated, or sent with another request or to
+//! another database, is refused. It grants no access, so the checksum needs no secret.
 
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
 use serde::{Serialize, de::DeserializeOwned};
-use zograph_commit::{Error, ErrorCode, Result, format::encode_row};
+use zograph_commit::{DatabaseId, Error, ErrorCode, Result, format::encode_row};
+
+use crate::Database;
 
 const CHECKSUM_BYTES: usize = 8;
 
-fn compute_checksum(scope: &impl Serialize, position: &[u8]) -> [u8; CHECKSUM_BYTES] {
-    let hash = blake3::hash(&encode_row(&(scope, position)));
+/// What a cursor is valid for.
+pub(crate) struct CursorScope<R> {
+    pub(crate) database_id: DatabaseId,
+    /// Identifies the request.
+    pub(crate) request: R,
+}
+
+impl Database {
+    /// Returns the ID of the database. It makes a request only before this process's first read.
+    pub(crate) async fn load_database_id(&self) -> Result<DatabaseId> {
+        match self.node().get_database_id() {
+            Some(id) => Ok(id),
+            None => Box::pin(self.node().check_database()).await,
+        }
+    }
+
+    pub(crate) async fn create_cursor_scope<R>(&self, request: R) -> Result<CursorScope<R>> {
+        Ok(CursorScope { database_id: self.load_database_id().await?, request })
+    }
+}
+
+fn compute_checksum(content: &impl Serialize) -> [u8; CHECKSUM_BYTES] {
+    let hash = blake3::hash(&encode_row(content));
     std::array::from_fn(|index| hash.as_bytes()[index])
 }
 
-/// Encodes `position` as a cursor that is valid only for the request identified by `scope`.
-pub(crate) fn encode_cursor(scope: &impl Serialize, position: &impl Serialize) -> String {
-    let position = encode_row(position);
-    BASE64_URL_SAFE_NO_PAD.encode([&position[..], &compute_checksum(scope, &position)].concat())
+/// Encodes `position` as a cursor that is valid only in `scope`.
+pub(crate) fn encode_cursor(
+    scope: &CursorScope<impl Serialize>,
+    position: &impl Serialize,
+) -> String {
+    let position = &encode_row(position)[..];
+    let checksum = compute_checksum(&(scope.database_id, &scope.request, position));
+    BASE64_URL_SAFE_NO_PAD.encode([position, &checksum].concat())
 }
 
 /// Decodes the request field `cursor`, which must come from [`encode_cursor`] with an equal `scope`.
 pub(crate) fn decode_cursor<T: DeserializeOwned>(
-    scope: &impl Serialize,
+    scope: &CursorScope<impl Serialize>,
     cursor: Option<&str>,
 ) -> Result<Option<T>> {
     let Some(cursor) = cursor else { return Ok(None) };
+    let CursorScope { database_id, request } = scope;
     let decode = || {
         let bytes = BASE64_URL_SAFE_NO_PAD.decode(cursor).ok()?;
         let (position, checksum) = bytes.split_last_chunk()?;
-        (compute_checksum(scope, position) == *checksum).then_some(())?;
-        postcard::from_bytes(position).ok()
+        // A reader of the change feed may have stored a cursor before the database had an ID.
+        let is_valid = compute_checksum(&(database_id, request, position)) == *checksum
+            || database_id.is_upgraded() && compute_checksum(&(request, position)) == *checksum;
+        is_valid.then(|| postcard::from_bytes(position).ok())?
     };
     decode().map(Some).ok_or_else(|| {
-        let message = "`cursor` is malformed, or belongs to another branch or request";
+        let message = "`cursor` is malformed, or belongs to another database, branch or request";
         Error::new(ErrorCode::InvalidRequest, message)
     })
 }

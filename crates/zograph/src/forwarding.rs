@@ -59,8 +59,8 @@ impl ReadKind {
 
 /// Answers a payload of [`ReadKind::forward_request`], or leaves it to its sender.
 pub(crate) async fn answer_read(payload: &[u8], snapshot: Snapshot) -> Result<Option<Bytes>> {
-    if let Some(request) = ReadKind::Rows.decode_request(payload) {
-        read::answer_forwarded_read(request, snapshot).await
+    if let Some((database_id, request)) = ReadKind::Rows.decode_request(payload) {
+        read::answer_forwarded_read(database_id, request, snapshot).await
     } else if let Some(request) = ReadKind::Query.decode_request(payload) {
         Ok(Box::pin(query::answer_forwarded_query(request, snapshot)).await)
     } else if let Some(range) = ReadKind::Log.decode_request(payload) {

@@ -137,7 +137,7 @@ impl Database {
     /// Returns a page of the log, which ends at the branch's creation unless `ancestors` is set.
     pub async fn get_log(&self, request: LogRequest) -> Result<LogResponse> {
         let limit = resolve_page_length(request.limit, DEFAULT_LIST_PAGE_LENGTH)?;
-        let scope = ("log", &request.branch, request.ancestors);
+        let scope = self.create_cursor_scope(("log", &request.branch, request.ancestors)).await?;
         let cursor = decode_cursor::<Revision>(&scope, request.cursor.as_deref())?;
         let (mut branch, mut version) = match cursor {
             Some(revision) => (revision.branch, Some(revision.version)),

@@ -5,13 +5,13 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bytes::Bytes;
 use futures::TryFutureExt;
-use zograph_commit::{Error, ErrorCode, Result, Snapshot, format::encode_row};
+use zograph_commit::{DatabaseId, Error, ErrorCode, Result, Snapshot, format::encode_row};
 use zograph_graph::{Direction, Schema, run_concurrently};
 use zograph_table::{KeyRange, ScanOptions};
 
 use crate::{
     Database, ReadOperation, ReadRequest, ReadResponse, ReadResult,
-    cursor::{decode_cursor, encode_cursor},
+    cursor::{CursorScope, decode_cursor, encode_cursor},
     forwarding::{MAX_FORWARDED_OPERATION_COUNT, MAX_FORWARDED_ROW_COUNT, ReadKind},
     limits::{
         DEFAULT_ROW_PAGE_LENGTH, MAX_READ_OPERATION_COUNT, MAX_RESPONSE_BYTES, resolve_page_length,
@@ -28,23 +28,33 @@ impl ReadOperation {
     }
 
     /// Identifies the pages of this read, whatever their `limit`.
-    fn get_cursor_scope<'a>(&'a self, branch: &'a str) -> impl serde::Serialize + Sync {
-        match self {
+    fn get_cursor_scope<'a>(
+        &'a self,
+        database_id: DatabaseId,
+        branch: &'a str,
+    ) -> CursorScope<impl serde::Serialize + Sync> {
+        let request = match self {
             Self::Get { table, .. } | Self::Scan { table, .. } => (branch, table, &None, &None),
             Self::Edges { table, from, to, .. } => (branch, table, from, to),
-        }
+        };
+        CursorScope { database_id, request }
     }
 
-    fn decode_position(&self, branch: &str) -> Result<Option<PagePosition>> {
+    fn decode_position(
+        &self,
+        database_id: DatabaseId,
+        branch: &str,
+    ) -> Result<Option<PagePosition>> {
         let (Self::Edges { cursor, .. } | Self::Scan { cursor, .. }) = self else {
             return Ok(None);
         };
-        decode_cursor(&self.get_cursor_scope(branch), cursor.as_deref())
+        decode_cursor(&self.get_cursor_scope(database_id, branch), cursor.as_deref())
     }
 }
 
 /// The state that the operations of one read share.
 struct Reader<'a> {
+    database_id: DatabaseId,
     request: &'a ReadRequest,
     snapshot: &'a Snapshot,
     schema: &'a Schema,
@@ -106,7 +116,7 @@ impl Reader<'_> {
                 let message = format!("the page has more than {limit} rows");
                 return Err(Error::new(ErrorCode::LimitExceeded, message));
             }
-            let scope = operation.get_cursor_scope(&self.request.branch);
+            let scope = operation.get_cursor_scope(self.database_id, &self.request.branch);
             return page.finish(Some(encode_cursor(&scope, &(version, last_key))));
         }
         page.finish(None)
@@ -126,21 +136,32 @@ impl Reader<'_> {
     }
 }
 
+/// The decoded cursors of a request.
+struct Cursors {
+    database_id: DatabaseId,
+    /// Where each operation starts.
+    positions: Vec<Option<PagePosition>>,
+}
+
 impl ReadRequest {
-    fn decode_positions(&self) -> Result<Vec<Option<PagePosition>>> {
-        self.requests.iter().map(|operation| operation.decode_position(&self.branch)).collect()
+    fn decode_cursors(&self, database_id: DatabaseId) -> Result<Cursors> {
+        let positions =
+            self.requests.iter().map(|it| it.decode_position(database_id, &self.branch));
+        Ok(Cursors { database_id, positions: positions.collect::<Result<_>>()? })
     }
 }
 
 async fn read_pages<P: Page>(
     request: &ReadRequest,
-    positions: &[Option<PagePosition>],
+    cursors: &Cursors,
     snapshot: &Snapshot,
     max_page_length: usize,
 ) -> Result<P::Response> {
     let schema = Schema::read_snapshot(snapshot).await?;
     let response_bytes = AtomicUsize::new(0);
-    let reader = Reader { request, snapshot, schema: &schema, max_page_length, response_bytes };
+    let (database_id, positions) = (cursors.database_id, &cursors.positions);
+    let reader =
+        Reader { database_id, request, snapshot, schema: &schema, max_page_length, response_bytes };
     let reads =
         (0..positions.len()).map(|index| reader.read_page::<P>(index, positions[index].as_ref()));
     P::build_response(snapshot.version(), run_concurrently(reads).await?)
@@ -148,22 +169,21 @@ async fn read_pages<P: Page>(
 
 /// Returns the JSON of [`read_pages`], from the response cache if `request` states a version.
 ///
-/// The cache needs no invalidation: a branch name and a version identify rows forever, and the
-/// caller got `snapshot` only if the version is readable.
+/// A branch name and a version identify rows while a process follows one history of the branch, and
+/// the caller got `snapshot` only if the version is readable.
 async fn read_json_pages(
     request: &ReadRequest,
-    positions: &[Option<PagePosition>],
+    cursors: &Cursors,
     snapshot: Snapshot,
     max_page_length: usize,
 ) -> Result<Bytes> {
-    let build_response = || {
-        read_pages::<JsonPage>(request, positions, &snapshot, max_page_length).map_ok(Bytes::from)
-    };
+    let build_response =
+        || read_pages::<JsonPage>(request, cursors, &snapshot, max_page_length).map_ok(Bytes::from);
     // The row cache has single rows, and the latest version changes too soon to be read again.
     let is_version_stated = request.version.is_some()
         || request.tag.is_some()
         || request.time.is_some()
-        || positions.iter().any(Option::is_some);
+        || cursors.positions.iter().any(Option::is_some);
     if !is_version_stated || request.requests.iter().all(ReadOperation::is_get) {
         return build_response().await;
     }
@@ -173,16 +193,17 @@ async fn read_json_pages(
 
 /// Answers a request that [`Database::read_json`] has forwarded, unless it has too many rows.
 pub(crate) async fn answer_forwarded_read(
+    database_id: DatabaseId,
     request: ReadRequest,
     snapshot: Snapshot,
 ) -> Result<Option<Bytes>> {
     if request.requests.len() > MAX_FORWARDED_OPERATION_COUNT {
         return Ok(None);
     }
-    let positions = request.decode_positions()?;
+    let cursors = request.decode_cursors(database_id)?;
     let page_count = request.requests.iter().filter(|operation| !operation.is_get()).count();
     let max_page_length = MAX_FORWARDED_ROW_COUNT / page_count.max(1);
-    match read_json_pages(&request, &positions, snapshot, max_page_length).await {
+    match read_json_pages(&request, &cursors, snapshot, max_page_length).await {
         Err(error) if error.code == ErrorCode::LimitExceeded => Ok(None),
         result => result.map(Some),
     }
@@ -192,10 +213,10 @@ impl Database {
     /// Runs the reads of `request` on one snapshot.
     pub async fn read(&self, request: ReadRequest) -> Result<ReadResponse> {
         let branch = self.get_branch(&request.branch)?;
-        let (version, positions) = self.resolve_read(&request).await?;
-        let (request, positions) = (&request, &positions);
+        let (version, cursors) = self.resolve_read(&request).await?;
+        let (request, cursors) = (&request, &cursors);
         let read_snapshot = |snapshot| async move {
-            read_pages::<ReadResult>(request, positions, &snapshot, usize::MAX).await
+            read_pages::<ReadResult>(request, cursors, &snapshot, usize::MAX).await
         };
         branch.read(version, read_snapshot).await
     }
@@ -205,21 +226,20 @@ impl Database {
     /// A process that rarely reads a busy branch has the branch's committer answer a small request.
     pub async fn read_json(&self, request: ReadRequest) -> Result<Bytes> {
         let branch = self.get_branch(&request.branch)?;
-        let (version, positions) = self.resolve_read(&request).await?;
+        let (version, cursors) = self.resolve_read(&request).await?;
         if request.requests.len() <= MAX_FORWARDED_OPERATION_COUNT
-            && let Some(response) = ReadKind::Rows.forward_request(&branch, version, &request).await
+            && let Some(response) = ReadKind::Rows
+                .forward_request(&branch, version, &(cursors.database_id, &request))
+                .await
         {
             return response;
         }
-        let read_snapshot = |snapshot| read_json_pages(&request, &positions, snapshot, usize::MAX);
+        let read_snapshot = |snapshot| read_json_pages(&request, &cursors, snapshot, usize::MAX);
         branch.read(version, read_snapshot).await
     }
 
     /// Returns the version that `request` states, if any, and where each of its operations starts.
-    async fn resolve_read(
-        &self,
-        request: &ReadRequest,
-    ) -> Result<(Option<u64>, Vec<Option<PagePosition>>)> {
+    async fn resolve_read(&self, request: &ReadRequest) -> Result<(Option<u64>, Cursors)> {
         let operation_count = request.requests.len();
         if operation_count > MAX_READ_OPERATION_COUNT {
             let message = format!(
@@ -227,8 +247,8 @@ impl Database {
             );
             return Err(Error::new(ErrorCode::LimitExceeded, message));
         }
-        let positions = request.decode_positions()?;
-        let mut cursor_versions = positions.iter().flatten().map(|position| position.0);
+        let cursors = request.decode_cursors(self.load_database_id().await?)?;
+        let mut cursor_versions = cursors.positions.iter().flatten().map(|position| position.0);
         let (tag, time) = (request.tag.as_deref(), request.time.as_deref());
         let first_cursor_version = cursor_versions.clone().next();
         let version = self
@@ -242,7 +262,7 @@ impl Database {
             );
             return Err(Error::new(ErrorCode::InvalidRequest, message));
         }
-        Ok((version, positions))
+        Ok((version, cursors))
     }
 
     /// Returns the version that a read selects, or `None` for the latest. A cursor has the version

@@ -61,7 +61,7 @@ async fn decide_write(
         request_nonce: nonce,
         author: write.author.clone(),
         message: write.message.clone(),
-        time_ms: now_ms,
+        time_ms: branch.store().estimate_commit_time_ms(),
         details: std::mem::take(&mut transaction.log_details),
         result: result.clone(),
     });

@@ -2,12 +2,17 @@
 
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use parking_lot::Mutex;
+use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::Error;
 use crate::format::{Epoch, StoredHead};
+use crate::{Branch, Error};
+
+/// Bounds how long a process that only reads cached versions serves a database that is gone.
+const CHECK_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Default)]
 struct Fingerprint {
@@ -30,6 +35,8 @@ pub(crate) struct HeadGuard {
     /// Has the sequence 0 before the first head.
     newest: Mutex<Fingerprint>,
     min_trusted_sequence: AtomicU64,
+    /// When a read of a cached version next starts a check of the head.
+    next_check_at: Mutex<Option<Instant>>,
     /// Never cleared, because the caches may hold a history that the store no longer has.
     pub(super) damage: OnceLock<Error>,
 }
@@ -43,6 +50,16 @@ impl HeadGuard {
     /// Whether the newest head is known to continue `stored`.
     pub(crate) fn is_trusted(&self, stored: &StoredHead) -> bool {
         stored.head.sequence >= self.min_trusted_sequence.load(Ordering::Relaxed)
+    }
+
+    /// Whether the caller should check the head now; true for one caller per interval.
+    fn begin_check(&self) -> bool {
+        let (mut next_check_at, now) = (self.next_check_at.lock(), Instant::now());
+        let is_due = now >= *next_check_at.get_or_insert(now + CHECK_INTERVAL);
+        if is_due {
+            *next_check_at = Some(now + CHECK_INTERVAL);
+        }
+        is_due
     }
 
     /// Records `stored`, or returns why it is damage. `min_sequence` is the result of
@@ -80,5 +97,15 @@ impl HeadGuard {
         };
         *newest = Fingerprint { sequence, epoch: head.epoch, content_hash };
         Ok(continuity)
+    }
+}
+
+impl Branch {
+    /// Reads the head in the background if that is due, for a read that needs no request itself.
+    pub(crate) fn start_due_head_check(&self) {
+        if self.0.heads.guard.begin_check() {
+            let branch = self.clone();
+            self.runtime().spawn(async move { drop(branch.read_shared_head().await) }).detach();
+        }
     }
 }

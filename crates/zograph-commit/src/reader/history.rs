@@ -50,7 +50,10 @@ impl Branch {
             return Ok(Box::pin(self.synchronize()).await?.snapshot);
         };
         match self.find_cached_snapshot(version) {
-            Some(snapshot) => Ok(snapshot),
+            Some(snapshot) => {
+                self.start_due_head_check();
+                Ok(snapshot)
+            }
             None => Box::pin(self.limit_read_time(self.load_snapshot(version))).await,
         }
     }

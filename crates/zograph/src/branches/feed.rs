@@ -47,7 +47,7 @@ impl Database {
         let limit = resolve_page_length(request.limit, DEFAULT_ROW_PAGE_LENGTH)?;
         let budget = &mut PageBudget::new(limit);
         let deadline = Instant::now() + Duration::from_secs(request.wait_s.min(MAX_WAIT_S));
-        let scope = ("changes", &request.branch);
+        let scope = self.create_cursor_scope(("changes", &request.branch)).await?;
         let mut position = match (
             decode_cursor::<FeedPosition>(&scope, request.cursor.as_deref())?,
             request.after_version,

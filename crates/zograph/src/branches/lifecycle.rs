@@ -164,7 +164,8 @@ impl Database {
     ) -> Result<ListBranchesResponse> {
         let limit = resolve_page_length(request.limit, DEFAULT_LIST_PAGE_LENGTH)?
             .min(MAX_BRANCH_PAGE_LENGTH);
-        let mut after = decode_cursor::<String>(&"branches", request.cursor.as_deref())?;
+        let scope = self.create_cursor_scope("branches").await?;
+        let mut after = decode_cursor::<String>(&scope, request.cursor.as_deref())?;
         let (mut branches, page_length) = (Vec::new(), DEFAULT_LIST_PAGE_LENGTH.max(limit + 1));
         while branches.len() <= limit {
             let page = self.node().list_branches(after.as_deref(), page_length).await?;
@@ -178,7 +179,7 @@ impl Database {
             }
         }
         let next_cursor =
-            (branches.len() > limit).then(|| encode_cursor(&"branches", &branches[limit - 1].name));
+            (branches.len() > limit).then(|| encode_cursor(&scope, &branches[limit - 1].name));
         branches.truncate(limit);
         Ok(ListBranchesResponse { branches, next_cursor })
     }

@@ -72,6 +72,7 @@ impl Database {
             PageBudget::new(resolve_page_length(request.limit, DEFAULT_LIST_PAGE_LENGTH)?);
         let scope =
             ("row history", &request.branch, &request.table, request.key.to_json().to_string());
+        let scope = self.create_cursor_scope(scope).await?;
         // The cursor names the newest state whose changes to the row have not been returned.
         let (mut row, mut state) =
             match decode_cursor::<(TrackedRow, Revision)>(&scope, request.cursor.as_deref())? {

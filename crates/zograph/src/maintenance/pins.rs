@@ -70,7 +70,7 @@ impl Database {
         cursor: Option<&str>,
     ) -> Result<(Vec<Pin>, Option<String>)> {
         let limit = resolve_page_length(limit, DEFAULT_LIST_PAGE_LENGTH)?;
-        let scope = (listing_name, branch);
+        let scope = self.create_cursor_scope((listing_name, branch)).await?;
         let after = decode_cursor::<String>(&scope, cursor)?;
         let after = after.as_deref();
         let list_pins = |snapshot: Snapshot| async move {

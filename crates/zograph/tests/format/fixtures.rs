@@ -29,7 +29,7 @@ pub(crate) fn read_objects(directory: &Path, prefix: &str, objects: &mut Objects
     }
 }
 
-fn read_fixture(format_version: u16) -> (Objects, Vec<RecordedCall>) {
+pub(crate) fn read_fixture(format_version: u16) -> (Objects, Vec<RecordedCall>) {
     let (path, mut objects) = (get_fixture_path(format_version), Objects::new());
     read_objects(&path.join("store"), "", &mut objects);
     let lines = fs::read_to_string(path.join("calls.jsonl")).unwrap();
@@ -62,6 +62,14 @@ pub(crate) fn matches_response(actual: &Json, expected: &Json) -> bool {
     }
 }
 
+pub(crate) async fn assert_recorded_answers(database: &Database, calls: &[RecordedCall]) {
+    assert!(calls.len() > 50);
+    for RecordedCall { call, response } in calls {
+        let actual = call.send(database).await.unwrap_or_else(|it| panic!("{call:?}: {it}"));
+        assert!(matches_response(&actual, response), "{call:?}\n{actual}\n{response}");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn every_fixture_gives_its_recorded_answers_and_accepts_writes() {
     for format_version in RELEASED_FORMAT_VERSIONS {
@@ -73,11 +81,7 @@ async fn every_fixture_gives_its_recorded_answers_and_accepts_writes() {
             {"op": "upsert", "table": "File", "row": {"path": "new.py"}}]});
         let mut commit = Call::new("commit", commit);
         assert_eq!(commit.send(&database).await.unwrap_err().code, ErrorCode::WriteIdFenced);
-        assert!(calls.len() > 50);
-        for RecordedCall { call, response } in &calls {
-            let actual = call.send(&database).await.unwrap_or_else(|it| panic!("{call:?}: {it}"));
-            assert!(matches_response(&actual, response), "{call:?}\n{actual}\n{response}");
-        }
+        assert_recorded_answers(&database, &calls).await;
         commit.request = json!({"branch": "agent/Fix 1", "mutations": commit.request["mutations"]});
         commit.send(&database).await.unwrap();
         let merge = json!({"source": "agent/Fix 1", "on_conflict": "target"});

@@ -116,7 +116,11 @@ fn a_damaged_cursor_is_refused_and_a_malformed_one_causes_no_panic() {
     let open = async || Database::new(create_store(objects).await, NodeOptions::default());
     let mut cases = Vec::new();
     for (call, pointer, scope) in list_paged_calls() {
-        let response = run_paused(async { call.send(&open().await).await.unwrap() });
+        let (response, database_id) = run_paused(async {
+            let database = open().await;
+            (call.send(&database).await.unwrap(), database.node().get_database_id().unwrap())
+        });
+        let scope = [encode_row(&database_id), scope].concat();
         let page = response.pointer(&pointer.replace("requests", "results")).unwrap();
         let text = page["next_cursor"].as_str().unwrap();
         let cursor = BASE64_URL_SAFE_NO_PAD.decode(text).unwrap();

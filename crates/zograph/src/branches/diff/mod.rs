@@ -162,6 +162,7 @@ impl Database {
         let limit = resolve_page_length(request.limit, DEFAULT_ROW_PAGE_LENGTH)?;
         let budget = &mut PageBudget::new(if request.summary { usize::MAX } else { limit });
         let scope = DiffRequest { limit: None, cursor: None, ..request.clone() };
+        let scope = self.create_cursor_scope(scope).await?;
         // Anyone can compute a cursor, so it selects only versions, never branches.
         let cursor = decode_cursor::<([u64; 2], DiffPosition)>(&scope, request.cursor.as_deref())?;
         let (mut old, mut new) =

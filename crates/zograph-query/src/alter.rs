@@ -3,14 +3,14 @@
 use std::sync::Arc;
 
 use zograph_commit::{Error, ErrorCode, Result};
-use zograph_graph::{Graph, IndexState, Schema, TableDefinition, TableKind, TableSchema};
+pub use zograph_graph::limits::MAX_INLINE_INDEX_ROWS;
+use zograph_graph::{
+    Graph, IndexState, OWNER_INDEX_NAME, Schema, TableDefinition, TableKind, TableSchema,
+};
 
 use crate::catalog::{format_pair_name, get_label};
 use crate::engine::QueryOutput;
 use crate::parse::schema::{Alteration, IndexDefinition, NewTable, SchemaChange, SchemaStatement};
-
-/// The rows up to which an index is built within the commit that creates it.
-pub const MAX_INLINE_INDEX_ROWS: usize = 10_000;
 
 /// Lists the table `name`, or all tables of the relationship type `name`.
 fn list_named_tables(schema: &Schema, name: &str) -> Vec<Arc<TableSchema>> {
@@ -95,15 +95,18 @@ pub(crate) async fn apply_schema_statement(
 }
 
 impl IndexDefinition {
-    /// Returns whether `IF NOT EXISTS` finds a ready index of this name or on these columns.
+    /// Returns whether `IF NOT EXISTS` finds a ready index of this name or on these columns, or
+    /// whether the table has this index for its owners.
     pub fn is_present(&self, schema: &Schema) -> Result<bool> {
         let table = schema.get_table(&self.table)?;
         let columns =
             self.columns.iter().map(|name| Ok(table.columns[table.get_column_position(name)?].id));
         let columns = columns.collect::<Result<Vec<_>>>()?;
         let mut indexes = table.indexes.iter().filter(|index| index.state == IndexState::Ready);
-        Ok(self.is_conditional
-            && indexes.any(|index| index.name == self.name || index.columns == columns))
+        Ok(indexes.any(|index| match index.columns == columns {
+            true => self.is_conditional || index.name == OWNER_INDEX_NAME,
+            false => self.is_conditional && index.name == self.name,
+        }))
     }
 
     /// Returns the result of the statement.
@@ -133,7 +136,7 @@ fn create_tables(table: &NewTable, graph: &mut Graph<'_>) -> Result<()> {
         to: None,
         key_columns: table.key_columns.clone(),
         columns: table.columns.clone(),
-        owner: None,
+        owner: table.owner.clone(),
     };
     if table.endpoints.is_empty() {
         let primary_key = table.key_columns.first().cloned();
@@ -189,6 +192,7 @@ async fn alter_tables(
             }
             Alteration::Rename(new_name) => graph
                 .rename_table(&table.name, &format!("{new_name}{}", &table.name[name.len()..]))?,
+            Alteration::SetOwner(owner) => graph.set_owner(&table.name, owner.as_ref()).await?,
             Alteration::AddEndpoints(..) if !table.is_edge() => {
                 return Err(Error::new(
                     ErrorCode::InvalidRequest,

@@ -11,6 +11,8 @@ from . import errors
 from ._json import convert_to_builtins, iterate_ambiguous_values, may_have_ambiguous_value
 from .models import TableInfo
 
+_RECORD_FIELDS = ("row", "key", "set", "increment", "equals", "less_than", "where")
+
 
 def get_column_types(tables: Iterable[TableInfo]) -> dict[str, dict[str, str]]:
     """Returns the type names by table and column, with `from` and `to` first in an edge table."""
@@ -126,7 +128,7 @@ def _get_list(item: dict[str, Any], field: str) -> Sequence[Any]:
 def _list_records(item: dict[str, Any]) -> list[Any]:
     """Returns the parts of a mutation or a precondition that map column names to values."""
     return [
-        *(item.get(field) for field in ("row", "key", "set", "increment", "equals")),
+        *(item.get(field) for field in _RECORD_FIELDS),
         *_get_list(item, "rows"),
         {end: item.get(end) for end in ("from", "to")},
         {str(c.get("name")): c.get("default") for c in _list_column_definitions(item)},

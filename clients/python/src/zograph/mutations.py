@@ -15,20 +15,34 @@ class Column(NamedTuple):
     default: Any = None
 
 
+class Owner(NamedTuple):
+    """The node table that owns a table's rows, and the column that holds each owner's key."""
+
+    table: str
+    column: str
+
+
 def _define_column(name: str, column: str | Column) -> dict[str, Any]:
     return {"name": name, **(Column(column) if isinstance(column, str) else column)._asdict()}
 
 
-def _define_table(table: str, columns: Mapping[str, str | Column]) -> dict[str, Any]:
+def _define_table(
+    table: str, columns: Mapping[str, str | Column], owner: tuple[str, str] | None
+) -> dict[str, Any]:
     definitions = [_define_column(name, column) for name, column in columns.items()]
-    return {"op": "create_table", "table": table, "columns": definitions}
+    ownership = {"owner": Owner(*owner)._asdict()} if owner else {}
+    return {"op": "create_table", "table": table, "columns": definitions, **ownership}
 
 
 def create_node_table(
-    table: str, columns: Mapping[str, str | Column], *, primary_key: str
+    table: str,
+    columns: Mapping[str, str | Column],
+    *,
+    primary_key: str,
+    owner: tuple[str, str] | None = None,
 ) -> Mutation:
     """Creates a node table. `columns` maps names to types, such as `{"path": "string"}`."""
-    return {**_define_table(table, columns), "kind": "node", "primary_key": primary_key}
+    return {**_define_table(table, columns, owner), "kind": "node", "primary_key": primary_key}
 
 
 def create_edge_table(
@@ -38,10 +52,16 @@ def create_edge_table(
     columns: Mapping[str, str | Column] | None = None,
     *,
     key_columns: Sequence[str] = (),
+    owner: tuple[str, str] | None = None,
 ) -> Mutation:
     """Creates an edge table, whose key is `from`, `to` and `key_columns`."""
     endpoints = {"from": from_table, "to": to_table, "key_columns": key_columns}
-    return {**_define_table(table, columns or {}), "kind": "edge", **endpoints}
+    return {**_define_table(table, columns or {}, owner), "kind": "edge", **endpoints}
+
+
+def set_owner(table: str, owner: tuple[str, str] | None) -> Mutation:
+    """Declares the `Owner` of a table's rows, or removes the declaration."""
+    return {"op": "set_owner", "table": table, "owner": owner and Owner(*owner)._asdict()}
 
 
 def drop_table(table: str) -> Mutation:
@@ -88,7 +108,7 @@ def update_row(
 
 
 def delete_row(table: str, key: Record, *, detach: bool = False) -> Mutation:
-    """Deletes the row if it exists. With `detach`, also deletes a node's edges."""
+    """Deletes the row and those that it owns. With `detach`, also deletes the nodes' edges."""
     return {"op": "delete", "table": table, "key": key, "detach": detach}
 
 
@@ -98,3 +118,8 @@ def replace_edges(
     """Makes `rows` the only edges with the given endpoints."""
     endpoints = {"from": from_key, "to": to_key}
     return {"op": "replace_edges", "table": table, "rows": list(rows), **endpoints}
+
+
+def replace_rows(table: str, where: Record, rows: Iterable[Record]) -> Mutation:
+    """Makes `rows` the only rows whose columns equal `where`, which lead a key or an index."""
+    return {"op": "replace_rows", "table": table, "where": where, "rows": list(rows)}

@@ -3,4 +3,5 @@
 
 mod encoding;
 mod mutations;
+mod owners;
 mod values;

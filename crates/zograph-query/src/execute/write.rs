@@ -24,8 +24,8 @@ pub(super) struct Writer<'a, 'g> {
     pub(super) row_counts: Vec<usize>,
     /// Rows written with null in a column that is not nullable. A later `SET` can still fill it.
     incomplete_rows: Vec<(Arc<Entity>, Span)>,
-    /// `DETACH DELETE` has removed edges that `changes` does not list.
-    has_detached: bool,
+    /// A deletion has removed edges or owned rows that `changes` does not list.
+    has_cascaded: bool,
     generated_key_count: i64,
     reservation: Reservation,
 }
@@ -39,7 +39,7 @@ impl<'a, 'g> Writer<'a, 'g> {
             changes: Changes::new(),
             row_counts: Vec::new(),
             incomplete_rows: Vec::new(),
-            has_detached: false,
+            has_cascaded: false,
             generated_key_count: 0,
             reservation: state.memory.create_reservation(),
         }
@@ -224,8 +224,8 @@ impl<'a, 'g> Writer<'a, 'g> {
     ) -> Result<()> {
         let (execution, table) = (self.get_execution(), &*entity.table);
         let current = execution.load_row(entity).await?;
-        if self.has_detached
-            && table.is_edge()
+        if self.has_cascaded
+            && (table.is_edge() || table.owner.is_some())
             && !self.graph.contains_row(table, &entity.key).await?
         {
             return reject_deleted(entity);
@@ -275,8 +275,10 @@ impl<'a, 'g> Writer<'a, 'g> {
                     // An earlier `DELETE` of the node has left its edges.
                     self.graph.detach_node(&entity.table, &entity.key).await?;
                 }
-                self.has_detached |= detaches;
-                self.state.scheduler.add_work_and_yield(if detaches { 256 } else { 16 }).await;
+                let cascades = detaches
+                    || self.graph.schema().list_owned_tables(entity.table.id).next().is_some();
+                self.has_cascaded |= cascades;
+                self.state.scheduler.add_work_and_yield(if cascades { 256 } else { 16 }).await;
                 self.reservation.grow(WRITE_BYTES + entity.key.len())?;
                 self.changes.insert(entity.get_id(), None);
             }

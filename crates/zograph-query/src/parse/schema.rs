@@ -1,6 +1,6 @@
 //! Schema statements, in Kuzu's style.
 
-use zograph_graph::{ColumnDefinition, ColumnType, ScalarType, Value as Stored};
+use zograph_graph::{ColumnDefinition, ColumnType, OwnerDefinition, ScalarType, Value as Stored};
 
 use super::ast::{Expr, ExprKind, UnaryOperator};
 use super::{Parser, find_named_float};
@@ -27,6 +27,7 @@ pub(crate) struct NewTable {
     pub(crate) endpoints: Vec<(String, String)>,
     pub(crate) columns: Vec<ColumnDefinition>,
     pub(crate) key_columns: Vec<String>,
+    pub(crate) owner: Option<OwnerDefinition>,
 }
 
 pub(crate) enum Alteration {
@@ -35,6 +36,7 @@ pub(crate) enum Alteration {
     RenameColumn(String, String),
     Rename(String),
     AddEndpoints(String, String),
+    SetOwner(Option<OwnerDefinition>),
 }
 
 pub(crate) enum SchemaChange {
@@ -104,14 +106,21 @@ impl Parser<'_> {
 
     fn parse_table(&mut self, is_relationship: bool) -> Result<NewTable> {
         let name = self.parse_conditional_name("IF NOT EXISTS")?;
-        let mut table =
-            NewTable { name, endpoints: Vec::new(), columns: Vec::new(), key_columns: Vec::new() };
+        let mut table = NewTable {
+            name,
+            endpoints: Vec::new(),
+            columns: Vec::new(),
+            key_columns: Vec::new(),
+            owner: None,
+        };
         let span = self.get_span();
         self.parse_list(|parser| {
             if is_relationship && parser.accept_words("FROM") {
                 table.endpoints.push(parser.parse_name_pair()?);
             } else if parser.accept_words("PRIMARY KEY") {
                 table.key_columns.extend(parser.parse_list(Self::parse_name)?);
+            } else if table.owner.is_none() && parser.accept_words("OWNED BY") {
+                table.owner = Some(parser.parse_owner()?);
             } else if ["ONE_ONE", "ONE_MANY", "MANY_ONE"]
                 .iter()
                 .any(|word| parser.starts_with(word))
@@ -138,6 +147,15 @@ impl Parser<'_> {
             .iter_mut()
             .for_each(|column| column.nullable &= !table.key_columns.contains(&column.name));
         Ok(table)
+    }
+
+    /// Parses `table VIA column`.
+    fn parse_owner(&mut self) -> Result<OwnerDefinition> {
+        let table = self.parse_name()?;
+        self.expect_words("VIA")?;
+        let endpoint = ["from", "to"].into_iter().find(|word| self.accept_words(word));
+        let column = endpoint.map_or_else(|| self.parse_name(), |word| Ok(word.to_owned()))?;
+        Ok(OwnerDefinition { table, column })
     }
 
     /// Returns the column, and whether it has `PRIMARY KEY`.
@@ -202,6 +220,12 @@ impl Parser<'_> {
     }
 
     fn parse_alteration(&mut self) -> Result<Alteration> {
+        if self.accept_words("OWNED BY") {
+            let is_removal = !self.starts_with("NONE VIA") && self.accept_words("NONE");
+            return Ok(Alteration::SetOwner(
+                (!is_removal).then(|| self.parse_owner()).transpose()?,
+            ));
+        }
         if self.accept_words("RENAME TO") {
             return Ok(Alteration::Rename(self.parse_name()?));
         }
@@ -213,7 +237,7 @@ impl Parser<'_> {
             return Ok(Alteration::DropColumn(self.parse_conditional_name("IF EXISTS")?));
         }
         if !(self.accept_words("ADD COLUMN") || self.accept_words("ADD")) {
-            return self.reject_token("ADD, DROP or RENAME");
+            return self.reject_token("ADD, DROP, RENAME or OWNED BY");
         }
         self.is_conditional = self.accept_words("IF NOT EXISTS");
         if self.accept_words("FROM") {

@@ -83,3 +83,35 @@ async fn indexes_are_created_in_either_syntax_and_dropped() {
         json!([["R_w"]])
     );
 }
+
+#[tokio::test]
+async fn deleting_an_owner_deletes_its_rows() {
+    let mut session = Session::create(
+        "CREATE NODE TABLE File(path STRING PRIMARY KEY);
+         CREATE NODE TABLE Symbol(id STRING PRIMARY KEY, file STRING, OWNED BY File VIA file);
+         CREATE REL TABLE Uses(FROM File TO Symbol, count INT64);
+         CREATE (a:File {path: 'a'})-[:Uses]->(:Symbol {id: 'f', file: 'a'}),
+                (a)-[:Uses]->(:Symbol {id: 'g', file: 'b'}), (:File {path: 'b'}), (:Symbol {id: 'h'});
+         ALTER TABLE Uses OWNED BY File VIA FROM;
+         CREATE INDEX ON Symbol(file);",
+    )
+    .await;
+    for (text, expected) in [
+        ("CREATE (:Symbol {id: 'x', file: 'c'})", "has no owner"),
+        ("MATCH (s:Symbol {id: 'h'}) SET s.file = 'c'", "has no owner"),
+        ("MATCH (f:File {path: 'b'}) DELETE f", "has edges"),
+        ("MATCH (f:File {path: 'a'})-[u]->() DELETE f SET u.count = 1", "deleted"),
+        ("DROP INDEX _owner", "the index of its owners cannot be dropped"),
+    ] {
+        let message = session.get_error(text).await.message;
+        assert!(message.contains(expected), "{text}: {message}");
+    }
+    let list_symbols = "MATCH (s:Symbol) RETURN s.id";
+    session.get_rows("MATCH (f:File {path: 'a'}) DELETE f").await;
+    assert_eq!(session.get_rows(list_symbols).await, json!([["g"], ["h"]]));
+    session.get_rows("ALTER TABLE Symbol OWNED BY NONE").await;
+    session.get_rows("MATCH (f:File) DELETE f").await;
+    assert_eq!(session.get_rows(list_symbols).await, json!([["g"], ["h"]]));
+    let error = session.get_error("ALTER TABLE Symbol OWNED BY File VIA file").await;
+    assert_eq!(error.code, ErrorCode::ConstraintViolation, "{error}");
+}

@@ -177,6 +177,19 @@ impl Input {
         Ok((bytes.decompress()?.1.into_file(temporary_directory)?, hasher.get_digest()))
     }
 
+    /// Returns the number of bytes after decompression, unless that exceeds `max_bytes` or the input
+    /// cannot be read. May block.
+    pub fn measure_content(self, max_bytes: usize) -> Option<usize> {
+        let HashedSource::Bytes(bytes) =
+            self.source.attach_hasher(&SharedHasher::default()).ok()?
+        else {
+            return None;
+        };
+        let mut stream = bytes.decompress().ok()?.1.stream.take(max_bytes as u64 + 1);
+        let byte_count = io::copy(&mut stream, &mut io::sink()).ok()?;
+        usize::try_from(byte_count).ok().filter(|byte_count| *byte_count <= max_bytes)
+    }
+
     /// Reads the input to its end without parsing it, and returns its digest.
     pub fn compute_digest(self) -> Result<InputDigest> {
         let hasher = SharedHasher::default();

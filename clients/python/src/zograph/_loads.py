@@ -1,5 +1,6 @@
 """Bulk loads: the inputs are uploaded in parts, and a server's job commits them."""
 
+import base64
 import contextlib
 import itertools
 import os
@@ -17,10 +18,12 @@ from ._json import encode_json_lines
 from ._session import Attempts, Request, build_request, generate_write_id
 from .models import LoadResult
 from .mutations import Record
-from .options import FileOptions, LoadOptions, WriteOptions
+from .options import FileOptions, GuardedWriteOptions, LoadOptions
 
 # The server's limit. A retry under the same write ID must cut its inputs at the same offsets.
 _PART_BYTES = 4 << 20
+# A SCIP index up to this size travels in its request, and the server commits it without a job.
+_MAX_INLINE_BYTES = 2 << 20
 _UPLOAD_CONCURRENCY = 8
 _ROW_BATCH_LENGTH = 256
 
@@ -103,11 +106,16 @@ class LoadOperations(JobOperations):
         repository: str | None = None,
         table_prefix: str = "",
         prune: bool = False,
-        **options: Unpack[WriteOptions],
+        file_values: Record | None = None,
+        **options: Unpack[GuardedWriteOptions],
     ) -> LoadResult:
-        """Imports a SCIP code index as one commit. `prune` deletes the files that it lacks."""
+        """Imports a SCIP code index as one commit. `prune` deletes the files that it lacks.
+
+        `file_values` sets columns that you have added to `File`, in every file of the index.
+        """
         scip = {"repository": repository, "table_prefix": table_prefix, "prune": prune}
-        return await self._run_load([(None, index)], {}, self._build_fields(options, scip=scip))
+        fields = self._build_fields(options, scip={**scip, "file_values": file_values or {}})
+        return await self._run_load([(None, index)], {}, fields)
 
     async def _run_load(
         self,
@@ -134,7 +142,7 @@ class LoadOperations(JobOperations):
             if is_id_generated and not isinstance(error, errors.OutcomeUnknownError):
                 await self._delete_parts(deletion)
             raise
-        if result.replayed:
+        if result.replayed and any("part_ids" in given for given in inputs):
             await self._delete_parts(deletion)
         return result
 
@@ -162,6 +170,8 @@ class LoadOperations(JobOperations):
                     fields, lambda checker: checker.check_input(table, ambiguous)
                 )
             while parts := await transport.run_blocking(lambda: _read_parts(file)):
+                if table is None and not part_ids and len(parts[0]) <= _MAX_INLINE_BYTES:
+                    return {"name": name, "content": base64.b64encode(parts[0]).decode()}
                 requests = [
                     Request("POST", path, part, "application/octet-stream") for part in parts
                 ]

@@ -79,6 +79,11 @@ class IndexInfo(Struct, frozen=True):
     state: str
 
 
+class OwnerInfo(Struct, frozen=True):
+    table: str
+    column: str
+
+
 class TableInfo(Struct, frozen=True):
     """The definition and the storage of a table. `columns` omits an edge's `from` and `to`."""
 
@@ -93,6 +98,7 @@ class TableInfo(Struct, frozen=True):
     from_table: str | None = field(default=None, name="from")
     to_table: str | None = field(default=None, name="to")
     key_columns: list[str] = []
+    owner: OwnerInfo | None = None
 
 
 class CommitInfo(Struct, frozen=True, kw_only=True):
@@ -212,7 +218,11 @@ class LoadedTable(Struct, frozen=True):
 
 
 class LoadResult(Receipt, frozen=True):
+    """`kept_files` are those that a SCIP import left to the commits that changed them meanwhile."""
+
     tables: list[LoadedTable]
+    kept_files: list[str] = []
+    kept_file_count: int = 0
 
 
 class ErrorInfo(Struct, frozen=True):

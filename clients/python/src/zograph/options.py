@@ -1,6 +1,7 @@
 """Keyword arguments that several methods share. They are fields of the HTTP API."""
 
-from typing import Literal, TypedDict
+from collections.abc import Mapping, Sequence
+from typing import Any, Literal, TypedDict
 
 
 class BranchOptions(TypedDict, total=False):
@@ -48,7 +49,14 @@ class DiffOptions(BranchOptions, total=False):
     table: str | None
 
 
-class LoadOptions(WriteOptions, total=False):
+class GuardedWriteOptions(WriteOptions, total=False):
+    """The guards of a commit."""
+
+    expected_version: int | None
+    preconditions: Sequence[Mapping[str, Any]]
+
+
+class LoadOptions(GuardedWriteOptions, total=False):
     mode: Literal["insert", "upsert", "replace"]
     on_duplicate: Literal["error", "first", "last"]
     create_missing_endpoints: bool

@@ -9,6 +9,7 @@ use scip::types::symbol_information::Kind;
 use scip::types::{
     Document, MultiLineRange, Occurrence, SingleLineRange, SymbolInformation, SymbolRole,
 };
+use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 use zograph_graph::limits::MAX_ROW_BYTES;
 use zograph_graph::{Record, Value};
@@ -22,8 +23,7 @@ const MAX_TEXT_BYTES: usize = MAX_ROW_BYTES / 4;
 /// One file, the edges that it owns, and their endpoints.
 ///
 /// A file owns the edges that start at it, and the edges between symbols whose `file` is its path.
-/// Each of the latter starts at a symbol that the file defines or, in `Contains`, ends at one.
-#[derive(Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FileGraph {
     /// The `File` row. Its `content_hash` covers every other row.
     pub file: Record,

@@ -1,9 +1,10 @@
 //! The tables of the code graph.
 
-use zograph_graph::{ColumnDefinition, ScalarType, TableDefinition, TableKind};
+use serde::{Deserialize, Serialize};
+use zograph_graph::{ColumnDefinition, OwnerDefinition, ScalarType, TableDefinition, TableKind};
 
 /// One table of the code graph.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum ScipTable {
     /// A document of an index.
     File,
@@ -36,6 +37,15 @@ impl ScipTable {
     /// Returns the table's name, which starts with `prefix`.
     pub fn format_name(self, prefix: &str) -> String {
         format!("{prefix}{self:?}")
+    }
+
+    /// Returns the column that holds the path of the file that owns a row, if files own the rows.
+    pub fn get_owner_column(self) -> Option<&'static str> {
+        match self {
+            Self::File | Self::Symbol => None,
+            Self::Defines | Self::References => Some("from"),
+            Self::Calls | Self::Contains | Self::Implements => Some("file"),
+        }
     }
 
     /// Returns the definition that creates the table.
@@ -82,7 +92,10 @@ impl ScipTable {
             to: source.map(|_| Self::Symbol.format_name(prefix)),
             key_columns: source.map(|_| key).into_iter().collect(),
             columns,
-            owner: None,
+            owner: self.get_owner_column().map(|column| OwnerDefinition {
+                table: Self::File.format_name(prefix),
+                column: column.to_owned(),
+            }),
         }
     }
 }

@@ -22,6 +22,12 @@ const LOAD_MEMORY_BYTES: usize = 128 << 20;
 static LOAD_PERMITS: LazyLock<Arc<Semaphore>> =
     LazyLock::new(|| Semaphore::new(MAX_LOAD_COUNT).into());
 
+/// The bytes of the small SCIP indexes that a server commits at once. Their rows take about 16
+/// times as much.
+const MAX_SMALL_IMPORT_BYTES: usize = 16 << 20;
+
+static SMALL_IMPORT_PERMITS: Semaphore = Semaphore::const_new(MAX_SMALL_IMPORT_BYTES);
+
 pub(super) fn build_router() -> OpenApiRouter {
     OpenApiRouter::new()
         .routes(routes!(upload_part, list_uploaded_parts, delete_uploaded_parts))
@@ -67,15 +73,26 @@ async fn delete_uploaded_parts(
 
 /// Load uploaded files as one commit.
 ///
-/// If the job fails because its server stopped, send the same request to any server.
+/// A SCIP index of a few files is committed at once. Any other load is a job. If the job fails because its server stopped, send the same request to any server.
 #[utoipa::path(post, path = "/v1/loads", request_body = UploadedLoadRequest,
     responses((status = 202, description = "The load runs as a job", body = JobAccepted),
-        (status = 200, description = "The load had committed before", body = LoadResponse)))]
+        (status = 200, description = "The load has committed, now or before", body = LoadResponse)))]
 async fn start_load(
     caller: Caller,
     Json(request): Json<UploadedLoadRequest>,
 ) -> Result<Response, ApiError> {
     let database = caller.authorize_write(&request.branch, &mut Some(request.write_id.clone()))?;
+    if let Some(import) = database.open_small_import(&request).await? {
+        let byte_count = u32::try_from(import.get_byte_count()).unwrap_or(u32::MAX);
+        let _permit = SMALL_IMPORT_PERMITS.try_acquire_many(byte_count).map_err(|_| {
+            let message =
+                format!("this server is importing {MAX_SMALL_IMPORT_BYTES} bytes of small indexes");
+            ApiError::new(ErrorCode::Throttled, message)
+        })?;
+        if let Some(response) = import.commit_import().await? {
+            return Ok(Json(response).into_response());
+        }
+    }
     let permit = LOAD_PERMITS.clone().try_acquire_owned().map_err(|_| {
         ApiError::new(
             ErrorCode::Throttled,

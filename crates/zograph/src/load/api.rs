@@ -1,5 +1,6 @@
 //! Requests and responses of loads.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -7,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use smart_default::SmartDefault;
 use utoipa::ToSchema;
 use zograph_formats::Input;
+use zograph_graph::{Precondition, Value};
 
 use super::LoadProgress;
 use crate::get_main_branch;
@@ -62,6 +64,11 @@ pub struct ScipOptions {
     pub table_prefix: String,
     /// Deletes the repository's files that the index does not have.
     pub prune: bool,
+    /// Values for columns that you have added to `File`, set in every file of the index. With a
+    /// `less_than` guard on such a column, a late indexer cannot overwrite a newer result.
+    // Stored digests of imports without it depend on its omission.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub file_values: BTreeMap<String, Value>,
 }
 
 /// The data of a load.
@@ -107,6 +114,10 @@ pub struct LoadRequest {
     pub write_id: Option<String>,
     /// Shown in the log.
     pub message: Option<String>,
+    /// Refuses the load unless the branch is at this version when the load commits.
+    pub expected_version: Option<u64>,
+    /// Guards on rows, checked when the load commits.
+    pub preconditions: Vec<Precondition>,
     /// The data.
     pub content: LoadContent,
     /// The threads, memory and disk to use.
@@ -128,6 +139,16 @@ pub struct TableSummary {
     pub created_node_count: u64,
 }
 
+/// The files that a SCIP import did not write, because other commits changed them while it ran.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(default)]
+pub struct KeptFiles {
+    /// Their paths in key order, up to 256 KiB.
+    pub kept_files: Vec<String>,
+    /// Their number.
+    pub kept_file_count: u64,
+}
+
 /// The receipt of a committed load.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct LoadResponse {
@@ -139,4 +160,7 @@ pub struct LoadResponse {
     pub replayed: bool,
     /// The tables that the load wrote.
     pub tables: Vec<TableSummary>,
+    /// The files that a SCIP import left to concurrent commits.
+    #[serde(flatten)]
+    pub kept: KeptFiles,
 }

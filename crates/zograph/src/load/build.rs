@@ -28,7 +28,8 @@ struct TableOutput {
     context: Arc<LoadContext>,
     table: Arc<TableSchema>,
     mode: TableMode,
-    /// The keys of this table that loaded edges refer to.
+    /// The keys of this table that loaded rows refer to: as owners if they have a value, else as
+    /// endpoints.
     endpoints: Arc<SegmentSet>,
     /// One set for each of the table's indexes.
     index_entries: Vec<Arc<SegmentSet>>,
@@ -63,6 +64,12 @@ impl TableOutput {
         TablePlan {
             schema: self.table.clone(),
             mode: self.mode,
+            owned_tables: self
+                .context
+                .schema
+                .list_owned_tables(self.table.id)
+                .map(|it| it.id)
+                .collect(),
             summary: self.summary.lock().clone(),
             omissions: self.omissions.clone(),
         }
@@ -92,7 +99,8 @@ pub(super) async fn build_plan(
             .insert(input.table.id, TableOutput::new(context, &input.table, input.mode, omissions));
     }
     let endpoints = inputs.iter().filter_map(|input| input.table.endpoints);
-    for id in endpoints.flat_map(|endpoints| [endpoints.from, endpoints.to]) {
+    let owners = inputs.iter().filter_map(|input| Some(input.table.owner?.table));
+    for id in endpoints.flat_map(|endpoints| [endpoints.from, endpoints.to]).chain(owners) {
         let table = context.schema.get_table_by_id(id)?;
         outputs.entry(id).or_insert_with(|| {
             TableOutput::new(context, table, TableMode::Referenced, Omissions::default())
@@ -166,12 +174,18 @@ async fn write_order(
     let existing = (needs_existing_rows || !output.omissions.is_empty())
         .then(|| TreeView::from_snapshot(&context.base, tree));
     let nodes = table.endpoints.map(|endpoints| &outputs[&endpoints.get_origin(direction)]);
+    let has_owners = direction == Direction::Outgoing && table.needs_owner_check();
+    let owners = table.owner.filter(|_| has_owners).map(|owner| &outputs[&owner.table].endpoints);
     let create_worker = || RowWorker {
         output: output.clone(),
         direction,
         on_duplicate,
         endpoints: nodes.map(|nodes| EndpointCollector::new(&nodes.endpoints)),
         indexes: IndexSorters::new(output),
+        owners: owners.map(|owners| OwnerCollector {
+            sorter: Sorter::new(owners, context.budget.index_buffer_bytes / 4),
+            last_key: None,
+        }),
         exceptions: None,
         row_count: 0,
         deleted_row_count: 0,
@@ -256,11 +270,29 @@ impl EndpointCollector {
     }
 }
 
+/// Sorts the owners of one range of a primary tree.
+struct OwnerCollector {
+    sorter: Sorter,
+    last_key: Option<Bytes>,
+}
+
+impl OwnerCollector {
+    fn add_row(&mut self, table: &TableSchema, row: Record<'_>) -> Result<()> {
+        let Some(value) = row.value else { return Ok(()) };
+        let owner = table.extract_owner_key(&Bytes::copy_from_slice(row.key), value)?;
+        let Some(key) = owner.filter(|key| Some(key) != self.last_key.as_ref()) else {
+            return Ok(());
+        };
+        self.sorter.push(Record { key: self.last_key.insert(key), value: Some(&[]), ..row })
+    }
+}
+
 struct RowWorker {
     output: Arc<TableOutput>,
     direction: Direction,
     on_duplicate: DuplicatePolicy,
     endpoints: Option<EndpointCollector>,
+    owners: Option<OwnerCollector>,
     indexes: IndexSorters,
     exceptions: Option<SegmentWriter>,
     row_count: u64,
@@ -331,6 +363,9 @@ impl RangeWorker for RowWorker {
         if let Some(endpoints) = self.endpoints.as_mut().filter(|_| record.value.is_some()) {
             endpoints.add_edge(&output.table, self.direction, record)?;
         }
+        if let Some(owners) = &mut self.owners {
+            owners.add_row(&output.table, record)?;
+        }
         write_record(writer, record)
     }
 
@@ -355,6 +390,7 @@ impl RangeWorker for RowWorker {
         if let Some(writer) = self.exceptions {
             self.output.exceptions.add_segment(writer.finish())?;
         }
+        self.owners.map_or(Ok(()), |mut owners| owners.sorter.flush())?;
         self.indexes.finish()?;
         let mut summary = self.output.summary.lock();
         summary.row_count += self.row_count;
@@ -381,8 +417,14 @@ impl RangeWorker for EndpointWorker {
         if existing.is_some() {
             return Ok(());
         } else if !self.creates_nodes {
-            let reason = "is an endpoint of this edge but does not exist; load it too, or pass \
-                          --create-missing-endpoints";
+            let subject = if endpoint.value.is_some() {
+                "the owner of this row"
+            } else {
+                "an endpoint of this edge"
+            };
+            let reason = &format!(
+                "is {subject} but does not exist; load it too, or pass --create-missing-endpoints"
+            );
             return Err(output.reject_record(ErrorCode::ConstraintViolation, endpoint, reason));
         }
         let value = encode_default_node(&output.table, endpoint.key)

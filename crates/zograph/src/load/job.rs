@@ -3,29 +3,28 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use serde::Serialize;
 use tokio::time::{Instant, sleep};
 use zograph_commit::{
-    Error, ErrorCode, Job, JobProgress, JobRequest, JobStart, Result, WriteError, compute_digest,
+    Error, ErrorCode, Job, JobProgress, JobRequest, JobStart, Result, Transaction, WriteError,
 };
-use zograph_formats::{Input, InputDigest, ReadOptions};
-use zograph_graph::Schema;
+use zograph_formats::Input;
+use zograph_graph::{Graph, MutationBatch, Schema};
 
 use super::build::build_plan;
+use super::cascade::Cascade;
 use super::context::LoadContext;
 use super::ingest::sort_inputs;
 use super::plan::LoadPlan;
-use super::publish::LoadResult;
+use super::publish::LoadPayload;
 use super::reconcile::{Reconciler, Site};
-use super::{
-    LoadContent, LoadOptions, LoadProgress, LoadRequest, LoadResources, LoadResponse, ScipOptions,
+use super::scip::{ScipImport, build_import_plan};
+use super::write::{
+    LoadIdentity, LoadWrite, RETRY_INTERVAL, format_digest, repeat_while_in_progress,
 };
+use super::{LoadContent, LoadOptions, LoadProgress, LoadRequest, LoadResources, LoadResponse};
 use crate::Database;
-use crate::payload::PayloadKind;
-use crate::write::{WriteOptions, decode_result};
+use crate::write::WriteOptions;
 
-/// The most inputs of one load.
-const MAX_INPUT_COUNT: usize = 100_000;
 /// A load is published once a round of catching up has read fewer changes than this.
 const CAUGHT_UP_CHANGE_COUNT: usize = 10_000;
 const MAX_CATCH_UP_ROUND_COUNT: usize = 8;
@@ -35,59 +34,26 @@ const PUBLISH_TIMEOUT: Duration = Duration::from_secs(120);
 /// A job that has sent no heartbeat for this long may be aborted, so that a retry can start.
 const JOB_TIMEOUT: Duration = Duration::from_secs(10);
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
-const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
-/// What makes two loads the same write, besides the bytes of their inputs. Stored digests depend
-/// on the order of variants and fields.
-#[derive(Serialize)]
-pub(super) enum LoadIdentity {
-    Tables(Vec<(String, ReadOptions)>, LoadOptions),
-    Scip(ScipOptions),
+/// [`LoadContent`] with its SCIP index opened.
+pub(super) enum OpenContent {
+    Tables(Vec<(String, Input)>, LoadOptions),
+    Scip(Arc<ScipImport>),
 }
 
-impl LoadIdentity {
-    fn from_content(content: &LoadContent) -> Self {
-        match content {
-            LoadContent::Tables(inputs, options) => {
-                let inputs =
-                    inputs.iter().map(|(table, input)| (table.clone(), input.options.clone()));
-                Self::Tables(inputs.collect(), *options)
+impl OpenContent {
+    pub(super) async fn open(
+        database: &Database,
+        content: LoadContent,
+        resources: &LoadResources,
+    ) -> Result<Self> {
+        Ok(match content {
+            LoadContent::Tables(inputs, options) => Self::Tables(inputs, options),
+            LoadContent::Scip(input, options) => {
+                Self::Scip(ScipImport::open(database, input, options, resources).await?)
             }
-            LoadContent::Scip(_, options) => Self::Scip(options.clone()),
-        }
+        })
     }
-
-    pub(super) fn check_input_count(&self) -> Result<()> {
-        let (code, message) = match self {
-            Self::Tables(inputs, _) if inputs.is_empty() => {
-                (ErrorCode::InvalidRequest, "a load needs at least one input".to_owned())
-            }
-            Self::Tables(inputs, _) if inputs.len() > MAX_INPUT_COUNT => {
-                let count = inputs.len();
-                (
-                    ErrorCode::LimitExceeded,
-                    format!("the load has {count} inputs; the limit is {MAX_INPUT_COUNT}"),
-                )
-            }
-            _ => return Ok(()),
-        };
-        Err(Error::new(code, message))
-    }
-
-    pub(super) fn compute_digest(&self, input_digests: &[InputDigest]) -> [u8; 16] {
-        compute_digest(PayloadKind::Load.encode_payload(&(self, input_digests)))
-    }
-}
-
-/// The write that a load ends with.
-#[derive(Clone)]
-pub(super) struct LoadWrite {
-    pub(super) database: Database,
-    pub(super) branch: String,
-    pub(super) write_id: String,
-    pub(super) message: Option<String>,
-    /// For uploaded inputs, the digest that follows from their part IDs.
-    pub(super) upload_digest: Option<[u8; 16]>,
 }
 
 impl Database {
@@ -96,59 +62,60 @@ impl Database {
     /// If another job holds the write ID, the call waits until that job has committed, failed or
     /// gone silent. Dropping the future abandons the load, which may or may not have committed.
     pub async fn load(&self, request: LoadRequest) -> Result<LoadResponse> {
-        let LoadRequest { branch, write_id, message, content, resources, progress } = request;
-        let write_id = write_id.unwrap_or_else(|| self.generate_write_id());
-        let write =
-            LoadWrite { database: self.clone(), branch, write_id, message, upload_digest: None };
-        let identity = LoadIdentity::from_content(&content);
-        identity.check_input_count()?;
-        let job = loop {
-            match write.open_job().await {
-                Err(error) if error.code == ErrorCode::WriteInProgress => {
-                    progress.start_phase("waiting", None);
-                    sleep(RETRY_INTERVAL).await;
-                }
-                result => break result?,
-            }
-        };
-        if let Some(job) = job {
+        let LoadRequest {
+            branch,
+            write_id,
+            message,
+            expected_version,
+            preconditions,
+            content,
+            resources,
+            progress,
+        } = request;
+        let options = WriteOptions { branch, write_id, message, ..WriteOptions::default() };
+        let guards = MutationBatch { expected_version, preconditions, mutations: Vec::new() };
+        let mut write =
+            LoadWrite::new(self, options, LoadIdentity::from_content(&content), guards)?;
+        let content = OpenContent::open(self, content, &resources).await?;
+        if let OpenContent::Scip(import) = &content
+            && let Some(response) = Box::pin(write.commit_small_import(import)).await?
+        {
+            return Ok(response);
+        }
+        let report_wait = || progress.start_phase("waiting", None);
+        if let Some(job) = repeat_while_in_progress(|| write.open_job(), report_wait).await? {
             return Box::pin(write.run_job(job, async { Ok(content) }, resources, progress)).await;
         }
-        let inputs = match content {
-            LoadContent::Tables(inputs, _) => inputs.into_iter().map(|(_, input)| input).collect(),
-            LoadContent::Scip(input, _) => vec![input],
-        };
-        let runtime = self.store().runtime();
-        let hash_input = |input: Input| runtime.run_blocking(move || input.compute_digest());
-        let mut input_digests = Vec::with_capacity(inputs.len());
-        for input in inputs {
-            input_digests.push(hash_input(input).await?);
+        let mut input_digests = Vec::new();
+        match content {
+            OpenContent::Tables(inputs, _) => {
+                for (_, input) in inputs {
+                    let hash_input = move || input.compute_digest();
+                    input_digests.push(self.store().runtime().run_blocking(hash_input).await?);
+                }
+            }
+            OpenContent::Scip(import) => input_digests.push(import.index.digest),
         }
-        write.replay_load(identity.compute_digest(&input_digests)).await
+        write.replay_load(write.compute_digest(&input_digests)).await
     }
 }
 
 impl LoadWrite {
     /// Returns `None` if the write ID is committed.
     pub(super) async fn open_job(&self) -> Result<Option<Job>> {
-        let write_id = Some(self.write_id.clone());
+        let write_id = self.options.write_id.clone();
         let request = JobRequest { write_id, timeout: JOB_TIMEOUT, ..JobRequest::new("load") };
-        match self.database.get_branch(&self.branch)?.open_job(request).await? {
+        match self.database.get_branch(&self.options.branch)?.open_job(request).await? {
             JobStart::Opened(job) => Ok(Some(job)),
             JobStart::AlreadyCommitted { .. } => Ok(None),
         }
     }
 
-    /// Returns the receipt of the committed write ID, unless it has another `digest`.
-    pub(super) async fn replay_load(&self, digest: [u8; 16]) -> Result<LoadResponse> {
-        self.submit_plan(None, digest, None, &mut false).await
-    }
-
     /// Runs the load, and records a failure in the job.
     pub(super) async fn run_job(
-        &self,
+        &mut self,
         job: Job,
-        content: impl Future<Output = Result<LoadContent>>,
+        content: impl Future<Output = Result<OpenContent>>,
         resources: LoadResources,
         progress: Arc<LoadProgress>,
     ) -> Result<LoadResponse> {
@@ -186,34 +153,43 @@ impl LoadWrite {
     }
 
     async fn build_load(
-        &self,
+        &mut self,
         job: &Job,
-        content: LoadContent,
+        content: OpenContent,
         resources: LoadResources,
         progress: Arc<LoadProgress>,
     ) -> Result<(Arc<LoadContext>, LoadPlan, [u8; 16])> {
-        let (identity, namer) = (LoadIdentity::from_content(&content), job.namer().clone());
-        let (context, mut plan, input_digests) = match content {
-            LoadContent::Tables(inputs, options) => {
-                let context =
-                    LoadContext::create(job.base().clone(), namer, resources, progress).await?;
-                let (tables, digests) = sort_inputs(&context, inputs, options.into()).await?;
-                let plan = build_plan(&context, tables, options).await?;
-                (context, plan, digests)
+        let prepared = match &content {
+            OpenContent::Tables(..) => None,
+            OpenContent::Scip(import) => {
+                self.prepare_tables(&import.options.table_prefix, true).await?
             }
-            LoadContent::Scip(input, options) => {
-                let (index, base) = self.prepare_import(input, &options, &resources).await?;
-                let context = LoadContext::create(base, namer, resources, progress).await?;
-                let digests = vec![index.digest];
-                let plan = super::scip::build_import_plan(&context, index, &options).await?;
-                (context, plan, digests)
+        };
+        let base = prepared.unwrap_or_else(|| job.base().clone());
+        // The committer checks the guards again. This check only saves the work of a refused load.
+        let MutationBatch { expected_version, preconditions, .. } = self.guards.clone();
+        let mut transaction = Transaction::read_only(base.clone());
+        Graph::open(&mut transaction).await?.check_guards(expected_version, preconditions).await?;
+        let context = LoadContext::create(base, job.namer().clone(), resources, progress).await?;
+        let (mut plan, input_digests) = match content {
+            OpenContent::Tables(inputs, options) => {
+                let (tables, digests) = sort_inputs(&context, inputs, options.into()).await?;
+                let mut plan = build_plan(&context, tables, options).await?;
+                let mut cascade = Cascade::new(&context);
+                cascade.delete_rows_of_replaced_nodes(&plan).await?;
+                cascade.extend_plan(&mut plan).await?;
+                (plan, digests)
+            }
+            OpenContent::Scip(import) => {
+                let digests = vec![import.index.digest];
+                (build_import_plan(&context, import).await?, digests)
             }
         };
         let site = Site::Loader { checked: &context.base, namer: &context.namer };
         Reconciler::new(&mut plan, &context.base, &context.schema, site)
             .check_replaced_nodes()
             .await?;
-        let digest = identity.compute_digest(&input_digests);
+        let digest = self.compute_digest(&input_digests);
         plan.upload_digest = self.upload_digest.filter(|&other| other != digest).map(format_digest);
         Ok((context, plan, digest))
     }
@@ -240,7 +216,7 @@ impl LoadWrite {
                 }
             }
             attempt_count += 1;
-            match self.submit_plan(Some(&plan), digest, Some(job), is_uncertain).await {
+            match self.submit_plan(Some(&plan), digest, job, is_uncertain).await {
                 Err(error)
                     if error.needs_new_plan() && attempt_count < MAX_PUBLISH_ATTEMPT_COUNT => {}
                 result => return result,
@@ -265,14 +241,16 @@ impl LoadWrite {
         if !is_uncertain {
             return Err(error);
         } else if is_closed {
-            match self.submit_plan(None, digest, Some(job), &mut false).await {
+            match self.submit_plan(None, digest, job, &mut false).await {
                 Ok(response) => return Ok(response),
                 Err(cause) if cause.code.is_fault() || cause.code == ErrorCode::OutcomeUnknown => {}
                 Err(_) => return Err(refusal),
             }
         }
-        let message = format!("the outcome of load {:?} is unknown: {error}", self.write_id);
-        let details = serde_json::json!({"branch": self.branch, "write_id": self.write_id});
+        let message =
+            format!("the outcome of load {:?} is unknown: {error}", self.options.get_write_id());
+        let details =
+            serde_json::json!({"branch": self.options.branch, "write_id": self.options.write_id});
         Err(Error::new(ErrorCode::OutcomeUnknown, message).with_details(details))
     }
 
@@ -281,37 +259,22 @@ impl LoadWrite {
         &self,
         plan: Option<&LoadPlan>,
         digest: [u8; 16],
-        job: Option<&Job>,
+        job: &Job,
         is_uncertain: &mut bool,
     ) -> Result<LoadResponse> {
-        let payload = PayloadKind::Load.encode_payload(&plan);
-        let options = WriteOptions {
-            branch: self.branch.clone(),
-            write_id: Some(self.write_id.clone()),
-            message: self.message.clone(),
-            digest,
-            job: job.map(Job::id),
-            creates_branch: false,
-        };
+        let payload = plan.map_or(LoadPayload::Replay, |plan| LoadPayload::Plan(plan.clone()));
         let deadline =
             Instant::now() + if plan.is_some() { PUBLISH_TIMEOUT } else { Duration::ZERO };
-        let (receipt, result) = loop {
-            let result = self.database.submit_write(options.clone(), payload.clone()).await;
+        loop {
+            let result = self.submit_payload(&payload, digest, Some(job)).await;
             *is_uncertain |= matches!(result, Err(WriteError::Undecided(_)));
             let result = result.map_err(Error::from);
             if !result.as_ref().is_err_and(is_transient) || Instant::now() >= deadline {
-                break result?;
+                return result;
             }
             sleep(RETRY_INTERVAL).await;
-        };
-        let result: LoadResult = decode_result(&receipt, &result)?;
-        let (version, write_id, replayed) = (receipt.version, receipt.write_id, receipt.replayed);
-        Ok(LoadResponse { version, write_id, replayed, tables: result.tables })
+        }
     }
-}
-
-pub(super) fn format_digest(digest: [u8; 16]) -> String {
-    format!("{:032x}", u128::from_be_bytes(digest))
 }
 
 fn is_transient(error: &Error) -> bool {

@@ -8,19 +8,25 @@
 //! | `ingest`, `scip` | Turn inputs into sorted segments |
 //! | `build` | Writes the runs and checks them against the base snapshot |
 //! | `partial` | Takes the columns that a row omits from the existing row |
-//! | `reconcile` | Checks them against later commits |
+//! | `cascade` | Adds the deletion of the rows whose owners the load removes |
+//! | `reconcile`, `kept_files` | Check them against later commits |
 //! | `publish` | Applies them in the committer |
 //! | `job` | Runs those steps |
+//! | `write` | The identity, the guards and the submission of the write |
 //! | `budget` | Divides the memory among them |
 //! | `upload` | Inputs that arrive in parts through servers |
+//! | `inline` | Small SCIP indexes that a server commits without a job |
 
 mod api;
 mod budget;
 mod build;
+mod cascade;
 mod context;
 mod export;
 mod ingest;
+mod inline;
 mod job;
+mod kept_files;
 mod merge;
 mod partial;
 mod plan;
@@ -31,10 +37,13 @@ mod scip;
 mod sort;
 mod upload;
 mod view;
+mod write;
 
 pub use api::*;
 pub use export::{ExportRequest, ExportSummary, TableExporter};
+pub use inline::SmallImport;
 pub use progress::LoadProgress;
 pub(crate) use publish::evaluate;
+pub use scip::MAX_SMALL_INDEX_BYTES;
 pub use upload::*;
 pub use zograph_formats::{Format, Input, PART_BYTES, PartId, ReadOptions, Source, WriteOptions};

@@ -9,6 +9,7 @@ use zograph_commit::{Error, ErrorCode, Result, Snapshot, Transaction};
 use zograph_graph::{ColumnSchema, Direction, Schema, TableId, TableSchema};
 use zograph_table::{Run, TreeId};
 
+use super::kept_files::ImportScope;
 use super::partial::Omissions;
 use super::view::TreeView;
 use super::{LoadMode, LoadOptions, TableSummary};
@@ -17,8 +18,10 @@ use super::{LoadMode, LoadOptions, TableSummary};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum TableMode {
     Load(LoadMode),
-    /// Upserts and deletes, refused if another commit changes one of the keys meanwhile.
-    Guarded,
+    /// Upserts and deletes the rows of files, except those that another commit changes meanwhile.
+    Imported,
+    /// Deletes rows with their owners; refused if another commit writes one of them meanwhile.
+    Cascaded,
     /// Writes only the rows whose keys the base snapshot lacks.
     AddMissing,
     /// The table only holds endpoints of loaded edges.
@@ -41,6 +44,8 @@ pub(super) struct TablePlan {
     /// The definition that the rows were encoded with.
     pub(super) schema: Arc<TableSchema>,
     pub(super) mode: TableMode,
+    /// The tables whose rows this table's nodes owned when the load began.
+    pub(super) owned_tables: Vec<TableId>,
     pub(super) summary: TableSummary,
     pub(super) omissions: Omissions,
 }
@@ -48,6 +53,10 @@ pub(super) struct TablePlan {
 impl TablePlan {
     pub(super) fn is_replaced(&self) -> bool {
         self.mode == TableMode::Load(LoadMode::Replace)
+    }
+
+    pub(super) fn can_remove_rows(&self) -> bool {
+        self.is_replaced() || self.summary.deleted_row_count > 0
     }
 
     /// Returns whether rows encoded with `self.schema` mean the same under `current`.
@@ -64,7 +73,7 @@ impl TablePlan {
                 || current.dropped_column_ids.contains(&column.id)
         };
         current.list_trees() == self.schema.list_trees()
-            && current.endpoints == self.schema.endpoints
+            && (current.endpoints, current.owner) == (self.schema.endpoints, self.schema.owner)
             && current.columns.iter().all(is_readable)
             && self.schema.columns.iter().all(is_known)
     }
@@ -83,6 +92,8 @@ pub(super) struct LoadPlan {
     pub(super) loaded_runs: BTreeMap<TreeId, Run>,
     /// Created endpoints and corrections for concurrent commits: newest first, above `loaded_runs`.
     pub(super) patch_runs: BTreeMap<TreeId, Vec<Run>>,
+    /// `Some` for a SCIP import.
+    pub(super) import: Option<ImportScope>,
 }
 
 impl LoadPlan {
@@ -120,7 +131,10 @@ impl LoadPlan {
         let is_valid = |table: &&TablePlan| {
             let is_written = table.mode != TableMode::Referenced || self.create_missing_endpoints;
             let current = schema.find_table_by_id(table.schema.id);
+            let mut owned_tables = schema.list_owned_tables(table.schema.id);
+            let has_same_owned_tables = owned_tables.all(|it| table.owned_tables.contains(&it.id));
             current.is_some_and(|current| !is_written || table.is_compatible(current))
+                && (has_same_owned_tables || !table.can_remove_rows())
         };
         self.tables.values().find(|table| !is_valid(table)).map_or(Ok(()), |table| {
             let name = &table.schema.name;
@@ -182,7 +196,13 @@ pub(super) fn visit_index_changes(
 
 /// Returns the value of a node that is created only because an edge refers to it.
 pub(super) fn encode_default_node(table: &TableSchema, key: &[u8]) -> Result<Bytes> {
-    let row = table.convert_row(table.describe_key(key)?).map_err(|mut error| {
+    let row = match table.has_owner_in_key() {
+        true => {
+            Err(Error::new(ErrorCode::ConstraintViolation, "its key names an owner; load it too"))
+        }
+        false => table.convert_row(table.describe_key(key)?),
+    };
+    let row = row.map_err(|mut error| {
         let node = table.describe_key(key).unwrap_or_default();
         error.message = format!("cannot create the missing endpoint {node}: {}", error.message);
         error

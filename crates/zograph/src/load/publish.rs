@@ -3,19 +3,31 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zograph_commit::{Error, ErrorCode, Result, Transaction};
-use zograph_graph::Schema;
+use zograph_graph::{Graph, MutationBatch, Schema};
 
-use super::TableSummary;
 use super::plan::LoadPlan;
 use super::reconcile::{Reconciler, Site};
+use super::scip::FileCommit;
+use super::{KeptFiles, TableSummary};
 use crate::CommitKind;
 use crate::history::CommitDetails;
 use crate::payload::decode_payload;
+
+/// What a load sends to the committer, after its encoded guards.
+#[derive(Serialize, Deserialize)]
+pub(super) enum LoadPayload {
+    /// Only the replay of a committed write ID succeeds.
+    Replay,
+    Plan(LoadPlan),
+    Files(FileCommit),
+}
 
 /// The result that the write-ID index keeps for replays, and the job for its status. It is JSON.
 #[derive(Serialize, Deserialize)]
 pub(super) struct LoadResult {
     pub(super) tables: Vec<TableSummary>,
+    #[serde(flatten)]
+    pub(super) kept: KeptFiles,
     /// Identifies the request if its parts were not cut every `PART_BYTES`. Its digest then cannot
     /// be computed from the part IDs, and the parts are deleted.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -24,9 +36,32 @@ pub(super) struct LoadResult {
 
 /// Evaluates a payload of this module, given without its first byte.
 pub(crate) async fn evaluate(payload: Bytes, transaction: &mut Transaction) -> Result<Bytes> {
-    let plan: Option<LoadPlan> = decode_payload(&payload)?;
-    let mut plan = plan
-        .ok_or_else(|| Error::new(ErrorCode::InvalidRequest, "the load has no runs to publish"))?;
+    let (guards, payload): (Bytes, LoadPayload) = decode_payload(&payload)?;
+    let MutationBatch { expected_version, preconditions, .. } = MutationBatch::decode(&guards)?;
+    let mut graph = Graph::open(transaction).await?;
+    let mut result = match payload {
+        LoadPayload::Replay => {
+            return Err(Error::new(ErrorCode::InvalidRequest, "the load has no runs to publish"));
+        }
+        LoadPayload::Plan(plan) => {
+            graph.check_guards(expected_version, preconditions).await?;
+            publish_runs(plan, transaction).await?
+        }
+        LoadPayload::Files(files) => {
+            files.check_tables(&graph)?;
+            graph.check_guards(expected_version, preconditions).await?;
+            let result = files.apply_files(&mut graph).await?;
+            graph.finish().await?;
+            result
+        }
+    };
+    result.tables.sort_by(|left, right| left.table.cmp(&right.table));
+    let names = result.tables.iter().map(|summary| summary.table.clone()).collect();
+    CommitDetails::new(CommitKind::Load, names).attach(transaction);
+    Ok(serde_json::json!(result).to_string().into())
+}
+
+async fn publish_runs(mut plan: LoadPlan, transaction: &mut Transaction) -> Result<LoadResult> {
     let schema = Schema::read(transaction).await?;
     let site = Site::Committer(transaction);
     let (_, patch) =
@@ -41,7 +76,6 @@ pub(crate) async fn evaluate(payload: Bytes, transaction: &mut Transaction) -> R
             tables.push(TableSummary { table: name, ..table.summary.clone() });
         }
     }
-    tables.sort_by(|left, right| left.table.cmp(&right.table));
     for (tree, rows) in patch {
         for (key, value) in rows {
             match value {
@@ -50,9 +84,6 @@ pub(crate) async fn evaluate(payload: Bytes, transaction: &mut Transaction) -> R
             }
         }
     }
-    let names = tables.iter().map(|summary| summary.table.clone()).collect();
-    CommitDetails::new(CommitKind::Load, names).attach(transaction);
-    Ok(serde_json::json!(LoadResult { tables, upload_digest: plan.upload_digest })
-        .to_string()
-        .into())
+    let kept = plan.import.map(|scope| scope.describe_kept_files(&schema)).transpose()?;
+    Ok(LoadResult { tables, kept: kept.unwrap_or_default(), upload_digest: plan.upload_digest })
 }

@@ -7,15 +7,18 @@
 //! |---|---|
 //! | A loaded key is written | A conflict for `insert`; otherwise its index entries are deleted |
 //! | A loaded row is written or deleted | The columns that the load omits take their new values |
-//! | An endpoint of a loaded edge is deleted | A violation, or the node is created |
+//! | An endpoint or the owner of a loaded row is deleted | A violation, or the node is created |
 //! | A node that the load creates is written | The written row is kept |
-//! | An edge is added to a node that the load removes | A violation |
+//! | An edge or an owned row is added to a node that the load removes | A violation |
+//! | A file of an import changes | The file is kept |
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use zograph_commit::{Error, ErrorCode, Result, Snapshot, Transaction};
-use zograph_graph::{Direction, Schema, TableSchema, create_row_error, run_concurrently};
+use zograph_graph::{
+    Direction, Schema, SortOrder, TableSchema, create_row_error, run_concurrently,
+};
 use zograph_table::{Entry, FileNamer, KeyRange, ScanOptions, Scanner, TreeId};
 
 use super::LoadMode;
@@ -49,14 +52,18 @@ pub(super) enum Site<'a> {
 /// Rows to write above the runs of a load.
 pub(super) type Patch = BTreeMap<TreeId, BTreeMap<Bytes, Option<Bytes>>>;
 
+type ReferringTree<'a> = (&'a TableSchema, Option<SortOrder<'a>>, TreeView);
+
 pub(super) struct Reconciler<'a> {
-    plan: &'a mut LoadPlan,
-    snapshot: &'a Snapshot,
+    pub(super) plan: &'a mut LoadPlan,
+    pub(super) snapshot: &'a Snapshot,
     schema: &'a Schema,
     site: Site<'a>,
     patch: Patch,
     patch_bytes: usize,
     change_count: usize,
+    /// The files of an import that other commits have changed.
+    changed_files: BTreeSet<Bytes>,
 }
 
 impl<'a> Reconciler<'a> {
@@ -66,7 +73,8 @@ impl<'a> Reconciler<'a> {
         schema: &'a Schema,
         site: Site<'a>,
     ) -> Self {
-        Self { plan, snapshot, schema, site, patch: Patch::new(), patch_bytes: 0, change_count: 0 }
+        let (patch, patch_bytes, change_count, changed_files) = Default::default();
+        Self { plan, snapshot, schema, site, patch, patch_bytes, change_count, changed_files }
     }
 
     /// Advances the plan to the snapshot. Returns the number of changed rows that it read, and the
@@ -78,8 +86,16 @@ impl<'a> Reconciler<'a> {
             if self.depends_on_rows(&table) {
                 self.check_changed_rows(&table).await?;
             }
-            if table.is_replaced() || table.summary.deleted_row_count > 0 {
-                self.check_incident_edges(&table, checked_version).await?;
+        }
+        let changed_files = std::mem::take(&mut self.changed_files);
+        self.keep_files(changed_files).await?;
+        for table in self.plan.tables.clone().into_values().filter(TablePlan::can_remove_rows) {
+            self.check_incident_edges(&table, checked_version).await?;
+            let schema = self.schema;
+            for owned in
+                schema.list_owned_tables(table.schema.id).filter(|it| it.needs_owner_check())
+            {
+                self.check_references(&table, owned, None, checked_version).await?;
             }
         }
         self.upload_patch().await?;
@@ -95,23 +111,26 @@ impl<'a> Reconciler<'a> {
         Ok(())
     }
 
-    /// Lists the sort orders of loaded edge tables whose keys start with a key of `table`.
-    fn list_referring_trees(&self, table: &TablePlan) -> Vec<(String, TreeView)> {
-        let orders = self.schema.list_incident_tables(table.schema.id);
-        let views = orders.into_iter().map(|(edges, direction)| {
-            (
-                edges.name.clone(),
-                self.plan.view_loaded_rows(self.snapshot, edges.get_tree(direction)),
-            )
+    /// Lists the loaded tables that refer to nodes of `table`, each with the loaded entries of the
+    /// order that starts with those nodes. Owned rows may have no such order.
+    fn list_referring_trees(&self, table: &TablePlan) -> Vec<ReferringTree<'a>> {
+        let edges = self.schema.list_incident_tables(table.schema.id).into_iter();
+        let edges = edges.map(|(edges, direction)| (edges, Some(SortOrder::Key(direction))));
+        let owned =
+            self.schema.list_owned_tables(table.schema.id).filter(|it| it.needs_owner_check());
+        let owned = owned.map(|owned| (&**owned, owned.find_owner_order()));
+        let trees = edges.chain(owned).map(|(table, order)| {
+            let tree = order.map_or(table.get_primary_tree(), |order| order.get_tree(table));
+            (table, order, self.plan.view_loaded_rows(self.snapshot, tree))
         });
-        views.filter(|(_, view)| !view.is_empty()).collect()
+        trees.filter(|(.., view)| !view.is_empty()).collect()
     }
 
     /// Returns whether a concurrent write to a loaded key matters.
     fn depends_on_loaded_keys(&self, table: &TablePlan) -> bool {
         match table.mode {
             TableMode::Update => self.keeps_columns(table) || !table.schema.indexes.is_empty(),
-            TableMode::Load(LoadMode::Insert) | TableMode::Guarded => true,
+            TableMode::Load(LoadMode::Insert) | TableMode::Imported | TableMode::Cascaded => true,
             TableMode::Load(LoadMode::Upsert) | TableMode::AddMissing => {
                 !table.schema.indexes.is_empty()
             }
@@ -150,7 +169,12 @@ impl<'a> Reconciler<'a> {
 
     async fn read_page(&mut self, scanner: &mut Scanner) -> Result<Option<Vec<Entry>>> {
         let page = scanner.next_page(PAGE_LENGTH).await?;
-        self.change_count += page.len();
+        self.count_changes(page.len()).await?;
+        Ok((!page.is_empty()).then_some(page))
+    }
+
+    pub(super) async fn count_changes(&mut self, row_count: usize) -> Result<()> {
+        self.change_count += row_count;
         match self.site {
             Site::Committer(_) if self.change_count > MAX_COMMITTER_CHANGE_COUNT => {
                 return Err(request_catch_up());
@@ -158,7 +182,7 @@ impl<'a> Reconciler<'a> {
             Site::Committer(_) => {}
             Site::Loader { .. } => tokio::task::yield_now().await,
         }
-        Ok((!page.is_empty()).then_some(page))
+        Ok(())
     }
 
     async fn check_changed_rows(&mut self, table: &TablePlan) -> Result<()> {
@@ -193,6 +217,10 @@ impl<'a> Reconciler<'a> {
 
     async fn check_page(&mut self, table: &TablePlan, mut changes: Vec<Entry>) -> Result<()> {
         let (schema, tree) = (&*table.schema, table.schema.get_primary_tree());
+        if let Some(scope) = self.plan.import.as_ref().filter(|_| table.mode == TableMode::Imported)
+        {
+            return scope.collect_files(schema, &changes, &mut self.changed_files);
+        }
         let created = self.plan.view_patches(self.snapshot, tree);
         if created.is_empty() && !self.depends_on_loaded_keys(table) {
             changes.retain(|change| change.value.is_none());
@@ -224,10 +252,13 @@ impl<'a> Reconciler<'a> {
                     }
                     self.patch_row(tree, key, Some(completed));
                 }
-                (Some(loaded_value), _) => {
-                    if table.mode == TableMode::Guarded
-                        || (table.mode == TableMode::Load(LoadMode::Insert) && value.is_some())
-                    {
+                (Some(loaded_value), patch) => {
+                    let is_exclusive = matches!(
+                        table.mode,
+                        TableMode::Load(LoadMode::Insert) | TableMode::Cascaded
+                    );
+                    // A patch restores the row of a kept file.
+                    if is_exclusive && (value.is_some() || patch.is_some()) {
                         let reason = "was written by another commit during the load";
                         return Err(create_row_error(ErrorCode::Conflict, schema, &key, reason));
                     }
@@ -241,6 +272,10 @@ impl<'a> Reconciler<'a> {
             }
         }
         self.check_deleted_nodes(table, &deleted_keys).await?;
+        self.upload_large_patch().await
+    }
+
+    pub(super) async fn upload_large_patch(&mut self) -> Result<()> {
         if self.patch_bytes > MAX_PATCH_BYTES {
             if matches!(self.site, Site::Committer(_)) {
                 return Err(request_catch_up());
@@ -285,14 +320,25 @@ impl<'a> Reconciler<'a> {
 
     async fn check_deleted_nodes(&mut self, table: &TablePlan, keys: &[Bytes]) -> Result<()> {
         let trees = self.list_referring_trees(table);
-        let probes = (0..keys.len() * trees.len())
-            .map(|index| trees[index % trees.len()].1.find_first_key(&keys[index / trees.len()]));
-        let edges = run_concurrently(probes).await?;
-        for (index, _) in edges.iter().enumerate().filter(|(_, edge)| edge.is_some()) {
-            let (key, edge_table) = (&keys[index / trees.len()], &trees[index % trees.len()].0);
-            if !self.plan.create_missing_endpoints {
+        let probes = (0..keys.len() * trees.len()).map(|index| {
+            let (key, (_, order, view)) = (&keys[index / trees.len()], &trees[index % trees.len()]);
+            view.find_first_key(order.map_or_else(KeyRange::all, |order| order.get_range(key)))
+        });
+        let rows = run_concurrently(probes).await?;
+        for (index, _) in rows.iter().enumerate().filter(|(_, row)| row.is_some()) {
+            let (key, (referring, order, _)) =
+                (&keys[index / trees.len()], &trees[index % trees.len()]);
+            if !self.plan.create_missing_endpoints || order.is_none() {
+                let role = match order {
+                    Some(SortOrder::Key(_)) if referring.is_edge() => {
+                        "is an endpoint of a loaded edge"
+                    }
+                    Some(_) => "owns a loaded row",
+                    None => "may own a loaded row",
+                };
                 let reason = format!(
-                    "was deleted during the load, but is an endpoint of a loaded edge of table {edge_table:?}"
+                    "was deleted during the load, but {role} of table {:?}",
+                    referring.name
                 );
                 return Err(create_row_error(
                     ErrorCode::ConstraintViolation,
@@ -321,7 +367,7 @@ impl<'a> Reconciler<'a> {
         Ok(())
     }
 
-    fn patch_indexes(
+    pub(super) fn patch_indexes(
         &mut self,
         table: &TableSchema,
         key: &[u8],
@@ -334,7 +380,7 @@ impl<'a> Reconciler<'a> {
         })
     }
 
-    fn patch_row(&mut self, tree: TreeId, key: Bytes, value: Option<Bytes>) {
+    pub(super) fn patch_row(&mut self, tree: TreeId, key: Bytes, value: Option<Bytes>) {
         self.patch_bytes += key.len() + value.as_ref().map_or(0, Bytes::len) + size_of::<Entry>();
         self.patch.entry(tree).or_default().insert(key, value);
     }
@@ -365,31 +411,55 @@ impl<'a> Reconciler<'a> {
 
     /// Checks that the edges written after `version` keep their endpoints in the table `nodes`.
     async fn check_incident_edges(&mut self, nodes: &TablePlan, version: u64) -> Result<()> {
+        for (edges, direction) in self.schema.list_incident_tables(nodes.schema.id) {
+            self.check_references(nodes, edges, Some(direction), version).await?;
+        }
+        Ok(())
+    }
+
+    /// Checks that the rows of `table` written after `version` keep their node in the table `nodes`:
+    /// the endpoint that leads `direction`, or else their owner.
+    async fn check_references(
+        &mut self,
+        nodes: &TablePlan,
+        table: &TableSchema,
+        direction: Option<Direction>,
+        version: u64,
+    ) -> Result<()> {
+        if self.plan.is_replaced(table.id) {
+            return Ok(());
+        }
+        let tree = table.get_tree(direction.unwrap_or(Direction::Outgoing));
+        let Some(mut scanner) = self.scan_changes(tree, version) else { return Ok(()) };
         let remaining_nodes =
             self.plan.view_result(self.snapshot, nodes.schema.id, Direction::Outgoing);
-        for (edges, direction) in self.schema.list_incident_tables(nodes.schema.id) {
-            let tree = edges.get_tree(direction);
-            if self.plan.is_replaced(edges.id) {
-                continue;
+        let loaded_rows = self.plan.view_loaded_rows(self.snapshot, tree);
+        while let Some(changes) = self.read_page(&mut scanner).await? {
+            let mut references = Vec::with_capacity(changes.len());
+            for Entry { key, value, .. } in changes {
+                let Some(value) = value else { continue };
+                let node = match direction {
+                    Some(direction) => {
+                        Some(key.slice_ref(table.split_edge_key(direction, &key)?[0]))
+                    }
+                    None => table.extract_owner_key(&key, &value)?,
+                };
+                references.extend(node.map(|node| (node, key)));
             }
-            let Some(mut scanner) = self.scan_changes(tree, version) else { continue };
-            let loaded_edges = self.plan.view_loaded_rows(self.snapshot, tree);
-            while let Some(mut changes) = self.read_page(&mut scanner).await? {
-                changes.retain(|change| change.value.is_some());
-                let mut endpoints = Vec::with_capacity(changes.len());
-                for edge in &changes {
-                    endpoints.push(edges.split_edge_key(direction, &edge.key)?[0]);
-                }
-                let mut distinct_endpoints = endpoints.clone();
-                distinct_endpoints.dedup();
-                let entries = remaining_nodes.get_entries(&distinct_endpoints).await?;
-                for (edge, endpoint) in changes.iter().zip(endpoints) {
-                    let index = distinct_endpoints.partition_point(|&other| other < endpoint);
-                    // An edge that the load itself writes or deletes has been checked.
-                    if !matches!(entries[index], Some(Some(_)))
-                        && loaded_edges.get_entry(&edge.key).await?.is_none()
-                    {
-                        return Err(create_removed_endpoint_error(&nodes.schema, endpoint, edges));
+            references.sort_by(|left, right| left.0.cmp(&right.0));
+            let groups: Vec<_> = references.chunk_by(|left, right| left.0 == right.0).collect();
+            let node_keys: Vec<_> = groups.iter().map(|group| &*group[0].0).collect();
+            let entries = remaining_nodes.get_entries(&node_keys).await?;
+            let patch = self.patch.get(&nodes.schema.get_primary_tree());
+            for (group, entry) in groups.into_iter().zip(entries) {
+                let patched = patch.and_then(|rows| rows.get(&group[0].0)).cloned();
+                for (node, key) in group
+                    .iter()
+                    .filter(|_| !matches!(patched.as_ref().or(entry.as_ref()), Some(Some(_))))
+                {
+                    // A row that the load itself writes or deletes has been checked.
+                    if loaded_rows.get_entry(key).await?.is_none() {
+                        return Err(create_removed_endpoint_error(&nodes.schema, node, table));
                     }
                 }
             }
@@ -409,7 +479,8 @@ pub(super) fn create_removed_endpoint_error(
     edges: &TableSchema,
 ) -> Error {
     let reason = format!(
-        "would be removed by the load, but has edges in table {:?}; delete or replace those too",
+        "would be removed by the load, but has {} in table {:?}; delete or replace those too",
+        if edges.is_edge() { "edges" } else { "rows" },
         edges.name
     );
     create_row_error(ErrorCode::ConstraintViolation, nodes, key, &reason)

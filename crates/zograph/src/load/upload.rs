@@ -15,15 +15,18 @@ use utoipa::{IntoParams, ToSchema};
 use zograph_commit::format::WriteRecord;
 use zograph_commit::{Error, ErrorCode, Job, Result};
 use zograph_formats::{Input, InputDigest, PART_BYTES, PartId, ReadOptions, SharedHasher, Source};
+use zograph_graph::{MutationBatch, Precondition};
 use zograph_store::{ObjectInfo, Store, StoreError};
 
 use super::context::create_spill_error;
-use super::job::{LoadIdentity, LoadWrite, format_digest};
+use super::job::OpenContent;
 use super::publish::LoadResult;
+use super::write::{LoadIdentity, LoadWrite, format_digest};
 use super::{
     DuplicatePolicy, LoadContent, LoadMode, LoadOptions, LoadProgress, LoadResources, LoadResponse,
     ScipOptions,
 };
+use crate::write::WriteOptions;
 use crate::{Database, get_main_branch};
 
 const UPLOAD_PREFIX: &str = "uploads/";
@@ -72,7 +75,11 @@ pub struct UploadedInput {
     pub name: String,
     /// The parts, in the order of the file.
     #[schema(value_type = Vec<String>)]
+    #[serde(default)]
     pub part_ids: Vec<PartId>,
+    /// In place of `part_ids`, the bytes of a small file in standard base64.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub content: Option<String>,
     /// How to read the file.
     #[serde(default)]
     pub options: ReadOptions,
@@ -89,6 +96,11 @@ pub struct UploadedLoadRequest {
     pub write_id: String,
     /// Shown in the log.
     pub message: Option<String>,
+    /// Refuses the load unless the branch is at this version when the load commits.
+    pub expected_version: Option<u64>,
+    /// Guards on rows, checked when the load commits.
+    #[serde(default)]
+    pub preconditions: Vec<Precondition>,
     /// The treatment of existing rows; `upsert` by default.
     #[serde(default)]
     pub mode: LoadMode,
@@ -119,7 +131,6 @@ pub enum UploadedLoadStart {
 pub struct UploadedLoad {
     write: LoadWrite,
     job: Job,
-    identity: LoadIdentity,
     inputs: Vec<UploadedInput>,
     byte_count: u64,
 }
@@ -139,6 +150,18 @@ fn parse_part_id(object: &ObjectInfo) -> Option<PartId> {
 }
 
 impl UploadedLoadRequest {
+    pub(super) fn create_write(&self, database: &Database) -> Result<LoadWrite> {
+        let options = WriteOptions {
+            branch: self.branch.clone(),
+            write_id: Some(self.write_id.clone()),
+            message: self.message.clone(),
+            ..WriteOptions::default()
+        };
+        let (expected_version, preconditions) = (self.expected_version, self.preconditions.clone());
+        let guards = MutationBatch { expected_version, preconditions, mutations: Vec::new() };
+        LoadWrite::new(database, options, self.get_identity()?, guards)
+    }
+
     fn get_identity(&self) -> Result<LoadIdentity> {
         let reject = |message: &str| Error::new(ErrorCode::InvalidRequest, message);
         let Self {
@@ -184,7 +207,7 @@ impl UploadedLoadRequest {
 impl Database {
     /// Stores one part, of at most [`PART_BYTES`], of an input of the load `upload`.
     pub async fn upload_part(&self, upload: &UploadId, content: Bytes) -> Result<UploadedPart> {
-        zograph_commit::BranchName::new(&upload.branch)?;
+        self.get_branch(&upload.branch)?.check_head_integrity()?;
         if content.len() > PART_BYTES {
             let message =
                 format!("the part has {} bytes; the limit is {PART_BYTES}", content.len());
@@ -203,6 +226,7 @@ impl Database {
 
     /// Deletes the stored parts of `upload`. A load that still needs them fails.
     pub async fn delete_uploaded_parts(&self, upload: &UploadId) -> Result<()> {
+        self.node().check_database().await?;
         let mut objects = self.store().list(&upload.get_prefix()).await?;
         objects.retain(|object| parse_part_id(object).is_some());
         Ok(self.store().delete(objects.into_iter().map(|object| object.key).collect()).await?)
@@ -237,48 +261,49 @@ impl Database {
         &self,
         request: UploadedLoadRequest,
     ) -> Result<UploadedLoadStart> {
-        let identity = request.get_identity()?;
-        identity.check_input_count()?;
-        let UploadedLoadRequest { branch, write_id, message, inputs, .. } = request;
+        let (mut write, mut inputs) = (request.create_write(self)?, request.inputs);
+        for input in &mut inputs {
+            let content = input.decode_content()?.unwrap_or_default();
+            for part in content.chunks(PART_BYTES) {
+                let part =
+                    self.upload_part(&write.get_upload_id(), content.slice_ref(part)).await?;
+                input.part_ids.push(part.part_id);
+            }
+            input.content = None;
+        }
         let digests: Vec<_> =
             inputs.iter().map(|input| InputDigest::from_parts(&input.part_ids)).collect();
-        let upload_digest = identity.compute_digest(&digests);
-        let write = LoadWrite {
-            database: self.clone(),
-            branch,
-            write_id,
-            message,
-            upload_digest: Some(upload_digest),
-        };
+        let upload_digest = write.compute_digest(&digests);
+        write.upload_digest = Some(upload_digest);
         let Some(job) = write.open_job().await? else {
-            let digest = write.find_replay_digest(&identity, &inputs, upload_digest).await?;
+            let digest = write.find_replay_digest(&inputs, upload_digest).await?;
             return Ok(UploadedLoadStart::Replayed(write.replay_load(digest).await?));
         };
         let byte_count =
             inputs.iter().map(|input| (input.part_ids.len() * PART_BYTES) as u64).sum();
-        Ok(UploadedLoadStart::Started(Box::new(UploadedLoad {
-            write,
-            job,
-            identity,
-            inputs,
-            byte_count,
-        })))
+        Ok(UploadedLoadStart::Started(Box::new(UploadedLoad { write, job, inputs, byte_count })))
     }
 }
 
 impl LoadWrite {
-    fn get_upload_id(&self) -> UploadId {
-        UploadId { branch: self.branch.clone(), write_id: self.write_id.clone() }
+    pub(super) fn get_upload_id(&self) -> UploadId {
+        UploadId {
+            branch: self.options.branch.clone(),
+            write_id: self.options.get_write_id().to_owned(),
+        }
     }
 
     /// Returns the digest of a request whose write ID is committed, however its parts are cut.
     async fn find_replay_digest(
         &self,
-        identity: &LoadIdentity,
         inputs: &[UploadedInput],
         upload_digest: [u8; 16],
     ) -> Result<[u8; 16]> {
-        let record = self.database.get_branch(&self.branch)?.find_write(&self.write_id).await?;
+        let record = self
+            .database
+            .get_branch(&self.options.branch)?
+            .find_write(self.options.get_write_id())
+            .await?;
         if let Some(WriteRecord::Committed { digest, result, .. }) = record {
             let result = serde_json::from_slice::<LoadResult>(&result).ok();
             let committed_upload = result.and_then(|result| result.upload_digest);
@@ -308,7 +333,7 @@ impl LoadWrite {
                 digests.push(InputDigest::from_parts(part_ids));
             }
         }
-        Ok(identity.compute_digest(&digests))
+        Ok(self.compute_digest(&digests))
     }
 }
 
@@ -320,34 +345,38 @@ impl UploadedLoad {
 
     /// Runs the load. If it commits, its parts are deleted.
     pub async fn run_load(self, resources: LoadResources) -> Result<LoadResponse> {
-        let Self { write, job, identity, inputs, byte_count } = self;
-        let upload = write.get_upload_id();
-        let (progress, directory) =
-            (Arc::<LoadProgress>::default(), resources.temporary_directory.clone());
+        let Self { mut write, job, inputs, byte_count } = self;
+        let (upload, database, identity) =
+            (write.get_upload_id(), write.database.clone(), write.identity.clone());
+        let progress = Arc::<LoadProgress>::default();
         let download_content = async {
             progress.start_phase("downloading", Some(byte_count));
             let mut files = Vec::new();
             for _ in &inputs {
-                files.push(tempfile::tempfile_in(&directory).map_err(create_spill_error)?);
+                files.push(
+                    tempfile::tempfile_in(&resources.temporary_directory)
+                        .map_err(create_spill_error)?,
+                );
             }
             let files =
-                download_parts(write.database.store(), &upload, &inputs, files, &progress).await?;
+                download_parts(database.store(), &upload, &inputs, files, &progress).await?;
             let mut inputs = inputs.into_iter().zip(files).map(|(input, file)| {
                 let UploadedInput { table, name, options, .. } = input;
                 (table.unwrap_or_default(), Input { name, source: Source::File(file), options })
             });
-            match identity {
-                LoadIdentity::Tables(_, options) => {
-                    Ok(LoadContent::Tables(inputs.collect(), options))
+            let content = match &*identity {
+                LoadIdentity::Tables(_, options) => LoadContent::Tables(inputs.collect(), *options),
+                LoadIdentity::Scip(options) => {
+                    let content =
+                        inputs.next().map(|(_, input)| LoadContent::Scip(input, options.clone()));
+                    content.unwrap_or_default()
                 }
-                LoadIdentity::Scip(options) => Ok(inputs
-                    .next()
-                    .map(|(_, input)| LoadContent::Scip(input, options))
-                    .unwrap_or_default()),
-            }
+            };
+            OpenContent::open(&database, content, &resources).await
         };
         let response =
-            Box::pin(write.run_job(job, download_content, resources, progress.clone())).await?;
+            Box::pin(write.run_job(job, download_content, resources.clone(), progress.clone()))
+                .await?;
         // The load has committed whatever happens here, and parts that remain expire.
         write.database.delete_uploaded_parts(&upload).await.ok();
         Ok(response)
@@ -355,7 +384,7 @@ impl UploadedLoad {
 }
 
 /// Returns the content of each of `part_ids`, in order.
-fn stream_parts(
+pub(super) fn stream_parts(
     store: &Store,
     upload: &UploadId,
     part_ids: Vec<PartId>,

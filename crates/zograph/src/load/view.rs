@@ -66,9 +66,9 @@ impl TreeView {
         Ok(self.tables.get(&self.layers, key, self.version).await?.map(|cell| cell.value))
     }
 
-    pub(super) async fn find_first_key(&self, prefix: &[u8]) -> Result<Option<Bytes>> {
+    pub(super) async fn find_first_key(&self, range: KeyRange) -> Result<Option<Bytes>> {
         let options = ScanOptions { limit_hint: Some(1), ..ScanOptions::default() };
-        Ok(self.scan(KeyRange::with_prefix(prefix), options).next().await?.map(|entry| entry.key))
+        Ok(self.scan(range, options).next().await?.map(|entry| entry.key))
     }
 
     /// Returns [`Self::get_entry`] of each of the strictly ascending `keys`.

@@ -5,6 +5,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod calls;
+mod code_graph;
 mod damage;
 mod fixtures;
 mod fragments;

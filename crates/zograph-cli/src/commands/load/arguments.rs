@@ -1,5 +1,6 @@
 //! The arguments of `zograph load`.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
@@ -10,7 +11,7 @@ use zograph::load::{
     DuplicatePolicy, Format, Input, LoadContent, LoadMode, LoadOptions, LoadRequest, LoadResources,
     ReadOptions, ScipOptions, Source, WriteOptions,
 };
-use zograph::{Error, ErrorCode};
+use zograph::{Error, ErrorCode, Precondition, Value};
 
 use super::export::list_exported_files;
 use crate::commands::{BranchArgument, WriteArguments};
@@ -42,6 +43,12 @@ pub(in crate::commands) struct LoadArguments {
     /// In an upsert, set the columns that a file omits to their defaults instead of keeping them
     #[arg(long)]
     reset_omitted_columns: bool,
+    /// Refuse unless the branch is at this version when the load commits
+    #[arg(long, value_name = "VERSION")]
+    expected_version: Option<u64>,
+    /// A guard as in a commit, such as '{"table":"File","key":{"path":"a"},"less_than":{"generation":7}}'
+    #[arg(long = "precondition", value_name = "JSON", value_parser = |text: &str| serde_json::from_str::<Precondition>(text))]
+    preconditions: Vec<Precondition>,
     /// Show no progress
     #[arg(long, short)]
     pub(super) quiet: bool,
@@ -107,6 +114,10 @@ struct ScipArguments {
     /// Delete the repository's files that the index does not have
     #[arg(long, conflicts_with = "inputs")]
     prune: bool,
+    /// Values for columns that you have added to File, such as '{"generation":7}'
+    #[arg(long, value_name = "JSON", conflicts_with = "inputs",
+        value_parser = |text: &str| serde_json::from_str::<BTreeMap<String, Value>>(text))]
+    file_values: Option<BTreeMap<String, Value>>,
 }
 
 #[derive(Args)]
@@ -212,13 +223,14 @@ impl LoadArguments {
         let reserved_mib = PROCESS_MIB + self.get_cache_mib();
         let load_mib = self.resources.memory_mib.saturating_sub(reserved_mib).max(MIN_LOAD_MIB);
         let Self { mode, on_duplicate, create_missing_endpoints, reset_omitted_columns, .. } = self;
-        let ScipArguments { scip, repository, table_prefix, prune } = self.scip;
+        let ScipArguments { scip, repository, table_prefix, prune, file_values } = self.scip;
         let content = match scip {
             Some(path) => {
                 let options = ScipOptions {
                     repository,
                     table_prefix: table_prefix.unwrap_or_default(),
                     prune,
+                    file_values: file_values.unwrap_or_default(),
                 };
                 LoadContent::Scip(create_input(&path, ReadOptions::default())?, options)
             }
@@ -247,6 +259,8 @@ impl LoadArguments {
             branch: self.branch.branch,
             write_id,
             message,
+            expected_version: self.expected_version,
+            preconditions: self.preconditions,
             content,
             resources,
             ..Default::default()

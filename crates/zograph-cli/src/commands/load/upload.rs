@@ -9,8 +9,9 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Deserialize;
 use zograph::load::{
-    Input, LoadContent, LoadOptions, LoadProgress, LoadRequest, LoadResponse, PART_BYTES, PartId,
-    Source, UploadId, UploadedInput, UploadedLoadRequest, UploadedPart, UploadedParts,
+    Input, LoadContent, LoadOptions, LoadProgress, LoadRequest, LoadResponse,
+    MAX_SMALL_INDEX_BYTES, PART_BYTES, PartId, Source, UploadId, UploadedInput,
+    UploadedLoadRequest, UploadedPart, UploadedParts,
 };
 use zograph::maintenance::JobProgress;
 use zograph::{Error, ErrorCode};
@@ -34,12 +35,21 @@ pub(super) async fn load_through_server(
     client: &Client,
     request: LoadRequest,
 ) -> Result<LoadResponse> {
-    let LoadRequest { branch, write_id, message, content, progress, .. } = request;
+    let LoadRequest {
+        branch,
+        write_id,
+        message,
+        expected_version,
+        preconditions,
+        content,
+        progress,
+        ..
+    } = request;
     let upload = UploadId {
         branch,
         write_id: write_id.unwrap_or_else(|| zograph::generate_write_id(&Runtime::system())),
     };
-    let (files, options, scip) = match content {
+    let (mut files, options, scip) = match content {
         LoadContent::Tables(inputs, options) => {
             (inputs.into_iter().map(|(table, input)| (Some(table), input)).collect(), options, None)
         }
@@ -48,21 +58,14 @@ pub(super) async fn load_through_server(
         }
     };
     progress.start_phase("uploading", files.iter().map(|(_, input)| input.measure_file()).sum());
-    let stored: UploadedParts = client.get_json("/v1/uploads", &upload).await?;
-    let uploader = Uploader {
-        client,
-        path: append_query("/v1/uploads", &upload)?,
-        stored_part_ids: stored.part_ids.into_iter().collect(),
-        progress: &progress,
+    let small_index = match &mut files[..] {
+        [(None, input)] => read_small_index(input).await?,
+        _ => None,
     };
-    let mut inputs = Vec::new();
-    for (table, Input { name, source, options }) in files {
-        let part_ids = uploader
-            .upload_source(source)
-            .await
-            .with_context(|| format!("cannot upload {name}"))?;
-        inputs.push(UploadedInput { table, name, part_ids, options });
-    }
+    let inputs = match small_index {
+        Some(input) => vec![input],
+        None => upload_files(client, &upload, files, &progress).await?,
+    };
     let LoadOptions { mode, on_duplicate, create_missing_endpoints, reset_omitted_columns } =
         options;
     let UploadId { branch, write_id } = upload;
@@ -70,6 +73,8 @@ pub(super) async fn load_through_server(
         branch,
         write_id,
         message,
+        expected_version,
+        preconditions,
         mode,
         on_duplicate,
         create_missing_endpoints,
@@ -78,6 +83,56 @@ pub(super) async fn load_through_server(
         inputs,
     };
     Ok(run_job(client, &request, &progress).await?)
+}
+
+/// Returns `input` as part of the request if it is small, which saves two requests. Otherwise
+/// leaves all its bytes in `input`.
+async fn read_small_index(input: &mut Input) -> Result<Option<UploadedInput>> {
+    let source = std::mem::replace(&mut input.source, Source::Reader(Box::new(std::io::empty())));
+    let read_start = move || {
+        let (mut reader, mut start) = (open_source(source)?, Vec::new());
+        reader.by_ref().take(MAX_SMALL_INDEX_BYTES as u64 + 1).read_to_end(&mut start)?;
+        anyhow::Ok((reader, start))
+    };
+    let result = Runtime::system().run_blocking(read_start).await;
+    let (reader, start) = result.with_context(|| format!("cannot read {}", input.name))?;
+    if start.len() <= MAX_SMALL_INDEX_BYTES {
+        return Ok(Some(UploadedInput::from_content(input.name.clone(), &start)));
+    }
+    input.source = Source::Reader(Box::new(std::io::Cursor::new(start).chain(reader)));
+    Ok(None)
+}
+
+fn open_source(source: Source) -> Result<Box<dyn Read + Send>> {
+    match source {
+        Source::Path(path) => Ok(Box::new(File::open(path)?)),
+        Source::Reader(reader) => Ok(reader),
+        _ => bail!("only files and streams can be uploaded"),
+    }
+}
+
+async fn upload_files(
+    client: &Client,
+    upload: &UploadId,
+    files: Vec<(Option<String>, Input)>,
+    progress: &LoadProgress,
+) -> Result<Vec<UploadedInput>> {
+    let stored: UploadedParts = client.get_json("/v1/uploads", upload).await?;
+    let uploader = Uploader {
+        client,
+        path: append_query("/v1/uploads", upload)?,
+        stored_part_ids: stored.part_ids.into_iter().collect(),
+        progress,
+    };
+    let mut inputs = Vec::new();
+    for (table, Input { name, source, options }) in files {
+        let part_ids = uploader
+            .upload_source(source)
+            .await
+            .with_context(|| format!("cannot upload {name}"))?;
+        inputs.push(UploadedInput { table, name, part_ids, content: None, options });
+    }
+    Ok(inputs)
 }
 
 struct Uploader<'a> {
@@ -90,11 +145,7 @@ struct Uploader<'a> {
 impl Uploader<'_> {
     async fn upload_source(&self, source: Source) -> Result<Vec<PartId>> {
         let runtime = &Runtime::system();
-        let reader: Box<dyn Read + Send> = match source {
-            Source::Path(path) => Box::new(runtime.run_blocking(|| File::open(path)).await?),
-            Source::Reader(reader) => reader,
-            _ => bail!("only files and streams can be uploaded"),
-        };
+        let reader = runtime.run_blocking(|| open_source(source)).await?;
         let parts = stream::try_unfold(reader, |mut reader| {
             runtime.run_blocking(move || {
                 let mut part = Vec::with_capacity(PART_BYTES);
@@ -129,12 +180,21 @@ async fn run_job(
     request: &UploadedLoadRequest,
     progress: &LoadProgress,
 ) -> Result<LoadResponse, Error> {
+    // Such a request may commit without a job, and is then resent and settled like any commit.
+    let is_inline = request.inputs.iter().any(|input| input.content.is_some());
     let mut job_count = 0;
     loop {
         // While another job holds the ID, the client resends the request.
-        let job_id = match client.post_json("/v1/loads", request).await {
+        let reply = match is_inline && job_count == 0 {
+            true => client.send_write(axum::http::Method::POST, "/v1/loads", request).await,
+            false => client.post_json("/v1/loads", request).await,
+        };
+        let job_id = match reply {
             Ok(LoadReply::Committed(response)) => {
-                return Ok(LoadResponse { replayed: job_count == 0, ..response });
+                return Ok(LoadResponse {
+                    replayed: response.replayed && job_count == 0,
+                    ..response
+                });
             }
             Ok(LoadReply::Started { job_id }) => job_id,
             Err(error) if error.code == ErrorCode::WriteInProgress => {

@@ -4,5 +4,7 @@ mod concurrency;
 pub(crate) mod fixture;
 mod interruptions;
 mod modes;
+mod owners;
 pub(crate) mod scip;
+mod scip_history;
 mod uploads;

@@ -3,10 +3,11 @@
 use protobuf::Message;
 use scip::types::{Document, Index, Metadata, Occurrence, Relationship, SymbolInformation};
 use serde_json::json;
-use zograph::load::{LoadContent, LoadRequest, LoadResponse, ScipOptions};
+use zograph::load::{LoadContent, LoadRequest, LoadResponse, ScipOptions, UploadedInput};
 use zograph::{Database, ErrorCode, Result};
 
 use super::fixture::*;
+use crate::harness::parse;
 
 pub(crate) fn format_symbol(descriptors: &str) -> String {
     format!("s m p 1.0 {descriptors}")
@@ -28,16 +29,29 @@ pub(crate) fn create_document(path: &str, occurrences: Vec<Occurrence>) -> Docum
     Document { relative_path: path.into(), occurrences, ..Default::default() }
 }
 
+pub(super) fn encode_index(documents: Vec<Document>) -> Vec<u8> {
+    let metadata = Metadata { project_root: "file:///src/repo/".into(), ..Default::default() };
+    let index = Index { metadata: Some(metadata).into(), documents, ..Default::default() };
+    index.write_to_bytes().unwrap()
+}
+
+pub(super) fn create_import(documents: Vec<Document>, options: ScipOptions) -> LoadRequest {
+    let content = LoadContent::Scip(create_input("index.scip", encode_index(documents)), options);
+    LoadRequest { content, resources: limit_resources(), ..Default::default() }
+}
+
 pub(crate) async fn import_documents(
     database: &Database,
     documents: Vec<Document>,
     prune: bool,
 ) -> Result<LoadResponse> {
-    let metadata = Metadata { project_root: "file:///src/repo/".into(), ..Default::default() };
-    let index = Index { metadata: Some(metadata).into(), documents, ..Default::default() };
-    let input = create_input("index.scip", index.write_to_bytes().unwrap());
-    let content = LoadContent::Scip(input, ScipOptions { prune, ..Default::default() });
-    database.load(LoadRequest { content, resources: limit_resources(), ..Default::default() }).await
+    database.load(create_import(documents, ScipOptions { prune, ..Default::default() })).await
+}
+
+/// Adds so many empty files that the import is a job.
+pub(super) fn enlarge_index(mut documents: Vec<Document>) -> Vec<Document> {
+    documents.extend((0..65).map(|index| create_document(&format!("empty/{index}.py"), vec![])));
+    documents
 }
 
 fn list_changes(response: &LoadResponse) -> Vec<(&str, u64, u64)> {
@@ -130,45 +144,6 @@ async fn a_second_import_writes_only_the_difference() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn racing_imports_with_prune_end_as_one_fresh_import_would() {
-    let cluster = Cluster::new(3);
-    let database = cluster.open_database().await;
-    let draw_documents = || -> Vec<Document> {
-        let draw_occurrence = |line| {
-            let descriptors = format!("T{}#f{}().", cluster.draw_below(2), cluster.draw_below(3));
-            if cluster.draw_below(2) == 0 {
-                create_definition(&descriptors, line, 9)
-            } else {
-                create_reference(&descriptors, line)
-            }
-        };
-        (0..4)
-            .map(|_| {
-                create_document(
-                    &format!("{}.py", cluster.draw_below(5)),
-                    (0..4).map(draw_occurrence).collect(),
-                )
-            })
-            .collect()
-    };
-    let mut conflict_count = 0;
-    for _ in 0..10 {
-        let racing = [0, 1].map(|_| import_documents(&database, draw_documents(), true));
-        for error in futures::future::join_all(racing).await.into_iter().filter_map(Result::err) {
-            assert_error(&error, ErrorCode::Conflict, &["during the load"]);
-            conflict_count += 1;
-        }
-        let (documents, fresh_database) = (draw_documents(), Cluster::new(4).open_database().await);
-        import_documents(&database, documents.clone(), true).await.unwrap();
-        import_documents(&fresh_database, documents, false).await.unwrap();
-        for table in ["File", "Defines", "References", "Calls", "Contains"] {
-            assert_eq!(list_rows(&database, table).await, list_rows(&fresh_database, table).await);
-        }
-    }
-    assert!(conflict_count > 0);
-}
-
-#[tokio::test(start_paused = true)]
 async fn prune_leaves_no_dangling_edge_of_another_table() {
     let database = Cluster::new(5).open_database().await;
     import_documents(&database, vec![create_document("a.py", vec![])], false).await.unwrap();
@@ -177,8 +152,10 @@ async fn prune_leaves_no_dangling_edge_of_another_table() {
         {"op": "insert", "table": "Owns", "row": {"from": "repo/a.py", "to": "repo/a.py"}},
     ]);
     commit_json(&database, mutations).await.unwrap();
-    let error = import_documents(&database, vec![], true).await.unwrap_err();
-    assert_error(&error, ErrorCode::ConstraintViolation, &["repo/a.py", "\"Owns\""]);
+    for documents in [vec![], enlarge_index(vec![])] {
+        let error = import_documents(&database, documents, true).await.unwrap_err();
+        assert_error(&error, ErrorCode::ConstraintViolation, &["repo/a.py", "\"Owns\""]);
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -189,4 +166,54 @@ async fn other_files_and_other_tables_are_refused() {
     let content = LoadContent::Scip(create_input("a.csv", "path\na\n"), ScipOptions::default());
     let error = database.load(LoadRequest { content, ..Default::default() }).await.unwrap_err();
     assert_error(&error, ErrorCode::InvalidRequest, &["a.csv", "not a SCIP index"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_import_fails_its_guard_with_and_without_a_job() {
+    for is_job in [false, true] {
+        let database = Cluster::new(7).open_database().await;
+        let first =
+            LoadRequest { expected_version: Some(1), ..create_import(vec![], Default::default()) };
+        assert_eq!(database.load(first).await.unwrap().version, 3);
+        let column = json!({"name": "generation", "type": "int64", "nullable": true});
+        commit_json(&database, json!([{"op": "add_column", "table": "File", "column": column}]))
+            .await
+            .unwrap();
+        let progress = std::sync::Arc::<zograph::load::LoadProgress>::default();
+        let import = |generation: i64, write_id: &str| {
+            let documents =
+                vec![create_document("a.py", vec![create_reference("f().", generation as i32)])];
+            let options = parse(json!({"file_values": {"generation": generation}}));
+            let guard = json!({"table": "File", "key": {"path": "repo/a.py"}, "less_than": {"generation": generation}});
+            database.load(LoadRequest {
+                write_id: Some(write_id.to_owned()),
+                preconditions: vec![parse(guard)],
+                progress: progress.clone(),
+                ..create_import(if is_job { enlarge_index(documents) } else { documents }, options)
+            })
+        };
+        let receipt = import(7, "7").await.unwrap();
+        assert_error(&import(6, "6").await.unwrap_err(), ErrorCode::Conflict, &["not less than"]);
+        assert_eq!(import(7, "7").await.unwrap(), LoadResponse { replayed: true, ..receipt });
+        assert_error(&import(8, "7").await.unwrap_err(), ErrorCode::WriteIdReused, &[]);
+        assert_eq!(list_rows(&database, "References").await, ["repo/a.py,s m p f().,0,7,4,7,8,0"]);
+        assert_eq!(progress.get_state().phase == "publishing", is_job);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_server_commits_a_small_index_from_its_request_or_its_part() {
+    let database = Cluster::new(8).open_database().await;
+    let index = encode_index(vec![create_document("a.py", vec![create_reference("f().", 0)])]);
+    let part = database.upload_part(&parse(json!({"write_id": "w"})), index.clone().into()).await;
+    let inputs = [
+        json!({"name": "i", "part_ids": [part.unwrap().part_id]}),
+        json!(UploadedInput::from_content("i".into(), &index)),
+    ];
+    for (input, is_replay) in inputs.iter().zip([false, true]) {
+        let request = parse(json!({"write_id": "w", "scip": {}, "inputs": [input]}));
+        let import = database.open_small_import(&request).await.unwrap().unwrap();
+        assert_eq!(import.commit_import().await.unwrap().unwrap().replayed, is_replay);
+    }
+    assert_eq!(list_rows(&database, "References").await.len(), 1);
 }

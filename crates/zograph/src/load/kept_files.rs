@@ -1,0 +1,181 @@
+//! Keeps the files that other commits change while an import runs.
+//!
+//! Such a commit is newer than the index, so the import withdraws its own rows of that file: it
+//! writes the current rows above them.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+use zograph_commit::{Error, ErrorCode, Result};
+use zograph_graph::{Direction, SortOrder, TableId, TableSchema, run_concurrently};
+use zograph_table::{Entry, KeyRange, ScanOptions};
+
+use super::KeptFiles;
+use super::plan::TablePlan;
+use super::reconcile::Reconciler;
+use super::view::TreeView;
+
+/// The most bytes of paths that a receipt lists.
+const MAX_LISTED_BYTES: usize = 256 << 10;
+/// The files whose rows are read at once.
+const FILE_GROUP_LENGTH: usize = 64;
+
+/// The files that an import writes or deletes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct ImportScope {
+    files: TableId,
+    /// The hashes of their keys. A collision only reports a file that the index does not have.
+    key_hashes: BTreeSet<u64>,
+    /// Those that another commit has changed since the import began.
+    kept_keys: BTreeSet<Bytes>,
+}
+
+impl ImportScope {
+    pub(super) fn new<'a>(files: TableId, keys: impl Iterator<Item = &'a Bytes>) -> Self {
+        Self {
+            files,
+            key_hashes: keys.map(|key| xxh3_64(key)).collect(),
+            kept_keys: BTreeSet::new(),
+        }
+    }
+
+    /// Adds the files that the concurrent `changes` of `table` belong to, to `changed_files`.
+    pub(super) fn collect_files(
+        &self,
+        table: &TableSchema,
+        changes: &[Entry],
+        changed_files: &mut BTreeSet<Bytes>,
+    ) -> Result<()> {
+        for Entry { key, .. } in changes {
+            // Every table of the code graph has its file in its key.
+            let file = table.extract_owner_key(key, &[])?.unwrap_or_else(|| key.clone());
+            if self.key_hashes.contains(&xxh3_64(&file)) {
+                changed_files.insert(file);
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn describe_kept_files(&self, schema: &zograph_graph::Schema) -> Result<KeptFiles> {
+        let files = schema.get_table_by_id(self.files)?;
+        let (mut kept_files, mut byte_count) = (Vec::new(), 0);
+        for key in &self.kept_keys {
+            byte_count += key.len();
+            if byte_count > MAX_LISTED_BYTES {
+                break;
+            }
+            kept_files.extend(files.decode_key(key)?[0].as_str().map(str::to_owned));
+        }
+        Ok(KeptFiles { kept_files, kept_file_count: self.kept_keys.len() as u64 })
+    }
+}
+
+/// One row that the import would write or delete.
+struct ImportedRow {
+    file_index: usize,
+    key: Bytes,
+    loaded: Option<Bytes>,
+    /// What the runs hold with their corrections.
+    planned: Option<Bytes>,
+    current: Option<Bytes>,
+}
+
+impl Reconciler<'_> {
+    /// Withdraws the import's rows of the files `keys`.
+    pub(super) async fn keep_files(&mut self, keys: BTreeSet<Bytes>) -> Result<()> {
+        let Some(scope) = &mut self.plan.import else { return Ok(()) };
+        let (keys, files) = (Vec::from_iter(keys), scope.files);
+        let is_new: Vec<_> = keys.iter().map(|key| scope.kept_keys.insert(key.clone())).collect();
+        let has_files = |table: &&TablePlan| {
+            table.schema.id == files || table.schema.owner.is_some_and(|owner| owner.table == files)
+        };
+        let tables = self.plan.tables.values().filter(has_files);
+        for table in tables.map(|table| table.schema.clone()).collect::<Vec<_>>() {
+            let mut withdrawn_counts = [0, 0];
+            for (keys, is_new) in
+                keys.chunks(FILE_GROUP_LENGTH).zip(is_new.chunks(FILE_GROUP_LENGTH))
+            {
+                let rows = self.read_imported_rows(&table, keys).await?;
+                self.count_changes(rows.len()).await?;
+                for ImportedRow { file_index, key, loaded, planned, current } in rows {
+                    withdrawn_counts[usize::from(loaded.is_none())] +=
+                        u64::from(is_new[file_index]);
+                    if planned == current {
+                        continue;
+                    }
+                    self.patch_indexes(&table, &key, planned.as_deref(), current.as_deref())?;
+                    if table.is_edge() {
+                        let incoming_key = table.reverse_edge_key(Direction::Outgoing, &key)?;
+                        self.patch_row(
+                            table.get_tree(Direction::Incoming),
+                            incoming_key,
+                            current.clone(),
+                        );
+                    }
+                    self.patch_row(table.get_primary_tree(), key, current);
+                }
+                self.upload_large_patch().await?;
+            }
+            if let Some(TablePlan { summary, .. }) = self.plan.tables.get_mut(&table.id) {
+                summary.row_count -= withdrawn_counts[0];
+                summary.deleted_row_count -= withdrawn_counts[1];
+            }
+        }
+        Ok(())
+    }
+
+    async fn read_imported_rows(
+        &self,
+        table: &TableSchema,
+        files: &[Bytes],
+    ) -> Result<Vec<ImportedRow>> {
+        let order = match table.owner {
+            None => SortOrder::Key(Direction::Outgoing),
+            Some(_) => table.find_owner_order().ok_or_else(|| {
+                let message = format!(
+                    "a file changed during the import, and table {:?} has no index of its owners",
+                    table.name
+                );
+                Error::new(ErrorCode::Conflict, message)
+            })?,
+        };
+        let entries = &self.plan.view_loaded_rows(self.snapshot, order.get_tree(table));
+        let list_entries = |index: usize| async move {
+            let options = ScanOptions { include_tombstones: true, ..ScanOptions::default() };
+            let range: KeyRange = order.get_range(&files[index]);
+            Ok(entries.scan(range, options).next_page(usize::MAX).await?)
+        };
+        let mut keys = Vec::new();
+        let pages = run_concurrently((0..files.len()).map(list_entries)).await?;
+        for (file_index, page) in pages.into_iter().enumerate() {
+            for entry in page {
+                keys.push((order.to_primary_key(table, &entry.key)?, file_index));
+            }
+        }
+        keys.sort_unstable();
+        keys.dedup();
+        let (tree, slices) =
+            (table.get_primary_tree(), Vec::from_iter(keys.iter().map(|key| &*key.0)));
+        let views = [
+            self.plan.view_loaded_rows(self.snapshot, tree),
+            self.plan.view_patches(self.snapshot, tree),
+            TreeView::from_snapshot(self.snapshot, tree),
+        ];
+        let (loaded, patched, current) = futures::try_join!(
+            views[0].get_entries(&slices),
+            views[1].get_entries(&slices),
+            views[2].get_entries(&slices)
+        )?;
+        let values = loaded.into_iter().zip(patched).zip(current);
+        let rows = keys.into_iter().zip(values).map(
+            |((key, file_index), ((loaded, patched), current))| {
+                let loaded = loaded.flatten();
+                let planned = patched.unwrap_or_else(|| loaded.clone());
+                ImportedRow { file_index, key, loaded, planned, current: current.flatten() }
+            },
+        );
+        Ok(rows.collect())
+    }
+}

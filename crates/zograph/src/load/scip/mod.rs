@@ -1,0 +1,91 @@
+//! Imports a SCIP index as the difference between its rows and those that the branch has.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `tables` | Creates or upgrades the tables of the code graph |
+//! | `commit` | Imports a few files as an ordinary commit |
+//! | `job` | Builds the runs of a larger import |
+
+mod commit;
+mod job;
+mod tables;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use zograph_commit::{Error, ErrorCode, Result};
+use zograph_formats::Input;
+use zograph_formats::scip::{FileGraph, ScipIndex, ScipTable};
+use zograph_graph::{Direction, Record, TableSchema};
+
+pub(super) use self::commit::FileCommit;
+pub use self::commit::MAX_SMALL_INDEX_BYTES;
+pub(super) use self::job::build_import_plan;
+use super::{LoadResources, ScipOptions};
+use crate::Database;
+
+/// An open index, and the rules of its import.
+pub(super) struct ScipImport {
+    pub(super) index: ScipIndex,
+    pub(super) options: ScipOptions,
+}
+
+impl ScipImport {
+    pub(super) async fn open(
+        database: &Database,
+        input: Input,
+        options: ScipOptions,
+        resources: &LoadResources,
+    ) -> Result<Arc<Self>> {
+        let own_columns = ScipTable::File.define_table("").columns;
+        if let Some(column) =
+            own_columns.iter().find(|it| options.file_values.contains_key(&it.name))
+        {
+            let message = format!("`file_values` has {:?}, which the index supplies", column.name);
+            return Err(Error::new(ErrorCode::InvalidRequest, message));
+        }
+        let (repository, directory) =
+            (options.repository.clone(), resources.temporary_directory.clone());
+        let open_index = move || ScipIndex::open(input, repository, &directory);
+        let index = database.store().runtime().run_blocking(open_index).await?;
+        Ok(Arc::new(Self { index, options }))
+    }
+
+    /// Maps the document at `position` to its rows.
+    fn read_file_graph(&self, position: usize) -> Result<FileGraph> {
+        let mut graph = self.index.read_file_graph(&self.index.documents[position])?;
+        graph.file.0.extend(
+            self.options.file_values.iter().map(|(name, value)| (name.into(), value.clone())),
+        );
+        Ok(graph)
+    }
+}
+
+/// Encodes the `File` row `file`, or returns `None` if the `stored` row equals it. Columns that
+/// users have added to the table keep their values.
+fn encode_changed_file(
+    files: &TableSchema,
+    key: &[u8],
+    mut file: Record,
+    stored: Option<&[u8]>,
+) -> Result<Option<Bytes>> {
+    let stored =
+        stored.map(|value| files.decode_row(Direction::Outgoing, key, value)).transpose()?;
+    let fields = stored.iter().flat_map(|row| files.to_record(row.clone()).0);
+    let added_fields: Vec<_> = fields.filter(|(name, _)| file.get(name).is_none()).collect();
+    file.0.extend(added_fields);
+    let row = files.convert_row(file)?;
+    (Some(&row) != stored.as_ref()).then(|| files.encode_value(&row)).transpose()
+}
+
+/// Returns whether the `File` row `key` belongs to `repository`, whose name and a slash start the
+/// key. The name of another repository may start the same way.
+fn is_in_repository(
+    files: &TableSchema,
+    key: &[u8],
+    value: &[u8],
+    repository: &str,
+) -> Result<bool> {
+    let position = files.get_column_position("repository")?;
+    Ok(files.decode_column(position, key, value)?.as_str() == Some(repository))
+}

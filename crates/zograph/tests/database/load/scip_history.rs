@@ -1,0 +1,157 @@
+//! Imports after, and during, random other writes. The reference is a fresh import.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::future::join_all;
+use scip::types::Document;
+use serde_json::json;
+use zograph::Database;
+
+use super::fixture::*;
+use super::scip::*;
+
+const FILE_COUNT: u64 = 5;
+
+/// Documents by their relative path.
+type Files = BTreeMap<String, Document>;
+
+fn draw_document(cluster: &Cluster, path: &str) -> Document {
+    let draw_occurrence = |line| {
+        let descriptors = format!("T{}#f{}().", cluster.draw_below(2), cluster.draw_below(3));
+        match cluster.draw_below(2) {
+            0 => create_definition(&descriptors, line, 9),
+            _ => create_reference(&descriptors, line),
+        }
+    };
+    // The last line makes each version of a file unique.
+    let marker = create_reference("marker.", 10 + cluster.draw_below(1 << 30) as i32);
+    create_document(path, (0..4).map(draw_occurrence).chain([marker]).collect())
+}
+
+fn draw_path(cluster: &Cluster) -> String {
+    format!("{}.py", cluster.draw_below(FILE_COUNT))
+}
+
+fn draw_files(cluster: &Cluster) -> Files {
+    (0..4)
+        .map(|_| draw_path(cluster))
+        .map(|path| (path.clone(), draw_document(cluster, &path)))
+        .collect()
+}
+
+async fn delete_file(database: &Database, path: &str) -> u64 {
+    let key = json!({"path": format!("repo/{path}")});
+    commit_json(database, json!([{"op": "delete", "table": "File", "key": key}])).await.unwrap()
+}
+
+async fn assert_equal_to_fresh_import(database: &Database, files: &Files) {
+    let fresh = Cluster::new(0).open_database().await;
+    import_documents(&fresh, files.values().cloned().collect(), false).await.unwrap();
+    for table in ["File", "Defines", "References", "Calls", "Contains"] {
+        let mut rows = list_rows(database, table).await;
+        rows.retain(|row| !row.starts_with("repo/empty/"));
+        assert_eq!(rows, list_rows(&fresh, table).await, "{table}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_import_undoes_every_edit_of_its_files() {
+    let cluster = Cluster::new(1);
+    let (database, mut files) = (cluster.open_database().await, draw_files(&cluster));
+    import_documents(&database, files.values().cloned().collect(), false).await.unwrap();
+    for round in 0..24 {
+        let path = format!("repo/{}", draw_path(&cluster));
+        let edit = [
+            "MATCH (f:File {path: $path}) DELETE f",
+            "MATCH (:File {path: $path})-[e:Defines]->() DELETE e",
+            "MATCH (:File {path: $path})-[e:References]->() SET e.line = 99",
+            "MATCH ()-[e:Calls {file: $path}]->() SET e.count = 99",
+            "MATCH (:File {path: $path}), (s:Symbol {name: 'marker'}) MERGE (s)-[:Contains {file: $path}]->(s)",
+            "MATCH (:File {path: $path})-[:References]->(s:Symbol {kind: 'method'}) DETACH DELETE s",
+        ][round / 2 % 6];
+        database
+            .query(zograph::query::QueryRequest::new(edit).with_parameter("path", path))
+            .await
+            .unwrap();
+        if cluster.draw_below(4) == 0 {
+            files = draw_files(&cluster);
+        }
+        let documents = files.values().cloned().collect();
+        let documents = if round % 2 == 0 { enlarge_index(documents) } else { documents };
+        import_documents(&database, documents, true).await.unwrap();
+        assert_equal_to_fresh_import(&database, &files).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_import_keeps_and_reports_the_files_that_change_meanwhile() {
+    let (mut kept_count, mut overwritten_count) = (0, 0);
+    for seed in 0..12 {
+        let cluster = Cluster::new(seed);
+        let (database, indexer) = (cluster.open_database().await, cluster.open_database().await);
+        let mut files = draw_files(&cluster);
+        import_documents(&database, files.values().cloned().collect(), false).await.unwrap();
+        let note = json!({"op": "create_table", "table": "Note", "kind": "node", "primary_key": "file",
+            "columns": [{"name": "file", "type": "string"}], "owner": {"table": "File", "column": "file"}});
+        let notes = files.keys().map(|path| json!({"op": "insert", "table": "Note", "row": {"file": format!("repo/{path}")}}));
+        commit_json(&database, [note].into_iter().chain(notes).collect()).await.unwrap();
+        let mut notes = files.clone();
+
+        let indexed = draw_files(&cluster);
+        let import =
+            import_documents(&database, enlarge_index(indexed.values().cloned().collect()), true);
+        let write_file = async |_| {
+            tokio::time::sleep(Duration::from_millis(cluster.draw_below(700))).await;
+            let path = draw_path(&cluster);
+            if indexed.contains_key(&path) && cluster.draw_below(3) == 0 {
+                return (delete_file(&indexer, &path).await, path, None);
+            }
+            let document = draw_document(&cluster, &path);
+            let response = import_documents(&indexer, vec![document.clone()], false).await.unwrap();
+            (response.version, path, Some(document))
+        };
+        let (response, mut writes) = futures::join!(import, join_all((0..8).map(write_file)));
+        let response = response.unwrap();
+        writes.sort_by_key(|write| write.0);
+
+        let (earlier, later) =
+            writes.split_at(writes.partition_point(|write| write.0 < response.version));
+        let apply_writes =
+            |writes: &[(u64, String, Option<Document>)], files: &mut Files, notes: &mut Files| {
+                for (_, path, document) in writes {
+                    match document {
+                        Some(document) => drop(files.insert(path.clone(), document.clone())),
+                        None => drop((files.remove(path), notes.remove(path))),
+                    }
+                }
+            };
+        let initial = files.clone();
+        apply_writes(earlier, &mut files, &mut notes);
+        let stored_files =
+            read_checked_tables(&get_snapshot(&database, Some(response.version)).await).await;
+        for path in (0..FILE_COUNT).map(|index| format!("{index}.py")) {
+            let full_path = format!("repo/{path}");
+            let was_written = earlier.iter().any(|write| write.1 == path);
+            if response.kept.kept_files.contains(&full_path) {
+                assert!(was_written);
+                kept_count += 1;
+            } else if let Some(document) = indexed.get(&path) {
+                overwritten_count += usize::from(was_written);
+                files.insert(path, document.clone());
+            // A file that appears after the import has begun is neither pruned nor reported.
+            } else if initial.contains_key(&path)
+                || !stored_files["File"].iter().any(|row| row[0].as_str() == Some(&full_path))
+            {
+                drop((files.remove(&path), notes.remove(&path)));
+            }
+        }
+        apply_writes(later, &mut files, &mut notes);
+        assert_equal_to_fresh_import(&database, &files).await;
+        assert_eq!(
+            list_rows(&database, "Note").await,
+            Vec::from_iter(notes.keys().map(|path| format!("repo/{path}")))
+        );
+    }
+    assert!(kept_count > 10 && overwritten_count > 0, "{kept_count} {overwritten_count}");
+}

@@ -1,0 +1,60 @@
+//! A code graph that format 1 stored, before tables could declare their owners.
+//!
+//! Each file of the fixture defines one function. Its history:
+//!
+//! | File | On `main` | On its fork `topic` |
+//! |---|---|---|
+//! | `a.py` | A merge has mixed `f` calling `g, p` with `f` calling `g, q`, under the former's hash | The same |
+//! | `b.py` | Deleted, which has left the edge from `h` to `g` | The same |
+//! | `c.py` | `k` calls `g` | Deleted in the same way |
+//! | `d.py` | `m` calls `g, q`; before the fork, only `g` | `m` calls `g, p` |
+
+use std::path::{Path, PathBuf};
+
+use zograph::load::{Input, LoadContent, LoadRequest};
+use zograph::query::QueryRequest;
+use zograph::{Database, NodeOptions};
+
+use crate::fixtures::{create_store, read_objects};
+use crate::workload::Objects;
+
+fn get_fixture_path(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/format-1-code-graph").join(name)
+}
+
+async fn open_fixture() -> Database {
+    let mut objects = Objects::new();
+    read_objects(&get_fixture_path("store"), "", &mut objects);
+    let store = create_store(&objects).await;
+    Database::upgrade_store(store.clone()).await.unwrap();
+    Database::from_store(store, NodeOptions::default()).await.unwrap()
+}
+
+async fn list_calls(database: &Database) -> String {
+    let query = "MATCH (a)-[:Calls]->(b) RETURN a.name + b.name AS call ORDER BY call";
+    let rows = database.query(QueryRequest::new(query)).await.unwrap().rows;
+    rows.iter().map(|row| row[0].as_str().unwrap()).collect::<Vec<_>>().join(" ")
+}
+
+/// Imports `a.py` with `f` calling `g, p`.
+async fn import_file(database: &Database) {
+    let content =
+        LoadContent::Scip(Input::from_path(get_fixture_path("a.scip")), Default::default());
+    database.load(LoadRequest { content, ..Default::default() }).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_import_repairs_a_mixed_file_and_deletes_orphans() {
+    let database = open_fixture().await;
+    assert_eq!(list_calls(&database).await, "fg fp fq hg kg mg mq");
+    import_file(&database).await;
+    assert_eq!(list_calls(&database).await, "fg fp kg mg mq");
+}
+
+#[tokio::test(start_paused = true)]
+async fn deleting_a_file_deletes_its_edges_before_any_import() {
+    let database = open_fixture().await;
+    let deletion = QueryRequest::new("MATCH (f:File {path: 'r/a.py'}) DETACH DELETE f");
+    database.query(deletion).await.unwrap();
+    assert_eq!(list_calls(&database).await, "hg kg mg mq");
+}

@@ -117,4 +117,5 @@ file that quotes every field turns null into the empty string, so `--null-value 
 now needs `--format jsonl`.
 
 Escaping spreadsheet formulas by default was rejected: the load could not tell an escape from data such as
-the literal `'-'`, which code graphs contain. It is an option, and an export without it warns.
+the literal `'-'`, which code graphs contain. It was an option, until a form that a load recognizes
+became the default ([csv-formulas.md](csv-formulas.md)).

@@ -48,3 +48,10 @@ Parts could have been files of an open job, but a job needs heartbeats and no se
 objects named by write ID and content hash instead, and expire by age, which is safe because a missing part
 only fails the load. The digest of an input is a hash of its 4 MiB parts' hashes, so a retry is recognized by
 either route, and a server recognizes it without reading the parts.
+
+## Uploads with smaller parts
+
+The job hashed the content and a replay hashed the part IDs, so with parts under 4 MiB the identical request got
+`write_id_reused`. Refusing small parts would have broken the manual, and a streaming hash would have changed stored
+digests. Now the result of such a load also stores the digest of its part IDs, which answers an identical resend after
+the parts are deleted. Parts that are cut a third way are downloaded and hashed; the listing's sizes show when that is needed.

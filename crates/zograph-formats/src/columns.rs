@@ -24,7 +24,7 @@ impl Target {
     pub(crate) fn find_column(&self, name: &str) -> Option<usize> {
         self.table.find_column(name).or_else(|| {
             let columns = self.table.columns.iter().enumerate();
-            let mut matches = columns.filter(|(_, column)| column.name.eq_ignore_ascii_case(name));
+            let mut matches = columns.filter(|(_, column)| unicase::eq(&*column.name, name));
             matches.next().filter(|_| matches.next().is_none()).map(|(position, _)| position)
         })
     }

@@ -2,38 +2,86 @@
 
 use serde_json::{Value, json};
 
-const NOTICE: &str =
+const LIST_NOTICE: &str =
     "The result was too large: lists were shortened. Ask for less with a limit or a filter.";
+const VALUE_NOTICE: &str = "One entry alone was too large: each object with `truncated_bytes` \
+    stands for a longer value, and lists have only their first entry. Select fewer properties, or \
+    read a value in parts with substring().";
+/// The size of the object that stands for a value, with an empty prefix.
+const PLACEHOLDER_BYTES: usize = 48;
 
-/// Returns `response` as JSON of at most `max_bytes`, which must exceed the notice's length.
+fn measure_json(value: &Value) -> usize {
+    value.to_string().len()
+}
+
+/// Returns `response` as JSON of at most `max_bytes`, which must be at least 1,000.
 ///
-/// Only the outermost lists are shortened, so every row that is shown is whole and exact.
+/// The outermost lists are shortened first, so every row that is shown is whole and exact. No list
+/// becomes empty, which would read as "no rows": if one entry is too large, its values are cut.
 pub(super) fn truncate_output(mut response: Value, max_bytes: usize) -> String {
     let mut text = response.to_string();
     while text.len() > max_bytes {
-        let Some(fields) = response.as_object_mut() else { break };
-        // The cursor would continue after the omitted rows.
-        fields.remove("next_cursor");
-        fields.insert("truncated".to_owned(), NOTICE.into());
         let mut lists = Vec::new();
         collect_outermost_lists(&mut response, &mut lists);
-        let Some(list) = lists.into_iter().max_by_key(|list| json!(list).to_string().len()) else {
-            break;
+        let Some(list) = lists.into_iter().max_by_key(|list| measure_json(&json!(list))) else {
+            let notice = json!({"truncated": VALUE_NOTICE});
+            let Some(fields) = response.as_object_mut() else { return notice.to_string() };
+            fields.remove("truncated");
+            shorten_value(&mut response, max_bytes - measure_json(&notice));
+            response["truncated"] = VALUE_NOTICE.into();
+            return response.to_string();
         };
         let kept_count = (list.len() * max_bytes / text.len()).min(list.len() * 9 / 10);
-        list.truncate(kept_count);
+        list.truncate(kept_count.max(1));
+        if let Some(fields) = response.as_object_mut() {
+            // The cursor would continue after the omitted rows.
+            fields.remove("next_cursor");
+            fields.insert("truncated".to_owned(), LIST_NOTICE.into());
+        }
         text = response.to_string();
     }
-    if text.len() > max_bytes { json!({"truncated": NOTICE}).to_string() } else { text }
+    text
 }
 
+/// Collects the lists with several entries, except those that describe a query's columns.
 fn collect_outermost_lists<'a>(value: &'a mut Value, lists: &mut Vec<&'a mut Vec<Value>>) {
     match value {
-        Value::Array(items) if !items.is_empty() => lists.push(items),
-        Value::Object(fields) => {
-            fields.values_mut().for_each(|field| collect_outermost_lists(field, lists))
-        }
+        Value::Array(items) if items.len() > 1 => lists.push(items),
+        Value::Object(fields) => (fields.iter_mut())
+            .filter(|(name, _)| !matches!(name.as_str(), "columns" | "column_types"))
+            .for_each(|(_, field)| collect_outermost_lists(field, lists)),
         _ => {}
+    }
+}
+
+/// Replaces the largest parts of `value` with placeholders until it has at most `max_bytes`, which
+/// must be at least [`PLACEHOLDER_BYTES`].
+fn shorten_value(value: &mut Value, max_bytes: usize) {
+    let byte_count = measure_json(value);
+    if byte_count <= max_bytes {
+        return;
+    }
+    let children: Vec<_> = match value {
+        Value::Array(items) => items.iter_mut().collect(),
+        Value::Object(fields) => fields.values_mut().collect(),
+        _ => Vec::new(),
+    };
+    let mut children: Vec<_> = children.into_iter().map(|it| (measure_json(it), it)).collect();
+    let syntax_bytes = byte_count - children.iter().map(|(size, _)| size).sum::<usize>();
+    let min_bytes: usize = children.iter().map(|(size, _)| PLACEHOLDER_BYTES.min(*size)).sum();
+    if syntax_bytes + min_bytes > max_bytes {
+        let text = value.as_str().map_or_else(|| value.to_string(), str::to_owned);
+        // JSON writes a character in at most 6 bytes.
+        let prefix: String = text.chars().take((max_bytes - PLACEHOLDER_BYTES) / 6).collect();
+        *value = json!({"truncated_bytes": text.len(), "prefix": prefix});
+        return;
+    }
+    // Small children stay whole, and the others share what remains.
+    children.sort_by_key(|(size, _)| *size);
+    let (mut free_bytes, child_count) = (max_bytes - syntax_bytes, children.len());
+    for (index, (_, child)) in children.into_iter().enumerate() {
+        shorten_value(child, (free_bytes / (child_count - index)).max(PLACEHOLDER_BYTES));
+        free_bytes -= measure_json(child);
     }
 }
 
@@ -60,13 +108,37 @@ mod tests {
                 (&output["columns"], output.get("next_cursor")),
                 (&response["columns"], None)
             );
-            assert_eq!(output["truncated"], NOTICE);
+            assert_eq!(output["truncated"], LIST_NOTICE);
+        }
+    }
+
+    #[test]
+    fn an_oversized_row_keeps_its_small_values_and_marks_the_others() {
+        let wide: Vec<_> = (0..5_000).collect();
+        let row = json!([7, {"path": "a.py", "body": "\u{1}é".repeat(5_000)}, wide]);
+        let columns = json!(["id", "file", "lines"]);
+        for (row_count, cursor) in [(1, json!("c")), (3, Value::Null)] {
+            let rows = vec![&row; row_count];
+            let response = json!({"columns": columns, "rows": rows, "next_cursor": "c"});
+            for max_bytes in (1_000..9_000).step_by(331) {
+                let text = truncate_output(response.clone(), max_bytes);
+                assert!(text.len() <= max_bytes, "{} of {max_bytes}", text.len());
+                let output: Value = serde_json::from_str(&text).unwrap();
+                let row = &output["rows"][0];
+                assert_eq!((&row[0], &row[1]["path"]), (&json!(7), &json!("a.py")));
+                assert_eq!(row[1]["body"]["truncated_bytes"], 15_000);
+                assert!(row[2]["prefix"].as_str().unwrap().starts_with("[0,1,2,"));
+                assert_eq!((&output["columns"], &output["next_cursor"]), (&columns, &cursor));
+                assert_eq!(output["truncated"], VALUE_NOTICE);
+            }
         }
     }
 
     #[test]
     fn output_without_lists_is_still_bounded() {
-        let output = truncate_output(json!({"plan": "x".repeat(5_000)}), 1_000);
-        assert_eq!(output, json!({"truncated": NOTICE}).to_string());
+        let text = truncate_output(json!({"version": 3, "plan": "x".repeat(5_000)}), 1_000);
+        let output: Value = serde_json::from_str(&text).unwrap();
+        assert!(text.len() <= 1_000 && output["version"] == 3, "{text}");
+        assert_eq!(output["plan"]["truncated_bytes"], 5_000);
     }
 }

@@ -16,4 +16,5 @@ mod manual;
 mod mcp;
 mod queries;
 mod restarts;
+mod schemas;
 mod support;

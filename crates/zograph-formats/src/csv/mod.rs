@@ -2,6 +2,7 @@
 
 mod formulas;
 mod reader;
+mod spellings;
 mod tokenizer;
 mod writer;
 

@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
-use zograph_commit::{Error, Result};
+use zograph_commit::Result;
 use zograph_graph::{ColumnType, Row, ScalarType, Value};
 
+use super::spellings::{add_advice, normalize_date};
 use super::tokenizer::{Dialect, Field, Tokenizer};
 use super::{BYTE_ORDER_MARK, DELIMITERS, FormulaEscape, needs_quotes};
 use crate::columns::{Target, reject_unnamed_value};
@@ -192,6 +193,9 @@ impl Layout {
             Value::String(previous) if is_string => text.clone_into(previous),
             _ => {
                 *value = table.parse_value(position, text).or_else(|error| {
+                    if let Some(date) = normalize_date(column.column_type, text) {
+                        return table.convert_value(position, date);
+                    }
                     let mut value = serde_json::from_str(text).unwrap_or_else(|_| text.into());
                     let original = Value::clone(&value);
                     self.target.add_utc_offset(position, &mut value);
@@ -205,20 +209,6 @@ impl Layout {
         }
         Ok(())
     }
-}
-
-/// Adds the usual remedy to the `error` for a field with `text`, if there is one.
-fn add_advice(mut error: Error, column_type: ColumnType, text: &str) -> Error {
-    const MISSING_VALUE_WORDS: [&str; 8] = ["na", "n/a", "#n/a", "nan", "null", "none", "\\n", "-"];
-    let is_whole_float =
-        text.strip_suffix(".0").is_some_and(|digits| digits.parse::<i64>().is_ok());
-    if MISSING_VALUE_WORDS.iter().any(|word| text.eq_ignore_ascii_case(word)) {
-        error.message += &format!("; if it marks a missing value, pass --null-value '{text}'");
-    } else if is_whole_float && column_type == ScalarType::Int64.into() {
-        error.message +=
-            "; write integers without a decimal point, as pandas does for the type Int64";
-    }
-    error
 }
 
 struct CsvChunk {

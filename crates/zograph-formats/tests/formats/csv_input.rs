@@ -199,3 +199,19 @@ fn a_refused_number_names_its_usual_remedy() {
     assert_refused(read_files("path,size\na,N/A\n", json!({})), &["--null-value 'N/A'"]);
     assert_refused(read_files("path,size\na,12.0\n", json!({})), &["without a decimal point"]);
 }
+
+#[test]
+fn another_spelling_is_read_only_if_it_has_one_meaning() {
+    let table = define_table(&[("größe", "int64"), ("day", "date")]);
+    let read_line = |line: &str| {
+        read_rows(&table, create_input(format!("GRÖSSE;Day\n{line}\n"), ReadOptions::default()))
+    };
+    for day in ["1990/1/2", "1990/01/02", "2 Jan 1990", "02-JAN-1990", "January 2, 1990"] {
+        assert_eq!(read_line(&format!("1;{day}")).unwrap()[0][1].to_string(), "1990-01-02");
+    }
+    for day in ["02/01/1990", "02.01.1990", "01/02/03"] {
+        assert_refused(read_line(&format!("1;{day}")), &["line 2", day, "order of day and month"]);
+    }
+    assert_refused(read_line("1;2-Jan-90"), &["YYYY-MM-DD"]);
+    assert_refused(read_line("1,234;1990-01-02"), &["decimal mark"]);
+}

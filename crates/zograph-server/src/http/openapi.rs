@@ -1,10 +1,11 @@
 //! The OpenAPI document: the routes' own descriptions, plus the errors and security they share.
 
+use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
 use utoipa::openapi::header::Header;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityRequirement, SecurityScheme};
-use utoipa::openapi::{Content, Info, OpenApi, Ref, ResponseBuilder};
+use utoipa::openapi::{Content, Info, OpenApi, Ref, RefOr, ResponseBuilder, Schema};
 use utoipa::{PartialSchema, ToSchema};
 
 use super::error::ErrorResponse;
@@ -23,6 +24,10 @@ const ERROR_STATUSES: [(&str, &str); 12] = [
     ("503", "`unavailable`, `write_in_progress`: resend with the same ID after `Retry-After`"),
     ("504", "`outcome_unknown`: resend with the same ID, or ask its status"),
 ];
+
+/// A path, one of its `GET` parameters, and another name that the server accepts for it.
+const PARAMETER_ALIASES: [(&str, &str, &str); 2] =
+    [("/v1/diff", "from_version", "from"), ("/v1/diff", "to_version", "to")];
 
 /// Returns the document that the server publishes at `/openapi.json`.
 pub fn get_openapi_document() -> &'static OpenApi {
@@ -44,6 +49,8 @@ fn build_document() -> OpenApi {
     let mut schemas = vec![(ErrorResponse::name().into_owned(), ErrorResponse::schema())];
     ErrorResponse::schemas(&mut schemas);
     components.schemas.extend(schemas);
+    let definitions = components.schemas.clone();
+    components.schemas.values_mut().for_each(|schema| merge_closed_objects(schema, &definitions));
     for (status, description) in ERROR_STATUSES {
         let content = Content::new(Some(Ref::from_schema_name(ErrorResponse::name())));
         let mut response =
@@ -61,5 +68,43 @@ fn build_document() -> OpenApi {
         }
         components.responses.insert(name, response.into());
     }
+    add_parameter_aliases(&mut document);
     document
+}
+
+/// Makes one object of an `allOf` that adds fields, such as `op`, to an object that refuses unknown
+/// fields. Each member of an `allOf` is checked alone, so no value would match it.
+fn merge_closed_objects(schema: &mut RefOr<Schema>, definitions: &BTreeMap<String, RefOr<Schema>>) {
+    match schema {
+        RefOr::T(Schema::OneOf(variants)) => {
+            variants.items.iter_mut().for_each(|item| merge_closed_objects(item, definitions));
+        }
+        RefOr::T(Schema::AllOf(members)) => {
+            if let [RefOr::Ref(reference), RefOr::T(Schema::Object(added))] = &members.items[..]
+                && let Some((_, name)) = reference.ref_location.rsplit_once('/')
+                && let Some(RefOr::T(Schema::Object(closed))) = definitions.get(name)
+                && closed.additional_properties.is_some()
+            {
+                let mut merged = closed.clone();
+                merged.properties.extend(added.properties.clone());
+                merged.required.extend(added.required.clone());
+                merged.description = members.description.take().or(merged.description);
+                *schema = merged.into();
+            }
+        }
+        _ => {}
+    }
+}
+
+fn add_parameter_aliases(document: &mut OpenApi) {
+    for (path, name, alias) in PARAMETER_ALIASES {
+        let item = document.paths.paths.get_mut(path);
+        if let Some(parameters) = item.and_then(|item| item.get.as_mut()?.parameters.as_mut())
+            && let Some(mut parameter) = parameters.iter().find(|it| it.name == name).cloned()
+        {
+            alias.clone_into(&mut parameter.name);
+            parameter.description = Some(format!("Another name of `{name}`."));
+            parameters.push(parameter);
+        }
+    }
 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use zograph_commit::{Error, ErrorCode, Result};
+use zograph_graph::ScalarType;
 
 use super::{BranchRequest, RetentionInfo, SetRetentionRequest};
 use crate::Database;
@@ -41,6 +42,7 @@ impl Database {
     /// Returns the last version of `branch` whose time in the log is not after `time`, which is in
     /// RFC 3339. That version may have expired.
     pub async fn resolve_time(&self, branch: &str, time: &str) -> Result<u64> {
+        ScalarType::check_leap_second(time)?;
         let timestamp: jiff::Timestamp = time.parse().map_err(|_| {
             let message =
                 format!("`time` is {time:.64}; expected a form like 2027-01-07T09:30:00Z");

@@ -137,6 +137,7 @@ async fn time_resolves_to_the_last_version_committed_by_then() {
         assert_eq!(resolve(&before.to_string()).await.unwrap_or(0), commit.version - 1);
     }
     assert_error(resolve("1960-01-01T00:00:00Z").await, ErrorCode::NotFound, "no version");
+    assert_error(resolve("2116-12-31T23:59:60Z").await, ErrorCode::InvalidRequest, "leap second");
     assert_error(resolve("yesterday").await, ErrorCode::InvalidRequest, "`time`");
 }
 

@@ -106,3 +106,33 @@ def test_plain_parameters_are_sent_without_types():
         client.query("RETURN 1", {"text": "NaN", "list": [1.5, 0xCB7FF800]})
     [(_, body)] = server.requests
     assert json.loads(body).keys() == {"branch", "query", "parameters", "read_only"}
+
+
+@pytest.mark.parametrize(
+    "nest",
+    [
+        lambda value: {"size": value},
+        lambda value: [value, None],
+        lambda value: {"sizes": [value]},
+        lambda value: [{"node": {"size": value}}],
+    ],
+)
+@pytest.mark.parametrize("other", [None, 1.5, "text"])
+def test_data_frame_keeps_every_digit_of_a_nested_integer(nest, other):
+    values = [nest(2**53 + 1), nest(other), None]
+    frame = zograph.models.QueryResult(1, ["v"], [[value] for value in values]).to_pandas()
+    assert repr(frame["v"].tolist()) == repr(list(frame["v"].to_numpy())) == repr(values)
+
+
+@pytest.mark.parametrize("values", [[DAY, TIME], [DAY, 5], ["a", b"a"], [1.5, True]], ids=repr)
+def test_mixed_values_are_never_converted(values):
+    for rows in ([[value] for value in values], [[{"a": [value]}] for value in values]):
+        result = zograph.models.QueryResult(1, ["v"], rows)
+        assert repr(result.to_pandas()["v"].tolist()) == repr([row[0] for row in rows])
+        with pytest.raises(TypeError, match="'v' has values of different types"):
+            result.to_arrow()
+
+
+def test_nested_non_finite_floats_are_parsed():
+    result = zograph.models.QueryResult(1, ["v"], [[{"a": 1.5}], [{"a": "Infinity"}], [{}]])
+    assert result.to_arrow()["v"].to_pylist() == [{"a": 1.5}, {"a": math.inf}, {"a": None}]

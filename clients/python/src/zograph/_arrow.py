@@ -1,6 +1,7 @@
 """Conversions between Arrow and the JSON values of responses. Needs pyarrow."""
 
 import base64
+import itertools
 from collections.abc import Callable, Mapping, Sequence
 from typing import IO, TYPE_CHECKING, Any
 
@@ -63,18 +64,34 @@ def concatenate_tables(tables: Sequence[pa.Table]) -> pa.Table:
     return pa.concat_tables(tables)
 
 
-def _parse_non_finite(value: Any) -> Any:
-    return NON_FINITE_FLOATS.get(value, value) if isinstance(value, str) else value
+def _normalize_values(values: list[Any]) -> list[Any]:
+    """Returns `values` with "NaN" and "Infinity" parsed among numbers, at every level of nesting.
+
+    Raises TypeError for other mixtures, some of which pyarrow would convert silently.
+    """
+    types = set(map(type, values)) - {type(None)}
+    if types == {list}:
+        elements = iter(_normalize_values([item for value in values for item in value or ()]))
+        return [value and list(itertools.islice(elements, len(value))) for value in values]
+    if types == {dict}:
+        fields: dict[str, list[Any]] = {}
+        for value in filter(None, values):
+            for name, item in value.items():
+                fields.setdefault(name, []).append(item)
+        items = {name: iter(_normalize_values(field)) for name, field in fields.items()}
+        return [value and {name: next(items[name]) for name in value} for value in values]
+    if str in types and len(types) > 1:
+        values = [NON_FINITE_FLOATS.get(v, v) if type(v) is str else v for v in values]
+        types = set(map(type, values)) - {type(None)}
+    if len(types) > 1 and types != {int, float}:
+        raise TypeError(", ".join(sorted(value_type.__name__ for value_type in types)))
+    return values
 
 
-def _infer_array(name: str, values: Sequence[Any]) -> pa.Array:
+def _infer_array(name: str, values: list[Any]) -> pa.Array:
     try:
-        return pa.array(values)
-    except (pa.ArrowInvalid, pa.ArrowTypeError):
-        pass
-    try:
-        return pa.array(_map_scalars(_parse_non_finite, values))
-    except (pa.ArrowInvalid, pa.ArrowTypeError) as error:
+        return pa.array(_normalize_values(values))
+    except (pa.ArrowInvalid, TypeError) as error:
         raise TypeError(f"column {name!r} has values of different types: {error}") from None
 
 
@@ -84,19 +101,37 @@ def build_inferred_table(columns: Sequence[str], rows: Sequence[Sequence[Any]]) 
     return pa.table(arrays, names=list(columns))
 
 
-def convert_to_pandas(table: pa.Table) -> "pd.DataFrame":
+def _select_pandas_type(arrow_type: pa.DataType) -> Any:
     import pandas as pd
 
+    # As NumPy arrays, lists of timestamps would lose their time zone.
+    if pa.types.is_list(arrow_type):
+        return pd.ArrowDtype(arrow_type)
     # NumPy has no null integer, and a float64 cannot hold every int64.
-    nullable_types = {pa.int64(): pd.Int64Dtype(), pa.bool_(): pd.BooleanDtype()}
+    return {pa.int64(): pd.Int64Dtype(), pa.bool_(): pd.BooleanDtype()}.get(arrow_type)
 
-    def select_type(arrow_type: pa.DataType) -> Any:
-        # As NumPy arrays, lists of timestamps would lose their time zone.
-        is_list = pa.types.is_list(arrow_type)
-        return pd.ArrowDtype(arrow_type) if is_list else nullable_types.get(arrow_type)
 
-    frame: pd.DataFrame = table.to_pandas(types_mapper=select_type)
+def convert_to_pandas(table: pa.Table) -> "pd.DataFrame":
+    frame: pd.DataFrame = table.to_pandas(types_mapper=_select_pandas_type)
     return frame
+
+
+def build_inferred_frame(columns: Sequence[str], rows: Sequence[Sequence[Any]]) -> "pd.DataFrame":
+    """Converts the rows of a query. Nested and mixed columns hold Python objects."""
+    import pandas as pd
+
+    def build_series(name: str, values: list[Any]) -> Any:
+        try:
+            array = _infer_array(name, values)
+        except TypeError:
+            return pd.Series(values, dtype=object)
+        # On its way to pandas, a nested integer next to a null would become a float.
+        if pa.types.is_nested(array.type):
+            return pd.Series(array.to_pylist(), dtype=object)
+        return array.to_pandas(types_mapper=_select_pandas_type)
+
+    series = {i: build_series(name, [row[i] for row in rows]) for i, name in enumerate(columns)}
+    return pd.DataFrame(series).set_axis(list(columns), axis="columns")
 
 
 def write_parquet(source: Any, file: IO[bytes]) -> None:

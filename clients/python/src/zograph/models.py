@@ -60,10 +60,10 @@ class QueryResult(Struct, frozen=True):
         return _arrow.build_inferred_table(self.columns, self.rows)
 
     def to_pandas(self) -> "pd.DataFrame":
-        """Returns `to_arrow()` as a DataFrame whose integers and booleans are nullable."""
+        """Returns a DataFrame with nullable integers. Nested and mixed columns hold objects."""
         from . import _arrow
 
-        return _arrow.convert_to_pandas(self.to_arrow())
+        return _arrow.build_inferred_frame(self.columns, self.rows)
 
 
 class ColumnInfo(Struct, frozen=True):

@@ -38,12 +38,6 @@ const MAX_BLOCKING_COMPILATIONS: usize = 2;
 
 /// The settings of an [`Engine`].
 pub struct EngineOptions {
-    /// A label, type or property that no table has matches nothing or is null, as in a database
-    /// without a schema. By default it is an error, which catches misspelled names.
-    pub allows_unknown_names: bool,
-    /// A written value must have its column's type. By default, integers convert to floats and
-    /// strings to dates, timestamps and bytes, as in a commit.
-    pub requires_exact_types: bool,
     /// The procedures that `CALL` can run.
     pub procedures: Vec<Arc<Procedure>>,
     /// The memory of all running queries together.
@@ -52,12 +46,7 @@ pub struct EngineOptions {
 
 impl Default for EngineOptions {
     fn default() -> Self {
-        Self {
-            allows_unknown_names: false,
-            requires_exact_types: false,
-            procedures: list_builtin_procedures(),
-            memory_bytes: 384 * MEBIBYTE,
-        }
+        Self { procedures: list_builtin_procedures(), memory_bytes: 384 * MEBIBYTE }
     }
 }
 
@@ -217,7 +206,7 @@ impl Engine {
             let profiled_count =
                 if mode == Mode::Profile { plan.allocator.operator_count } else { 0 };
             let state =
-                State::new(values, memory, seed, profiled_count, self.options.requires_exact_types);
+                State::new(values, memory, seed, profiled_count, runtime.read_wall_clock_ms());
             let rows = state.run_plan(&plan, graph, limits).await?;
             if mode == Mode::Rows {
                 return Ok(QueryOutput { columns: plan.query.columns.clone(), rows });

@@ -27,4 +27,4 @@ pub use parameters::Parameters;
 pub use parse::schema::IndexDefinition;
 pub use parse::split_statements;
 pub use types::Kinds;
-pub use value::{Collection, Entity, Entries, Path, Value, annotate_list};
+pub use value::{Collection, DateTime, Duration, Entity, Entries, Path, Value, annotate_list};

@@ -6,7 +6,7 @@ use zograph_graph::ScalarType;
 
 use crate::error::{Reason, Result, WithSpan};
 use crate::parse::ast::Span;
-use crate::value::Value;
+use crate::value::{Domain, Value};
 
 /// The parameters of one execution.
 #[derive(Clone, Copy, Debug)]
@@ -63,7 +63,7 @@ impl Parameters<'_> {
             }
         }
         match converted_to {
-            Some(column_type) => value.convert_scalars(*column_type),
+            Some(column_type) => value.parse_strings(Domain::from_scalar_type(*column_type)),
             None => Ok(value),
         }
     }

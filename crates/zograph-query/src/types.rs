@@ -18,6 +18,19 @@ pub(crate) enum Type {
     Node(Option<TableSet>),
     Relationship(Option<TableSet>),
     Path,
+    /// Any value, read from columns whose class decides how it is compared.
+    Column(ColumnClass),
+}
+
+/// The types that a property has in the tables that it can come from, or the types of its elements.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum ColumnClass {
+    /// Strings in some tables, and no string-encoded type in the others.
+    String,
+    /// Dates, timestamps or bytes in all tables.
+    StringEncoded,
+    /// A string-encoded type in some tables, and another type in the others.
+    Mixed,
 }
 
 /// A set of types, as a bit mask.
@@ -87,13 +100,17 @@ impl Type {
             Value::Node(_) => Self::Node(None),
             Value::Relationship(_) => Self::Relationship(None),
             Value::Path(_) => Self::Path,
-            Value::Bytes(_) | Value::Date(_) | Value::Timestamp(_) => Self::Any,
+            Value::Bytes(_)
+            | Value::Date(_)
+            | Value::Timestamp(_)
+            | Value::DateTime(_)
+            | Value::Duration(_) => Self::Any,
         }
     }
 
     pub(crate) fn get_kinds(&self) -> Kinds {
         match self {
-            Self::Any | Self::Null => Kinds::ANY,
+            Self::Any | Self::Null | Self::Column(_) => Kinds::ANY,
             Self::Boolean => Kinds::BOOLEAN,
             Self::Integer => Kinds::INTEGER,
             Self::Float => Kinds(1 << 2),
@@ -117,7 +134,16 @@ impl Type {
     pub(crate) fn get_element_type(&self) -> Self {
         match self {
             Self::List(element) => (**element).clone(),
+            Self::Column(_) => self.clone(),
             _ => Self::Any,
+        }
+    }
+
+    pub(crate) fn get_column_class(&self) -> Option<ColumnClass> {
+        match self {
+            Self::Column(class) => Some(*class),
+            Self::List(element) => element.get_column_class(),
+            _ => None,
         }
     }
 
@@ -133,6 +159,8 @@ impl Type {
         match (self, other) {
             (left, right) if left == right => left,
             (Self::Null, other) | (other, Self::Null) => other,
+            (mixed @ Self::Column(ColumnClass::Mixed), _)
+            | (_, mixed @ Self::Column(ColumnClass::Mixed)) => mixed,
             (Self::Node(_), Self::Node(_)) => Self::Node(None),
             (Self::Relationship(_), Self::Relationship(_)) => Self::Relationship(None),
             (Self::List(left), Self::List(right)) => left.merge(*right).into_list(),

@@ -24,6 +24,15 @@ fn convert_float(float: f64) -> Literal {
     Literal::Scalar(format!("{:?}", float + 0.0))
 }
 
+/// Converts RFC 3339 to the kit's notation, which omits zero seconds and has 3, 6 or 9 decimals.
+fn convert_time(text: &str) -> Literal {
+    let (minutes, remainder) = text.split_at("0000-00-00T00:00".len());
+    let (seconds, zone) = remainder.split_at(remainder.find(['Z', '+', '-']).unwrap_or(0));
+    let padding = seconds.split_once('.').map_or(0, |(_, digits)| (9 - digits.len()) % 3);
+    let seconds = if seconds == ":00" { "" } else { seconds };
+    Literal::String(format!("{minutes}{seconds}{}{zone}", "0".repeat(padding)))
+}
+
 fn convert_entity(entity: &Entity) -> (Vec<String>, Box<Literal>) {
     let properties = entity
         .list_properties()
@@ -39,6 +48,8 @@ impl From<&Value> for Literal {
     fn from(value: &Value) -> Self {
         match value {
             Value::Float(float) => convert_float(*float),
+            Value::DateTime(time) => convert_time(&time.to_string()),
+            Value::Timestamp(_) => convert_time(value.to_json().as_str().unwrap_or_default()),
             Value::List(list) => Self::List(list.iter().map(Self::from).collect()),
             Value::Map(map) => {
                 Self::Map(map.iter().map(|(key, value)| (key.to_string(), value.into())).collect())

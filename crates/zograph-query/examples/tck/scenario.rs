@@ -39,8 +39,8 @@ const EFFECT_NAMES: [&str; 4] = ["nodes", "relationships", "labels", "properties
 #[expect(dead_code, reason = "the causes are printed through Debug")]
 pub(crate) enum Outcome {
     Passed,
-    /// The engine refused the query as unsupported, or rejected an invalid query for another
-    /// reason than the expected one.
+    /// The engine refused the query as unsupported or for a name that no table has, or rejected an
+    /// invalid query for another reason than the expected one.
     Unsupported(String),
     /// The engine refused the initial graph, which does not fit typed single-label tables.
     Unfit(String),
@@ -60,7 +60,9 @@ fn classify_unexpected_error(error: &Error, is_setup: bool) -> Outcome {
     match UNFIT_REASONS.contains(&reason.as_str()) {
         true if is_setup => Outcome::Unfit(message),
         true => Outcome::Unsupported(message),
-        false if reason == "Unsupported" => Outcome::Unsupported(message),
+        false if ["Unsupported", "UnknownTable", "UnknownColumn"].contains(&reason.as_str()) => {
+            Outcome::Unsupported(message)
+        }
         false => Outcome::Wrong(format!("unexpected error: {message}")),
     }
 }

@@ -66,10 +66,7 @@ impl Binder<'_> {
         }
         let Some(function) = find_function(name) else {
             if is_unsupported_function(&lower_case_name) {
-                let message = format!(
-                    "{name}() is not supported: the only temporal types are date() and timestamp()"
-                );
-                return Reason::Unsupported.fail_at(span, message);
+                return reject_unsupported(span, &format!("{name}()"));
             }
             return Reason::UnknownFunction.fail_at(span, format!("there is no function {name}()"));
         };

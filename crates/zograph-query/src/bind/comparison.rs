@@ -1,62 +1,82 @@
-//! Converts the values that are compared with a column whose values JSON holds as strings.
-//!
-//! A parameter without a type holds dates, timestamps, bytes and non-finite floats as strings.
-//! Compared as strings, they would match no row, not even the one that the same parameter has written.
+//! What the binder knows about the columns that an expression compares.
 
 use itertools::Itertools;
 use zograph_graph::{ColumnType, ScalarType};
 
 use super::Binder;
-use crate::plan::{Expression, Kind, Operation};
-use crate::types::Type;
+use crate::catalog::Table;
+use crate::plan::{Expression, Kind};
+use crate::types::{ColumnClass, Type};
+use crate::value::Domain;
 
 impl Binder<'_> {
-    /// Converts each of the `operands` of a chain of comparisons whose neighbor is a column.
-    pub(super) fn convert_compared_values(&mut self, operands: &mut [Expression]) {
-        let column_types: Vec<_> = operands.iter().map(|it| self.find_column_type(it)).collect();
-        for (index, operand) in operands.iter_mut().enumerate() {
-            let neighbors = [index.checked_sub(1), Some(index + 1)].into_iter().flatten();
-            let neighbor_types = neighbors.filter_map(|neighbor| *column_types.get(neighbor)?);
-            let is_string_encoded = column_types[index].is_some_and(is_always_string_encoded);
-            for column_type in neighbor_types.dedup().filter(|_| !is_string_encoded) {
-                self.convert_to_column(operand, column_type);
+    /// Lists the scalar types of the column `name`, or of all columns, in the tables of `subject`.
+    fn list_column_types(&self, subject: &Type, name: Option<&str>) -> Vec<ScalarType> {
+        let tables: Vec<&Table> = match subject {
+            Type::Node(None) | Type::Relationship(None) => {
+                let is_edge = matches!(subject, Type::Relationship(_));
+                self.catalog
+                    .tables
+                    .iter()
+                    .filter(|it| it.is_edge() == is_edge)
+                    .map(|it| &**it)
+                    .collect()
             }
-        }
+            _ => subject
+                .get_tables()
+                .into_iter()
+                .flatten()
+                .map(|&it| &*self.catalog.tables[it])
+                .collect(),
+        };
+        let columns = tables.into_iter().flat_map(|table| &table.columns);
+        let matches = columns.filter(|column| name.is_none_or(|name| column.name == name));
+        let scalar_types = matches.map(|column| match column.column_type {
+            ColumnType::Scalar(scalar) | ColumnType::List(scalar) => scalar,
+        });
+        scalar_types.unique().collect()
     }
 
-    /// Converts `value` for a comparison with a column of `column_type`, or of lists of it.
-    fn convert_to_column(&mut self, value: &mut Expression, column_type: ScalarType) {
-        if let Kind::Parameter(position) = value.kind {
-            let parameter = &mut self.parameters[position];
-            parameter.compared_columns.push((column_type, value.span));
-            // A converted copy costs one conversion for each execution, not one for each row.
-            if is_always_string_encoded(column_type) || column_type == ScalarType::Float64 {
-                let name = parameter.name.clone();
-                value.kind =
-                    Kind::Parameter(self.add_parameter(&name, Some(column_type), value.span));
+    /// Returns the type of the property `name` of `subject`, or of any property.
+    pub(super) fn infer_column_type(&self, subject: &Type, name: Option<&str>) -> Type {
+        let scalar_types = self.list_column_types(subject, name);
+        let has_type =
+            |is_encoded| scalar_types.iter().any(|&it| is_string_encoded(it) == is_encoded);
+        Type::Column(match (has_type(true), has_type(false)) {
+            (true, false) => ColumnClass::StringEncoded,
+            (true, true) => ColumnClass::Mixed,
+            _ if scalar_types.contains(&ScalarType::String) => ColumnClass::String,
+            _ => return Type::Any,
+        })
+    }
+
+    /// Records each parameter among the `operands` of a comparison whose neighbor is a column.
+    pub(super) fn bind_compared_parameters(&mut self, operands: &mut [Expression]) {
+        for index in 0..operands.len() {
+            let Kind::Parameter(position) = operands[index].kind else { continue };
+            let span = operands[index].span;
+            for neighbor in [index.wrapping_sub(1), index + 1] {
+                let column_type = operands.get(neighbor).and_then(|it| self.find_column_type(it));
+                let Some(column_type) = column_type else { continue };
+                self.parameters[position].compared_columns.push((column_type, span));
+                // A converted copy costs one conversion for each execution, not one for each row.
+                if is_string_encoded(column_type) && operands.len() == 2 {
+                    let name = self.parameters[position].name.clone();
+                    operands[index].kind =
+                        Kind::Parameter(self.add_parameter(&name, Some(column_type), span));
+                }
             }
-        } else if is_always_string_encoded(column_type) {
-            let (operation, operands) =
-                (Operation::ConvertToColumn(column_type), vec![value.clone()]);
-            *value = Expression::from_operation(operation, operands, Type::Any, value.span);
         }
     }
 
     /// Returns the type of the column that `expression` reads, or that of its elements.
     fn find_column_type(&self, expression: &Expression) -> Option<ScalarType> {
-        let (_, name) =
-            expression.get_slot_property().filter(|_| !self.options.requires_exact_types)?;
-        let tables = expression.operands[0].value_type.get_tables().into_iter().flatten();
-        let mut column_types = tables.filter_map(|&table| {
-            let table = &self.catalog.tables[table];
-            Some(table.columns[table.find_column(name)?].column_type)
-        });
-        let (ColumnType::Scalar(scalar) | ColumnType::List(scalar)) =
-            column_types.all_equal_value().ok()?;
-        Some(scalar)
+        let (_, name) = expression.get_slot_property()?;
+        let scalar_types = self.list_column_types(&expression.operands[0].value_type, Some(name));
+        scalar_types.into_iter().exactly_one().ok()
     }
 }
 
-fn is_always_string_encoded(scalar_type: ScalarType) -> bool {
-    matches!(scalar_type, ScalarType::Date | ScalarType::Timestamp | ScalarType::Bytes)
+fn is_string_encoded(scalar_type: ScalarType) -> bool {
+    Domain::from_scalar_type(scalar_type).is_string_encoded()
 }

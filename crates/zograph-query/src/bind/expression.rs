@@ -149,7 +149,13 @@ impl Binder<'_> {
 
     fn bind_index(&mut self, operands: &[Expr; 2], span: Span) -> Result<Expression> {
         let operands = self.bind_expressions(operands)?;
-        let value_type = operands[0].value_type.get_element_type();
+        let value_type = match (&operands[0].value_type, &operands[1].kind) {
+            (list @ (Type::List(_) | Type::Column(_)), _) => list.get_element_type(),
+            (subject, Kind::Literal(Value::String(name))) => {
+                self.infer_column_type(subject, Some(name))
+            }
+            (subject, _) => self.infer_column_type(subject, None),
+        };
         Ok(Expression::from_operation(Operation::Index, operands, value_type, span))
     }
 
@@ -223,9 +229,7 @@ impl Binder<'_> {
     ) -> Result<Expression> {
         check_type(&subject, Kinds::MAP_OR_ENTITY)?;
         let name = key.text.as_str();
-        if let Some(tables) =
-            subject.value_type.get_tables().filter(|_| !self.options.allows_unknown_names)
-        {
+        if let Some(tables) = subject.value_type.get_tables() {
             let tables: Vec<_> = tables.iter().map(|&table| &self.catalog.tables[table]).collect();
             if !tables.is_empty() && tables.iter().all(|table| table.find_column(name).is_none()) {
                 let message = match tables.as_slice() {
@@ -234,14 +238,15 @@ impl Binder<'_> {
                 };
                 return Err(Reason::UnknownColumn
                     .to_error(message)
-                    .with_details(json!({ "column_name": name }))
+                    .with_details(json!({ "table": tables[0].name, "column_name": name }))
                     .with_span(key.span));
             }
         }
+        let value_type = self.infer_column_type(&subject.value_type, Some(name));
         Ok(Expression::from_operation(
             Operation::Property(name.into()),
             vec![subject],
-            Type::Any,
+            value_type,
             span,
         ))
     }
@@ -283,7 +288,7 @@ impl Binder<'_> {
             _ => Operation::Chain(operators.to_vec()),
         };
         let mut operands = self.bind_expressions(operands)?;
-        self.convert_compared_values(&mut operands);
+        self.bind_compared_parameters(&mut operands);
         Ok(Expression::from_operation(operation, operands, Type::Boolean, span))
     }
 
@@ -299,7 +304,7 @@ impl Binder<'_> {
         };
         let value_type = infer_binary_type(operator, &operands)?;
         if operator == Operator::In {
-            self.convert_compared_values(&mut operands);
+            self.bind_compared_parameters(&mut operands);
         }
         Ok(Expression::from_operation(Operation::Binary(operator), operands, value_type, span))
     }
@@ -351,7 +356,11 @@ fn infer_binary_type(operator: Operator, operands: &[Expression]) -> Result<Type
     use Operator::{Add, Concat, Divide, In, Multiply, Power, Remainder, Subtract};
     match operator {
         In => check_type(&operands[1], Kinds::LIST)?,
-        Subtract | Multiply | Divide | Remainder | Power => {
+        // A string can stand for a timestamp or a duration.
+        Subtract => {
+            operands.iter().try_for_each(|it| check_type(it, Kinds::NUMBER.or(Kinds::STRING)))?
+        }
+        Multiply | Divide | Remainder | Power => {
             operands.iter().try_for_each(|operand| check_type(operand, Kinds::NUMBER))?;
         }
         _ => {}

@@ -11,7 +11,7 @@ fn create_unknown_label_error(label: &str, is_edge: Option<bool>) -> QueryError 
     let kind = is_edge.map_or("", |is_edge| if is_edge { "relationship " } else { "node " });
     Reason::UnknownTable
         .to_error(format!("there is no {kind}table {label:?}; CALL show_tables() lists the tables"))
-        .with_details(json!({ "table": label }))
+        .with_details(json!({ "table": label, "is_edge": is_edge }))
 }
 
 impl Binder<'_> {
@@ -28,7 +28,7 @@ impl Binder<'_> {
         match &labels.kind {
             LabelsKind::Name(name) => {
                 tables.retain(|&table| get_label(&self.catalog.tables[table]) == Some(name));
-                if tables.is_empty() && !self.options.allows_unknown_names {
+                if tables.is_empty() {
                     return Err(create_unknown_label_error(name, is_edge).with_span(labels.span));
                 }
             }

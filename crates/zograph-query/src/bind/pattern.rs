@@ -193,7 +193,7 @@ impl Binder<'_> {
                 let variable = self.read_variable(subject.clone(), span);
                 let mut operands =
                     vec![self.bind_property(variable, key, span)?, self.bind_expression(value)?];
-                self.convert_compared_values(&mut operands);
+                self.bind_compared_parameters(&mut operands);
                 predicates.push(Expression::from_operation(
                     Operation::Binary(BinaryOperator::Equal),
                     operands,

@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 use super::{Execution, Row};
 use crate::error::{Result, WithSpan};
 use crate::plan::{Expression, Kind, Operation};
-use crate::value::{Value, test_equality};
+use crate::value::Value;
 
 impl<'a> Execution<'a> {
     /// `row` is mutable for the variables of comprehensions, which have slots of their own.
@@ -105,7 +105,7 @@ impl<'a> Execution<'a> {
         if let Some(entity) = self.find_unloaded_operand(operation, &values) {
             self.load_row(entity).await?;
         }
-        let value = self.apply_operation(operation, &values)?;
+        let value = self.apply_operation(operation, operands, &values)?;
         self.state.scheduler.add_work_and_yield(0).await;
         Ok(value)
     }
@@ -150,7 +150,10 @@ impl<'a> Execution<'a> {
         for &value_count in value_counts {
             for operand in &remainder[..value_count] {
                 let truth = match &subject {
-                    Some(subject) => test_equality(subject, &self.evaluate(operand, row).await?),
+                    Some(subject) => operands[0]
+                        .select_coercion(operand)
+                        .test_equality(subject, &self.evaluate(operand, row).await?)
+                        .with_span(operand.span)?,
                     None => self.test_predicate(operand, row).await?,
                 };
                 if truth == Some(true) {

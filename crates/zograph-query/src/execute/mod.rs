@@ -4,6 +4,7 @@ mod aggregate;
 mod concurrent;
 mod evaluate;
 mod expand;
+mod index_scan;
 mod loops;
 mod operation;
 mod pipeline;
@@ -56,7 +57,8 @@ pub(crate) struct State {
     patterns: Mutex<Vec<(Arc<str>, Regex)>>,
     /// The rows that each operator has returned; empty unless the query is profiled.
     operator_rows: Vec<AtomicUsize>,
-    requires_exact_types: bool,
+    /// The wall clock at the start of the run, which every call of `datetime()` returns.
+    start_time_ms: u64,
 }
 
 /// The context of every operator and expression.
@@ -78,7 +80,7 @@ impl State {
         memory: Memory,
         seed: u64,
         profiled_operator_count: usize,
-        requires_exact_types: bool,
+        start_time_ms: u64,
     ) -> Self {
         Self {
             parameters,
@@ -88,7 +90,7 @@ impl State {
             random_count: AtomicU64::new(0),
             patterns: Mutex::default(),
             operator_rows: (0..profiled_operator_count).map(|_| AtomicUsize::new(0)).collect(),
-            requires_exact_types,
+            start_time_ms,
         }
     }
 

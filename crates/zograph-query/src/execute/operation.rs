@@ -8,12 +8,15 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{Execution, reject_deleted};
 use crate::error::{Reason, Result};
-use crate::function::{Function, Implementation, get_date_field};
+use crate::function::{Function, Implementation, get_time_field};
 use crate::parse::ast::BinaryOperator;
-use crate::plan::Operation;
+use crate::plan::{Expression, Operation};
 use crate::types::Kinds;
-use crate::value::operators::{apply_binary, get_element, negate_value, slice_list};
-use crate::value::{Entity, EntityRow, Entries, Path, Value, test_equality};
+use crate::value::duration::MILLISECOND;
+use crate::value::operators::{
+    apply_binary, get_element, get_text_operands, negate_value, slice_list,
+};
+use crate::value::{Entity, EntityRow, Entries, Path, Value};
 
 /// Lists the relationships in the slot of a link: one, or a list.
 pub(super) fn list_relationships(value: &Value) -> &[Value] {
@@ -39,7 +42,10 @@ impl Execution<'_> {
             Value::Node(entity) | Value::Relationship(entity) => entity,
             Value::Map(map) => return Some(Ok(map.get(name).cloned().unwrap_or_default())),
             Value::Null => return Some(Ok(Value::Null)),
-            Value::Date(_) | Value::Timestamp(_) => return Some(get_date_field(subject, name)),
+            Value::Date(_) | Value::Timestamp(_) | Value::DateTime(_) => {
+                return Some(get_time_field(subject, name));
+            }
+            Value::Duration(duration) => return Some(duration.get_field(name)),
             other => return Some(Err(other.reject_type(&Kinds::MAP_OR_ENTITY.describe()))),
         };
         match (self.find_loaded_row(entity), entity.table.find_column(name)) {
@@ -96,7 +102,13 @@ impl Execution<'_> {
         }
     }
 
-    pub(super) fn apply_operation(&self, operation: &Operation, values: &[Value]) -> Result<Value> {
+    pub(super) fn apply_operation(
+        &self,
+        operation: &Operation,
+        operands: &[Expression],
+        values: &[Value],
+    ) -> Result<Value> {
+        let select_coercion = |index: usize| operands[index].select_coercion(&operands[index + 1]);
         let pair_entries = |keys: &[Arc<str>], values: &[Value]| {
             keys.iter().cloned().zip(values.iter().cloned()).collect::<Entries>()
         };
@@ -128,17 +140,25 @@ impl Execution<'_> {
             Operation::IsNull { is_negated } => {
                 Ok(Value::Boolean(values[0].is_null() != *is_negated))
             }
-            Operation::Binary(BinaryOperator::RegexMatch) => match values {
-                [Value::String(text), Value::String(pattern)] => {
-                    Ok(Value::Boolean(self.test_pattern(text, pattern)?))
-                }
-                _ => Ok(Value::Null),
-            },
-            Operation::Binary(operator) => apply_binary(*operator, &values[0], &values[1]),
+            Operation::Binary(BinaryOperator::RegexMatch) => {
+                let texts = get_text_operands(&values[0], &values[1], select_coercion(0))?;
+                Ok(texts
+                    .map(|(text, pattern)| self.test_pattern(text, pattern))
+                    .transpose()?
+                    .into())
+            }
+            Operation::Binary(operator) => {
+                apply_binary(*operator, &values[0], &values[1], select_coercion(0))
+            }
             Operation::Chain(operators) => {
-                let comparisons = operators.iter().zip(values.windows(2));
-                let truths = comparisons.map(|(&operator, pair)| {
-                    apply_binary(operator, &pair[0], &pair[1])?.to_truth()
+                let truths = operators.iter().enumerate().map(|(index, &operator)| {
+                    apply_binary(
+                        operator,
+                        &values[index],
+                        &values[index + 1],
+                        select_coercion(index),
+                    )?
+                    .to_truth()
                 });
                 let truths = truths.collect::<Result<Vec<_>>>()?;
                 Ok(if truths.contains(&Some(false)) {
@@ -148,7 +168,7 @@ impl Execution<'_> {
                 }
                 .into())
             }
-            Operation::Call(function) => self.call_function(function, values),
+            Operation::Call(function) => self.call_function(function, operands, values),
             Operation::Path => self.create_path(values),
             Operation::Disjoint => Ok(Value::Boolean(are_disjoint(values))),
             _ if values[0].is_null() => Ok(Value::Null),
@@ -160,28 +180,38 @@ impl Execution<'_> {
             }
             Operation::Not => Ok(values[0].to_truth()?.map(|truth| !truth).into()),
             Operation::Negate => negate_value(&values[0]),
+            Operation::Plus if matches!(values[0], Value::Duration(_)) => Ok(values[0].clone()),
             Operation::Plus => values[0].to_float().map(|_| values[0].clone()),
-            Operation::ConvertToColumn(scalar_type) => values[0].convert_scalars(*scalar_type),
+
             Operation::InTables(tables) => {
                 Ok(Value::Boolean(tables.contains(&values[0].to_entity()?.table.position)))
             }
         }
     }
 
-    fn call_function(&self, function: &Function, arguments: &[Value]) -> Result<Value> {
+    fn call_function(
+        &self,
+        function: &Function,
+        operands: &[Expression],
+        arguments: &[Value],
+    ) -> Result<Value> {
         match function.implementation {
             Implementation::Random => {
                 Ok(Value::Float((self.generate_u64() >> 11) as f64 / (1u64 << 53) as f64))
             }
-            Implementation::NullIf if test_equality(&arguments[0], &arguments[1]) == Some(true) => {
-                Ok(Value::Null)
+            Implementation::NullIf => {
+                let coercion = operands[0].select_coercion(&operands[1]);
+                let is_equal = coercion.test_equality(&arguments[0], &arguments[1])? == Some(true);
+                Ok(if is_equal { Value::Null } else { arguments[0].clone() })
             }
-            Implementation::NullIf => Ok(arguments[0].clone()),
             _ if arguments.iter().any(Value::is_null) => Ok(Value::Null),
             Implementation::Pure(call) => {
                 let value = call(arguments)?;
                 self.state.scheduler.add_bytes(value.get_size());
                 Ok(value)
+            }
+            Implementation::Clock(call) => {
+                call(arguments, i128::from(self.state.start_time_ms) * MILLISECOND)
             }
             Implementation::Keys => Value::create_list(
                 self.get_entries(&arguments[0])?.into_keys().map(Value::String).collect(),

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use serde_json::json;
-use zograph_graph::{ColumnType, Direction, Value as Stored};
+use zograph_commit::ErrorCode;
+use zograph_graph::{Direction, Value as Stored};
 
 use super::{Execution, Row, reject_deleted};
 use crate::catalog::{Table, UNLABELED_TABLE};
@@ -40,14 +41,15 @@ impl<'a> Execution<'a> {
                 format!("table {:?} has no column {name:?}; ALTER TABLE adds one", table.name);
             return Err(Reason::UnknownColumn.to_error(message).with_details(details()));
         };
-        let column_type = table.columns[position].column_type;
-        let is_empty_list = matches!((column_type, value), (ColumnType::List(_), Value::List(list)) if list.is_empty());
-        if self.state.requires_exact_types && value_type != Some(column_type) && !is_empty_list {
-            let message =
-                format!("column {name:?} of table {:?} has the type {column_type}", table.name);
-            return Err(Reason::ColumnTypeMismatch.to_error(message).with_details(details()));
+        match table.convert_value(position, stored) {
+            Ok(converted) => Ok(Some((position, converted))),
+            Err(error) if error.code != ErrorCode::InvalidRequest => Err(error.into()),
+            Err(error) => {
+                let mut details = details();
+                details["column_type"] = json!(table.columns[position].column_type);
+                Err(Reason::ColumnTypeMismatch.to_error(error.message).with_details(details))
+            }
         }
-        Ok(Some((position, table.convert_value(position, stored)?)))
     }
 
     /// Returns the table and the columns of a new node or relationship. Generated keys are null.

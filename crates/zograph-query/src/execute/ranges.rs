@@ -1,5 +1,7 @@
 //! Key conditions to key ranges.
 
+use std::borrow::Cow;
+
 use bytes::Bytes;
 use zograph_graph::{ColumnType, ScalarType, Value as Stored, encode_key_value, get_prefix_end};
 use zograph_table::KeyRange;
@@ -9,23 +11,40 @@ use crate::catalog::Table;
 use crate::error::{Result, WithSpan};
 use crate::memory::Reservation;
 use crate::parse::ast::BinaryOperator as Operator;
-use crate::plan::{KeyAccess, KeyOrder};
-use crate::value::{Value, test_equality};
+use crate::plan::{KeyAccess, KeyCondition, KeyOrder};
+use crate::value::duration::{DAY, MICROSECOND};
+use crate::value::{Domain, Value};
 
-/// Returns the value of type `column_type` that equals `value`, if there is one.
-fn convert_exactly(value: &Value, column_type: ColumnType) -> Option<Stored> {
-    let converted = match (value, column_type) {
-        (Value::Float(float), ColumnType::Scalar(ScalarType::Int64)) => {
-            Value::Integer(*float as i64)
-        }
-        (Value::Integer(integer), ColumnType::Scalar(ScalarType::Float64)) => {
-            Value::Float(*integer as f64)
-        }
-        _ => value.clone(),
+/// Returns the value of `column_type` next to `value`, and whether the two are equal. There is none
+/// if they do not compare. Applies the conversions and the errors of the comparison in `condition`.
+fn convert_bound(
+    value: &Value,
+    column_type: ColumnType,
+    condition: &KeyCondition,
+) -> Result<Option<(Stored, bool)>> {
+    let ColumnType::Scalar(scalar_type) = column_type else { return Ok(None) };
+    let (domain, coercion) = (Domain::from_scalar_type(scalar_type), condition.coercion);
+    let value = if condition.operator == Operator::StartsWith {
+        [domain, Domain::from_value(value)]
+            .into_iter()
+            .try_for_each(|it| coercion.check_text_operand(it))?;
+        Cow::Borrowed(value)
+    } else {
+        coercion.check_domains(0, domain, Domain::from_value(value))?;
+        coercion.convert_operand(1, value, domain)?
     };
-    let has_type = converted.get_scalar_type().map(ColumnType::Scalar) == Some(column_type);
-    (has_type && test_equality(value, &converted) == Some(true))
-        .then(|| converted.to_stored_scalar())?
+    let bound = match (&*value, value.get_instant(), scalar_type) {
+        (Value::Float(float), _, ScalarType::Int64) => Value::Integer(*float as i64),
+        (Value::Integer(integer), _, ScalarType::Float64) => Value::Float(*integer as f64),
+        (_, Some(instant), ScalarType::Date) => Value::Date(instant.div_euclid(DAY) as i32),
+        (_, Some(instant), ScalarType::Timestamp) => {
+            Value::Timestamp(instant.div_euclid(MICROSECOND) as i64)
+        }
+        (other, ..) if other.get_scalar_type() == Some(scalar_type) => other.clone(),
+        _ => return Ok(None),
+    };
+    let is_equal = coercion.test_equality(&bound, &value)? == Some(true);
+    Ok(bound.to_stored_scalar().map(|bound| (bound, is_equal)))
 }
 
 /// Encodes the key columns of one tree.
@@ -48,19 +67,16 @@ impl KeyEncoder<'_> {
         key.into()
     }
 
-    /// Returns the keys after `prefix` whose next column can satisfy `operator value`.
+    /// Returns the keys after `prefix` whose next column can satisfy `operator` with the result of
+    /// [`convert_bound`]. A filter checks each row.
     fn create_range(
         &self,
         prefix: &[u8],
-        column_type: ColumnType,
         operator: Operator,
-        value: &Value,
+        (bound, is_equal): &(Stored, bool),
     ) -> Option<KeyRange> {
         if operator == Operator::StartsWith {
-            let text = value
-                .to_str()
-                .ok()
-                .filter(|_| column_type == ColumnType::Scalar(ScalarType::String))?;
+            let text = bound.as_str()?;
             let range = match self.order {
                 KeyOrder::Table(_) => self.table.get_key_prefix_range(text),
                 KeyOrder::Index(position) => {
@@ -70,17 +86,15 @@ impl KeyEncoder<'_> {
             return Some(KeyRange::with_prefix(&[prefix, &range.start].concat()));
         }
         let whole = KeyRange::with_prefix(prefix);
-        let Some(bound) = convert_exactly(value, column_type) else {
-            // `id < 2.5` has no integer bound, and the filter decides. Other types never compare.
-            let is_numeric =
-                matches!(column_type, ColumnType::Scalar(ScalarType::Int64 | ScalarType::Float64));
-            return (is_numeric && value.to_float().is_ok()).then_some(whole);
-        };
-        let bound = self.append_value(prefix, bound);
+        if matches!(bound, Stored::Float(float) if float.is_nan()) {
+            return None;
+        }
+        // No value of the column lies between an unequal bound and the compared value.
+        let bound = self.append_value(prefix, bound.clone());
         Some(match operator {
-            Operator::GreaterEqual => KeyRange { start: bound, ..whole },
-            Operator::Greater => KeyRange { start: get_prefix_end(&bound)?, ..whole },
-            Operator::Less => KeyRange { end: Some(bound), ..whole },
+            Operator::Greater if *is_equal => KeyRange { start: get_prefix_end(&bound)?, ..whole },
+            Operator::Greater | Operator::GreaterEqual => KeyRange { start: bound, ..whole },
+            Operator::Less if *is_equal => KeyRange { end: Some(bound), ..whole },
             _ => KeyRange { end: get_prefix_end(&bound), ..whole },
         })
     }
@@ -114,8 +128,10 @@ impl<'a> Execution<'a> {
             };
             let mut extended = Vec::new();
             for prefix in &prefixes {
-                for value in values.iter().filter_map(|value| convert_exactly(value, *column_type))
-                {
+                for value in values {
+                    let bound = convert_bound(value, *column_type, condition)
+                        .with_span(condition.value.span)?;
+                    let Some((value, true)) = bound else { continue };
                     let key = encoder.append_value(prefix, value);
                     if is_list || prefixes.len() > 1 {
                         reservation
@@ -145,22 +161,15 @@ impl<'a> Execution<'a> {
         let prefixes = self.list_prefixes(access, prefix, row).await?;
         let mut bounds = Vec::new();
         for (column_type, condition) in &access.range {
-            bounds.push((
-                *column_type,
-                condition.operator,
-                self.evaluate(&condition.value, row).await?,
-            ));
+            let value = self.evaluate(&condition.value, row).await?;
+            let bound =
+                convert_bound(&value, *column_type, condition).with_span(condition.value.span)?;
+            bounds.push((condition.operator, bound));
         }
         let restrict = |prefix: &Bytes| {
-            bounds.iter().try_fold(
-                KeyRange::with_prefix(prefix),
-                |range, (column_type, operator, value)| {
-                    intersect_ranges(
-                        range,
-                        &encoder.create_range(prefix, *column_type, *operator, value)?,
-                    )
-                },
-            )
+            bounds.iter().try_fold(KeyRange::with_prefix(prefix), |range, (operator, bound)| {
+                intersect_ranges(range, &encoder.create_range(prefix, *operator, bound.as_ref()?)?)
+            })
         };
         Ok(prefixes.iter().filter_map(restrict).collect())
     }

@@ -12,7 +12,7 @@ const CACHED_PATTERN_COUNT: usize = 8;
 
 impl Execution<'_> {
     /// Evaluates `text =~ pattern`, which must match the whole text.
-    pub(super) fn test_pattern(&self, text: &str, pattern: &Arc<str>) -> Result<bool> {
+    pub(super) fn test_pattern(&self, text: &str, pattern: &str) -> Result<bool> {
         // A match cannot yield, and its worst case is the product of the two lengths.
         let work = text.len().saturating_mul(pattern.len());
         if work > MAX_REGEX_WORK {
@@ -22,14 +22,14 @@ impl Execution<'_> {
         }
         self.state.scheduler.add_bytes(work);
         let mut patterns = self.state.patterns.lock();
-        if let Some((_, regex)) = patterns.iter().find(|(other, _)| other == pattern) {
+        if let Some((_, regex)) = patterns.iter().find(|(other, _)| other.as_ref() == pattern) {
             return Ok(regex.is_match(text));
         }
         self.state.scheduler.add_work(1_024);
         let regex = compile_pattern(pattern)?;
         let is_match = regex.is_match(text);
         patterns.truncate(CACHED_PATTERN_COUNT - 1);
-        patterns.insert(0, (Arc::clone(pattern), regex));
+        patterns.insert(0, (Arc::from(pattern), regex));
         Ok(is_match)
     }
 }

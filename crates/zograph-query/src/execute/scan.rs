@@ -5,8 +5,9 @@ use std::sync::Arc;
 use async_fn_stream::try_fn_stream;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
+use zograph_commit::ScanPage;
 use zograph_graph::Direction;
-use zograph_table::KeyRange;
+use zograph_table::{KeyRange, TreeId};
 
 use super::{Execution, Items, Row, Rows, stream_items};
 use crate::error::Result;
@@ -25,7 +26,7 @@ impl<'a> Execution<'a> {
     pub(super) fn scan_range(
         self,
         access: &'a KeyAccess,
-        mut range: KeyRange,
+        range: KeyRange,
         decodes_rows: bool,
     ) -> Items<'a, Arc<Entity>> {
         let table = &self.plan.catalog.tables[access.table];
@@ -33,39 +34,54 @@ impl<'a> Execution<'a> {
             KeyOrder::Table(direction) => table.get_tree(direction),
             KeyOrder::Index(position) => table.indexes[position].tree,
         };
+        self.scan_tree(tree, range, move |key, value| {
+            let key = match access.order {
+                KeyOrder::Table(Direction::Outgoing) => key,
+                KeyOrder::Table(Direction::Incoming) => {
+                    table.reverse_edge_key(Direction::Incoming, &key)?
+                }
+                KeyOrder::Index(position) => {
+                    table.extract_primary_key(&table.indexes[position], &key)?
+                }
+            };
+            let entity = Entity::new(table, key, None);
+            if decodes_rows && matches!(access.order, KeyOrder::Table(_)) {
+                let _ = entity.row.set(self.decode_row(&entity, &value)?);
+            }
+            Ok(Some(entity))
+        })
+    }
+
+    /// Streams what `convert` returns for each key and value in `range`.
+    pub(super) fn scan_tree(
+        self,
+        tree: TreeId,
+        mut range: KeyRange,
+        convert: impl Fn(Bytes, Bytes) -> Result<Option<Arc<Entity>>> + Send + 'a,
+    ) -> Items<'a, Arc<Entity>> {
         let mut page_rows = self.demand.clamp(FIRST_PAGE_ROWS.0, FIRST_PAGE_ROWS.1);
         try_fn_stream(move |output| async move {
             loop {
                 self.state.scheduler.add_work_and_yield(16).await;
-                let page = self.transaction.scan(tree, range.clone(), page_rows).await?;
+                let ScanPage { rows: page, is_full } =
+                    self.transaction.scan_page(tree, range.clone(), page_rows).await?;
                 let page_bytes: usize =
                     page.iter().map(|(key, value)| key.len() + value.len() + 64).sum();
                 let mut reservation = self.state.memory.create_reservation();
                 reservation.grow(page_bytes)?;
-                let last_key =
-                    page.last().filter(|_| page.len() == page_rows).map(|(key, _)| key.clone());
+                let last_key = page.last().filter(|_| is_full).map(|(key, _)| key.clone());
+                let row_count = page.len();
                 for (key, value) in page {
                     self.state.scheduler.add_work_and_yield(1).await;
-                    let key = match access.order {
-                        KeyOrder::Table(Direction::Outgoing) => key,
-                        KeyOrder::Table(Direction::Incoming) => {
-                            table.reverse_edge_key(Direction::Incoming, &key)?
-                        }
-                        KeyOrder::Index(position) => {
-                            table.extract_primary_key(&table.indexes[position], &key)?
-                        }
-                    };
-                    let entity = Entity::new(table, key, None);
-                    if decodes_rows && matches!(access.order, KeyOrder::Table(_)) {
-                        let _ = entity.row.set(self.decode_row(&entity, &value)?);
+                    if let Some(entity) = convert(key, value)? {
+                        output.emit(entity).await;
                     }
-                    output.emit(entity).await;
                 }
                 let Some(last_key) = last_key else { return Ok(()) };
                 range = range.after(&last_key);
                 page_rows = (page_rows * 4)
                     .min(MAX_PAGE_ROWS)
-                    .min(MAX_PAGE_BYTES * page_rows / page_bytes)
+                    .min(MAX_PAGE_BYTES * row_count / page_bytes)
                     .max(1);
             }
         })
@@ -117,10 +133,14 @@ impl<'a> Execution<'a> {
         let table = &self.plan.catalog.tables[access.table];
         if !access.is_lookup(table) {
             let ranges = self.list_ranges(access, Bytes::new(), &mut row).await?;
-            return Ok(self.scan_ranges(
-                ranges.into_iter().map(|range| (access, range)).collect(),
-                decodes_rows,
-            ));
+            let scans = ranges.iter().map(|range| (access, range.clone())).collect();
+            let entities = self.scan_ranges(scans, decodes_rows);
+            return Ok(match access.order {
+                KeyOrder::Index(position) if decodes_rows => {
+                    self.read_indexed_rows(table, &table.indexes[position], ranges, entities)
+                }
+                _ => entities,
+            });
         }
         let mut keys = self.list_prefixes(access, Bytes::new(), &mut row).await?;
         let find = move |key| {

@@ -2,7 +2,7 @@
 
 use crate::error::{Reason, Result};
 use crate::value::operators::create_overflow_error;
-use crate::value::{Value, order_values};
+use crate::value::{Duration, Value, order_values};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum AggregateFunction {
@@ -59,6 +59,10 @@ pub(crate) enum Accumulator {
         integers: i128,
         floats: Option<f64>,
     },
+    DurationSum {
+        count: usize,
+        total: Duration,
+    },
     Extreme(Value),
     /// Welford's running mean and sum of squared deviations.
     Deviation {
@@ -92,8 +96,17 @@ impl Accumulator {
         function: AggregateFunction,
         arguments: &[Value],
     ) -> Result<()> {
+        if let (Self::Sum { count: 0, .. }, [Value::Duration(_)]) = (&self, arguments) {
+            *self = Self::DurationSum { count: 0, total: Duration::default() };
+        }
         match self {
             Self::Count(count) => *count += 1,
+            Self::DurationSum { count, total } => {
+                let Value::Duration(duration) = &arguments[0] else {
+                    return Err(arguments[0].reject_type("a duration"));
+                };
+                (*count, *total) = (*count + 1, total.add_duration(**duration)?);
+            }
             Self::Sum { count, integers, floats } => {
                 *count += 1;
                 match &arguments[0] {
@@ -148,6 +161,10 @@ impl Accumulator {
             (Self::Sum { integers, .. }, _) => {
                 Value::Integer(integers.try_into().map_err(|_| create_overflow_error())?)
             }
+            (Self::DurationSum { count, total }, Function::Average) => {
+                total.divide(&count.into())?.into()
+            }
+            (Self::DurationSum { total, .. }, _) => total.into(),
             (Self::Extreme(value), _) => value,
             (Self::Deviation { count, squares, .. }, _) => {
                 let divisor =

@@ -1,12 +1,10 @@
-//! Type conversions, and the constructors of dates, timestamps and bytes.
-
-use zograph_graph::{ColumnType, ScalarType};
+//! Type conversions.
 
 use super::{Function, Returns};
 use crate::error::{Reason, Result};
 use crate::types::Kinds;
-use crate::value::Value;
 use crate::value::operators::create_overflow_error;
+use crate::value::{Domain, Value};
 
 const ANY: &[Kinds] = &[Kinds::ANY];
 
@@ -34,16 +32,10 @@ pub(super) const FUNCTIONS: &[Function] = define_functions!(
         ("toFloat", Float, convert_to_float),
         ("toString", String, convert_to_string)
     ],
-    Function::new_pure("date", ANY, Returns::Any, create_date).with_required_count(0),
-    Function::new_pure("timestamp", ANY, Returns::Any, |arguments| parse_scalar(
-        arguments,
-        ScalarType::Timestamp
-    ))
-    .with_required_count(0),
-    Function::new_pure("bytes", ANY, Returns::Any, |arguments| parse_scalar(
-        arguments,
-        ScalarType::Bytes
-    ))
+    Function::new_pure("bytes", ANY, Returns::Any, |arguments| match &arguments[0] {
+        Value::Bytes(_) => Ok(arguments[0].clone()),
+        other => Domain::Bytes.parse_text(other.to_str()?),
+    })
 );
 
 fn reject_conversion(value: &Value, target: &str) -> Result<Value> {
@@ -88,65 +80,11 @@ fn convert_to_float(value: &Value) -> Result<Value> {
 }
 
 fn convert_to_string(value: &Value) -> Result<Value> {
-    match value.to_stored_scalar() {
-        Some(scalar) => Ok(Value::String(scalar.to_string().into())),
-        None => reject_conversion(value, "a string"),
-    }
-}
-
-/// Parses the argument as the text form of a column of `scalar_type`.
-fn parse_scalar(arguments: &[Value], scalar_type: ScalarType) -> Result<Value> {
-    match arguments.first() {
-        Some(value) if value.get_scalar_type() == Some(scalar_type) => Ok(value.clone()),
-        Some(Value::String(text)) => match ColumnType::Scalar(scalar_type).parse_text(text) {
-            Ok(stored) => Value::from_stored(stored),
-            Err(error) => Reason::Unsupported.fail(error.message),
-        },
-        Some(other) => Err(other.reject_type("a string")),
-        None => {
-            Reason::Unsupported.fail("queries cannot read the clock; pass the time as a parameter")
-        }
-    }
-}
-
-fn create_date(arguments: &[Value]) -> Result<Value> {
-    const FIELDS: [&str; 3] = ["year", "month", "day"];
-    const MICROSECONDS_PER_DAY: i64 = 86_400_000_000;
-    match arguments.first() {
-        Some(Value::Timestamp(microseconds)) => {
-            Ok(Value::Date(microseconds.div_euclid(MICROSECONDS_PER_DAY) as i32))
-        }
-        Some(Value::Map(map)) => {
-            let expected_fields = FIELDS.get(..map.len().max(1));
-            if !expected_fields
-                .is_some_and(|fields| fields.iter().all(|field| map.contains_key(*field)))
-            {
-                return Reason::Unsupported
-                    .fail("date() takes only the fields year, month and day");
-            }
-            let get_field = |name| map.get(name).map_or(Ok(1), Value::to_integer);
-            let text = format!(
-                "{:04}-{:02}-{:02}",
-                get_field("year")?,
-                get_field("month")?,
-                get_field("day")?
-            );
-            parse_scalar(&[text.as_str().into()], ScalarType::Date)
-        }
-        _ => parse_scalar(arguments, ScalarType::Date),
-    }
-}
-
-/// Returns a calendar field of a date or, in UTC, of a timestamp.
-pub(crate) fn get_date_field(value: &Value, field: &str) -> Result<Value> {
-    const FIELDS: [&str; 6] = ["year", "month", "day", "hour", "minute", "second"];
-    let text = value.to_stored_scalar().unwrap_or_default().to_string();
-    let position = FIELDS.iter().position(|name| *name == field);
-    let digits =
-        position.and_then(|position| text.split(|c: char| !c.is_ascii_digit()).nth(position));
-    match digits.and_then(|digits| digits.parse().ok()) {
-        Some(number) => Ok(Value::Integer(number)),
-        None => Reason::Unsupported
-            .fail(format!("the field `{field}` of {} is not supported", value.get_type_name())),
-    }
+    let text = match (value, value.to_stored_scalar()) {
+        (Value::DateTime(time), _) => time.to_string(),
+        (Value::Duration(duration), _) => duration.to_string(),
+        (_, Some(scalar)) => scalar.to_string(),
+        (_, None) => return reject_conversion(value, "a string"),
+    };
+    Ok(Value::String(text.into()))
 }

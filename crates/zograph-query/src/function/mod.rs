@@ -1,14 +1,16 @@
 //! The functions of the language.
 
 pub(crate) mod aggregate;
+mod calendar;
 mod collections;
 mod conversions;
 mod math;
 pub(crate) mod procedure;
 mod strings;
+mod temporal;
 
 pub(crate) use collections::IntegerRange;
-pub(crate) use conversions::get_date_field;
+pub(crate) use temporal::get_time_field;
 
 use crate::error::Result;
 use crate::types::{Kinds, Type};
@@ -37,6 +39,8 @@ pub(crate) enum Returns {
 pub(crate) enum Implementation {
     /// Depends only on its arguments, and is null if one of them is.
     Pure(fn(&[Value]) -> Result<Value>),
+    /// Like `Pure`, but also takes the start of the query, in nanoseconds since 1970.
+    Clock(fn(&[Value], i128) -> Result<Value>),
     Keys,
     Properties,
     Labels,
@@ -99,12 +103,17 @@ impl Function {
 
 /// Finds a function that is not an aggregate. Names are case-insensitive.
 pub(crate) fn find_function(name: &str) -> Option<&'static Function> {
-    let groups =
-        [collections::FUNCTIONS, conversions::FUNCTIONS, math::FUNCTIONS, strings::FUNCTIONS];
+    let groups = [
+        collections::FUNCTIONS,
+        conversions::FUNCTIONS,
+        math::FUNCTIONS,
+        strings::FUNCTIONS,
+        temporal::FUNCTIONS,
+    ];
     groups.into_iter().flatten().find(|function| function.name.eq_ignore_ascii_case(name))
 }
 
-/// Returns whether `name`, in lower case, is a standard function on a type that tables lack.
+/// Returns whether `name`, in lower case, is in a standard namespace that is not complete here.
 pub(crate) fn is_unsupported_function(name: &str) -> bool {
     const NAMESPACES: [&str; 7] =
         ["date", "datetime", "duration", "localdatetime", "localtime", "point", "time"];

@@ -58,7 +58,7 @@ impl Parser<'_> {
         } else if self.accept_words("UNWIND") {
             let list = self.parse_expression()?;
             self.expect_words("AS")?;
-            Ok(ClauseKind::Unwind { list, variable: self.parse_spanned_name()? })
+            Ok(ClauseKind::Unwind { list, variable: self.parse_variable()? })
         } else if self.has_any(self.index, &["CALL {", "CALL (", "OPTIONAL CALL"]) {
             self.reject_unsupported("this form of CALL")
         } else if self.accept_words("CALL") {
@@ -73,7 +73,7 @@ impl Parser<'_> {
     }
 
     fn parse_alias(&mut self) -> Result<Option<Name>> {
-        self.parse_after("AS", Self::parse_spanned_name)
+        self.parse_after("AS", Self::parse_variable)
     }
 
     fn parse_match(&mut self, is_optional: bool) -> Result<ClauseKind> {
@@ -123,7 +123,7 @@ impl Parser<'_> {
             self.index += 2;
         } else if self.accept_words("YIELD") {
             call.yields =
-                self.parse_separated(",", |it| Ok((it.parse_spanned_name()?, it.parse_alias()?)))?;
+                self.parse_separated(",", |it| Ok((it.parse_variable()?, it.parse_alias()?)))?;
             call.predicate = self.parse_where()?;
         }
         Ok(call)

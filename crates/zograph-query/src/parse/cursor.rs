@@ -1,5 +1,7 @@
 //! The parser's position in the tokens, and the operations that all its rules share.
 
+use std::collections::HashSet;
+
 use super::ast::{Name, Node, Span};
 use super::lexer::{Token, TokenKind, unquote_text};
 use crate::error::{Reason, Result};
@@ -14,8 +16,10 @@ pub(super) struct Parser<'a> {
     tokens: &'a [Token],
     /// The index of the next token.
     pub(super) index: usize,
-    /// The index of the `|` that starts the projection of the innermost comprehension.
+    /// The index of the `|` that starts the projection of the innermost comprehension or `reduce`.
     pub(super) projection_index: Option<usize>,
+    /// The variables that the query has defined so far, in any scope.
+    pub(super) variables: HashSet<String>,
     /// A schema statement has `IF EXISTS` or `IF NOT EXISTS`.
     pub(super) is_conditional: bool,
     /// The calls of [`Self::parse_nested`] that have not returned.
@@ -31,6 +35,7 @@ impl<'a> Parser<'a> {
             tokens,
             index: 0,
             projection_index: None,
+            variables: HashSet::new(),
             is_conditional: false,
             recursion_depth: 0,
             subtrees: Vec::new(),
@@ -142,6 +147,13 @@ impl<'a> Parser<'a> {
 
     pub(super) fn parse_spanned_name(&mut self) -> Result<Name> {
         Ok(Name { span: self.get_span(), text: self.parse_name()? })
+    }
+
+    /// Parses a name in a position that defines a variable.
+    pub(super) fn parse_variable(&mut self) -> Result<Name> {
+        let name = self.parse_spanned_name()?;
+        self.variables.insert(name.text.clone());
+        Ok(name)
     }
 
     /// Calls `parse` if `words` follow, after consuming them.

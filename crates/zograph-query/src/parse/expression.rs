@@ -105,7 +105,7 @@ impl Parser<'_> {
             && match self.get_text(next) {
                 "(" => !self.has_words(next + 2, "IN"),
                 "*" => !self.is_expression_start(next + 1) || self.is_expression_end(next + 1),
-                "[" | "{" => self.skip_group(next) > next + 3 && !self.has_words(next + 1, "."),
+                "[" | "{" => false,
                 _ => self.is_expression_start(next) && !self.is_expression_end(next),
             };
         self.index += usize::from(is_distinct || is_all);

@@ -1,7 +1,7 @@
 //! List literals, and the expressions that iterate: comprehensions, quantifiers and `reduce`.
 
-use super::Parser;
 use super::ast::{ExprKind, LoopHead, PatternComprehension, Quantifier, Reduce};
+use super::{Parser, find_named_float};
 use crate::error::Result;
 
 const QUANTIFIERS: [(&str, Quantifier); 4] = [
@@ -37,31 +37,30 @@ impl Parser<'_> {
         })
     }
 
+    /// Returns whether a label, and not an expression, starts at the token `index`. Only a name that
+    /// is no variable tells `[n IN nodes WHERE n:A|B]` from `[n IN nodes WHERE n:A | n]`.
+    fn is_label_start(&self, mut index: usize) -> bool {
+        while self.has_words(index, "(") {
+            index += 1;
+        }
+        if !self.is_name(index) {
+            return self.has_any(index, &["!", "%"]);
+        }
+        let name = self.get_text(index).trim_matches('`');
+        let is_expression = self.variables.contains(name)
+            || find_named_float(name).is_some()
+            || self.has_any(index, &["NULL", "TRUE", "FALSE", "NOT", "CASE"])
+            || self.has_any(index + 1, &[".", "(", "[", "{", ":"]);
+        !is_expression || self.has_any(index + 1, &["|", "&"])
+    }
+
     /// Finds the `|` that starts the projection in the bracket `opening`. The others join labels,
     /// as in `[n IN nodes WHERE n:A|B | n:C|D]`.
-    fn find_projection(&self, opening: usize, variable: Option<usize>) -> Option<usize> {
-        let mut bars = self
-            .mark_label_ends(opening)
-            .filter(|&(index, _)| self.has_words(index, "|"))
-            .peekable();
-        while let Some((index, follows_labels)) = bars.next() {
-            let is_variable =
-                variable.is_some_and(|it| self.get_text(it) == self.get_text(index + 1));
-            let can_join_labels = follows_labels
-                && !is_variable
-                && (self.has_any(index + 1, &["!", "%", "("])
-                    || self.is_name(index + 1)
-                        && !self.has_any(index + 2, &[".", "(", "[", "{", ":"]));
-            // Only a list comprehension can lack a projection. There, `n:A|B]` is a label test if
-            // it is written without spaces.
-            let is_unspaced =
-                self.get_span_at(index - 1).end + 1 == self.get_span_at(index + 1).start;
-            let is_last_label = is_unspaced && variable.is_some() && self.is_name(index + 1);
-            if !can_join_labels || bars.peek().is_none() && !is_last_label {
-                return Some(index);
-            }
-        }
-        None
+    fn find_projection(&self, opening: usize) -> Option<usize> {
+        let is_projection = |&(index, follows_labels): &(usize, bool)| {
+            self.has_words(index, "|") && !(follows_labels && self.is_label_start(index + 1))
+        };
+        self.mark_label_ends(opening).find(is_projection).map(|(index, _)| index)
     }
 
     /// Calls `parse` for the tokens before the `|` at `projection_index`.
@@ -76,8 +75,22 @@ impl Parser<'_> {
         parsed
     }
 
+    /// Returns whether the bracket `opening` has a comma that is not between `WHEN` and `THEN`.
+    fn has_several_elements(&self, opening: usize) -> bool {
+        let (mut open_count, mut previous) = (0_usize, opening);
+        self.list_top_level(opening).any(|index| {
+            let before = std::mem::replace(&mut previous, index);
+            if self.has_words(index, "WHEN") && !self.has_any(before, &[".", ":"]) {
+                open_count += 1;
+            } else if self.has_words(index, "THEN") && !self.has_any(before, &[".", ":"]) {
+                open_count = open_count.saturating_sub(1);
+            }
+            open_count == 0 && self.has_words(index, ",")
+        })
+    }
+
     fn parse_loop_head(&mut self) -> Result<LoopHead> {
-        let variable = self.parse_spanned_name()?;
+        let variable = self.parse_variable()?;
         self.expect_words("IN")?;
         Ok(LoopHead { variable, list: self.parse_expression()? })
     }
@@ -90,21 +103,20 @@ impl Parser<'_> {
             && !self.has_any(first, &["NULL", "TRUE", "FALSE"]);
         let has_path =
             self.is_pattern(first) || self.has_words(first + 1, "=") && self.is_pattern(first + 2);
-        let separator = (self.list_top_level(opening))
-            .find(|&index| self.has_any(index, &[",", "|", "WHERE"]))
-            .map(|index| self.get_text(index));
-        let kind = match separator {
-            Some(",") => return self.parse_until("]", Self::parse_expression).map(ExprKind::List),
-            _ if has_loop_head => self.parse_list_comprehension(opening)?,
-            Some(_) if has_path => self.parse_pattern_comprehension(opening)?,
-            _ => return self.parse_until("]", Self::parse_expression).map(ExprKind::List),
+        let kind = if has_loop_head && !self.has_several_elements(opening) {
+            self.parse_list_comprehension(opening)?
+        } else if has_path && self.find_projection(opening).is_some() {
+            self.parse_pattern_comprehension(opening)?
+        } else {
+            return self.parse_until("]", Self::parse_expression).map(ExprKind::List);
         };
         self.expect_words("]")?;
         Ok(kind)
     }
 
     fn parse_list_comprehension(&mut self, opening: usize) -> Result<ExprKind> {
-        let projection_index = self.find_projection(opening, Some(opening + 1));
+        self.variables.insert(self.get_text(opening + 1).trim_matches('`').to_owned());
+        let projection_index = self.find_projection(opening);
         let (head, predicate) = self.parse_before_projection(projection_index, |parser| {
             Ok((Box::new(parser.parse_loop_head()?), parser.parse_where()?.map(Box::new)))
         })?;
@@ -113,7 +125,7 @@ impl Parser<'_> {
     }
 
     fn parse_pattern_comprehension(&mut self, opening: usize) -> Result<ExprKind> {
-        let (path, projection_index) = (self.parse_path()?, self.find_projection(opening, None));
+        let (path, projection_index) = (self.parse_path()?, self.find_projection(opening));
         let predicate = self.parse_before_projection(projection_index, Self::parse_where)?;
         self.expect_words("|")?;
         let projection = self.parse_expression()?;
@@ -131,11 +143,12 @@ impl Parser<'_> {
             self.expect_words("WHERE")?;
             ExprKind::Quantifier { quantifier, head, predicate: self.parse_boxed()? }
         } else if self.accept_words("REDUCE (") {
-            let accumulator = self.parse_spanned_name()?;
+            let (opening, accumulator) = (self.index - 1, self.parse_variable()?);
             self.expect_words("=")?;
             let initial = self.parse_expression()?;
             self.expect_words(",")?;
-            let head = self.parse_loop_head()?;
+            let head =
+                self.parse_before_projection(self.find_projection(opening), Self::parse_loop_head)?;
             self.expect_words("|")?;
             let step = self.parse_expression()?;
             ExprKind::Reduce(Box::new(Reduce { accumulator, initial, head, step }))

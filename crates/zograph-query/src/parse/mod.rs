@@ -12,6 +12,8 @@ mod list;
 mod operand;
 mod pattern;
 pub(crate) mod schema;
+#[cfg(test)]
+mod tests;
 
 use ast::{Clause, Query, Span};
 use cursor::Parser;

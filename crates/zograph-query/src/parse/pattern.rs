@@ -44,7 +44,7 @@ impl Parser<'_> {
     pub(super) fn parse_path(&mut self) -> Result<PathPattern> {
         let (start, mut variable) = (self.index, None);
         if self.has_words(start + 1, "=") {
-            variable = Some(self.parse_spanned_name()?);
+            variable = Some(self.parse_variable()?);
             self.index += 1;
         }
         if self.has_any(self.index, &["ANY", "SHORTEST", "ALL SHORTEST"]) {
@@ -152,8 +152,10 @@ impl Parser<'_> {
 
     fn parse_element_variable(&mut self) -> Result<Option<Name>> {
         let is_keyword = self.has_any(self.index, &["IS", "WHERE"])
-            && !self.has_any(self.index + 1, &[")", "]", ":", "{", "*", "IS", "WHERE"]);
-        (self.is_name(self.index) && !is_keyword).then(|| self.parse_spanned_name()).transpose()
+            && !self.has_any(self.index + 1, &[")", "]", ":", "{", "*", "IS", "WHERE"])
+            && !(self.get_kind(self.index + 1) == Some(TokenKind::Parameter)
+                && self.has_any(self.index + 2, &[")", "]"]));
+        (self.is_name(self.index) && !is_keyword).then(|| self.parse_variable()).transpose()
     }
 
     fn parse_element_conditions(&mut self, element: &mut ElementPattern) -> Result<()> {

@@ -5,6 +5,8 @@ use zograph_graph::{ColumnType, Direction, IndexState};
 use super::{Expression, Kind, Operation, Slot};
 use crate::catalog::Table;
 use crate::parse::ast::BinaryOperator;
+use crate::types::ColumnClass;
+use crate::value::Coercion;
 
 /// Estimated rows per input row. Only their order matters.
 pub(super) mod cost {
@@ -38,6 +40,8 @@ pub(crate) enum KeyOrder {
 pub(crate) struct KeyCondition {
     pub(crate) operator: BinaryOperator,
     pub(crate) value: Expression,
+    /// With the column on the left.
+    pub(crate) coercion: Coercion,
     /// The position in the pattern's predicates, if this condition is that whole predicate.
     pub(super) predicate: Option<usize>,
 }
@@ -60,7 +64,7 @@ pub(super) type KeyColumn<'a> = (Slot, &'a str, ColumnType);
 
 /// The conditions on properties that the predicates of a pattern imply.
 pub(super) struct Conditions<'a>(
-    Vec<(Slot, &'a str, BinaryOperator, &'a Expression, Option<usize>)>,
+    Vec<(Slot, &'a str, BinaryOperator, &'a Expression, Coercion, Option<usize>)>,
 );
 
 fn mirror_operator(operator: BinaryOperator) -> Option<BinaryOperator> {
@@ -103,7 +107,15 @@ impl<'a> Conditions<'a> {
                         operator.zip(property.get_slot_property())
                         && is_known(value)
                     {
-                        conditions.push((slot, name, operator, value, position));
+                        let coercion = property.select_coercion(value);
+                        // Converted strings are not in the order of the key.
+                        let has_strings = matches!(
+                            property.value_type.get_column_class(),
+                            Some(ColumnClass::String | ColumnClass::Mixed)
+                        );
+                        if !(has_strings && coercion.converts_strings[0]) {
+                            conditions.push((slot, name, operator, value, coercion, position));
+                        }
                     }
                 }
             }
@@ -125,8 +137,11 @@ impl<'a> Conditions<'a> {
             let matching =
                 self.0.iter().filter(|condition| (condition.0, condition.1) == (slot, name));
             let mut conditions: Vec<_> = matching
-                .map(|&(_, _, operator, value, predicate)| {
-                    (column_type, KeyCondition { operator, value: value.clone(), predicate })
+                .map(|&(_, _, operator, value, coercion, predicate)| {
+                    (
+                        column_type,
+                        KeyCondition { operator, value: value.clone(), coercion, predicate },
+                    )
                 })
                 .collect();
             let find =

@@ -2,14 +2,12 @@
 
 use std::sync::Arc;
 
-use zograph_graph::ScalarType;
-
 use super::{Query, Slot};
 use crate::catalog::TableSet;
 use crate::function::{Function, Implementation};
 use crate::parse::ast::{BinaryOperator, Quantifier, Span, SubqueryKind};
 use crate::types::Type;
-use crate::value::Value;
+use crate::value::{Coercion, Value};
 
 #[derive(Clone)]
 pub(crate) struct Expression {
@@ -74,8 +72,6 @@ pub(crate) enum Operation {
     IsNull {
         is_negated: bool,
     },
-    /// The value that a write would store in a column of this type, or else the operand itself.
-    ConvertToColumn(ScalarType),
     /// A label test.
     InTables(TableSet),
     Binary(BinaryOperator),
@@ -114,6 +110,11 @@ impl Expression {
     pub(crate) fn from_label_test(slot: Slot, tables: TableSet, span: Span) -> Self {
         let operands = vec![Self::from_slot(slot, Type::Any, span)];
         Self::from_operation(Operation::InTables(tables), operands, Type::Boolean, span)
+    }
+
+    /// Returns the rules for comparing this expression, on the left, with `right`.
+    pub(crate) fn select_coercion(&self, right: &Self) -> Coercion {
+        Coercion::new(&self.value_type, &right.value_type)
     }
 
     pub(crate) fn get_slot(&self) -> Option<Slot> {

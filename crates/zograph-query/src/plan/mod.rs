@@ -13,7 +13,7 @@ mod planner;
 
 use std::sync::Arc;
 
-pub(crate) use access::{KeyAccess, KeyOrder};
+pub(crate) use access::{KeyAccess, KeyCondition, KeyOrder};
 pub(crate) use expression::{Expression, Kind, Operation};
 
 pub(crate) use pattern::{Link, NodeElement, PathBinding, Pattern};

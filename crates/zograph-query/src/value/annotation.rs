@@ -1,6 +1,6 @@
 //! Type annotations, which say what the strings in a JSON value stand for.
 //!
-//! JSON holds bytes, dates, timestamps and non-finite floats as strings. An annotation is a second
+//! JSON holds bytes, dates, timestamps, durations and non-finite floats as strings. An annotation is a second
 //! JSON value, so no user data needs escaping and a request without one means what it always has:
 //!
 //! | Annotation | Meaning |
@@ -14,8 +14,11 @@ use itertools::Itertools;
 use serde_json::{Map, Value as Json};
 use zograph_graph::{ColumnType, Value as Stored};
 
-use super::{Entity, Value};
+use super::{Domain, Entity, Value};
 use crate::error::{Reason, Result};
+
+/// The name of the one type that a value can have and a column cannot.
+const DURATION_TYPE: &str = "duration";
 
 fn reject_annotation<T>(message: impl std::fmt::Display) -> Result<T> {
     Reason::InvalidArgumentType.fail(message.to_string())
@@ -51,6 +54,11 @@ impl Value {
                 Self::create_map(entries.collect::<Result<_>>()?)
             }
             (Json::Object(_), _) => reject_annotation("the types of a map must be an object"),
+            (scalar, Json::String(name))
+                if name.strip_suffix("[]").unwrap_or(name) == DURATION_TYPE =>
+            {
+                Domain::Duration.parse_text(Self::from_json(scalar)?.to_str()?)
+            }
             (scalar, Json::String(name)) => {
                 let converted = name.parse().and_then(|column_type| {
                     let (ColumnType::Scalar(element) | ColumnType::List(element)) = column_type;
@@ -66,7 +74,7 @@ impl Value {
     pub(crate) fn is_string_encoded(&self) -> bool {
         match self {
             Self::Float(float) => !float.is_finite(),
-            other => matches!(other, Self::Bytes(_) | Self::Date(_) | Self::Timestamp(_)),
+            other => Domain::from_value(other).is_string_encoded(),
         }
     }
 
@@ -82,6 +90,7 @@ impl Value {
                 ("_nodes", annotate_list(&path.nodes)),
                 ("_relationships", annotate_list(&path.relationships)),
             ]),
+            Self::Duration(_) => DURATION_TYPE.into(),
             scalar => match scalar.get_scalar_type() {
                 Some(scalar_type) if scalar.is_string_encoded() => scalar_type.get_name().into(),
                 _ => Json::Null,

@@ -4,7 +4,8 @@
 use std::cmp::Ordering;
 use std::hash::{Hash, Hasher};
 
-use super::Value;
+use super::{Coercion, Domain, Value};
+use crate::error::Result;
 
 /// 2^63, the smallest float above every integer.
 const INTEGER_BOUND: f64 = 9_223_372_036_854_775_808.0;
@@ -31,51 +32,83 @@ fn compare_numbers(left: &Value, right: &Value) -> Option<Option<Ordering>> {
     })
 }
 
-/// Evaluates `left = right`; `None` is null.
-pub(crate) fn test_equality(left: &Value, right: &Value) -> Option<bool> {
-    match (left, right) {
-        (Value::Null, _) | (_, Value::Null) => None,
-        (Value::List(left), Value::List(right)) if left.len() == right.len() => {
-            test_pairs(left.iter().zip(right.iter()))
-        }
-        (Value::Map(left), Value::Map(right)) if left.keys().eq(right.keys()) => {
-            test_pairs(left.values().zip(right.values()))
-        }
-        _ => Some(match compare_numbers(left, right) {
-            Some(ordering) => ordering == Some(Ordering::Equal),
-            None => order_values(left, right).is_eq(),
-        }),
-    }
-}
-
-fn test_pairs<'a>(pairs: impl Iterator<Item = (&'a Value, &'a Value)>) -> Option<bool> {
-    let mut result = Some(true);
-    for (left, right) in pairs {
-        match test_equality(left, right) {
-            Some(false) => return Some(false),
-            Some(true) => {}
-            None => result = None,
+impl Coercion {
+    /// Calls `compare` with the operands, after any conversion.
+    fn with_converted<T>(
+        self,
+        left: &Value,
+        right: &Value,
+        compare: impl FnOnce(&Value, &Value) -> T,
+    ) -> Result<T> {
+        match [left, right].map(Domain::from_value) {
+            [left_domain, right_domain] if left_domain == right_domain => Ok(compare(left, right)),
+            [left_domain, right_domain] => Ok(compare(
+                &*self.convert_operand(0, left, right_domain)?,
+                &*self.convert_operand(1, right, left_domain)?,
+            )),
         }
     }
-    result
-}
 
-/// Compares for `<`, `<=`, `>` and `>=`. `None` makes them null, and `Some(None)` false (NaN).
-pub(crate) fn compare_values(left: &Value, right: &Value) -> Option<Option<Ordering>> {
-    match (left, right) {
-        (Value::Boolean(_), Value::Boolean(_))
-        | (Value::String(_), Value::String(_))
-        | (Value::Bytes(_), Value::Bytes(_))
-        | (Value::Date(_), Value::Date(_))
-        | (Value::Timestamp(_), Value::Timestamp(_)) => Some(Some(order_values(left, right))),
-        (Value::List(left), Value::List(right)) => {
+    /// Evaluates `left = right`; `None` is null.
+    pub(crate) fn test_equality(self, left: &Value, right: &Value) -> Result<Option<bool>> {
+        match (left, right) {
+            (Value::Null, _) | (_, Value::Null) => Ok(None),
+            (Value::List(left), Value::List(right)) if left.len() == right.len() => {
+                self.test_pairs(left.iter().zip(right.iter()))
+            }
+            (Value::Map(left), Value::Map(right)) if left.keys().eq(right.keys()) => {
+                self.test_pairs(left.values().zip(right.values()))
+            }
+            _ => self.with_converted(left, right, |left, right| {
+                Some(match compare_magnitudes(left, right) {
+                    Some(ordering) => ordering == Some(Ordering::Equal),
+                    None => order_values(left, right).is_eq(),
+                })
+            }),
+        }
+    }
+
+    fn test_pairs<'a>(
+        self,
+        pairs: impl Iterator<Item = (&'a Value, &'a Value)>,
+    ) -> Result<Option<bool>> {
+        let mut result = Some(true);
+        for (left, right) in pairs {
+            match self.test_equality(left, right)? {
+                Some(false) => return Ok(Some(false)),
+                Some(true) => {}
+                None => result = None,
+            }
+        }
+        Ok(result)
+    }
+
+    /// Compares for `<`, `<=`, `>` and `>=`. `None` makes them null, and `Some(None)` false (NaN).
+    pub(crate) fn compare_values(
+        self,
+        left: &Value,
+        right: &Value,
+    ) -> Result<Option<Option<Ordering>>> {
+        if let (Value::List(left), Value::List(right)) = (left, right) {
             let mut orderings =
-                left.iter().zip(right.iter()).map(|(left, right)| compare_values(left, right));
-            let difference = orderings.find(|ordering| *ordering != Some(Some(Ordering::Equal)));
-            difference.unwrap_or(Some(Some(left.len().cmp(&right.len()))))
+                left.iter().zip(right.iter()).map(|(left, right)| self.compare_values(left, right));
+            let difference = orderings.find(|it| !matches!(it, Ok(Some(Some(Ordering::Equal)))));
+            return difference.unwrap_or(Ok(Some(Some(left.len().cmp(&right.len())))));
         }
-        _ => compare_numbers(left, right),
+        self.with_converted(left, right, |left, right| match (left, right) {
+            (Value::Boolean(_), Value::Boolean(_))
+            | (Value::String(_), Value::String(_))
+            | (Value::Bytes(_), Value::Bytes(_)) => Ok(Some(Some(order_values(left, right)))),
+            (Value::Duration(left), Value::Duration(right)) => Ok(Some(Some(left.compare(right)?))),
+            _ => Ok(compare_magnitudes(left, right)),
+        })?
     }
+}
+
+/// Compares two numbers, or two dates or timestamps, in the manner of [`compare_numbers`].
+fn compare_magnitudes(left: &Value, right: &Value) -> Option<Option<Ordering>> {
+    compare_numbers(left, right)
+        .or_else(|| Some(Some(left.get_instant()?.cmp(&right.get_instant()?))))
 }
 
 fn get_type_rank(value: &Value) -> u8 {
@@ -85,14 +118,15 @@ fn get_type_rank(value: &Value) -> u8 {
         Value::Relationship(_) => 2,
         Value::List(_) => 3,
         Value::Path(_) => 4,
-        Value::Timestamp(_) => 5,
+        Value::Timestamp(_) | Value::DateTime(_) => 5,
         Value::Date(_) => 6,
-        Value::Bytes(_) => 7,
-        Value::String(_) => 8,
-        Value::Boolean(_) => 9,
-        Value::Float(float) if float.is_nan() => 11,
-        Value::Integer(_) | Value::Float(_) => 10,
-        Value::Null => 12,
+        Value::Duration(_) => 7,
+        Value::Bytes(_) => 8,
+        Value::String(_) => 9,
+        Value::Boolean(_) => 10,
+        Value::Float(float) if float.is_nan() => 12,
+        Value::Integer(_) | Value::Float(_) => 11,
+        Value::Null => 13,
     }
 }
 
@@ -103,7 +137,10 @@ pub(crate) fn order_values(left: &Value, right: &Value) -> Ordering {
         (Value::Bytes(left), Value::Bytes(right)) => left.cmp(right),
         (Value::Boolean(left), Value::Boolean(right)) => left.cmp(right),
         (Value::Date(left), Value::Date(right)) => left.cmp(right),
-        (Value::Timestamp(left), Value::Timestamp(right)) => left.cmp(right),
+        (Value::Timestamp(_) | Value::DateTime(_), Value::Timestamp(_) | Value::DateTime(_)) => {
+            left.get_instant().cmp(&right.get_instant())
+        }
+        (Value::Duration(left), Value::Duration(right)) => left.order(right),
         (Value::Node(left), Value::Node(right))
         | (Value::Relationship(left), Value::Relationship(right)) => {
             (left.table.position, &left.key).cmp(&(right.table.position, &right.key))
@@ -151,13 +188,16 @@ fn hash_value<H: Hasher>(value: &Value, hasher: &mut H) {
     match value {
         Value::Null => {}
         Value::Boolean(flag) => flag.hash(hasher),
-        Value::Integer(integer) | Value::Timestamp(integer) => integer.hash(hasher),
+        Value::Integer(integer) => integer.hash(hasher),
         Value::Float(float) if float.is_nan() => {}
         Value::Float(float) if *float == (*float as i64) as f64 => (*float as i64).hash(hasher),
         Value::Float(float) => float.to_bits().hash(hasher),
         Value::String(text) => text.hash(hasher),
         Value::Bytes(bytes) => bytes.hash(hasher),
-        Value::Date(days) => days.hash(hasher),
+        Value::Date(_) | Value::Timestamp(_) | Value::DateTime(_) => {
+            value.get_instant().hash(hasher)
+        }
+        Value::Duration(duration) => duration.hash(hasher),
         Value::Node(entity) | Value::Relationship(entity) => entity.key.hash(hasher),
         Value::List(_) | Value::Map(_) | Value::Path(_) => {
             if let Value::Map(map) = value {

@@ -3,7 +3,8 @@
 use serde_json::{Map, Value as Json, json};
 use zograph_graph::{ColumnType, ScalarType, Value as Stored};
 
-use super::{Entity, Value};
+use super::duration::MICROSECOND;
+use super::{Domain, Entity, Value};
 use crate::error::{Reason, Result};
 
 impl Value {
@@ -23,7 +24,7 @@ impl Value {
         })
     }
 
-    /// Converts a scalar; `None` for null and for collections, nodes and relationships.
+    /// Converts a scalar; `None` for null and for a value that no scalar column holds.
     pub(crate) fn to_stored_scalar(&self) -> Option<Stored> {
         Some(match self {
             Self::Boolean(flag) => Stored::Bool(*flag),
@@ -33,6 +34,9 @@ impl Value {
             Self::Bytes(bytes) => Stored::Bytes(bytes.to_vec()),
             Self::Date(days) => Stored::Date(*days),
             Self::Timestamp(microseconds) => Stored::Timestamp(*microseconds),
+            Self::DateTime(time) if time.get_instant() % MICROSECOND == 0 => {
+                Stored::Timestamp((time.get_instant() / MICROSECOND) as i64)
+            }
             _ => return None,
         })
     }
@@ -40,10 +44,19 @@ impl Value {
     pub(crate) fn to_stored(&self) -> Result<Stored> {
         let convert_scalar = |value: &Self| {
             value.to_stored_scalar().ok_or_else(|| {
-                Reason::InvalidPropertyType.to_error(format!(
-                    "a property is a scalar or a list of non-null scalars; found {}",
-                    value.get_type_name()
-                ))
+                Reason::InvalidPropertyType.to_error(match value {
+                    Self::DateTime(time) => {
+                        format!("a column cannot hold {time}, which has digits below a microsecond")
+                    }
+                    Self::Duration(_) => {
+                        "no column type holds a duration; store toString() or a field of it"
+                            .to_owned()
+                    }
+                    _ => format!(
+                        "a property is a scalar or a list of non-null scalars; found {}",
+                        value.get_type_name()
+                    ),
+                })
             })
         };
         match self {
@@ -63,7 +76,7 @@ impl Value {
             Self::String(_) => ScalarType::String,
             Self::Bytes(_) => ScalarType::Bytes,
             Self::Date(_) => ScalarType::Date,
-            Self::Timestamp(_) => ScalarType::Timestamp,
+            Self::Timestamp(_) | Self::DateTime(_) => ScalarType::Timestamp,
             _ => return None,
         })
     }
@@ -76,15 +89,15 @@ impl Value {
         is_uniform.then_some(ColumnType::List(element_type))
     }
 
-    /// Converts each scalar that a column of `scalar_type` would accept, and keeps the others.
-    pub(crate) fn convert_scalars(&self, scalar_type: ScalarType) -> Result<Self> {
-        if let Self::List(list) = self {
-            let elements = list.iter().map(|element| element.convert_scalars(scalar_type));
-            return Self::create_list(elements.collect::<Result<_>>()?);
+    /// Parses each string that is a value of `domain`, also in lists, and keeps the others.
+    pub(crate) fn parse_strings(&self, domain: Domain) -> Result<Self> {
+        match self {
+            Self::List(list) => Self::create_list(
+                list.iter().map(|it| it.parse_strings(domain)).collect::<Result<_>>()?,
+            ),
+            Self::String(text) => Ok(domain.parse_text(text).unwrap_or_else(|_| self.clone())),
+            _ => Ok(self.clone()),
         }
-        let stored = self.to_stored_scalar();
-        let converted = stored.and_then(|it| ColumnType::Scalar(scalar_type).convert(it).ok());
-        converted.map_or_else(|| Ok(self.clone()), Self::from_stored)
     }
 
     pub(crate) fn from_json(json: &Json) -> Result<Self> {
@@ -110,6 +123,8 @@ impl Value {
         match self {
             Self::Integer(integer) => Json::from(*integer),
             Self::String(text) => Json::from(&**text),
+            Self::DateTime(time) => time.format_rfc3339().into(),
+            Self::Duration(duration) => duration.to_string().into(),
             Self::List(list) => convert_all(list),
             Self::Map(map) => map.iter().map(|(key, value)| (&**key, value.to_json())).collect(),
             Self::Node(entity) | Self::Relationship(entity) => convert_entity(entity),

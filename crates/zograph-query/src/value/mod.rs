@@ -1,8 +1,11 @@
 //! The values of the query language.
 
 mod annotation;
+mod coercion;
 mod compare;
 mod convert;
+mod datetime;
+pub(crate) mod duration;
 mod entity;
 pub(crate) mod operators;
 
@@ -11,7 +14,11 @@ use std::ops::Deref;
 use std::sync::Arc;
 
 pub use annotation::annotate_list;
-pub(crate) use compare::{GroupKey, compare_values, order_values, test_equality};
+pub(crate) use coercion::{Coercion, Domain};
+pub(crate) use compare::{GroupKey, order_values};
+pub use datetime::DateTime;
+pub(crate) use datetime::{Zone, create_range_error, parse_instant};
+pub use duration::Duration;
 pub use entity::{Entity, Path};
 pub(crate) use entity::{EntityId, EntityRow};
 
@@ -47,6 +54,10 @@ pub enum Value {
     Date(i32),
     /// Microseconds since 1970-01-01T00:00:00Z.
     Timestamp(i64),
+    /// An instant that has a time zone other than UTC, or digits below a microsecond.
+    DateTime(Arc<DateTime>),
+    /// An amount of time.
+    Duration(Arc<Duration>),
     /// A list of values of any types.
     List(Arc<Collection<Vec<Value>>>),
     /// A map from strings to values.
@@ -139,6 +150,8 @@ impl Value {
         match self {
             Self::String(text) => VALUE_BYTES + ALLOCATION_BYTES + text.len(),
             Self::Bytes(bytes) => VALUE_BYTES + ALLOCATION_BYTES + bytes.len(),
+            Self::DateTime(_) => VALUE_BYTES + ALLOCATION_BYTES + size_of::<DateTime>(),
+            Self::Duration(_) => VALUE_BYTES + ALLOCATION_BYTES + size_of::<Duration>(),
             Self::List(list) => list.size,
             Self::Map(map) => map.size,
             Self::Path(path) => path.size,
@@ -192,7 +205,8 @@ impl Value {
             Self::String(_) => "a string",
             Self::Bytes(_) => "bytes",
             Self::Date(_) => "a date",
-            Self::Timestamp(_) => "a timestamp",
+            Self::Timestamp(_) | Self::DateTime(_) => "a timestamp",
+            Self::Duration(_) => "a duration",
             Self::List(_) => "a list",
             Self::Map(_) => "a map",
             Self::Node(_) => "a node",

@@ -2,7 +2,8 @@
 
 use std::cmp::Ordering;
 
-use super::{Value, check_value_size, compare_values, test_equality};
+use super::duration::DAY;
+use super::{Coercion, DateTime, Domain, Duration, Value, check_value_size};
 use crate::error::{QueryError, Reason, Result};
 use crate::parse::ast::BinaryOperator as Operator;
 
@@ -10,28 +11,47 @@ pub(crate) fn create_overflow_error() -> QueryError {
     Reason::IntegerOverflow.to_error("the result is outside the range of a 64-bit integer")
 }
 
-/// Applies a binary operator other than `AND`, `OR` and `=~`.
-pub(crate) fn apply_binary(operator: Operator, left: &Value, right: &Value) -> Result<Value> {
-    let compare = |is_accepted: fn(Ordering) -> bool| {
-        compare_values(left, right).map(|ordering| ordering.is_some_and(is_accepted))
+/// Returns the operands of an operator on strings, unless its result is null.
+pub(crate) fn get_text_operands<'a>(
+    left: &'a Value,
+    right: &'a Value,
+    coercion: Coercion,
+) -> Result<Option<(&'a str, &'a str)>> {
+    if let (Value::String(left), Value::String(right)) = (left, right) {
+        return Ok(Some((left, right)));
+    }
+    [left, right]
+        .into_iter()
+        .try_for_each(|it| coercion.check_text_operand(Domain::from_value(it)))?;
+    Ok(None)
+}
+
+/// Applies a binary operator other than `=~`.
+pub(crate) fn apply_binary(
+    operator: Operator,
+    left: &Value,
+    right: &Value,
+    coercion: Coercion,
+) -> Result<Value> {
+    let compare = |is_accepted: fn(Ordering) -> bool| -> Result<_> {
+        Ok(coercion.compare_values(left, right)?.map(|ordering| ordering.is_some_and(is_accepted)))
     };
-    let test_strings = |test: fn(&str, &str) -> bool| match (left, right) {
-        (Value::String(text), Value::String(part)) => Some(test(text, part)),
-        _ => None,
+    let test_strings = |test: fn(&str, &str) -> bool| -> Result<_> {
+        Ok(get_text_operands(left, right, coercion)?.map(|(text, part)| test(text, part)))
     };
     let truth = match operator {
-        Operator::Equal => test_equality(left, right),
-        Operator::NotEqual => test_equality(left, right).map(|is_equal| !is_equal),
-        Operator::Less => compare(Ordering::is_lt),
-        Operator::LessEqual => compare(Ordering::is_le),
-        Operator::Greater => compare(Ordering::is_gt),
-        Operator::GreaterEqual => compare(Ordering::is_ge),
+        Operator::Equal => coercion.test_equality(left, right)?,
+        Operator::NotEqual => coercion.test_equality(left, right)?.map(|is_equal| !is_equal),
+        Operator::Less => compare(Ordering::is_lt)?,
+        Operator::LessEqual => compare(Ordering::is_le)?,
+        Operator::Greater => compare(Ordering::is_gt)?,
+        Operator::GreaterEqual => compare(Ordering::is_ge)?,
         Operator::Xor => left.to_truth()?.zip(right.to_truth()?).map(|(left, right)| left != right),
-        Operator::StartsWith => test_strings(|text, part| text.starts_with(part)),
-        Operator::EndsWith => test_strings(|text, part| text.ends_with(part)),
-        Operator::Contains => test_strings(|text, part| text.contains(part)),
+        Operator::StartsWith => test_strings(|text, part| text.starts_with(part))?,
+        Operator::EndsWith => test_strings(|text, part| text.ends_with(part))?,
+        Operator::Contains => test_strings(|text, part| text.contains(part))?,
         Operator::In if right.is_null() => None,
-        Operator::In => test_membership(left, right.to_slice()?),
+        Operator::In => test_membership(left, right.to_slice()?, coercion)?,
         _ if left.is_null() || right.is_null() => None,
         Operator::Add => return add_values(left, right),
         Operator::Concat => match (left, right) {
@@ -47,13 +67,14 @@ pub(crate) fn apply_binary(operator: Operator, left: &Value, right: &Value) -> R
     Ok(truth.into())
 }
 
-fn test_membership(value: &Value, list: &[Value]) -> Option<bool> {
-    let mut result = Some(false);
+/// An element that cannot be compared is an error unless another one is equal.
+fn test_membership(value: &Value, list: &[Value], coercion: Coercion) -> Result<Option<bool>> {
+    let mut result = Ok(Some(false));
     for element in list {
-        match test_equality(value, element) {
-            Some(true) => return Some(true),
-            Some(false) => {}
-            None => result = None,
+        match coercion.test_equality(value, element) {
+            Ok(Some(true)) => return Ok(Some(true)),
+            Ok(Some(false)) => {}
+            unknown => result = result.and(unknown),
         }
     }
     result
@@ -76,7 +97,9 @@ fn add_values(left: &Value, right: &Value) -> Result<Value> {
                 [left, right].map(|side| side.to_stored_scalar().unwrap_or_default());
             Ok(String(format!("{left}{right}").into()))
         }
-        (String(_), _) => Err(right.reject_type("a string or a number")),
+        (String(_), _) if !matches!(right, Value::Duration(_)) => {
+            Err(right.reject_type("a string or a number"))
+        }
         _ => apply_arithmetic(Operator::Add, left, right),
     }
 }
@@ -95,6 +118,12 @@ fn apply_arithmetic(operator: Operator, left: &Value, right: &Value) -> Result<V
         };
         return result.map(Value::Integer).ok_or_else(create_overflow_error);
     }
+    if [left, right]
+        .iter()
+        .any(|it| matches!(Domain::from_value(it), Domain::Instant | Domain::Duration))
+    {
+        return apply_temporal(operator, &parse_temporal(left)?, &parse_temporal(right)?);
+    }
     let (left, right) = (left.to_float()?, right.to_float()?);
     Ok(Value::Float(match operator {
         Operator::Add => left + right,
@@ -106,8 +135,55 @@ fn apply_arithmetic(operator: Operator, left: &Value, right: &Value) -> Result<V
     }))
 }
 
+/// Converts a string to the duration, date or timestamp that it stands for.
+fn parse_temporal(value: &Value) -> Result<Value> {
+    match value {
+        Value::String(text) if text.trim_start_matches('-').starts_with('P') => {
+            Domain::Duration.parse_text(text)
+        }
+        Value::String(text) => Domain::Instant.parse_text(text),
+        other => Ok(other.clone()),
+    }
+}
+
+fn apply_temporal(operator: Operator, left: &Value, right: &Value) -> Result<Value> {
+    use Operator::{Add, Divide, Multiply, Subtract};
+    Ok(match (operator, left, right) {
+        (Subtract, _, Value::Duration(_)) => apply_temporal(Add, left, &negate_value(right)?)?,
+        (Add, Value::Duration(left), Value::Duration(right)) => left.add_duration(**right)?.into(),
+        (Add, Value::Duration(_), _) => apply_temporal(Add, right, left)?,
+        (Add, Value::Date(_), Value::Duration(duration)) => {
+            let whole_days =
+                Duration { nanoseconds: duration.nanoseconds / DAY * DAY, ..**duration };
+            DateTime::from_value(left)?.add_duration(&whole_days)?.to_date()
+        }
+        (Add, _, Value::Duration(duration)) => {
+            DateTime::from_value(left)?.add_duration(duration)?.into_value()
+        }
+        (Subtract, Value::Date(left), Value::Date(right)) => {
+            Duration { days: i64::from(*left) - i64::from(*right), ..Duration::default() }.into()
+        }
+        (Multiply, Value::Duration(duration), factor)
+        | (Multiply, factor, Value::Duration(duration)) => duration.multiply(factor)?.into(),
+        (Divide, Value::Duration(duration), divisor) => duration.divide(divisor)?.into(),
+        _ => match (operator, left.get_instant().zip(right.get_instant())) {
+            (Subtract, Some((end, start))) => {
+                Duration { nanoseconds: end - start, ..Duration::default() }.into()
+            }
+            _ => {
+                let (left, right) = (left.get_type_name(), right.get_type_name());
+                let message = format!(
+                    "the operator does not apply to {left} and {right}; a duration is written duration({{days: 1}})"
+                );
+                return Reason::InvalidArgumentType.fail(message);
+            }
+        },
+    })
+}
+
 pub(crate) fn negate_value(value: &Value) -> Result<Value> {
     match value {
+        Value::Duration(duration) => duration.multiply(&Value::Integer(-1)).map(Value::from),
         Value::Null => Ok(Value::Null),
         Value::Integer(integer) => {
             integer.checked_neg().map(Value::Integer).ok_or_else(create_overflow_error)

@@ -137,7 +137,7 @@ async fn errors_name_their_reason_and_position() {
         ("RETURN count(count(*))", "NestedAggregation", 1, 14),
         ("RETURN [x IN [1] | count(*)]", "InvalidAggregation", 1, 20),
         ("RETURN 'a' =~ 'a)|(b'", "InvalidArgumentValue", 1, 8),
-        ("RETURN duration('P1D')", "Unsupported", 1, 8),
+        ("RETURN localtime('12:00')", "Unsupported", 1, 8),
         ("CREATE NODE TABLE T(id UUID PRIMARY KEY)", "Unsupported", 1, 24),
     ];
     for (text, reason, line, column) in cases {

@@ -10,7 +10,7 @@ use zograph_table::TableStore;
 pub(crate) struct Session {
     engine: Engine,
     snapshot: Snapshot,
-    runtime: Runtime,
+    pub(crate) runtime: Runtime,
     pub(crate) limits: Limits,
 }
 
@@ -21,7 +21,7 @@ impl Session {
     }
 
     pub(crate) async fn with_options(options: EngineOptions, script: &str) -> Self {
-        let runtime = Runtime::system();
+        let runtime = Runtime::seeded(1);
         let snapshot = Snapshot::empty(TableStore::new(Store::in_memory(runtime.clone()), 1 << 20));
         let mut session =
             Self { engine: Engine::new(options), snapshot, runtime, limits: Limits::READ };

@@ -2,10 +2,13 @@
 
 #![allow(clippy::expect_used, clippy::unwrap_used)]
 
+mod comparisons;
 mod expressions;
 mod harness;
 mod limits;
 mod plans;
 mod reference;
 mod schema;
+mod syntax;
+mod temporal;
 mod writes;

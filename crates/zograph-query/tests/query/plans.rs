@@ -108,3 +108,33 @@ async fn explain_neither_runs_nor_needs_parameters() {
     assert_eq!(plan, json!([["KeyLookup", "a: Symbol [Equal $id]"], ["Delete", "DELETE a"]]));
     assert_eq!(session.get_rows("MATCH (a) RETURN a.id").await, json!([[1]]));
 }
+
+/// The three sizes end in the index order, in sorted keys and in a table scan.
+#[tokio::test]
+async fn an_index_range_of_any_size_returns_the_rows_of_a_table_scan() {
+    let mut session = Session::create(
+        "CREATE NODE TABLE N(id INT64 PRIMARY KEY, rank INT64, size INT64); CREATE INDEX ON N(rank, size);
+         UNWIND range(0, 19999) AS id
+         CREATE (:N {id: id, rank: CASE WHEN id % 50 > 0 THEN id * 7919 % 2000 END, size: nullIf(id % 7, 0)});",
+    )
+    .await;
+    for (condition, is_streamed) in [
+        ("< 400", true),
+        ("< 500", false),
+        (">= 300", false),
+        ("IN range(0, 2000, 4)", false),
+        ("IN range(1, 2000, 2)", false),
+    ] {
+        let mut lists = Vec::new();
+        for rank in ["n.rank", "n.rank + 0"] {
+            let text = format!("MATCH (n:N) WHERE {rank} {condition} RETURN n.id, n.rank, n.size");
+            lists.push(session.run_statement(&text, json!({})).await.unwrap());
+        }
+        let get_id = |row: &Vec<Json>| row[0].as_i64();
+        assert_eq!(lists[0].len() <= 4_096, is_streamed, "{condition}");
+        assert!(lists[0].iter().take(4_096).is_sorted_by_key(|row| row[1].as_i64()), "{condition}");
+        assert!(lists[0].iter().skip(4_096).is_sorted_by_key(get_id), "{condition}");
+        lists[0].sort_by_key(get_id);
+        assert!(lists[0] == lists[1], "{condition}");
+    }
+}

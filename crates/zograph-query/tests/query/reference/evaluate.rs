@@ -61,6 +61,10 @@ fn apply_comparison(left: &Json, operator: &str, right: &Json) -> Option<bool> {
 fn evaluate_term(graph: &Graph, term: &Term, bindings: &Bindings) -> Json {
     match term {
         Term::Constant(value) => value.clone(),
+        Term::Instant(hours, _) => json!(hours),
+        Term::Time(variable, _) => {
+            evaluate_term(graph, &Term::Property(variable.clone(), "t"), bindings)
+        }
         Term::Size(variable) => json!(bindings[variable].as_ref().map(Vec::len)),
         Term::Property(variable, name) => {
             let elements = if variable.starts_with('n') { &graph.nodes } else { &graph.edges };

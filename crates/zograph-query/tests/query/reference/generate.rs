@@ -5,7 +5,8 @@ use rand::rngs::StdRng;
 use serde_json::{Value as Json, json};
 
 use super::model::{
-    Arrow, Chain, EdgePattern, Element, Graph, Grouping, Match, NodePattern, Predicate, Query, Term,
+    Arrow, Chain, EdgePattern, Element, Graph, Grouping, INSTANT_NOTATION_COUNT, Match,
+    NodePattern, Predicate, Query, TIME_ROUTES, Term,
 };
 
 const STRINGS: [&str; 5] = ["", "a", "ab", "b", "b\u{1}"];
@@ -34,13 +35,13 @@ impl Generator {
             ends,
         };
         for id in -1..self.random.random_range(1..4) {
-            let properties = json!({"id": id, "v": self.choose(&[None, Some(0), Some(1), Some(2)]), "s": self.choose(&[None, Some("a"), Some("ab")])});
+            let properties = json!({"id": id, "v": self.choose(&[None, Some(0), Some(1), Some(2)]), "s": self.choose(&[None, Some("a"), Some("ab")]), "t": self.choose(&[None, Some(0), Some(24), Some(48)])});
             graph.nodes.push(create("A", properties, [0; 2]));
         }
         for id in &STRINGS[self.random.random_range(2..5)..] {
             graph.nodes.push(create(
                 "B",
-                json!({"id": id, "v": self.choose(&[None, Some(-0.5), Some(1.5), Some(2.5)])}),
+                json!({"id": id, "v": self.choose(&[None, Some(-0.5), Some(1.5), Some(2.5)]), "t": self.choose(&[None, Some(12), Some(24), Some(36)])}),
                 [0; 2],
             ));
         }
@@ -147,7 +148,28 @@ impl Generator {
         }
     }
 
+    fn generate_time_comparison(&mut self) -> Predicate {
+        let nodes: Vec<_> =
+            self.variables.iter().filter(|name| name.starts_with('n')).cloned().collect();
+        let [time, other_time] = [(); 2].map(|()| {
+            Term::Time(self.choose(&nodes), self.random.random_range(0..TIME_ROUTES.len()))
+        });
+        let instant = Term::Instant(
+            12 * self.random.random_range(0..5),
+            self.random.random_range(0..INSTANT_NOTATION_COUNT),
+        );
+        let operator = self.choose(&["=", "<>", "<", "<=", ">", ">="]);
+        match self.random.random_range(0..5) {
+            0 => Predicate::Comparison(time, operator, other_time),
+            1 => Predicate::Comparison(instant, operator, time),
+            _ => Predicate::Comparison(time, operator, instant),
+        }
+    }
+
     fn generate_predicate(&mut self, depth: usize) -> Predicate {
+        if self.random.random_bool(0.15) {
+            return self.generate_time_comparison();
+        }
         match self.random.random_range(0..if depth < 2 { 14 } else { 8 }) {
             0 => Predicate::Comparison(
                 self.generate_term(),

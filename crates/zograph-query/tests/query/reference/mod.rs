@@ -7,7 +7,6 @@ mod model;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use serde_json::json;
-use zograph_query::EngineOptions;
 
 use crate::harness::Session;
 
@@ -22,8 +21,7 @@ async fn random_queries_agree_with_the_reference_evaluator() {
     for seed in 0..graph_count {
         let mut generator = generate::Generator::new(StdRng::seed_from_u64(seed));
         let graph = generator.generate_graph();
-        let options = EngineOptions { allows_unknown_names: true, ..EngineOptions::default() };
-        let mut session = Session::with_options(options, &graph.format_script(seed % 2 == 0)).await;
+        let mut session = Session::create(&graph.format_script(seed % 2 == 0)).await;
         for _ in 0..QUERIES_PER_GRAPH {
             let query = generator.generate_query();
             let text = query.to_string();

@@ -52,6 +52,27 @@ pub(super) enum Term {
     Property(String, &'static str),
     /// The length of a list of relationships.
     Size(String),
+    /// The date or timestamp `t` of a node, read by the route with this index. The model holds
+    /// instants as hours since the start of 2024.
+    Time(String, usize),
+    /// Hours since the start of 2024, in the notation with this index.
+    Instant(i64, usize),
+}
+
+/// The expressions that read `t`, in which `@` is the variable.
+pub(super) const TIME_ROUTES: [&str; 5] =
+    ["@.t", "@.t", "head([@]).t", "properties(@).t", "[x IN [@] | x.t][0]"];
+pub(super) const INSTANT_NOTATION_COUNT: usize = 5;
+
+fn format_instant(hours: i64, notation: usize) -> String {
+    let format_local = |hours: i64| format!("2024-01-{:02}T{:02}:00", 1 + hours / 24, hours % 24);
+    match notation {
+        0 => format!("'{}:00Z'", format_local(hours)),
+        1 => format!("'{}+05:00'", format_local(hours + 5)),
+        2 if hours % 24 == 0 => format!("'2024-01-{:02}'", 1 + hours / 24),
+        3 => format!("datetime('{}[Asia/Tokyo]')", format_local(hours + 9)),
+        _ => format!("datetime('2024') + duration({{hours: {hours}}})"),
+    }
 }
 
 pub(super) enum Predicate {
@@ -96,7 +117,15 @@ impl Graph {
                 ":{} {{{}}}",
                 element.label,
                 join_all(
-                    element.properties.iter().map(|(name, value)| format!("{name}: {value}")),
+                    element.properties.iter().map(|(name, value)| {
+                        match (&name[..], value.as_i64()) {
+                            ("t", Some(hours)) if element.label == "A" => {
+                                format!("t: date({})", format_instant(hours, 0))
+                            }
+                            ("t", Some(hours)) => format!("t: {}", format_instant(hours, 0)),
+                            _ => format!("{name}: {value}"),
+                        }
+                    }),
                     ", "
                 )
             )
@@ -110,10 +139,11 @@ impl Graph {
             .edges
             .iter()
             .map(|edge| format!("(n{})-[{}]->(n{})", edge.ends[0], describe(edge), edge.ends[1]));
-        let indexes = "CREATE INDEX ON A(v); CREATE INDEX ON A(s, v); CREATE INDEX ON B(v); CREATE INDEX ON S(w);";
+        let indexes = "CREATE INDEX ON A(v); CREATE INDEX ON A(s, v); CREATE INDEX ON B(v); CREATE INDEX ON S(w);
+            CREATE INDEX ON A(t); CREATE INDEX ON B(t);";
         format!(
-            "CREATE NODE TABLE A(id INT64 PRIMARY KEY, v INT64, s STRING);
-             CREATE NODE TABLE B(id STRING PRIMARY KEY, v DOUBLE);
+            "CREATE NODE TABLE A(id INT64 PRIMARY KEY, v INT64, s STRING, t DATE);
+             CREATE NODE TABLE B(id STRING PRIMARY KEY, v DOUBLE, s STRING, t TIMESTAMP);
              CREATE REL TABLE R(FROM A TO A, FROM A TO B, k INT64 PRIMARY KEY, w INT64);
              CREATE REL TABLE S(FROM B TO A, k INT64 PRIMARY KEY, w INT64);
              {} CREATE {};",
@@ -158,6 +188,12 @@ impl Display for Term {
             Self::Constant(value) => write!(formatter, "{value}"),
             Self::Property(variable, name) => write!(formatter, "{variable}.{name}"),
             Self::Size(variable) => write!(formatter, "size({variable})"),
+            Self::Time(variable, route) => {
+                formatter.write_str(&TIME_ROUTES[*route].replace('@', variable))
+            }
+            Self::Instant(hours, notation) => {
+                formatter.write_str(&format_instant(*hours, *notation))
+            }
         }
     }
 }

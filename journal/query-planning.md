@@ -28,15 +28,11 @@ along a chain with skip edges. A start key that is only expanded is not looked u
 
 ## The parser
 
-`open-cypher` parses; its tokens are checked first. It is quadratic in places (0.6 s for 14,000 tokens of `CREATE`
-patterns, debug build), so statements have at most 16,384 tokens, and texts above 512 bytes are parsed on at most two
-blocking threads. The first bound on tree depth counted operators across clauses and refused a valid 500-line `CREATE`.
-
-The library decides from earlier keywords whether `:Label` is part of a pattern, and gets `EXISTS { (:Label) }` wrong.
-Inserting `MATCH` before parsing, and mapping positions back, fixes that. Two rarer forms remain syntax errors, which
-`docs/query.md` lists.
+See [query-parser.md](query-parser.md).
 
 ## Unknown names
 
 The standard says that an unknown label matches nothing. With typed tables that turns a misspelling into an empty
-answer, or with `NOT` into a wrong one, so it is an error. The conformance runner selects the standard behavior.
+answer, or with `NOT` into a wrong one, so it is an error. The conformance runner once selected the standard behavior, and exact
+types, through two engine options that no server set. Outside the temporal category it passed 2,302 of 2,381 scenarios
+with them, and passes 2,268 of 2,371 without; the options are deleted.

@@ -63,9 +63,10 @@ pub(crate) struct KeyAccess {
 pub(super) type KeyColumn<'a> = (Slot, &'a str, ColumnType);
 
 /// The conditions on properties that the predicates of a pattern imply.
-pub(super) struct Conditions<'a>(
-    Vec<(Slot, &'a str, BinaryOperator, &'a Expression, Coercion, Option<usize>)>,
-);
+pub(super) struct Conditions<'a>(Vec<Condition<'a>>);
+
+/// A variable and its property, then the fields of a [`KeyCondition`].
+type Condition<'a> = (Slot, &'a str, BinaryOperator, &'a Expression, Coercion, Option<usize>);
 
 fn mirror_operator(operator: BinaryOperator) -> Option<BinaryOperator> {
     use BinaryOperator::{Equal, Greater, GreaterEqual, Less, LessEqual};

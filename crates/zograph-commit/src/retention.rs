@@ -1,19 +1,50 @@
 //! How long superseded versions stay readable, and which version was current at a given time.
+//!
+//! A collector raises the bounds of a branch only under an *expiry*: a job in that branch's head,
+//! opened before the collector reads the retention. Setting a retention cancels the expiries of all
+//! branches that it may apply to. So either the collector reads the new retention, or its swap
+//! precedes the setter's answer, or that swap is refused.
 
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
 use zograph_store::StoreError;
 
 use crate::committer::MaintenanceOperation;
-use crate::format::{LOG_TREE, LogEntry, SETTING_TREE};
+use crate::format::{
+    Bounds, Claim, Control, Edit, JobId, JobProgress, LOG_TREE, LogEntry, OpenJob, SETTING_TREE,
+    decode_row, encode_row,
+};
 use crate::request::Request;
-use crate::{Branch, Error, ErrorCode, MAIN_BRANCH, Node, Result, Snapshot};
+use crate::{Branch, Error, ErrorCode, MAIN_BRANCH, Node, Result, Snapshot, Transaction};
 
 /// The retention of a database whose `main` has no setting.
 pub const DEFAULT_RETENTION: Duration = Duration::from_secs(7 * 24 * 3600);
 
 pub(crate) const RETENTION_KEY: Bytes = Bytes::from_static(b"retention");
+
+pub(crate) const EXPIRY_JOB_KIND: &str = "expire";
+
+/// An expiry sends no heartbeats, because it only lasts for one read of the retention.
+const EXPIRY_TIMEOUT_MS: u64 = 30_000;
+
+const MAX_CONCURRENT_HEADS: usize = 256;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum ExpiryOperation {
+    /// Answers with the ID of the open expiry, which concurrent collectors share.
+    Open {
+        deadline_ms: u64,
+    },
+    /// Raises the bounds and closes the expiry. Answers with `None` if it is no longer open.
+    Complete {
+        id: JobId,
+        bounds: Bounds,
+    },
+    Cancel,
+}
 
 /// The time for which a version of one branch stays readable after it is superseded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,12 +54,67 @@ pub struct Retention {
     pub is_inherited: bool,
 }
 
+impl ExpiryOperation {
+    /// `transaction` must depend on its exact position.
+    pub(crate) fn decide(&self, transaction: &mut Transaction) -> Bytes {
+        let control = transaction.snapshot().state.control.clone();
+        let open_id = control.find_expiry();
+        match *self {
+            Self::Open { deadline_ms } => {
+                // A random ID could be opened again by a later attempt of the same request.
+                let id = open_id.unwrap_or(JobId(transaction.snapshot().position().into()));
+                if open_id.is_none() {
+                    transaction.edits.push(Edit::OpenJob(OpenJob {
+                        id,
+                        kind: EXPIRY_JOB_KIND.to_owned(),
+                        write_id_hash: None,
+                        position: 0,
+                        file_sequence: 0,
+                        claim: Claim::None,
+                        deadline_ms,
+                        progress: JobProgress::default(),
+                    }));
+                }
+                encode_row(&id)
+            }
+            Self::Complete { id, bounds } => {
+                let (bounds, is_open) =
+                    (control.compute_raised_bounds(bounds), open_id == Some(id));
+                let is_raised = bounds != control.bounds;
+                if is_open {
+                    transaction.edits.push(Edit::CloseJob(id));
+                    transaction.edits.extend(is_raised.then_some(Edit::RaiseBounds(bounds)));
+                }
+                encode_row(&(is_open || !is_raised).then_some(bounds))
+            }
+            Self::Cancel => {
+                transaction.edits.extend(open_id.map(Edit::CloseJob));
+                Bytes::new()
+            }
+        }
+    }
+}
+
+impl Control {
+    fn find_expiry(&self) -> Option<JobId> {
+        self.jobs.iter().find(|job| job.kind == EXPIRY_JOB_KIND).map(|job| job.id)
+    }
+}
+
 impl Branch {
-    /// Stores the retention of this branch name; `None` removes the setting. The setting of `main`
-    /// is also the default of every other branch.
-    pub async fn set_retention(&self, period: Option<Duration>) -> Result<()> {
-        let operation = MaintenanceOperation::SetRetention(period);
-        self.submit(Request::Maintenance(operation)).await.map(drop)
+    async fn submit_expiry(&self, operation: ExpiryOperation) -> Result<Bytes> {
+        Ok(self.submit(Request::Maintenance(MaintenanceOperation::Expiry(operation))).await?.result)
+    }
+
+    async fn cancel_expiry(&self) -> Result<()> {
+        match self.read_head().await {
+            Ok(Some(stored)) if stored.head.state.control.find_expiry().is_some() => {
+                self.submit_expiry(ExpiryOperation::Cancel).await.map(drop)
+            }
+            // No collector can swap a damaged head.
+            Err(error) if error.code != ErrorCode::Damaged => Err(error),
+            _ => Ok(()),
+        }
     }
 
     async fn read_own_retention(&self) -> Result<Option<Duration>> {
@@ -72,6 +158,43 @@ impl Snapshot {
 }
 
 impl Node {
+    /// Stores the retention of a branch name; `None` removes the setting. The setting of `main` is
+    /// also the default of every other branch. Once this returns, no collector applies an earlier one.
+    pub async fn set_retention(&self, branch: &Branch, period: Option<Duration>) -> Result<()> {
+        branch.submit(Request::Maintenance(MaintenanceOperation::SetRetention(period))).await?;
+        if branch.name().as_str() != MAIN_BRANCH {
+            return Ok(());
+        }
+        stream::iter(self.list_branch_names(None, usize::MAX).await?)
+            .map(|name| async move { self.get_branch(name.as_str())?.cancel_expiry().await })
+            .buffer_unordered(MAX_CONCURRENT_HEADS)
+            .try_collect()
+            .await
+    }
+
+    /// Raises the bounds of `branch` as far towards `bounds` as open jobs allow, and returns them.
+    /// Returns `None`, and raises nothing, unless the retention is certain to be at most `period`.
+    ///
+    /// `min_position` and `min_version` must be those of one checkpoint.
+    pub(crate) async fn raise_bounds(
+        &self,
+        branch: &Branch,
+        bounds: Bounds,
+        period: Duration,
+    ) -> Result<Option<Bounds>> {
+        let deadline_ms = self.store().estimate_clock_ms() + EXPIRY_TIMEOUT_MS;
+        let id = decode_row(
+            "reply",
+            &branch.submit_expiry(ExpiryOperation::Open { deadline_ms }).await?,
+        )?;
+        if self.get_retention(branch).await?.period > period {
+            branch.submit_expiry(ExpiryOperation::Cancel).await?;
+            return Ok(None);
+        }
+        let reply = branch.submit_expiry(ExpiryOperation::Complete { id, bounds }).await?;
+        Ok(decode_row("reply", &reply)?)
+    }
+
     /// Returns the retention that applies to `branch`. It is read from the store, so that no
     /// collector's configuration can shorten it.
     pub async fn get_retention(&self, branch: &Branch) -> Result<Retention> {

@@ -105,7 +105,7 @@ fn generate_workload_options(random: &Random) -> WorkloadOptions {
     }
     let retention_s = random.choose_item(&[None, None, None, Some(0), Some(0), Some(5)]);
     if retention_s.is_some() {
-        actions.extend([(Collect, 4), (Pin, random.choose_item(&[0, 3]))]);
+        actions.extend([(Collect, 4), (RaiseRetention, 1), (Pin, random.choose_item(&[0, 3]))]);
     }
     let has_forks = random.sample_bool(0.5);
     if has_forks {

@@ -10,7 +10,7 @@ use zograph_table::{FileId, FileKind};
 
 use super::listing::scan_pages;
 use super::roots::select_segments_after;
-use super::{Collector, format_file_prefix};
+use super::{Collector, HeadObservation, MAX_STEP_RETRIES, format_file_prefix};
 use crate::format::Bounds;
 use crate::{Branch, Result, Snapshot};
 
@@ -43,12 +43,7 @@ impl Cutoff {
 impl Collector {
     /// Releases expired pins and raises the bounds of `branch`.
     pub(super) async fn expire_history(&self, branch: &Branch) -> Result<()> {
-        let cutoff = Cutoff {
-            now_ms: self.now_ms,
-            retention: self.node.get_retention(branch).await?.period,
-        };
         let observation = self.observe_head(branch).await?;
-        let idle_version = cutoff.is_old(observation.modified_ms).then_some(observation.version);
         if !self.options.dry_run {
             // Aborts the jobs of crashed processes, which would hold the bounds back.
             branch.list_running_jobs().await?;
@@ -57,6 +52,20 @@ impl Collector {
                 branch.checkpoint().await?;
             }
         }
+        for _ in 0..MAX_STEP_RETRIES {
+            if self.apply_retention(branch, observation).await? {
+                return Ok(());
+            }
+        }
+        // The retention keeps changing, or other collectors keep raising the bounds.
+        Ok(())
+    }
+
+    /// Returns false if the retention may have changed since it was read.
+    async fn apply_retention(&self, branch: &Branch, observation: HeadObservation) -> Result<bool> {
+        let retention = self.node.get_retention(branch).await?.period;
+        let cutoff = Cutoff { now_ms: self.now_ms, retention };
+        let idle_version = cutoff.is_old(observation.modified_ms).then_some(observation.version);
         let old_files = list_old_files(branch, cutoff).await?;
         let roots = self.read_roots(branch).await?;
         let expired_pins = roots.pins.iter();
@@ -67,11 +76,14 @@ impl Collector {
         if self.options.dry_run {
             self.state.lock().planned_bounds.insert(branch.name().owner(), bounds);
         } else if bounds != roots.bounds {
-            bounds = branch.raise_bounds(bounds).await?;
+            let Some(raised) = self.node.raise_bounds(branch, bounds, retention).await? else {
+                return Ok(false);
+            };
+            bounds = raised;
         }
         self.state.lock().report.expired_version_count +=
             bounds.min_version.max(1) - roots.bounds.min_version.max(1);
-        Ok(())
+        Ok(true)
     }
 }
 

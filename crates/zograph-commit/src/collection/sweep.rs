@@ -78,6 +78,14 @@ fn parse_intent_key(branch: &Branch, key: &str) -> Option<IntentOrder> {
     (branch.name().format_intent_key(epoch, number) == key).then_some((epoch.sequence, number))
 }
 
+/// `None` for a key that no sender writes.
+fn parse_submission_key(branch: &Branch, key: &str) -> Option<Epoch> {
+    let mut segments = key.rsplit('/');
+    let nonce = u64::from_str_radix(segments.next()?, 16).ok()?;
+    let epoch = parse_epoch(segments.next()?)?;
+    (format!("{}{nonce:016x}", branch.name().format_inbox_prefix(epoch)) == key).then_some(epoch)
+}
+
 fn has_epoch_ended(head: &Head, epoch_sequence: u64) -> bool {
     epoch_sequence < head.epoch.sequence
         || (epoch_sequence == head.epoch.sequence && matches!(head.role, Role::Vacant { .. }))
@@ -167,7 +175,7 @@ impl Collector {
         let prefix = roots.branch.name().format_submission_prefix();
         let mut objects = self.node.store().list(&prefix).await?;
         objects.retain(|object| {
-            let epoch = object.key.rsplit('/').nth(1).and_then(parse_epoch);
+            let epoch = parse_submission_key(&roots.branch, &object.key);
             epoch.is_some_and(|epoch| has_epoch_ended(&roots.stored.head, epoch.sequence))
         });
         self.delete_objects(objects, |report| &mut report.deleted_temporary_count).await

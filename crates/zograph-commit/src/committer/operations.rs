@@ -10,7 +10,7 @@ use crate::format::{
     Bounds, Control, Edit, JobId, OpenJob, OrderedRun, Rewrite, SEGMENT_TREE, SETTING_TREE,
     Segment, encode_row,
 };
-use crate::retention::RETENTION_KEY;
+use crate::retention::{EXPIRY_JOB_KIND, ExpiryOperation, RETENTION_KEY};
 use crate::state::compute_order;
 use crate::{COLLECTION_JOB_KIND, Error, ErrorCode, Result, Transaction};
 
@@ -29,6 +29,7 @@ pub(crate) enum MaintenanceOperation {
         writer: RewriteWriter,
     },
     RaiseBounds(Bounds),
+    Expiry(ExpiryOperation),
     DeleteSegments(Vec<Bytes>),
     SetRetention(Option<Duration>),
 }
@@ -77,11 +78,13 @@ impl MaintenanceOperation {
                 }
                 return Ok(encode_row(&bounds));
             }
+            Self::Expiry(operation) => return Ok(operation.decide(transaction)),
             Self::DeleteSegments(keys) => {
                 keys.iter().for_each(|key| transaction.delete(SEGMENT_TREE, key.clone()));
             }
             Self::SetRetention(retention) => {
                 transaction.put(SETTING_TREE, RETENTION_KEY, encode_row(retention));
+                ExpiryOperation::Cancel.decide(transaction);
             }
         }
         Ok(Bytes::new())
@@ -116,7 +119,7 @@ impl Control {
     }
 
     fn list_protected_jobs(&self) -> impl Iterator<Item = &OpenJob> {
-        self.jobs.iter().filter(|job| job.kind != COLLECTION_JOB_KIND)
+        self.jobs.iter().filter(|job| ![COLLECTION_JOB_KIND, EXPIRY_JOB_KIND].contains(&&*job.kind))
     }
 }
 

@@ -68,6 +68,7 @@ impl Client {
                     self.perform_write(branch, change).await;
                 }
             }
+            Action::RaiseRetention => session.raise_retention().await,
             Action::Pin => session.create_pin().await,
             Action::Compact | Action::Collect => {
                 let job = async move {

@@ -35,6 +35,8 @@ pub enum Action {
     Pin,
     Compact,
     Collect,
+    /// Raises the retention for some seconds, once in a run.
+    RaiseRetention,
 }
 
 /// The shape of a workload.

@@ -1,9 +1,13 @@
 //! Pins, compactions and collections, none of which may change what any client reads.
 
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use tokio::time::sleep;
 use zograph::maintenance::{CollectRequest, CompactRequest, CreatePinRequest, SetRetentionRequest};
 use zograph::{Database, ErrorCode, MAIN_BRANCH};
 
-use super::{Action, Request, Response, Session};
+use super::{Action, BRANCHES, Request, Response, Session};
 use crate::environment::Server;
 
 const DAY_S: u64 = 86_400;
@@ -41,14 +45,39 @@ impl Session {
         (branch, self.choose_version(branch))
     }
 
-    /// Returns whether the retention of the options is stored.
-    pub(super) async fn set_retention(&self, server: &Server) -> bool {
-        let request = SetRetentionRequest {
-            branch: MAIN_BRANCH.into(),
-            retention_s: self.options.retention_s,
-        };
+    /// Returns whether `retention_s` is stored.
+    pub(super) async fn set_retention(&self, server: &Server, retention_s: Option<u64>) -> bool {
+        let request = SetRetentionRequest { branch: MAIN_BRANCH.into(), retention_s };
         let call = server.call(|database| async move { database.set_retention(request).await });
         matches!(call.await, Ok(Ok(_)))
+    }
+
+    /// Requires that no collector, however long it was paused, expires a version while the retention
+    /// exceeds the length of the run. A second call could overlap a delayed request of the first.
+    pub(super) async fn raise_retention(&self) {
+        if self.has_raised_retention.swap(true, Relaxed) {
+            return;
+        }
+        let (store, simulator) = (&self.cluster.store, &self.cluster.simulator);
+        let list_min_versions = || {
+            BRANCHES.map(|branch| {
+                store
+                    .inspect_head(branch, |head| head.state.control.bounds.min_version)
+                    .unwrap_or(0)
+            })
+        };
+        if self.set_retention(&self.cluster.choose_server(), Some(DAY_S / 2)).await {
+            let expected = list_min_versions();
+            sleep(Duration::from_secs(self.random().choose_item(&[2, 20]))).await;
+            let actual = list_min_versions();
+            simulator.count_events("job/raised_retention", 1);
+            if actual != expected {
+                simulator.report_violation(format!(
+                    "the bounds rose from {expected:?} to {actual:?} under a raised retention"
+                ));
+            }
+        }
+        self.set_retention(&self.cluster.choose_server(), self.options.retention_s).await;
     }
 
     pub(super) async fn create_pin(&self) {

@@ -1,7 +1,7 @@
 //! Sends calls to servers and records them.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -28,13 +28,19 @@ pub struct Session {
     pub options: WorkloadOptions,
     calls: Mutex<Vec<Call>>,
     next_number: AtomicU64,
+    pub(super) has_raised_retention: AtomicBool,
 }
 
 impl Session {
     /// Creates the database and its tables, with every server racing to be the creator.
     pub async fn start(cluster: Arc<Cluster>, options: WorkloadOptions) -> Arc<Self> {
-        let session =
-            Self { cluster, options, calls: Mutex::default(), next_number: AtomicU64::new(1) };
+        let session = Self {
+            cluster,
+            options,
+            calls: Mutex::default(),
+            next_number: AtomicU64::new(1),
+            has_raised_retention: AtomicBool::new(false),
+        };
         let cluster = &session.cluster;
         let creations: Vec<_> = (0..cluster.count_servers())
             .map(|index| {
@@ -55,7 +61,9 @@ impl Session {
         ) {
             sleep(Duration::from_millis(100)).await;
         }
-        while session.options.retention_s.is_some() && !session.set_retention(&server).await {
+        while session.options.retention_s.is_some()
+            && !session.set_retention(&server, session.options.retention_s).await
+        {
             sleep(Duration::from_millis(100)).await;
         }
         Arc::new(session)

@@ -35,7 +35,9 @@ impl Database {
     /// Stores the retention of a branch. The next collection applies it to existing versions too.
     pub async fn set_retention(&self, request: SetRetentionRequest) -> Result<RetentionInfo> {
         let SetRetentionRequest { branch, retention_s } = request;
-        self.get_branch(&branch)?.set_retention(parse_retention(retention_s)?).await?;
+        self.node()
+            .set_retention(&self.get_branch(&branch)?, parse_retention(retention_s)?)
+            .await?;
         self.get_retention(BranchRequest { branch }).await
     }
 

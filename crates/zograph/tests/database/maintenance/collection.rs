@@ -243,13 +243,16 @@ async fn orphans_beyond_one_listing_page_go_and_foreign_objects_stay() {
     let (branch, runtime) = (writer.get_branch("main"), writer.database.store().runtime());
     let (name, ended_epoch) = (branch.name(), Epoch { sequence: 0, nonce: 7 });
     let namer = FileNamer { owner: name.owner(), sequence: 1 };
-    let mut orphans =
-        vec![format!("{}1", name.format_inbox_prefix(ended_epoch)), "probes/1".to_owned()];
+    let mut orphans = vec![format!("{}{:016x}", name.format_inbox_prefix(ended_epoch), 1)];
     orphans.extend((0..20_000).map(|number| name.format_intent_key(ended_epoch, number)));
     orphans.extend((0..20_000).map(|_| namer.generate(runtime, FileKind::Fragment).to_key()));
     let kept = [
         "access/tokens".to_owned(),
         format!("data/{}/0/notes.txt", name.owner()),
+        format!("intents/{}/0/1-7-0", name.owner()),
+        format!("{}notes.txt", name.format_inbox_prefix(ended_epoch)),
+        format!("{}0-7/{:016x}", name.format_submission_prefix(), 1),
+        format!("{}copy/{ended_epoch}/{:016x}", name.format_submission_prefix(), 1),
         name.format_intent_key(Epoch { sequence: 1 << 40, nonce: 7 }, 0),
     ];
     for key in orphans.iter().chain(&kept) {

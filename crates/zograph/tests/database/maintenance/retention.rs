@@ -77,6 +77,44 @@ async fn stored_retention_binds_every_collector_and_main_sets_the_default() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn collector_paused_at_any_request_expires_nothing_after_the_retention_is_raised() {
+    // The branch that is collected, and the branch whose setting applies to it.
+    for (branch, setting_branch) in [("main", "main"), ("fork", "fork"), ("fork", "main")] {
+        for request_count in 1.. {
+            let (cluster, writer) = Cluster::create(request_count).await;
+            writer.fork("fork", "main").await;
+            writer.set_retention(setting_branch, 0).await;
+            writer.commit_fragment(branch, json!([upsert_file("a", 1)])).await;
+            cluster.advance_time(Duration::ZERO).await;
+            let collector = cluster.start_process();
+            let request = parse(json!({"branch": branch}));
+            let mut collection = Box::pin(collector.database.collect_garbage(request));
+            let is_paused = collector.pause_during(request_count, &mut collection).await;
+            let get_min_version = async || {
+                let retention = writer.database.get_retention(parse(json!({"branch": branch})));
+                retention.await.unwrap().min_retained_version
+            };
+            if !is_paused {
+                assert!(get_min_version().await > 1);
+                break;
+            }
+            writer.set_retention(setting_branch, 30 * DAY.as_secs()).await;
+            let expected = get_min_version().await;
+            // A write to the branch would replace a paused committer, and so refuse its swap.
+            if request_count % 2 == 0 {
+                writer.commit_fragment(branch, json!([upsert_file("a", 2)])).await;
+            }
+            collector.resume();
+            if let Err(error) = collection.await {
+                assert_ne!(error.code, ErrorCode::Damaged, "{error}");
+            }
+            let context = format!("{branch} under {setting_branch}, request {request_count}");
+            assert_eq!(get_min_version().await, expected, "{context}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn paused_scan_of_a_pinned_version_is_identical_until_the_pin_expires() {
     let (cluster, writer) = Cluster::create(1).await;
     writer.set_retention("main", 0).await;

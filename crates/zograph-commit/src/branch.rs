@@ -9,7 +9,7 @@ use zograph_store::{Runtime, Store};
 use zograph_table::FileNamer;
 
 use crate::committer::MaintenanceOperation;
-use crate::format::{Bounds, LogEntry, StoredHead, WRITE_ID_TREE, WriteRecord, decode_row};
+use crate::format::{LogEntry, StoredHead, WRITE_ID_TREE, WriteRecord};
 use crate::node::Context;
 use crate::reader::{Forwarder, HeadTracker, View};
 use crate::request::{Request, validate_write_id};
@@ -223,13 +223,6 @@ impl Branch {
 
     async fn wait_for_next_poll(&self) {
         sleep(self.store().get_median_put_latency().max(POLL_INTERVAL / 10)).await;
-    }
-
-    /// Raises the collector's fence as far towards `bounds` as open jobs allow, and returns it.
-    /// `min_position` and `min_version` must be those of one checkpoint.
-    pub async fn raise_bounds(&self, bounds: Bounds) -> Result<Bounds> {
-        let operation = MaintenanceOperation::RaiseBounds(bounds);
-        Ok(decode_row("reply", &self.submit(Request::Maintenance(operation)).await?.result)?)
     }
 
     /// Deletes rows of the segment tree, which must be below the bounds and not pinned.

@@ -15,10 +15,12 @@
 //! | `jobs`, `compaction` | Long operations that publish files by reference |
 //! | `pins`, `retention`, `collection` | What must stay readable, and the deletion of the rest |
 //! | `identity`, `upgrade` | Refuses heads of another database or history; upgrades those of format 1 |
+//! | `backup` | Copies the whole database to another store |
 //! | `verification` | Checks every retained object |
 //!
 //! This crate knows nothing of graphs: an [`Evaluator`] gives payloads their meaning.
 
+mod backup;
 mod branch;
 mod collection;
 mod committer;
@@ -43,6 +45,7 @@ mod statistics;
 mod upgrade;
 mod verification;
 
+pub use backup::{BackupOptions, BackupReport, TOKENS_KEY};
 pub use branch::Branch;
 pub use collection::{
     CollectionOptions, CollectionReport, Collector, Inventory, PinPolicy, ReadableVersions,

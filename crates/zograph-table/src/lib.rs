@@ -32,6 +32,7 @@ pub use merge::TombstonePolicy;
 pub use run::{Run, RunId};
 pub use scan::{ScanOptions, Scanner};
 pub use table_store::{TableOptions, TableStore};
+pub use verify::StoredFile;
 pub use writer::RunWriter;
 
 type Result<T, E = zograph_store::StoreError> = std::result::Result<T, E>;

@@ -1,5 +1,6 @@
 //! Listing and verifying the files of a run.
 
+use bytes::Bytes;
 use zograph_store::decode_object;
 
 use crate::format::{
@@ -8,18 +9,54 @@ use crate::format::{
 use crate::run::{Manifest, ManifestLocation};
 use crate::{FileId, Result, Run, TableStore};
 
+/// A file of a run, with the size and the checksum that the run states for it.
+#[derive(Clone, Copy, Debug)]
+pub struct StoredFile {
+    id: FileId,
+    extent: Extent,
+}
+
+impl StoredFile {
+    /// The name of the file.
+    pub fn id(&self) -> FileId {
+        self.id
+    }
+
+    /// The size of the file.
+    pub fn byte_count(&self) -> u64 {
+        self.extent.length
+    }
+}
+
 impl TableStore {
     /// Every file that `run` refers to, sorted, including those that its lower bound hides.
     /// Several runs may share a file.
     pub async fn list_files(&self, run: &Run) -> Result<Vec<FileId>> {
+        Ok(self.list_stored_files(run).await?.iter().map(StoredFile::id).collect())
+    }
+
+    /// Like [`list_files`](Self::list_files), with their sizes and checksums.
+    pub async fn list_stored_files(&self, run: &Run) -> Result<Vec<StoredFile>> {
         let manifest = self.load_manifest(run).await?;
-        let mut files: Vec<_> = manifest.entries.iter().map(|it| it.fragment.file).collect();
-        if let ManifestLocation::Stored(file, _) = run.0.manifest {
-            files.push(file);
+        let fragments = manifest.entries.iter().map(|entry| &entry.fragment);
+        let mut files: Vec<_> =
+            fragments.map(|it| StoredFile { id: it.file, extent: it.file_extent }).collect();
+        if let ManifestLocation::Stored(id, extent) = run.0.manifest {
+            files.push(StoredFile { id, extent });
         }
-        files.sort_unstable();
-        files.dedup();
+        files.sort_unstable_by_key(StoredFile::id);
+        files.dedup_by_key(|file| file.id);
         Ok(files)
+    }
+
+    /// Reads all of `file` from the store, never from the cache, and checks its checksum.
+    pub async fn read_stored_file(&self, file: &StoredFile) -> Result<Bytes> {
+        let StoredFile { id, extent } = *file;
+        let bytes = self.store().get_range(&id.to_key(), 0..extent.length).await?;
+        let slice = FileSlice { file: id, offset: 0, bytes };
+        self.runtime()
+            .run_blocking(move || slice.verify_extent(&extent).map(drop).map(|()| slice.bytes))
+            .await
     }
 
     /// Reads every file of `run` from the store, never from the cache. Checks the checksums, the

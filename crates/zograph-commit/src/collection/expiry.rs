@@ -95,7 +95,8 @@ fn has_superseded_states_in_tail(snapshot: &Snapshot) -> bool {
 
 async fn list_old_files(branch: &Branch, cutoff: Cutoff) -> Result<OldFiles> {
     let is_recent = |page: &[ObjectInfo]| page.iter().all(|it| !cutoff.is_old(it.modified_ms));
-    let mut pages = scan_pages(branch.store(), format_file_prefix(branch), is_recent);
+    let mut pages =
+        scan_pages(branch.store(), format_file_prefix(branch.name().owner()), None, is_recent);
     let mut old_files = OldFiles::default();
     while let Some(mut page) = pages.try_next().await? {
         page.retain(|object| cutoff.is_old(object.modified_ms));

@@ -52,7 +52,11 @@ impl Collector {
         if pins.is_empty() || holder.read_head().await?.is_none() {
             return Ok(());
         }
-        for held in retry_while_changing(holder, || self.find_unused_pins(holder, &pins)).await? {
+        let unused = retry_while_changing(holder, || self.find_unused_pins(holder, &pins)).await?;
+        if unused.is_empty() || self.is_deferred_by_backup().await? {
+            return Ok(());
+        }
+        for held in unused {
             let source = self.node.get_branch(&held.source)?;
             self.release_pins(&source, vec![held.pin]).await?;
             self.state.lock().changed_holders.insert(held.source);

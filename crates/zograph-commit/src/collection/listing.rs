@@ -19,10 +19,12 @@ const SHARD_COUNT: u32 = 16;
 const PAGE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Streams pages of the objects under `prefix`. Within a shard, keys are in order of creation, and
-/// the listing stops after a page for which `is_recent` is true.
-pub(super) fn scan_pages<'a>(
+/// the listing stops after a page for which `is_recent` is true. It may leave out the objects whose
+/// names within their shard precede `min_name`.
+pub(crate) fn scan_pages<'a>(
     store: &'a Store,
     prefix: String,
+    min_name: Option<String>,
     is_recent: impl Fn(&[ObjectInfo]) -> bool + Copy + Send + Sync + 'a,
 ) -> BoxStream<'a, Result<Vec<ObjectInfo>>> {
     let pages = async move {
@@ -31,7 +33,11 @@ pub(super) fn scan_pages<'a>(
         if first_page.len() < PAGE_LENGTH {
             return Ok::<_, Error>(stream::iter([Ok(first_page)]).boxed());
         }
-        let scan = |shard: u32| scan_shard(store, format!("{prefix}{shard:x}/"), is_recent);
+        let scan = |shard: u32| {
+            let prefix = format!("{prefix}{shard:x}/");
+            let start_after = min_name.as_ref().map(|name| format!("{prefix}{name}"));
+            scan_shard(store, prefix, start_after, is_recent)
+        };
         Ok(stream::select_all((0..SHARD_COUNT).map(scan)).boxed())
     };
     stream::once(pages).try_flatten().boxed()
@@ -40,17 +46,18 @@ pub(super) fn scan_pages<'a>(
 fn scan_shard<'a>(
     store: &'a Store,
     prefix: String,
+    start_after: Option<String>,
     is_recent: impl Fn(&[ObjectInfo]) -> bool + Copy + Send + Sync + 'a,
 ) -> BoxStream<'a, Result<Vec<ObjectInfo>>> {
-    let read_page = move |cursor: Option<(String, Option<String>)>| async move {
-        let Some((prefix, start_after)) = cursor else { return Ok(None) };
-        if start_after.is_some() {
+    let read_page = move |cursor: Option<(String, Option<String>, bool)>| async move {
+        let Some((prefix, start_after, is_first_page)) = cursor else { return Ok(None) };
+        if !is_first_page {
             sleep(PAGE_INTERVAL).await;
         }
         let page = store.list_page(&prefix, start_after.as_deref(), PAGE_LENGTH).await?;
         let last = page.last().filter(|_| page.len() == PAGE_LENGTH && !is_recent(&page));
-        let cursor = last.map(|object| (prefix, Some(object.key.clone())));
+        let cursor = last.map(|object| (prefix, Some(object.key.clone()), false));
         Ok(Some((page, cursor)))
     };
-    stream::try_unfold(Some((prefix, None)), read_page).boxed()
+    stream::try_unfold(Some((prefix, start_after, true)), read_page).boxed()
 }

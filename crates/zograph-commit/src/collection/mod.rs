@@ -9,6 +9,7 @@
 
 mod expiry;
 mod holders;
+mod intent_set;
 mod inventory;
 mod job_statuses;
 mod listing;
@@ -24,11 +25,16 @@ use parking_lot::Mutex;
 use zograph_store::StoreError;
 use zograph_table::OwnerId;
 
+pub(crate) use intent_set::{IntentSet, get_intent_order};
 pub use inventory::{Inventory, PinPolicy, ReadableVersions};
+pub(crate) use listing::scan_pages;
 pub(crate) use roots::{RetainedRange, Roots};
+pub(crate) use sweep::{delete_unreachable_objects, parse_intent_key};
 
 use crate::format::{Bounds, StoredHead};
-use crate::{Branch, COLLECTION_JOB_KIND, Error, ErrorCode, Job, JobRequest, Node, Pin, Result};
+use crate::{
+    Branch, COLLECTION_JOB_KIND, Error, ErrorCode, Job, JobRequest, MAIN_BRANCH, Node, Pin, Result,
+};
 use holders::HeldPin;
 
 const MAX_CONCURRENT_BRANCHES: usize = 32;
@@ -64,6 +70,8 @@ pub struct CollectionReport {
     /// Submitted requests and probe objects.
     pub deleted_temporary_count: u64,
     pub deleted_bytes: u64,
+    /// Branches whose objects a later collection must delete, because a backup is running.
+    pub deferred_branch_count: u64,
 }
 
 /// One collection.
@@ -128,8 +136,8 @@ impl State {
     }
 }
 
-fn format_file_prefix(branch: &Branch) -> String {
-    format!("data/{}/", branch.name().owner())
+pub(crate) fn format_file_prefix(owner: OwnerId) -> String {
+    format!("data/{owner}/")
 }
 
 /// Runs `step` again after a missing object, as long as the head has moved since its last start.
@@ -194,7 +202,8 @@ impl Collector {
         }
         self.run_step(Step::Sweep, &names, job).await;
         let probes = self.node.store().list_abandoned_probes(self.now_ms).await?;
-        self.delete_objects(probes, |report| &mut report.deleted_temporary_count).await?;
+        let main = self.node.get_branch(MAIN_BRANCH)?;
+        self.delete_objects(&main, probes, |report| &mut report.deleted_temporary_count).await?;
         let state = self.state.lock();
         let Some((name, error)) = state.failures.first_key_value() else {
             policy_result.map_err(|error| {
@@ -297,6 +306,11 @@ impl Collector {
                 roots.snapshot.control().compute_raised_bounds(planned.unwrap_or_default());
         }
         Ok(roots)
+    }
+
+    /// Whether what has been found unreachable before this call must stay. A dry run counts it.
+    async fn is_deferred_by_backup(&self) -> Result<bool> {
+        Ok(!self.options.dry_run && self.node.is_backup_running().await?)
     }
 
     fn is_released(&self, pin: &Pin) -> bool {

@@ -21,9 +21,9 @@ pub(crate) struct Roots {
     pub(crate) branch: Branch,
     pub(crate) stored: Arc<StoredHead>,
     pub(crate) snapshot: Snapshot,
-    /// Those of the head, except in a dry run.
+    /// Those of the head, except in a dry run and an incremental backup.
     pub(super) bounds: Bounds,
-    pub(super) pins: Vec<Pin>,
+    pub(crate) pins: Vec<Pin>,
 }
 
 /// Consecutive readable states. They refer only to the runs of `base` and to `added_runs`.
@@ -85,6 +85,23 @@ impl Roots {
         let (stored, snapshot) = branch.read_state().await?;
         let bounds = snapshot.control().bounds;
         Ok(Self { branch: branch.clone(), stored, snapshot, bounds, pins: Vec::new() })
+    }
+
+    /// The roots of `stored`, which need not be the latest head of `branch`.
+    pub(crate) async fn load(branch: &Branch, stored: Arc<StoredHead>) -> Result<Self> {
+        let snapshot = branch.load_head_snapshot(&stored.head).await?;
+        let (bounds, pins) = (snapshot.control().bounds, snapshot.list_all_pins().await?);
+        Ok(Self { branch: branch.clone(), stored, snapshot, bounds, pins })
+    }
+
+    /// Leaves out the ranges that end at or before `checkpoint`. Bounds only rise, and only a
+    /// readable position can be pinned, so every earlier head with that checkpoint had them too.
+    pub(crate) fn exclude_ranges_before(&mut self, checkpoint: &CheckpointRef) {
+        self.pins.retain(|pin| pin.position >= checkpoint.position);
+        if checkpoint.position > self.bounds.min_position {
+            self.bounds.min_version = checkpoint.version;
+            self.bounds.min_position = checkpoint.position;
+        }
     }
 
     /// The version of each pinned position that the bounds do not retain.

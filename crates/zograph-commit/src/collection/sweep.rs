@@ -1,11 +1,11 @@
 //! Deletes the objects of one branch that are below its bounds and that no root reaches.
 
-use std::collections::BTreeMap;
-
-use futures::TryStreamExt;
+use futures::stream::{BoxStream, select};
+use futures::{StreamExt, TryStreamExt};
 use zograph_store::ObjectInfo;
 use zograph_table::{FileId, KeyRange};
 
+use super::intent_set::{IntentOrder, IntentSet, get_intent_order};
 use super::listing::scan_pages;
 use super::roots::{Roots, get_base_position, select_segments_after};
 use super::{CollectionReport, Collector, format_file_prefix};
@@ -14,17 +14,14 @@ use crate::{Branch, Result};
 
 const MAX_SEGMENTS_PER_REQUEST: usize = 1000;
 
-/// An intent, in the order of creation: its epoch's sequence and its number.
-type IntentOrder = (u64, u64);
+type Pages<'a> = BoxStream<'a, Result<Vec<ObjectInfo>>>;
 
 /// The reachable objects of one branch. An ambiguous entry can only keep an object too many.
 #[derive(Default)]
 struct Marks {
     /// The sorted nonces of the reachable files below the bounds.
     file_nonces: Vec<u64>,
-    /// One bit for each intent, by epoch sequence and number / 64. Only one epoch of each sequence
-    /// ever wins its swap and writes intents.
-    intent_words: BTreeMap<IntentOrder, u64>,
+    intents: IntentSet,
     /// The first intent that the bounds retain.
     first_retained_intent: Option<IntentOrder>,
 }
@@ -41,12 +38,10 @@ impl Marks {
             if marks.file_nonces.len() > distinct_count * 2 {
                 distinct_count = marks.sort_nonces();
             }
-            for intent in range.intents.list_references() {
-                let (sequence, number) = (intent.epoch.sequence, intent.number);
-                *marks.intent_words.entry((sequence, number / 64)).or_default() |=
-                    1 << (number % 64);
+            for intent in range.intents.list_references().map(get_intent_order) {
+                marks.intents.insert(intent);
                 if range.max_version == u64::MAX {
-                    marks.first_retained_intent.get_or_insert((sequence, number));
+                    marks.first_retained_intent.get_or_insert(intent);
                 }
             }
         }
@@ -60,10 +55,58 @@ impl Marks {
         self.file_nonces.len()
     }
 
-    fn has_intent(&self, (sequence, number): IntentOrder) -> bool {
-        let word = self.intent_words.get(&(sequence, number / 64));
-        word.is_some_and(|word| word >> (number % 64) & 1 == 1)
+    fn scan_unreachable_files<'a>(&'a self, roots: &'a Roots) -> Pages<'a> {
+        let parse_candidate = move |object: &ObjectInfo| {
+            FileId::parse_key(&object.key).filter(|it| it.sequence < roots.bounds.min_file_sequence)
+        };
+        let is_recent = move |page: &[ObjectInfo]| page.last().and_then(parse_candidate).is_none();
+        let is_unreachable = move |object: &ObjectInfo| {
+            parse_candidate(object)
+                .is_some_and(|file| self.file_nonces.binary_search(&file.nonce).is_err())
+        };
+        let prefix = format_file_prefix(roots.branch.name().owner());
+        let pages = scan_pages(roots.branch.store(), prefix, None, is_recent);
+        pages.map_ok(move |page| page.into_iter().filter(is_unreachable).collect()).boxed()
     }
+
+    /// Unpublished intents beyond the first pages wait until the log around them expires, which
+    /// saves listing the millions that are retained.
+    fn scan_unreachable_intents<'a>(&'a self, roots: &'a Roots) -> Pages<'a> {
+        let parse = move |object: &ObjectInfo| parse_intent_key(&roots.branch, &object.key);
+        let is_recent = move |page: &[ObjectInfo]| {
+            let last = page.last().and_then(parse);
+            last.zip(self.first_retained_intent).is_some_and(|(last, first)| last >= first)
+        };
+        let is_unreachable = move |object: &ObjectInfo| {
+            parse(object).is_some_and(|intent| {
+                is_intent_decided(&roots.stored.head, intent) && !self.intents.contains(intent)
+            })
+        };
+        let prefix = roots.branch.name().format_intent_prefix();
+        let pages = scan_pages(roots.branch.store(), prefix, None, is_recent);
+        pages.map_ok(move |page| page.into_iter().filter(is_unreachable).collect()).boxed()
+    }
+}
+
+/// Deletes the files and intents that no head from that of `roots` on can reach, and counts them.
+pub(crate) async fn delete_unreachable_objects(roots: &Roots) -> Result<u64> {
+    let (marks, mut object_count) = (Marks::collect(roots).await?, 0);
+    let mut pages =
+        select(marks.scan_unreachable_files(roots), marks.scan_unreachable_intents(roots));
+    while let Some(page) = pages.try_next().await? {
+        object_count += page.len() as u64;
+        delete_from_same_history(&roots.branch, page).await?;
+    }
+    Ok(object_count)
+}
+
+/// Reads the head first, which fails if the database was replaced while this process was paused.
+async fn delete_from_same_history(branch: &Branch, objects: Vec<ObjectInfo>) -> Result<()> {
+    if !objects.is_empty() {
+        branch.read_head().await?;
+        branch.store().delete(objects.into_iter().map(|object| object.key).collect()).await?;
+    }
+    Ok(())
 }
 
 fn parse_epoch(text: &str) -> Option<Epoch> {
@@ -72,7 +115,7 @@ fn parse_epoch(text: &str) -> Option<Epoch> {
 }
 
 /// `None` for a key that no committer writes.
-fn parse_intent_key(branch: &Branch, key: &str) -> Option<IntentOrder> {
+pub(crate) fn parse_intent_key(branch: &Branch, key: &str) -> Option<IntentOrder> {
     let (epoch, number) = key.rsplit_once('/')?.1.rsplit_once('-')?;
     let (epoch, number) = (parse_epoch(epoch)?, number.parse().ok()?);
     (branch.name().format_intent_key(epoch, number) == key).then_some((epoch.sequence, number))
@@ -105,10 +148,17 @@ impl Collector {
         self.delete_segments(branch).await?;
         self.delete_job_statuses(branch).await?;
         let roots = self.read_roots(branch).await?;
-        let marks = Marks::collect(&roots).await?;
+        let (marks, is_deferred) =
+            futures::try_join!(Marks::collect(&roots), self.is_deferred_by_backup())?;
+        if is_deferred {
+            self.state.lock().report.deferred_branch_count += 1;
+            return Ok(());
+        }
+        let (files, intents) =
+            (marks.scan_unreachable_files(&roots), marks.scan_unreachable_intents(&roots));
         futures::try_join!(
-            self.sweep_files(&roots, &marks),
-            self.sweep_intents(&roots, &marks),
+            self.delete_pages(branch, files, |report| &mut report.deleted_file_count),
+            self.delete_pages(branch, intents, |report| &mut report.deleted_intent_count),
             self.sweep_submissions(&roots),
         )?;
         Ok(())
@@ -134,43 +184,6 @@ impl Collector {
         if keys.is_empty() { Ok(()) } else { branch.delete_segments(keys).await }
     }
 
-    async fn sweep_files(&self, roots: &Roots, marks: &Marks) -> Result<()> {
-        let parse_candidate = |object: &ObjectInfo| {
-            FileId::parse_key(&object.key).filter(|it| it.sequence < roots.bounds.min_file_sequence)
-        };
-        let is_recent = |page: &[ObjectInfo]| page.last().and_then(parse_candidate).is_none();
-        let mut pages = scan_pages(self.node.store(), format_file_prefix(&roots.branch), is_recent);
-        while let Some(mut page) = pages.try_next().await? {
-            page.retain(|object| {
-                parse_candidate(object)
-                    .is_some_and(|file| marks.file_nonces.binary_search(&file.nonce).is_err())
-            });
-            self.delete_objects(page, |report| &mut report.deleted_file_count).await?;
-        }
-        Ok(())
-    }
-
-    /// Unpublished intents beyond the first pages wait until the log around them expires, which
-    /// saves listing the millions that are retained.
-    async fn sweep_intents(&self, roots: &Roots, marks: &Marks) -> Result<()> {
-        let parse = |object: &ObjectInfo| parse_intent_key(&roots.branch, &object.key);
-        let is_recent = |page: &[ObjectInfo]| {
-            let last = page.last().and_then(parse);
-            last.zip(marks.first_retained_intent).is_some_and(|(last, first)| last >= first)
-        };
-        let prefix = roots.branch.name().format_intent_prefix();
-        let mut pages = scan_pages(self.node.store(), prefix, is_recent);
-        while let Some(mut page) = pages.try_next().await? {
-            page.retain(|object| {
-                parse(object).is_some_and(|intent| {
-                    is_intent_decided(&roots.stored.head, intent) && !marks.has_intent(intent)
-                })
-            });
-            self.delete_objects(page, |report| &mut report.deleted_intent_count).await?;
-        }
-        Ok(())
-    }
-
     async fn sweep_submissions(&self, roots: &Roots) -> Result<()> {
         let prefix = roots.branch.name().format_submission_prefix();
         let mut objects = self.node.store().list(&prefix).await?;
@@ -178,18 +191,32 @@ impl Collector {
             let epoch = parse_submission_key(&roots.branch, &object.key);
             epoch.is_some_and(|epoch| has_epoch_ended(&roots.stored.head, epoch.sequence))
         });
-        self.delete_objects(objects, |report| &mut report.deleted_temporary_count).await
+        self.delete_objects(&roots.branch, objects, |report| &mut report.deleted_temporary_count)
+            .await
+    }
+
+    async fn delete_pages(
+        &self,
+        branch: &Branch,
+        mut pages: Pages<'_>,
+        select_counter: fn(&mut CollectionReport) -> &mut u64,
+    ) -> Result<()> {
+        while let Some(page) = pages.try_next().await? {
+            self.delete_objects(branch, page, select_counter).await?;
+        }
+        Ok(())
     }
 
     pub(super) async fn delete_objects(
         &self,
+        branch: &Branch,
         objects: Vec<ObjectInfo>,
         select_counter: fn(&mut CollectionReport) -> &mut u64,
     ) -> Result<()> {
         let object_count = objects.len() as u64;
         let byte_count: u64 = objects.iter().map(|object| object.size).sum();
         if !self.options.dry_run {
-            self.node.store().delete(objects.into_iter().map(|it| it.key).collect()).await?;
+            delete_from_same_history(branch, objects).await?;
         }
         let report = &mut self.state.lock().report;
         *select_counter(report) += object_count;

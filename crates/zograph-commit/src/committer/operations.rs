@@ -28,7 +28,6 @@ pub(crate) enum MaintenanceOperation {
         rewrite: Rewrite,
         writer: RewriteWriter,
     },
-    RaiseBounds(Bounds),
     Expiry(ExpiryOperation),
     DeleteSegments(Vec<Bytes>),
     SetRetention(Option<Duration>),
@@ -71,13 +70,6 @@ impl MaintenanceOperation {
                 transaction.edits.push(Edit::InstallCheckpoint { checkpoint, runs: runs.clone() });
             }
             Self::Rewrite { rewrite, writer } => decide_rewrite(rewrite, *writer, transaction)?,
-            Self::RaiseBounds(requested) => {
-                let bounds = control.compute_raised_bounds(*requested);
-                if bounds != control.bounds {
-                    transaction.edits.push(Edit::RaiseBounds(bounds));
-                }
-                return Ok(encode_row(&bounds));
-            }
             Self::Expiry(operation) => return Ok(operation.decide(transaction)),
             Self::DeleteSegments(keys) => {
                 keys.iter().for_each(|key| transaction.delete(SEGMENT_TREE, key.clone()));

@@ -21,6 +21,7 @@ pub(crate) use head_guard::HeadGuard;
 pub(crate) use markers::agree_on_database_id;
 pub use markers::{register_branch, reserve_database_id};
 
+use crate::backup::CopyStatus;
 use crate::branch::BranchState;
 use crate::format::{DatabaseId, StoredHead};
 use crate::name::HEAD_PREFIX;
@@ -35,6 +36,7 @@ pub(crate) struct Identity {
     /// Set once `main` belongs to another database, which stops every branch.
     replacement: OnceLock<Error>,
     guards: Mutex<BTreeMap<OwnerId, Arc<HeadGuard>>>,
+    pub(crate) copy_status: CopyStatus,
 }
 
 impl Identity {
@@ -97,6 +99,11 @@ impl Branch {
         self.0.heads.guard.damage.get().or_else(replacement).cloned().map_or(Ok(()), Err)
     }
 
+    /// Whether a backup has created the database.
+    pub(crate) fn is_in_copy(&self) -> bool {
+        self.0.context.identity.get_database_id().is_some_and(|id| id.is_copy())
+    }
+
     pub(crate) fn is_main(&self) -> bool {
         self.name().as_str() == MAIN_BRANCH
     }
@@ -157,7 +164,12 @@ impl Branch {
                 false => read_database_id(&self.0.context).await.map(|_| None),
             }
         })?;
-        Ok(marker.map(|_| format!("{} exists", self.name().format_marker_key())).or(other_evidence))
+        let key = self.name().format_marker_key();
+        let describe_marker = |id: DatabaseId| match id.is_copy() && self.is_main() {
+            true => format!("{key} exists; if the first backup was interrupted, run it again"),
+            false => format!("{key} exists"),
+        };
+        Ok(marker.map(describe_marker).or(other_evidence))
     }
 
     /// Covers a database of format 1, which has no markers. An intent of format 2 proves nothing:

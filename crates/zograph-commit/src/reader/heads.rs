@@ -177,7 +177,13 @@ impl Branch {
 
     /// Reads the head from the store at once, and records it.
     pub(crate) async fn fetch_head(self, is_hedged: bool) -> Result<()> {
-        let result = self.fetch_and_observe_head(is_hedged).await;
+        let copy_status = &self.0.context.identity.copy_status;
+        let was_complete = copy_status.is_complete();
+        let mut result = self.fetch_and_observe_head(is_hedged).await;
+        if result.is_ok() && !was_complete && self.is_in_copy() {
+            Box::pin(copy_status.complete_backup(self.store())).await?;
+            result = self.fetch_and_observe_head(is_hedged).await;
+        }
         self.check_head_integrity().inspect_err(|_| {
             // Ends the local committer, and every wait for another one.
             self.0.heads.latest.send_if_modified(|latest| latest.take().is_some());

@@ -8,6 +8,7 @@ use crate::format::{
     Batch, Checkpoint, CheckpointRef, EncodedBatch, Head, Intent, IntentIndex, IntentRef,
 };
 use crate::peer::{PeerRequest, PeerResponse};
+use crate::state::Layout;
 use crate::{Branch, Result, Snapshot};
 
 /// Enough to fetch the intents between two checkpoints in one round trip.
@@ -86,6 +87,18 @@ impl Branch {
             None => Checkpoint::default(),
         };
         Ok(Snapshot::from_checkpoint(self.0.context.tables.clone(), checkpoint))
+    }
+
+    /// The exact snapshot of `head`, which need not be the latest, from the store alone.
+    pub(crate) async fn load_head_snapshot(&self, head: &Head) -> Result<Snapshot> {
+        let (control, last_position) = (&head.state.control, head.state.position);
+        let (mut snapshot, batches) = futures::try_join!(
+            self.load_checkpoint(control.checkpoint),
+            self.read_batches(&head.intents, control.get_checkpoint_position(), last_position),
+        )?;
+        snapshot.replay(&batches, last_position)?;
+        Layout::apply_deferred_edits(&mut snapshot.layout);
+        Ok(snapshot)
     }
 
     /// The batches from `after_position` to `head`, from the committer's memory if possible.

@@ -78,6 +78,9 @@ impl Branch {
 
     /// Returns whether this process is now the committer of `epoch`.
     async fn start_epoch(&self, epoch: Epoch, observed: Option<Arc<StoredHead>>) -> Result<bool> {
+        if self.is_in_copy() {
+            Box::pin(self.0.context.identity.copy_status.detach_copy(self.store())).await?;
+        }
         let mut head = match &observed {
             Some(stored) => stored.head.clone(),
             None => Head::new(self.choose_database_id()?),

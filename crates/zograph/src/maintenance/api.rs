@@ -81,6 +81,9 @@ pub struct CollectResponse {
     pub deleted_temporary_count: u64,
     /// The size of the deleted objects, apart from uploads.
     pub deleted_bytes: u64,
+    /// Branches whose objects a later collection must delete, because a backup is running.
+    #[serde(default)]
+    pub deferred_branch_count: u64,
 }
 
 /// Checks the stored objects of every retained version, and the graph of the latest.

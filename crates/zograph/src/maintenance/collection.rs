@@ -43,6 +43,7 @@ impl Database {
                     deleted_intent_count: report.deleted_intent_count,
                     deleted_temporary_count: report.deleted_temporary_count + part_count as u64,
                     deleted_bytes: report.deleted_bytes,
+                    deferred_branch_count: report.deferred_branch_count,
                 })
             };
             job.run_to_end(work, encode_result).await

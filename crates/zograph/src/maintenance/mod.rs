@@ -1,6 +1,7 @@
-//! Jobs, pins, retention, compaction, garbage collection and verification.
+//! Jobs, pins, retention, compaction, garbage collection, verification and backups.
 
 mod api;
+mod backup;
 mod collection;
 mod compaction;
 mod graph_check;
@@ -13,3 +14,4 @@ pub use api::*;
 pub use compaction::MAX_COMPACTION_PARALLELISM;
 pub use jobs::{StartedJob, parse_job_branch};
 pub use retention::MAX_RETENTION_S;
+pub use zograph_commit::{BackupOptions, BackupReport};

@@ -128,14 +128,22 @@ impl Backend for Connection {
 impl Cluster {
     /// Creates the tables of [`Harness`], and returns a process too.
     pub(super) async fn create(seed: u64) -> (Self, Process) {
-        let host = Arc::new(SeededHost::new(seed));
+        let cluster = Self::from_host(Arc::new(SeededHost::new(seed)));
+        let (store, connection) = cluster.connect(Duration::ZERO);
+        (cluster, Process { harness: Harness::create_in(store).await, connection })
+    }
+
+    fn from_host(host: Arc<SeededHost>) -> Self {
         let clock = host.clone();
         // As on S3, modification times are whole seconds.
         let objects =
             Arc::new(MemoryBackend::new(move || clock.read_wall_clock_ms() / 1000 * 1000));
-        let cluster = Self { host, objects };
-        let (store, connection) = cluster.connect(Duration::ZERO);
-        (cluster, Process { harness: Harness::create_in(store).await, connection })
+        Self { host, objects }
+    }
+
+    /// Returns a second store, with no object.
+    pub(super) fn create_empty_store(&self) -> Self {
+        Self::from_host(self.host.clone())
     }
 
     fn connect(&self, clock_offset: Duration) -> (Store, Arc<Connection>) {

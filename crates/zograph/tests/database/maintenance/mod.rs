@@ -1,5 +1,6 @@
 //! Compaction, retention, garbage collection and verification, on a paused clock.
 
+mod backup;
 mod collection;
 mod compaction;
 mod fixture;

@@ -1,0 +1,260 @@
+//! Replaces the heads of a backup's destination as one atomic step.
+//!
+//! Branches can merge each other, so no order of single swaps keeps a copy valid. A backup instead
+//! stores the new heads in *parts*, and commits by one swap of the *state* that names them. Whichever
+//! process then opens the copy completes the replacement. The first process that writes to the copy
+//! *detaches* it by a swap of the same state, so it never interleaves with a backup.
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
+use tokio::sync::OnceCell;
+use tokio::time::sleep;
+use xxhash_rust::xxh3::xxh3_128;
+use zograph_store::{Object, Store, StoreError, SwapOutcome, decode_object, encode_object};
+
+use super::MAX_CONCURRENT_HEADS;
+use crate::format::Head;
+use crate::{BranchName, Error, ErrorCode, MAIN_BRANCH, Result, register_branch};
+
+const PREFIX: &str = "backup/";
+const STATE_KEY: &str = "backup/state";
+
+/// A part is closed once it exceeds this size.
+const PART_BYTES: usize = 1 << 20;
+
+const MAX_SWAP_TRIES: u32 = 12;
+
+/// The contents of [`STATE_KEY`]. No two are equal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct State {
+    /// Counts the backups.
+    generation: u64,
+    /// Distinguishes the backups that attempted this generation.
+    nonce: u64,
+    pub(super) phase: Phase,
+    /// The hash of the tokens that this or an earlier backup has written.
+    pub(super) tokens_hash: Option<u128>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Phase {
+    /// The backup has committed, and some objects may still have their old contents.
+    Publishing {
+        part_count: u64,
+    },
+    Complete,
+    /// The copy is a database of its own. This phase is final.
+    Detached,
+}
+
+/// The next contents of a head or of the tokens. Neither ever repeats, so a delayed process cannot
+/// apply this after a later change.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Replacement {
+    pub(super) key: String,
+    /// `None` if the object does not exist.
+    pub(super) old_hash: Option<u128>,
+    pub(super) bytes: Bytes,
+}
+
+/// What one process has done for a database that a backup created.
+#[derive(Default)]
+pub(crate) struct CopyStatus {
+    completion: OnceCell<()>,
+    detachment: OnceCell<()>,
+}
+
+impl CopyStatus {
+    /// Whether no head that is read from now on precedes the last backup committed before this
+    /// process started.
+    pub(crate) fn is_complete(&self) -> bool {
+        self.completion.initialized()
+    }
+
+    /// Completes the last backup, whose process may have been killed.
+    pub(crate) async fn complete_backup(&self, store: &Store) -> Result<()> {
+        let complete = async || complete_publication(store).await.map(drop);
+        self.completion.get_or_try_init(complete).await.copied()
+    }
+
+    /// Ends the series of backups. It must precede this process's first swap of a head.
+    pub(crate) async fn detach_copy(&self, store: &Store) -> Result<()> {
+        let detach = async || {
+            while let Some(state) =
+                complete_publication(store).await?.filter(|it| it.phase != Phase::Detached)
+            {
+                replace_state(store, Some(state), State { phase: Phase::Detached, ..state })
+                    .await?;
+            }
+            Ok(())
+        };
+        self.detachment.get_or_try_init(detach).await.copied()
+    }
+}
+
+pub(super) fn hash_content(bytes: &[u8]) -> u128 {
+    xxh3_128(bytes)
+}
+
+pub(super) async fn read_optional_object(store: &Store, key: &str) -> Result<Option<Object>> {
+    match store.get(key).await {
+        Err(StoreError::NotFound { .. }) => Ok(None),
+        object => Ok(Some(object?)),
+    }
+}
+
+/// `None` until the first backup has committed.
+pub(super) async fn read_state(store: &Store) -> Result<Option<State>> {
+    let object = read_optional_object(store, STATE_KEY).await?;
+    Ok(object.map(|object| decode_object(STATE_KEY, &object.bytes)).transpose()?)
+}
+
+fn create_overtaken_error() -> Error {
+    Error::new(ErrorCode::Unavailable, "another process has changed the destination")
+}
+
+pub(super) async fn check_state(store: &Store, expected: Option<State>) -> Result<()> {
+    if read_state(store).await? == expected { Ok(()) } else { Err(create_overtaken_error()) }
+}
+
+/// Applies all of `replacements`, or none if the state is no longer `previous`.
+pub(super) async fn publish(
+    store: &Store,
+    previous: Option<State>,
+    mut replacements: Vec<Replacement>,
+    tokens_hash: Option<u128>,
+) -> Result<State> {
+    let generation = previous.map_or(1, |state| state.generation + 1);
+    let nonce = store.runtime().generate_u64();
+    let complete = State { generation, nonce, phase: Phase::Complete, tokens_hash };
+    // A store without `main` is refused, which hides a first backup until it is whole.
+    let main = BranchName::new(MAIN_BRANCH)?;
+    let main_part = replacements.extract_if(.., |it| it.key == main.head_key()).collect();
+    let mut parts = split_into_parts(replacements);
+    parts.push(main_part);
+    for (index, part) in (0..).zip(&parts) {
+        store
+            .put_immutable(&format_part_key(generation, nonce, index), encode_object(part))
+            .await?;
+    }
+    let publishing =
+        State { phase: Phase::Publishing { part_count: parts.len() as u64 }, ..complete };
+    let is_applied = replace_state(store, previous, publishing).await?;
+    // Another process may have completed a swap whose response was lost.
+    let latest = complete_publication(store).await?;
+    if !is_applied && latest != Some(complete) {
+        return Err(create_overtaken_error());
+    }
+    Ok(complete)
+}
+
+fn split_into_parts(replacements: Vec<Replacement>) -> Vec<Vec<Replacement>> {
+    let (mut parts, mut byte_count) = (Vec::<Vec<_>>::new(), 0);
+    for replacement in replacements {
+        let added_bytes = replacement.key.len() + replacement.bytes.len();
+        match parts.last_mut().filter(|_| byte_count < PART_BYTES) {
+            Some(part) => {
+                part.push(replacement);
+                byte_count += added_bytes;
+            }
+            None => {
+                parts.push(vec![replacement]);
+                byte_count = added_bytes;
+            }
+        }
+    }
+    parts
+}
+
+/// Returns a state that is not `Publishing`, after applying the replacements of one that is.
+pub(super) async fn complete_publication(store: &Store) -> Result<Option<State>> {
+    loop {
+        let state = read_state(store).await?;
+        let Some(state @ State { phase: Phase::Publishing { part_count }, .. }) = state else {
+            return Ok(state);
+        };
+        match apply_parts(store, state, part_count).await {
+            Ok(()) => {
+                replace_state(store, Some(state), State { phase: Phase::Complete, ..state })
+                    .await?;
+                delete_parts(store, state.generation).await?;
+            }
+            // A part is missing if another process has completed the publication.
+            Err(error) if read_state(store).await? == Some(state) => return Err(error),
+            Err(_) => {}
+        }
+    }
+}
+
+async fn apply_parts(store: &Store, state: State, part_count: u64) -> Result<()> {
+    let apply = |replacement: Replacement| async move {
+        let Replacement { key, bytes, .. } = &replacement;
+        if replacement.apply(store).await?
+            && let Some(name) = BranchName::parse_head_key(key)
+        {
+            let id = decode_object::<Head>(key, bytes)?.database_id;
+            register_branch(store, &name, id).await?;
+        }
+        Ok::<_, Error>(())
+    };
+    for index in 0..part_count {
+        let key = format_part_key(state.generation, state.nonce, index);
+        let part: Vec<Replacement> = decode_object(&key, &store.get(&key).await?.bytes)?;
+        stream::iter(part)
+            .map(apply)
+            .buffer_unordered(MAX_CONCURRENT_HEADS)
+            .try_collect::<()>()
+            .await?;
+    }
+    Ok(())
+}
+
+/// Also deletes the parts of the backups that failed to commit up to `max_generation`.
+async fn delete_parts(store: &Store, max_generation: u64) -> Result<()> {
+    let keys = store.list(PREFIX).await?.into_iter().map(|object| object.key);
+    let keys = keys.filter(|key| parse_part_generation(key).is_some_and(|it| it <= max_generation));
+    Ok(store.delete(keys.collect()).await?)
+}
+
+fn format_part_key(generation: u64, nonce: u64, index: u64) -> String {
+    format!("{PREFIX}{generation:020}-{nonce:016x}-{index:012}")
+}
+
+/// `None` for a key that no backup writes.
+fn parse_part_generation(key: &str) -> Option<u64> {
+    let mut fields = key.strip_prefix(PREFIX)?.split('-');
+    let generation = fields.next()?.parse().ok()?;
+    let (nonce, index) =
+        (u64::from_str_radix(fields.next()?, 16).ok()?, fields.next()?.parse().ok()?);
+    (format_part_key(generation, nonce, index) == key).then_some(generation)
+}
+
+async fn replace_state(store: &Store, old: Option<State>, new: State) -> Result<bool> {
+    let old_hash = old.map(|state| hash_content(&encode_object(&state)));
+    Replacement { key: STATE_KEY.to_owned(), old_hash, bytes: encode_object(&new) }
+        .apply(store)
+        .await
+}
+
+impl Replacement {
+    /// Returns whether the object has the new contents. If not, it has neither those nor the old.
+    async fn apply(&self, store: &Store) -> Result<bool> {
+        for try_index in 0..MAX_SWAP_TRIES {
+            let object = read_optional_object(store, &self.key).await?;
+            if object.as_ref().is_some_and(|object| object.bytes == self.bytes) {
+                return Ok(true);
+            }
+            if object.as_ref().map(|object| hash_content(&object.bytes)) != self.old_hash {
+                return Ok(false);
+            }
+            let etag = object.as_ref().map(|object| &object.etag);
+            if let SwapOutcome::Applied(_) = store.swap(&self.key, self.bytes.clone(), etag).await {
+                return Ok(true);
+            }
+            sleep(store.get_median_put_latency() * try_index).await;
+        }
+        let message = format!("the store does not apply swaps of {}", self.key);
+        Err(Error::new(ErrorCode::Unavailable, message))
+    }
+}

@@ -1,0 +1,22 @@
+//! Backups to another store.
+
+use zograph_commit::{BackupOptions, BackupReport, Result};
+use zograph_store::Store;
+
+use crate::Database;
+
+impl Database {
+    /// Makes `destination` a copy of the whole database, while writes and maintenance continue.
+    ///
+    /// `destination` must hold no database, or an earlier backup of this one that nothing has
+    /// written to. Only what it lacks is copied, and it keeps that earlier backup until this one is
+    /// complete. Otherwise the error is `conflict`.
+    pub async fn back_up(
+        &self,
+        destination: Store,
+        options: BackupOptions,
+    ) -> Result<BackupReport> {
+        destination.check_put_conditions().await?;
+        Box::pin(self.node().back_up(destination, options)).await
+    }
+}

@@ -123,8 +123,13 @@ impl Schema {
 impl TableSchema {
     /// Returns the last version of `snapshot` that changed this table's rows or definition.
     pub async fn read_change_version(&self, snapshot: &Snapshot) -> Result<u64> {
-        let definition = snapshot.get(CATALOG_TREE, &encode_definition_key(self.id)).await?;
-        let definition_version = definition.map_or(0, |cell| cell.version);
+        let definition_version = self.read_definition_version(snapshot).await?;
         Ok(definition_version.max(snapshot.get_tree_version(self.get_primary_tree())))
+    }
+
+    /// Returns the last version of `snapshot` that changed this table's definition.
+    pub async fn read_definition_version(&self, snapshot: &Snapshot) -> Result<u64> {
+        let definition = snapshot.get(CATALOG_TREE, &encode_definition_key(self.id)).await?;
+        Ok(definition.map_or(0, |cell| cell.version))
     }
 }

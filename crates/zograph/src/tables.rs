@@ -1,7 +1,7 @@
 //! The list of a branch's tables.
 
 use zograph_commit::{Result, Snapshot};
-use zograph_graph::{Schema, TableSchema};
+use zograph_graph::{IndexSchema, Schema, TableSchema};
 use zograph_table::{Layer, TreeId};
 
 use crate::{Database, IndexInfo, TableInfo, TablesRequest, TablesResponse};
@@ -26,18 +26,21 @@ fn list_runs(snapshot: &Snapshot, tree: TreeId) -> Vec<&zograph_table::Run> {
     layers.filter_map(|layer| if let Layer::Run(run) = layer { Some(run) } else { None }).collect()
 }
 
+pub(crate) fn describe_indexes(table: &TableSchema) -> Vec<IndexInfo> {
+    let describe_index = |index: &IndexSchema| {
+        let positions = index.columns.iter().filter_map(|id| table.find_column_by_id(*id));
+        let columns = positions.map(|position| table.columns[position].name.to_string()).collect();
+        IndexInfo { name: index.name.clone(), columns, state: index.state }
+    };
+    table.indexes.iter().map(describe_index).collect()
+}
+
 async fn describe_table(
     snapshot: &Snapshot,
     schema: &Schema,
     table: &TableSchema,
 ) -> Result<TableInfo> {
     let definition = schema.describe_table(table)?;
-    let indexes = table.indexes.iter().map(|index| {
-        let positions = index.columns.iter().filter_map(|id| table.find_column_by_id(*id));
-        let columns = positions.map(|position| table.columns[position].name.to_string()).collect();
-        IndexInfo { name: index.name.clone(), columns, state: index.state }
-    });
-    let indexes = indexes.collect();
     let version = table.read_change_version(snapshot).await?;
     let primary_runs = list_runs(snapshot, table.get_primary_tree());
     let runs = table.list_trees().into_iter().flat_map(|tree| list_runs(snapshot, tree));
@@ -50,7 +53,7 @@ async fn describe_table(
         key_columns: table.is_edge().then_some(definition.key_columns),
         columns: definition.columns,
         owner: definition.owner,
-        indexes,
+        indexes: describe_indexes(table),
         version,
         fragment_count: primary_runs.iter().map(|run| run.fragment_count()).sum(),
         stored_bytes: runs.map(|run| run.stored_bytes()).sum(),

@@ -1,9 +1,9 @@
 //! The history of one row. The version stored with the row leads to its previous change, so the
-//! cost depends on the changes of the row and of the schema, not on the length of the log.
+//! cost depends on the changes of the row and of its table's definition, not on the length of the log.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use zograph_commit::{CATALOG_TREE, ErrorCode, Result};
+use zograph_commit::{ErrorCode, Result};
 use zograph_graph::{Direction, Record, TableId};
 
 use super::{
@@ -31,23 +31,25 @@ struct TrackedRow {
 impl TrackedRow {
     /// Returns whether `pair` is the row's table in the new state, or the drop that preceded it.
     fn is_in_pair(&self, pair: &TablePair<'_>, key: &Record) -> bool {
-        match pair.sides {
-            [_, Some(new)] => self.has_table && new.id == self.table,
-            [old, None] => old.filter(|_| !self.has_table).is_some_and(|old| {
-                let has_key = || old.convert_key(key.clone()).is_ok_and(|key| key == self.key);
-                old.id == self.table || (old.name == self.table_name && has_key())
-            }),
+        let [old_id, new_id] = pair.sides.map(|table| Some(table?.id));
+        if self.has_table {
+            return new_id == Some(self.table);
         }
+        pair.sides[0].filter(|_| old_id != new_id).is_some_and(|old| {
+            let has_key = || old.convert_key(key.clone()).is_ok_and(|key| key == self.key);
+            old.id == self.table || (old.name == self.table_name && has_key())
+        })
     }
 
     /// Returns a version after which no commit up to `state` has changed the row.
     async fn find_change_version(&self, state: &State) -> Result<u64> {
         let (snapshot, tree) = (&state.snapshot, self.table.get_tree(Direction::Outgoing));
-        if !self.has_table {
+        let Some(table) = state.find_table(self.table).filter(|_| self.has_table) else {
             return Ok(snapshot.get_dropped_version());
-        }
-        let cell = snapshot.get(tree, &self.key).await?;
-        let mut schema_version = snapshot.get_tree_version(CATALOG_TREE);
+        };
+        let (cell, schema_version) =
+            futures::join!(snapshot.get(tree, &self.key), table.read_definition_version(snapshot));
+        let (cell, mut schema_version) = (cell?, schema_version?);
         // A schema change deletes a row only by giving the name of a dropped table to another.
         if cell.as_ref().is_none_or(|cell| cell.value.is_none()) {
             schema_version = schema_version.min(snapshot.get_dropped_version());

@@ -16,6 +16,7 @@ use zograph_graph::{ColumnSchema, Direction, Row, Schema, TableId, TableSchema};
 use crate::{
     IndexInfo,
     branches::{IndexChange, RowChange, SchemaChange, candidates::KeyScanner, state::State},
+    tables::describe_indexes,
 };
 
 /// The old state of a diff: one version, or the merge of several merge bases.
@@ -94,15 +95,6 @@ impl<'a> StatePair<'a> {
         }
         Ok((schema_changes, index_changes))
     }
-}
-
-fn describe_indexes(table: &TableSchema) -> Vec<IndexInfo> {
-    let describe_index = |index: &zograph_graph::IndexSchema| {
-        let positions = index.columns.iter().filter_map(|id| table.find_column_by_id(*id));
-        let columns = positions.map(|position| table.columns[position].name.to_string()).collect();
-        IndexInfo { name: index.name.clone(), columns, state: index.state }
-    };
-    table.indexes.iter().map(describe_index).collect()
 }
 
 fn has_equal_key_types(old: &TableSchema, new: &TableSchema) -> bool {

@@ -1,6 +1,9 @@
 //! The three-way merge of schemas. They have common IDs, by which their objects are matched.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use serde::Serialize;
 use zograph_graph::{
@@ -38,12 +41,15 @@ fn unite_identities(source: &[Identity], target: &[Identity]) -> Vec<Identity> {
     BTreeSet::from_iter(source.iter().chain(target).copied()).into_iter().collect()
 }
 
-/// Returns whether the definitions are equal. Dropped columns and gained identities do not count.
+/// Returns whether the definitions are equal. Dropped columns and gained identities do not count,
+/// nor does the order of columns and indexes, which depends on the direction of earlier merges.
 fn has_equal_definition(first: &TableSchema, second: &TableSchema) -> bool {
-    let [first_columns, second_columns] = [first, second]
-        .map(|table| table.columns.iter().map(|it| (it.id, ColumnDefinition::from(it))));
-    (&first.name, &first.indexes, first.owner) == (&second.name, &second.indexes, second.owner)
-        && first_columns.eq(second_columns)
+    let [first_columns, second_columns] = [first, second].map(|table| {
+        BTreeMap::from_iter(table.columns.iter().map(|it| (it.id, ColumnDefinition::from(it))))
+    });
+    (&first.name, first_columns, first.owner) == (&second.name, second_columns, second.owner)
+        && first.indexes.len() == second.indexes.len()
+        && first.indexes.iter().all(|index| second.indexes.contains(index))
 }
 
 pub(super) struct SchemaMerger<'a> {

@@ -1,0 +1,76 @@
+//! The graph of commits, each with its whole state.
+
+use std::{cell::Cell, collections::BTreeSet, rc::Rc};
+
+use super::{
+    merge::{Merger, Resolution},
+    state::State,
+};
+
+pub(super) struct Commit {
+    pub(super) branch: &'static str,
+    pub(super) version: u64,
+    /// The previous commit of the branch, or the source of a fork.
+    pub(super) parent: Option<usize>,
+    pub(super) is_creation: bool,
+    /// Includes this commit.
+    pub(super) ancestors: BTreeSet<usize>,
+    pub(super) state: Rc<State>,
+}
+
+/// The merge of all merge bases of two commits.
+#[derive(Clone)]
+pub(super) struct Base {
+    pub(super) state: Rc<State>,
+    pub(super) commit_count: usize,
+    pub(super) has_conflict: bool,
+}
+
+#[derive(Default)]
+pub(super) struct History {
+    pub(super) commits: Vec<Commit>,
+    base_merge_count: Cell<usize>,
+}
+
+impl History {
+    /// Lists the commits from the creation of the branch of `head` to `head`.
+    pub(super) fn list_own_commits(&self, head: usize) -> Vec<usize> {
+        let find_previous =
+            |id: &usize| self.commits[*id].parent.filter(|_| !self.commits[*id].is_creation);
+        let mut ids: Vec<_> = std::iter::successors(Some(head), find_previous).collect();
+        ids.reverse();
+        ids
+    }
+
+    /// Returns the base of two commits, or `None` if the manual does not specify it.
+    pub(super) fn find_base(&self, left: usize, right: usize) -> Option<Base> {
+        self.merge_bases(&(&self.commits[left].ancestors & &self.commits[right].ancestors))
+    }
+
+    /// The order of several bases matters only in rare cases. There this follows the product.
+    fn merge_bases(&self, common: &BTreeSet<usize>) -> Option<Base> {
+        let is_latest = |id: &&usize| {
+            common.iter().all(|other| other == *id || !self.commits[*other].ancestors.contains(id))
+        };
+        let mut bases =
+            Vec::from_iter(common.iter().filter(is_latest).map(|id| &self.commits[*id]));
+        bases.sort_by_key(|commit| {
+            std::cmp::Reverse((commit.ancestors.len(), commit.branch, commit.version))
+        });
+        let mut ancestors = bases[0].ancestors.clone();
+        let mut merged =
+            Base { state: bases[0].state.clone(), commit_count: bases.len(), has_conflict: false };
+        for next in &bases[1..] {
+            let base = self.merge_bases(&(&ancestors & &next.ancestors))?;
+            let merge_number = self.base_merge_count.replace(self.base_merge_count.get() + 1);
+            let mut merger = Merger::new(Resolution::MarkAmbiguous, false, merge_number);
+            merged.state = merger.merge_states([&base.state, &next.state, &merged.state]).into();
+            let findings = merger.findings;
+            (!findings.is_unspecified).then_some(())?;
+            merged.has_conflict |= findings.is_refused
+                || findings.schema_conflict_count + findings.row_conflict_count > 0;
+            ancestors.extend(&next.ancestors);
+        }
+        Some(merged)
+    }
+}

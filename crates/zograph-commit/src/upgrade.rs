@@ -27,6 +27,13 @@ const MAX_CONCURRENT_BRANCHES: usize = 64;
 /// The time limit for one head, whose swap races those of a running committer.
 const HEAD_TIMEOUT: Duration = Duration::from_secs(120);
 
+/// An idle committer of format 1 reads no head, and would accept writes that it cannot publish. It
+/// gives up its role after 3 s, so the upgrade waits this long for the role to become vacant.
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(4);
+const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// A head that has not changed for this long names no running committer.
+const ABANDONED_HEAD_AGE_MS: u64 = 10_000;
+
 /// A process of format 1 that last saw a held role waits for that committer, and reports a timeout
 /// instead of the new format. So a held role first becomes vacant in format 1, for long enough that
 /// every waiting process reads it, and not so long that one claims it.
@@ -130,9 +137,9 @@ impl Branch {
     async fn upgrade_head(&self, database_id: DatabaseId) -> Result<bool> {
         let (store, key) = (self.store(), self.name().head_key());
         register_branch(store, self.name(), database_id).await?;
-        let deadline = Instant::now() + HEAD_TIMEOUT;
+        let start = Instant::now();
         let (mut swap_count, mut vacancy_count, mut is_committer_running) = (0, 0, false);
-        while Instant::now() < deadline {
+        while start.elapsed() < HEAD_TIMEOUT {
             let object = store.get(key).await?;
             let Some(mut head) = Head::decode_format_1(key, &object.bytes)? else {
                 let actual_id =
@@ -144,6 +151,11 @@ impl Branch {
                 return Ok(swap_count > 0);
             };
             let is_held = matches!(head.role, Role::Held { .. });
+            let is_recent = object.modified_ms + ABANDONED_HEAD_AGE_MS > store.estimate_clock_ms();
+            if is_held && is_recent && start.elapsed() < RELEASE_TIMEOUT {
+                sleep(RELEASE_POLL_INTERVAL).await;
+                continue;
+            }
             if is_held && !is_committer_running {
                 // The time that this takes would lose every race against a running committer.
                 self.finish_intents(&mut head).await;

@@ -18,3 +18,4 @@ mod queries;
 mod restarts;
 mod schemas;
 mod support;
+mod upgrades;

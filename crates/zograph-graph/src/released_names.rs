@@ -39,6 +39,12 @@ impl Schema {
 }
 
 impl TableSchema {
+    /// Returns the last version of `snapshot` that released this table's name, or 0.
+    pub async fn read_release_version(&self, snapshot: &Snapshot) -> Result<u64> {
+        let release = snapshot.get(CATALOG_TREE, &encode_table_key(&self.name)).await?;
+        Ok(release.map_or(0, |cell| cell.version))
+    }
+
     /// Describes a name of this table or its columns that was released after `version`, and so
     /// may have denoted another object then. These rows change only together with the schema.
     pub(crate) async fn find_reused_name(
@@ -49,8 +55,7 @@ impl TableSchema {
         if snapshot.get_tree_version(CATALOG_TREE) <= version {
             return Ok(None);
         }
-        let release = snapshot.get(CATALOG_TREE, &encode_table_key(&self.name)).await?;
-        if release.is_some_and(|cell| cell.version > version) {
+        if self.read_release_version(snapshot).await? > version {
             return Ok(Some(format!("table {:?}", self.name)));
         }
         let prefix = encode_column_key(self.id, "");

@@ -3,7 +3,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use zograph_commit::{ErrorCode, Result};
+use zograph_commit::{CATALOG_TREE, ErrorCode, Result};
 use zograph_graph::{Direction, Record, TableId};
 
 use super::{
@@ -50,9 +50,13 @@ impl TrackedRow {
         let (cell, schema_version) =
             futures::join!(snapshot.get(tree, &self.key), table.read_definition_version(snapshot));
         let (cell, mut schema_version) = (cell?, schema_version?);
-        // A schema change deletes a row only by giving the name of a dropped table to another.
+        // A schema change deletes a row only by giving the name of its table to another. Format 1
+        // records no released names, and a restore replaces the whole catalog.
         if cell.as_ref().is_none_or(|cell| cell.value.is_none()) {
-            schema_version = schema_version.min(snapshot.get_dropped_version());
+            let release_version = (table.read_release_version(snapshot).await?)
+                .max(snapshot.get_dropped_version())
+                .max(snapshot.get_purged_version(CATALOG_TREE));
+            schema_version = schema_version.min(release_version);
         }
         let row_version =
             cell.map_or_else(|| snapshot.get_purged_version(tree), |cell| cell.version);

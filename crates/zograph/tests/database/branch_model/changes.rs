@@ -89,14 +89,6 @@ impl Simulation {
             let (commit, diff) =
                 (&self.history.commits[id], self.read_diff([parent, id], false).await);
             let old_name = diff.find_old_name(table_name);
-            let old_table =
-                self.get_state(parent).tables.iter().find(|it| it.name == json!(old_name));
-            let successor =
-                old_table.and_then(|it| commit.state.find_table(*it.identities.first()?));
-            // A history need not continue in a table that still exists under another name.
-            if successor.is_some_and(|successor| successor.name != *table_name) {
-                break;
-            }
             let is_row = |change: &&Json| {
                 change["table"] == **table_name && extract_key(&change["key"]) == key
             };

@@ -4,7 +4,7 @@ use std::{cell::Cell, collections::BTreeSet, rc::Rc};
 
 use super::{
     merge::{Merger, Resolution},
-    state::State,
+    state::{Identities, State},
 };
 
 pub(super) struct Commit {
@@ -24,6 +24,13 @@ pub(super) struct Base {
     pub(super) state: Rc<State>,
     pub(super) commit_count: usize,
     pub(super) has_conflict: bool,
+    has_unified_object: bool,
+}
+
+impl From<Rc<State>> for Base {
+    fn from(state: Rc<State>) -> Self {
+        Self { state, commit_count: 1, has_conflict: false, has_unified_object: false }
+    }
 }
 
 #[derive(Default)]
@@ -44,7 +51,14 @@ impl History {
 
     /// Returns the base of two commits, or `None` if the manual does not specify it.
     pub(super) fn find_base(&self, left: usize, right: usize) -> Option<Base> {
-        self.merge_bases(&(&self.commits[left].ancestors & &self.commits[right].ancestors))
+        let sides = [left, right].map(|id| &self.commits[id]);
+        let base = self.merge_bases(&(&sides[0].ancestors & &sides[1].ancestors))?;
+        // Two objects of different merge bases are one only if a side still says so.
+        let objects = Vec::from_iter(sides.iter().flat_map(|side| side.state.list_identities()));
+        let is_confirmed = |object: &Identities| {
+            object.len() == 1 || objects.iter().any(|other| object.is_subset(other))
+        };
+        (!base.has_unified_object || base.state.list_identities().all(is_confirmed)).then_some(base)
     }
 
     /// The order of several bases matters only in rare cases. There this follows the product.
@@ -58,8 +72,7 @@ impl History {
             std::cmp::Reverse((commit.ancestors.len(), commit.branch, commit.version))
         });
         let mut ancestors = bases[0].ancestors.clone();
-        let mut merged =
-            Base { state: bases[0].state.clone(), commit_count: bases.len(), has_conflict: false };
+        let mut merged = Base { commit_count: bases.len(), ..bases[0].state.clone().into() };
         for next in &bases[1..] {
             let base = self.merge_bases(&(&ancestors & &next.ancestors))?;
             let merge_number = self.base_merge_count.replace(self.base_merge_count.get() + 1);
@@ -69,6 +82,7 @@ impl History {
             (!findings.is_unspecified).then_some(())?;
             merged.has_conflict |= findings.is_refused
                 || findings.schema_conflict_count + findings.row_conflict_count > 0;
+            merged.has_unified_object |= findings.has_unified_object || base.has_unified_object;
             ancestors.extend(&next.ancestors);
         }
         Some(merged)

@@ -127,10 +127,7 @@ impl Simulation {
         let (head, (on_conflict, resolution)) = (self.heads[branch], RESOLUTIONS[resolution_index]);
         let Commit { branch: source_branch, version, parent, .. } = self.history.commits[other];
         let (base, source) = match parent.filter(|_| is_revert) {
-            Some(parent) => {
-                let state = self.get_state(other).clone();
-                (Some(Base { state, commit_count: 1, has_conflict: false }), parent)
-            }
+            Some(parent) => (Some(Base::from(self.get_state(other).clone())), parent),
             None => (self.history.find_base(head, other), other),
         };
         let Some(base) = base else { return };
@@ -194,7 +191,7 @@ impl Simulation {
         let any_commit = choose_recent(self.history.commits.len());
         let missing = BRANCH_NAMES.into_iter().find(|name| !self.heads.contains_key(name));
         let resolution_index = self.choose_index(RESOLUTIONS.len());
-        match (self.choose_index(34), missing) {
+        match (self.choose_index(35), missing) {
             (0..5, Some(name)) => self.fork(name, any_commit).await,
             (5, _) if branch != "main" => {
                 println!("delete {branch}");
@@ -235,6 +232,11 @@ impl Simulation {
                 let extension_seed = Some(self.random.generate_u64());
                 self.commit(branch, 0, extension_seed).await;
                 self.commit(other_branch, 0, extension_seed).await;
+            }
+            (25, _) => {
+                let request = json!({"branch": branch, "drop_tombstones": true, "include_inherited": true, "parallelism": 1});
+                println!("compact {branch}");
+                self.harness.database.compact_tables(parse(request)).await.unwrap();
             }
             _ => self.commit(branch, 0, None).await,
         }

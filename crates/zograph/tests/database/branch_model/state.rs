@@ -88,6 +88,12 @@ impl State {
         self.tables.iter().find(|table| table.identities.contains(&identity))
     }
 
+    /// Lists the identities of each table and of each column.
+    pub(super) fn list_identities(&self) -> impl Iterator<Item = &Identities> {
+        let columns = self.tables.iter().flat_map(|table| &table.columns);
+        self.tables.iter().map(|table| &table.identities).chain(columns.map(|it| &it.identities))
+    }
+
     /// Returns the fields of the `create_table` mutation of `table`.
     pub(super) fn describe_definition(&self, table: &Table) -> Json {
         let mut columns = Vec::from_iter(table.columns.iter().map(Column::describe_definition));

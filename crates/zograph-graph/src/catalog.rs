@@ -35,8 +35,9 @@ impl Weighter<u128, (Arc<Schema>, u64)> for EncodedSize {
 static CACHE: LazyLock<Cache<u128, (Arc<Schema>, u64), EncodedSize>> =
     LazyLock::new(|| Cache::with_weighter(64, CACHE_BYTES, EncodedSize));
 
-/// The key of an empty catalog row that is rewritten whenever the table's definition changes.
-fn encode_definition_key(table: TableId) -> Bytes {
+/// The key of a catalog row that is rewritten whenever the table's definition changes. Its value is
+/// empty if format 1 wrote it.
+pub(crate) fn encode_definition_key(table: TableId) -> Bytes {
     [b"table/".as_slice(), &table.0.to_be_bytes()].concat().into()
 }
 
@@ -108,7 +109,11 @@ impl Schema {
         self.write_released_names(previous, transaction);
         for table in self.list_tables() {
             if previous.find_table(&table.name) != Some(table) {
-                transaction.put(CATALOG_TREE, encode_definition_key(table.id), Bytes::new());
+                transaction.put(
+                    CATALOG_TREE,
+                    encode_definition_key(table.id),
+                    Bytes::from_static(&[2]),
+                );
             }
         }
         for table in previous.list_tables() {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use futures::FutureExt;
 use serde::{Deserialize, Serialize};
-use zograph_commit::{Error, ErrorCode, Result, Snapshot, Transaction};
+use zograph_commit::{CATALOG_TREE, Error, ErrorCode, Result, Snapshot, Transaction};
 use zograph_graph::{Schema, check_expected_version};
 use zograph_table::FileNamer;
 
@@ -81,9 +81,17 @@ pub(super) async fn restore_version(
     // Leaving an unchanged tree alone keeps the guards and the jobs that depend on it valid.
     let is_unchanged =
         |snapshot: &Snapshot, tree| snapshot.get_tree_version(tree) <= source.version;
-    lineage.origin = Some(adoption.install(transaction, is_unchanged)?);
+    // The catalog also records when names were released, so only its schema is restored.
+    let mut restored = Transaction::read_only(transaction.snapshot().clone());
+    restored
+        .replace_tree(CATALOG_TREE, adoption.trees.get(&CATALOG_TREE).cloned().unwrap_or_default());
+    let is_kept = |snapshot: &Snapshot, tree| tree == CATALOG_TREE || is_unchanged(snapshot, tree);
+    lineage.origin = Some(adoption.install(transaction, is_kept)?);
     lineage.write(transaction);
-    let schema = Schema::read(transaction).await?;
+    let schema = Schema::read(&restored).await?;
+    if schema != old_schema {
+        schema.write(&old_schema, transaction)?;
+    }
     let mut tables = BTreeSet::new();
     for table in old_schema.list_tables().iter().chain(schema.list_tables()) {
         let is_redefined = old_schema.find_table(&table.name) != schema.find_table(&table.name);

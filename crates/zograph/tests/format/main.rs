@@ -12,5 +12,6 @@ mod fragments;
 mod fuzzer;
 mod inputs;
 mod messages;
+mod name_hashes;
 mod peers;
 mod workload;

@@ -325,6 +325,11 @@ async fn unchanged_since_fails_once_a_name_denotes_another_object() {
         let new_version = harness.run_script("main", script).await;
         assert_eq!(check_guard(table, old_version).await, holds, "{script}");
         assert!(check_guard(table, new_version).await, "{script}");
+        // The restore changes the meaning of the same names again.
+        harness.database.restore_version(parse(json!({"version": old_version}))).await.unwrap();
+        if table == "Part" {
+            assert_eq!(check_guard(table, new_version).await, holds, "restore after {script}");
+        }
     }
 }
 

@@ -16,7 +16,7 @@ async fn commit_randomly(harness: &Harness, random: &Runtime, branch: &str) {
     let (table, column, other_column) =
         (["T", "U"][choose(2) as usize], format!("c{}", choose(3)), format!("c{}", choose(3)));
     let default = (choose(2) == 0).then(|| choose(2));
-    let mutation = match choose(24) {
+    let mutation = match choose(25) {
         0..3 => {
             json!({"op": "create_table", "table": table, "kind": "node", "primary_key": "id", "columns": [{"name": "id", "type": "int64"}]})
         }
@@ -32,6 +32,9 @@ async fn commit_randomly(harness: &Harness, random: &Runtime, branch: &str) {
         12 => json!({"op": "delete", "table": table, "key": {"id": choose(4)}}),
         13..18 => {
             json!({"op": "update", "table": table, "key": {"id": choose(4)}, "set": {column: choose(3)}})
+        }
+        24 => {
+            json!({"op": "rename_table", "table": table, "new_name": if table == "T" { "U" } else { "T" }})
         }
         _ => upsert(table, json!({"id": choose(4)})),
     };
@@ -114,6 +117,46 @@ async fn result_is_the_same_in_both_directions_and_on_every_path() {
             .iter()
             .all(|outcome| outcomes.contains(outcome))
     );
+}
+
+/// Three branches often add the same tables and columns, so later merges cross unified objects.
+#[tokio::test(start_paused = true)]
+async fn repeated_merges_are_symmetric_and_converge() {
+    let mut merge_count = 0;
+    for seed in list_seeds(25) {
+        println!("seed {seed}");
+        let (harness, random) = (Harness::create(seed).await, Runtime::seeded(!seed));
+        let choose = |count: u64| (random.generate_u64() % count) as usize;
+        let branches = ["a", "b", "c"];
+        for branch in branches {
+            harness.fork(branch, "main").await;
+            commit_repeatedly(&harness, &random, branch, 15).await;
+        }
+        for round in 0..10 {
+            let index = choose(3);
+            let [source, target] = [branches[index], branches[(index + 1 + choose(2)) % 3]];
+            let [forward, backward] = ["forward", "backward"].map(|it| format!("{it} {round}"));
+            let result = merge_into_fork(&harness, &forward, [source, target], "source").await;
+            assert_eq!(
+                merge_into_fork(&harness, &backward, [target, source], "target").await,
+                result,
+                "round {round}"
+            );
+            if result.is_some() {
+                merge_count += 1;
+                // Taking `backward` makes this a criss-cross merge.
+                let merged = [&forward, &backward][choose(2)];
+                for (branch, result) in [(target, &forward), (source, merged)] {
+                    harness.merge(result, branch, "fail").await.unwrap();
+                    assert_eq!(harness.dump(branch, None).await, harness.dump(result, None).await);
+                }
+            }
+            for branch in branches {
+                commit_repeatedly(&harness, &random, branch, 4).await;
+            }
+        }
+    }
+    assert!(merge_count > 0);
 }
 
 #[tokio::test(start_paused = true)]

@@ -20,6 +20,9 @@ use crate::{FileId, Result, TableOptions};
 
 /// Keeps every page and every in-memory offset far below 2 GiB.
 const MAX_ROW_BYTES: usize = 256 << 20;
+/// Long keys that compress well fill an index long before they fill a file, and a reader needs the
+/// whole index in memory.
+const MAX_INDEX_BYTES: usize = 8 << 20;
 
 /// Locates one fragment and summarizes its rows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -172,10 +175,12 @@ impl FragmentFileBuilder {
         self.parquet.get_length()
     }
 
-    /// Whether the open fragment has reached the row limit, or the file the size limit.
+    /// Whether the open fragment has reached a limit of its rows or its index, or the file
+    /// the size limit.
     pub(crate) fn is_full(&self) -> bool {
         self.row_count >= self.options.fragment_rows
             || self.parquet.get_length() >= self.options.fragment_bytes
+            || self.index.get_byte_count() >= MAX_INDEX_BYTES
     }
 
     fn finish_block(&mut self) -> Result<()> {

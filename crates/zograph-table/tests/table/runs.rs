@@ -135,3 +135,16 @@ fn file_keys_parse_only_in_their_canonical_form() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn long_keys_that_compress_well_end_a_fragment_at_the_size_of_its_index() {
+    let fixture = Fixture::new(TableOptions::default());
+    let mut entries = create_entries(0..800);
+    for entry in &mut entries {
+        entry.key = [&entry.key[..], &[b'k'; 32 << 10]].concat().into();
+    }
+    let run = fixture.write_run(&entries).await;
+    assert!(run.stored_bytes() < 1 << 20);
+    assert_eq!(run.fragment_count(), 2);
+    assert!(read_run(&fixture.open_tables(0), &run).await.unwrap() == entries);
+}

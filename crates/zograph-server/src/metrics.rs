@@ -95,7 +95,7 @@ pub(crate) fn encode_metrics(state: &State) -> Result<String, fmt::Error> {
     let usage = state.admission.get_usage();
     for (name, help, value) in [
         ("requests_in_flight", "Admitted requests", usage.request_count as u64),
-        ("buffered_bytes", "Body bytes of admitted requests", usage.body_bytes as u64),
+        ("buffered_bytes", "Memory reserved for bodies and unsent responses", usage.bytes as u64),
         (
             "committer_branches",
             "Branches with this committer",
@@ -110,12 +110,17 @@ pub(crate) fn encode_metrics(state: &State) -> Result<String, fmt::Error> {
     let node_counters = node.counters.iter().map(|(counter, value)| {
         (counter.get_name(), counter.get_description().trim_end_matches('.'), *value)
     });
-    let cache_counters = [
+    let other_counters = [
+        (
+            "stalled_transfers_evicted",
+            "Uploads and responses dropped to free their memory",
+            state.admission.get_eviction_count(),
+        ),
         ("cache_hits", "Lookups that the cache answered", cache.hit_count),
         ("cache_misses", "Lookups that needed the disk cache or the store", cache.miss_count),
         ("response_cache_hits", "Reads answered with a cached response", cache.response_hit_count),
     ];
-    for (name, help, value) in node_counters.chain(cache_counters) {
+    for (name, help, value) in node_counters.chain(other_counters) {
         registry.register(name, help, ConstCounter::new(value));
     }
     registry.register_collector(Box::new(Distributions {

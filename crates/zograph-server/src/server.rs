@@ -7,11 +7,14 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tokio::net::{TcpListener, TcpSocket};
+use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
-use zograph_store::Store;
+use zograph_commit::ErrorCode;
+use zograph_store::{Store, compute_backoff};
 
 use crate::commit_pool::CommitPool;
 use crate::http::connection::Frontend;
+use crate::http::start_up::refuse_requests;
 use crate::peer::PeerAcceptor;
 use crate::service::{AnonymousAccess, Service, ServiceOptions};
 use crate::tls::TlsIdentity;
@@ -20,6 +23,8 @@ use crate::tls::TlsIdentity;
 const LISTEN_BACKLOG: u32 = 8_192;
 /// The time that peers get to receive their last replies.
 const PEER_DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
+const MIN_OPEN_BACKOFF: Duration = Duration::from_millis(250);
+const MAX_OPEN_BACKOFF: Duration = Duration::from_secs(2);
 
 /// The settings of a [`Server`].
 #[derive(Clone)]
@@ -52,11 +57,14 @@ impl Default for ServerOptions {
 }
 
 impl ServerOptions {
+    /// Returns whether only this host can connect to the listener.
+    pub fn is_loopback(&self) -> bool {
+        self.listen.ip().to_canonical().is_loopback()
+    }
+
     fn get_anonymous_access(&self) -> AnonymousAccess {
         match self.service.anonymous_access {
-            AnonymousAccess::Local if !self.listen.ip().to_canonical().is_loopback() => {
-                AnonymousAccess::Denied
-            }
+            AnonymousAccess::Local if !self.is_loopback() => AnonymousAccess::Denied,
             configured => configured,
         }
     }
@@ -104,8 +112,28 @@ fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
     socket.listen(LISTEN_BACKLOG)
 }
 
+/// Opens the database, and tries again for as long as the store is unavailable.
+async fn wait_for_database(service: &Service, cause: watch::Sender<String>) -> zograph::Result<()> {
+    use ErrorCode::{OutcomeUnknown, Throttled, Unavailable};
+    let (state, mut retry_index) = (service.get_state(), 0);
+    loop {
+        let (opened, tokens) =
+            tokio::join!(service.open_or_create(), state.authenticator.load_tokens());
+        let error = match opened.and(tokens) {
+            Err(error) if matches!(error.code, Unavailable | Throttled | OutcomeUnknown) => error,
+            result => return result,
+        };
+        tracing::warn!(%error, "the server is not ready: waiting for the store");
+        cause.send_replace(error.message);
+        let runtime = state.database.store().runtime();
+        sleep(compute_backoff(runtime, retry_index, MIN_OPEN_BACKOFF, MAX_OPEN_BACKOFF)).await;
+        retry_index += 1;
+    }
+}
+
 impl Server {
-    /// Binds the listener and opens the database in `store`.
+    /// Binds the listener and opens the database in `store`. While the store is unavailable it
+    /// waits without a timeout, and the listener answers 503.
     pub async fn bind(store: Store, options: ServerOptions) -> io::Result<Self> {
         let listener = bind_listener(options.listen).map_err(|error| {
             io::Error::new(error.kind(), format!("cannot listen on {}: {error}", options.listen))
@@ -116,7 +144,12 @@ impl Server {
         service_options.node.thread_pools = Some(commit_pool.get_thread_pools());
         service_options.node.address = options.get_peer_address(address)?;
         service_options.anonymous_access = options.get_anonymous_access();
-        let service = Service::open(store, service_options).await.map_err(io::Error::other)?;
+        let service = Service::new(store, service_options);
+        let (cause_sender, cause) = watch::channel("the store has not answered".to_owned());
+        tokio::select! {
+            result = wait_for_database(&service, cause_sender) => result.map_err(io::Error::other)?,
+            never = refuse_requests(&listener, options.tls.as_ref(), cause) => match never {},
+        }
 
         let peers = (!options.service.is_store_only).then(|| {
             let secret = service.get_state().peer_secret.clone();
@@ -142,7 +175,13 @@ impl Server {
 
     /// Returns whether requests need a bearer token.
     pub fn requires_tokens(&self) -> bool {
-        self.options.get_anonymous_access() == AnonymousAccess::Denied
+        match self.options.get_anonymous_access() {
+            AnonymousAccess::Denied => true,
+            AnonymousAccess::Local => {
+                self.frontend.service.get_state().authenticator.has_seen_token()
+            }
+            AnonymousAccess::Unrestricted => false,
+        }
     }
 
     /// Serves until `stop_signal` completes, then answers the requests in flight and hands over

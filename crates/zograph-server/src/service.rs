@@ -10,7 +10,7 @@ use axum::extract::Request;
 use axum::response::Response;
 use zograph::{Database, ReadRequest};
 use zograph_commit::format::Role;
-use zograph_commit::{MAIN_BRANCH, NodeOptions, Result, Transport};
+use zograph_commit::{Error, MAIN_BRANCH, NodeOptions, Result, Transport};
 use zograph_store::Store;
 
 use crate::access::Authenticator;
@@ -27,7 +27,8 @@ pub struct Limits {
     pub max_body_bytes: usize,
     /// Requests in flight, of which one client gets at most half. Default: 32,768.
     pub max_request_count: usize,
-    /// Body bytes in flight, of which one client gets at most half. Default: 128 MiB.
+    /// The memory of request bodies, their parsed forms and unsent responses. Large requests get
+    /// three quarters of it, and one client about half. Default: 512 MiB.
     pub max_buffered_bytes: usize,
     /// The time from a request's headers to the response's. Default: 24.5 s.
     pub request_timeout: Duration,
@@ -38,7 +39,7 @@ impl Default for Limits {
         Self {
             max_body_bytes: 16 << 20,
             max_request_count: 32_768,
-            max_buffered_bytes: 128 << 20,
+            max_buffered_bytes: 512 << 20,
             request_timeout: Duration::from_millis(24_500),
         }
     }
@@ -49,7 +50,7 @@ impl Default for Limits {
 pub enum AnonymousAccess {
     /// None.
     Denied,
-    /// Those of this process or of a loopback listener.
+    /// Those of this process, and those of a loopback listener until the database gets a token.
     #[default]
     Local,
     /// All, on any listener.
@@ -77,6 +78,7 @@ pub(crate) struct State {
     pub(crate) authenticator: Arc<Authenticator>,
     pub(crate) admission: Arc<Admission>,
     pub(crate) metrics: Metrics,
+    has_peers: bool,
     pub(crate) peer_secret: Arc<PeerSecret>,
     /// Makes `/readyz` fail, so that load balancers stop sending requests.
     pub(crate) is_shutting_down: AtomicBool,
@@ -93,33 +95,37 @@ impl Service {
     /// Opens the database in `store`, and creates it if the store is empty. A store that ignores
     /// put conditions is refused.
     pub async fn open(store: Store, options: ServiceOptions) -> Result<Self> {
-        let (service, has_main) = Self::start(store, options).await?;
-        if !has_main {
-            service.get_database().create_main().await?;
-        }
+        let service = Self::new(store, options);
+        service.open_or_create().await?;
         Ok(service)
+    }
+
+    /// It may be called again after an error.
+    pub(crate) async fn open_or_create(&self) -> Result<()> {
+        if !self.start().await? {
+            self.get_database().create_main().await?;
+        }
+        Ok(())
     }
 
     /// Opens the database in `store`, or returns `None` if the store has none.
     pub async fn open_existing(store: Store, options: ServiceOptions) -> Result<Option<Self>> {
-        let (service, has_main) = Self::start(store, options).await?;
-        Ok(has_main.then_some(service))
+        let service = Self::new(store, options);
+        Ok(service.start().await?.then_some(service))
     }
 
-    /// Returns the service, and whether `main` exists. The check of `store` takes two puts in
-    /// sequence, which is time enough for the gets that precede the first answer.
-    async fn start(store: Store, options: ServiceOptions) -> Result<(Self, bool)> {
-        let has_peers = !options.is_store_only;
-        let service = Self::new(store.clone(), options);
-        let (check, has_main) =
-            tokio::join!(store.check_put_conditions(), service.preload_main(has_peers));
-        check?;
-        Ok((service, has_main?))
+    /// Returns whether `main` exists. The check of the store takes several puts in sequence, which
+    /// is time enough for the gets that precede the first answer.
+    async fn start(&self) -> Result<bool> {
+        let store = self.get_database().store();
+        let (check, has_main) = tokio::join!(store.check_put_conditions(), self.preload_main());
+        check.map_err(Error::from_open_failure)?;
+        has_main
     }
 
     /// Returns whether `main` exists, and starts to load what a first request on it needs: the
     /// peer secret if a committer will answer, and otherwise the branch's state and schema.
-    async fn preload_main(&self, has_peers: bool) -> Result<bool> {
+    async fn preload_main(&self) -> Result<bool> {
         let stored = self.get_database().node().get_branch(MAIN_BRANCH)?.read_head().await?;
         let Some(stored) = stored.filter(|stored| stored.head.state.control.is_live) else {
             return Ok(false);
@@ -127,7 +133,7 @@ impl Service {
         let state = self.state.clone();
         // The first request repeats a load that fails here, and reports the error.
         let preload = async move {
-            if has_peers && matches!(stored.head.role, Role::Held { address: Some(_), .. }) {
+            if state.has_peers && matches!(stored.head.role, Role::Held { address: Some(_), .. }) {
                 // This may create the secret, but the committer has checked the same store.
                 _ = state.peer_secret.prepare_credentials(None).await;
             } else {
@@ -138,27 +144,26 @@ impl Service {
         Ok(true)
     }
 
-    fn new(store: Store, options: ServiceOptions) -> Self {
+    pub(crate) fn new(store: Store, options: ServiceOptions) -> Self {
         let ServiceOptions { mut node, is_store_only, anonymous_access, limits } = options;
         let peer_secret = PeerSecret::new(store.clone());
         node.transport = (!is_store_only)
             .then(|| Arc::new(PeerTransport::new(peer_secret.clone())) as Arc<dyn Transport>);
-        let database = Database::new(store.clone(), node);
+        let database = Database::new(store, node);
         let router = Router::from(routes::build_router())
             .fallback(routes::refuse_unknown_path)
             .method_not_allowed_fallback(routes::refuse_unknown_method)
             .with_state(());
-        let capacity = Usage {
-            request_count: limits.max_request_count,
-            body_bytes: limits.max_buffered_bytes,
-        };
+        let capacity =
+            Usage { request_count: limits.max_request_count, bytes: limits.max_buffered_bytes };
         let state = State {
+            authenticator: Authenticator::new(database.node().clone()),
             database,
-            authenticator: Authenticator::new(store),
             limits,
             anonymous_access,
             admission: Admission::new(capacity),
             metrics: Metrics::new(crate::get_openapi_document()),
+            has_peers: !is_store_only,
             peer_secret,
             is_shutting_down: AtomicBool::new(false),
         };

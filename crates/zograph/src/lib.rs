@@ -37,13 +37,17 @@ mod page;
 mod payload;
 pub mod query;
 mod read;
+mod response_memory;
 mod tables;
 mod write;
 
 pub use api::*;
 pub use database::Database;
 pub use payload::PayloadEvaluator;
-pub use zograph_commit::{Error, ErrorCode, NodeOptions, Result, generate_write_id};
+pub use response_memory::{ReserveBytes, run_with_memory_budget};
+pub use zograph_commit::{
+    DatabaseId, Error, ErrorCode, NodeOptions, Result, UpgradeReport, generate_write_id,
+};
 pub use zograph_graph::{
     ColumnDefinition, ColumnType, IndexState, Mutation, OwnerDefinition, Precondition, Record,
     ScalarType, TableDefinition, TableKind, Value,

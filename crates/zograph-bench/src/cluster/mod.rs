@@ -171,6 +171,8 @@ impl Cluster {
     /// Starts a server that receives no traffic from `build_url`.
     pub(crate) async fn start_server(&self) -> Result<Server> {
         let mut command = self.create_command("serve")?;
+        // The overload scenarios create tokens for some clients, and the others have none.
+        command.arg("--allow-unauthenticated");
         command.args(["--listen", "127.0.0.1:0"]).args(&self.options.server_arguments);
         let default_threads = (self.servers.len() > 32).then_some(2);
         if let Some(thread_count) = self.options.server_threads.or(default_threads) {

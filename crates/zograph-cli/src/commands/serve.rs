@@ -3,12 +3,14 @@
 use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
+use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::builder::BoolishValueParser;
 use clap::{Args, value_parser};
 use rustix::process::{Resource, getrlimit};
+use zograph::{Error, ErrorCode};
 use zograph_server::{AnonymousAccess, Limits, Server, ServerOptions, TlsIdentity};
 
 use super::target::StoreArguments;
@@ -29,10 +31,10 @@ pub(super) struct ServeArguments {
     /// HOST:PORT at which other servers reach this one [default: the bound address]
     #[arg(long, env = "ZOGRAPH_ADVERTISE", value_name = "ADDRESS")]
     advertise: Option<String>,
-    /// Require tokens on a loopback address too, as behind a local proxy; overrides --allow-unauthenticated
+    /// Require tokens on a loopback address even before the database has one; overrides --allow-unauthenticated
     #[arg(long, env = "ZOGRAPH_REQUIRE_TOKENS", value_parser = BoolishValueParser::new())]
     require_tokens: bool,
-    /// Give every right to anyone who can reach a listener beyond loopback
+    /// Give every right to anyone who can reach the listener, even beyond loopback or if the database has tokens
     #[arg(long, env = "ZOGRAPH_ALLOW_UNAUTHENTICATED", value_parser = BoolishValueParser::new())]
     allow_unauthenticated: bool,
     /// PEM certificate chain; serves TLS to clients and peers
@@ -45,7 +47,7 @@ pub(super) struct ServeArguments {
     #[arg(long, env = "ZOGRAPH_MAX_REQUESTS", value_name = "COUNT", value_parser = value_parser!(u32).range(1..),
         default_value_t = Limits::default().max_request_count as u32)]
     max_requests: u32,
-    /// Size of the request bodies in flight; one client gets at most half
+    /// Memory of request bodies, their parsed forms and unsent responses; one client gets about half
     #[arg(long, env = "ZOGRAPH_MAX_BUFFERED_MIB", value_name = "MIB", value_parser = value_parser!(u32).range(32..),
         default_value_t = (Limits::default().max_buffered_bytes >> 20) as u32)]
     max_buffered_mib: u32,
@@ -114,7 +116,21 @@ pub(super) async fn run_server(arguments: ServeArguments) -> Result<()> {
         });
     }
     let options = arguments.build_server_options()?;
-    let server = Server::bind(arguments.store_arguments.open_store().await?, options).await?;
+    if !options.is_loopback() && !arguments.store_arguments.has_store_url() {
+        let message = format!(
+            "--listen {} is not a loopback address, so --store (ZOGRAPH_STORE) is required: the \
+             default directory {} would be lost with this host or container",
+            options.listen,
+            arguments.store_arguments.get_store_url()
+        );
+        return Err(Error::new(ErrorCode::InvalidRequest, message).into());
+    }
+    let mut stop_signal = pin!(listen_for_stop_signal()?);
+    let store = arguments.store_arguments.open_store().await?;
+    let server = tokio::select! {
+        server = Server::bind(store, options) => server?,
+        () = &mut stop_signal => return Ok(()),
+    };
     let (url, store_url) = (server.get_url(), arguments.store_arguments.get_store_url());
     tracing::info!(url, store_url, "server started");
     if server.requires_tokens() {
@@ -122,7 +138,6 @@ pub(super) async fn run_server(arguments: ServeArguments) -> Result<()> {
             "requests need a token: `zograph token create NAME --admin '*' --store {store_url}`"
         );
     }
-    let stop_signal = listen_for_stop_signal()?;
     print_line(&format!("listening on {url}"))?;
     server.serve_until(stop_signal).await;
     Ok(())

@@ -37,6 +37,10 @@ impl StoreArguments {
         self.store.as_deref().unwrap_or(DEFAULT_STORE_URL)
     }
 
+    pub(super) fn has_store_url(&self) -> bool {
+        self.store.is_some()
+    }
+
     /// Sends no request: a [`Service`] checks the put conditions while it reads its first objects.
     pub(super) async fn open_store(&self) -> Result<Store, Error> {
         let options = StoreOptions { instance_credentials: self.instance_credentials };

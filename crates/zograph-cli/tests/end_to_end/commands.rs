@@ -164,6 +164,9 @@ async fn misconfiguration_names_its_cause() {
     let run = async |arguments: &[&str]| run_command(&mut create_command(arguments), "").await;
     run(&["log", "--server", "a", "--store", "b"]).await.assert_failure(2, "only one of");
     run(&["log", "--server", "ftp://127.0.0.1"]).await.assert_failure(1, "not http");
+    run(&["serve", "--listen", "192.0.2.1:0", "--store-only"])
+        .await
+        .assert_failure(2, "--store (ZOGRAPH_STORE) is required");
     run(&["serve", "--tls-key", "key.pem"]).await.assert_failure(2, "--tls-certificate");
     // A bound socket that does not listen refuses connections.
     let socket = tokio::net::TcpSocket::new_v4().unwrap();

@@ -4,10 +4,9 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, sleep_until};
-use zograph_commit::{Error, ErrorCode, Result};
-use zograph_store::Store;
+use parking_lot::{Mutex, MutexGuard};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+use zograph_commit::{Error, ErrorCode, Node, Result};
 
 use super::Principal;
 use super::tokens::{SecretHash, StoredTokens, hash_secret, read_tokens};
@@ -20,10 +19,12 @@ const REFRESH_INTERVAL: Duration = Duration::from_secs(2);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// Bounds the store requests that unknown secrets cause.
 const MIN_READ_INTERVAL: Duration = Duration::from_millis(250);
+/// After the copy has expired, requests without a token wait for a new one for this long in all.
+const MAX_ANONYMOUS_WAIT: Duration = Duration::from_secs(1);
 
 /// Maps bearer secrets to principals.
 pub(crate) struct Authenticator {
-    store: Store,
+    node: Node,
     cache: Mutex<Cache>,
     /// The start time and the result of the last read. Locked during a read.
     last_read: tokio::sync::Mutex<Option<(Instant, Result<()>)>>,
@@ -38,22 +39,29 @@ struct Cache {
     read_time: Option<Instant>,
     /// The time of the last request, while the background task runs.
     request_time: Option<Instant>,
+    /// Whether the database has had a token. Revoking the last one does not open it again.
+    has_seen_token: bool,
+    /// When a request without a token first found the copy expired.
+    expiry_seen_at: Option<Instant>,
+}
+
+impl Cache {
+    fn is_fresh(&self, now: Instant) -> bool {
+        self.read_time.is_some_and(|time| now < time + MAX_AGE)
+    }
 }
 
 impl Authenticator {
-    pub(crate) fn new(store: Store) -> Arc<Self> {
-        Arc::new(Self { store, cache: Mutex::default(), last_read: Default::default() })
+    pub(crate) fn new(node: Node) -> Arc<Self> {
+        Arc::new(Self { node, cache: Mutex::default(), last_read: Default::default() })
     }
 
     /// Returns the holder of `secret`. A token is valid as soon as its creation has returned.
     pub(crate) async fn authenticate(self: &Arc<Self>, secret: &str) -> Result<Arc<Principal>> {
         let (hash, now) = (hash_secret(secret), Instant::now());
         {
-            let mut cache = self.cache.lock();
-            if cache.request_time.replace(now).is_none() {
-                tokio::spawn(self.clone().refresh_until_idle());
-            }
-            if cache.read_time.is_some_and(|time| now < time + MAX_AGE)
+            let cache = self.record_request(now);
+            if cache.is_fresh(now)
                 && let Some(principal) = cache.principals.get(&hash)
             {
                 return Ok(principal.clone());
@@ -64,6 +72,53 @@ impl Authenticator {
         principal.ok_or_else(|| {
             Error::new(ErrorCode::Unauthenticated, "the bearer token is unknown or revoked")
         })
+    }
+
+    /// Returns whether a token has ever been created for the database.
+    ///
+    /// If the tokens cannot be read again, the answer is that of the last read: a store outage must
+    /// not end the metrics and the cached reads of a database that has no tokens.
+    pub(crate) async fn has_issued_token(self: &Arc<Self>) -> Result<bool> {
+        let now = Instant::now();
+        let deadline = {
+            let mut cache = self.record_request(now);
+            if cache.has_seen_token || cache.is_fresh(now) {
+                return Ok(cache.has_seen_token);
+            }
+            cache.read_time.map(|_| *cache.expiry_seen_at.get_or_insert(now) + MAX_ANONYMOUS_WAIT)
+        };
+        match deadline {
+            None => self.refresh_cache(now).await?,
+            Some(deadline) if now < deadline => {
+                _ = timeout_at(deadline, self.refresh_cache(now)).await
+            }
+            Some(_) => {}
+        }
+        Ok(self.has_seen_token())
+    }
+
+    /// Like `has_issued_token`, from the last read however old it is.
+    pub(crate) fn has_seen_token(&self) -> bool {
+        self.cache.lock().has_seen_token
+    }
+
+    /// Records a token that this process has created, so that it takes effect here at once.
+    pub(crate) fn record_new_token(&self) {
+        self.cache.lock().has_seen_token = true;
+    }
+
+    /// Reads the tokens, so that the first request does not wait for them.
+    pub(crate) async fn load_tokens(&self) -> Result<()> {
+        self.refresh_cache(Instant::now()).await
+    }
+
+    /// Keeps the background reads running, and returns the cache.
+    fn record_request(self: &Arc<Self>, now: Instant) -> MutexGuard<'_, Cache> {
+        let mut cache = self.cache.lock();
+        if cache.request_time.replace(now).is_none() {
+            tokio::spawn(self.clone().refresh_until_idle());
+        }
+        cache
     }
 
     async fn refresh_until_idle(self: Arc<Self>) {
@@ -84,6 +139,15 @@ impl Authenticator {
         }
     }
 
+    /// Changed tokens, or their absence, may be those of a database that has replaced this one.
+    async fn read_own_tokens(&self) -> Result<StoredTokens> {
+        let tokens = read_tokens(self.node.store()).await?;
+        if tokens != self.cache.lock().tokens {
+            self.node.check_database().await?;
+        }
+        Ok(tokens)
+    }
+
     /// Waits for a read that starts at or after `min_start_time`. Concurrent callers share it.
     async fn refresh_cache(&self, min_start_time: Instant) -> Result<()> {
         let mut last_read = self.last_read.lock().await;
@@ -93,7 +157,7 @@ impl Authenticator {
             None => {}
         }
         let start_time = Instant::now();
-        let result = read_tokens(&self.store).await.map(|tokens| {
+        let result = self.read_own_tokens().await.map(|tokens| {
             let is_changed = tokens != self.cache.lock().tokens;
             let entries = tokens
                 .by_name
@@ -101,10 +165,11 @@ impl Authenticator {
                 .map(|(hash, token)| (*hash, Arc::new(Principal::new(&token.name, &token.grants))));
             let principals = is_changed.then(|| entries.collect());
             let mut cache = self.cache.lock();
+            cache.has_seen_token |= tokens.has_been_edited();
             if let Some(principals) = principals {
                 (cache.principals, cache.tokens) = (principals, tokens);
             }
-            cache.read_time = Some(start_time);
+            (cache.read_time, cache.expiry_seen_at) = (Some(start_time), None);
         });
         *last_read = Some((start_time, result.clone()));
         result

@@ -4,12 +4,11 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
-use zograph_commit::{Error, ErrorCode, Result};
+use zograph_commit::{Error, ErrorCode, Result, TOKENS_KEY};
 use zograph_store::{Store, deserialize_counter};
 
 use super::{Grants, read_optional_object, update_object};
 
-const TOKENS_KEY: &str = "access/tokens";
 const MAX_TOKEN_COUNT: usize = 10_000;
 const MAX_NAME_BYTES: usize = 128;
 const MAX_PATTERN_COUNT: usize = 32;
@@ -77,6 +76,12 @@ pub(super) struct StoredTokens {
     #[serde(deserialize_with = "deserialize_counter")]
     revision: u64,
     pub(super) by_name: BTreeMap<String, (SecretHash, Token)>,
+}
+
+impl StoredTokens {
+    pub(super) fn has_been_edited(&self) -> bool {
+        self.revision > 0
+    }
 }
 
 pub(super) async fn read_tokens(store: &Store) -> Result<StoredTokens> {

@@ -14,7 +14,8 @@ use super::error::ApiError;
 use crate::access::{Principal, Right};
 use crate::service::State;
 
-/// An authenticated and admitted request. It counts as in flight until its last clone is dropped.
+/// An authenticated and admitted request. It counts as in flight until its last clone and its
+/// response are dropped.
 #[derive(Clone)]
 pub(crate) struct Caller(Arc<Context>);
 
@@ -22,7 +23,7 @@ struct Context {
     state: Arc<State>,
     /// `None` has every right: a listener that requires no token, or the process itself.
     principal: Option<Arc<Principal>>,
-    permit: Permit,
+    permit: Arc<Permit>,
     may_have_effect: AtomicBool,
     write: OnceLock<WriteIdentity>,
 }
@@ -40,7 +41,13 @@ impl Caller {
         permit: Permit,
     ) -> Self {
         let (may_have_effect, write) = Default::default();
-        Self(Arc::new(Context { state, principal, permit, may_have_effect, write }))
+        Self(Arc::new(Context {
+            state,
+            principal,
+            permit: Arc::new(permit),
+            may_have_effect,
+            write,
+        }))
     }
 
     pub(crate) fn from_extensions(extensions: &Extensions) -> Result<Self> {
@@ -108,9 +115,13 @@ impl Caller {
         self.0.write.get()
     }
 
-    /// Counts `body_bytes` of buffered input against the server's limit, or refuses the request.
-    pub(crate) fn reserve_body_bytes(&self, body_bytes: usize) -> Result<()> {
-        self.0.permit.reserve_body_bytes(body_bytes)
+    pub(crate) fn get_permit(&self) -> &Arc<Permit> {
+        &self.0.permit
+    }
+
+    /// Returns whether the handler has obtained a right to change anything.
+    pub(crate) fn may_have_effect(&self) -> bool {
+        self.0.may_have_effect.load(Ordering::Relaxed)
     }
 
     /// Returns the error of a request whose handler was stopped by `cause`. It is a refusal only
@@ -122,7 +133,7 @@ impl Caller {
                 Error::new(ErrorCode::OutcomeUnknown, message)
                     .with_details(serde_json::json!({"branch": branch, "write_id": write_id}))
             }
-            None if self.0.may_have_effect.load(Ordering::Relaxed) => {
+            None if self.may_have_effect() => {
                 Error::new(ErrorCode::OutcomeUnknown, format!("{cause}; it may have taken effect"))
             }
             None => Error::new(ErrorCode::Unavailable, cause),

@@ -26,6 +26,7 @@ use tokio_util::task::TaskTracker;
 
 use super::body::DrainingBody;
 use super::error::ApiError;
+use super::response_body::AbortSignal;
 use crate::peer::{PEER_PATH, PeerAcceptor};
 use crate::service::Service;
 use crate::tls::{ChannelBinding, Stream, TlsIdentity};
@@ -34,9 +35,11 @@ use crate::tls::{ChannelBinding, Stream, TlsIdentity};
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Longer than the idle timeouts of common clients and load balancers, so that they close first.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+pub(super) const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Bounds the time spent on reconnections while clients want more connections than the limit.
 const EVICTION_INTERVAL: Duration = Duration::from_millis(1);
+/// The size of each buffer of an HTTP/1.1 connection, which limits the head of a request.
+const MAX_CONNECTION_BUFFER_BYTES: usize = 64 << 10;
 
 /// Limits the number of connections.
 struct ConnectionTable {
@@ -58,6 +61,18 @@ impl ConnectionTable {
             }
             sleep(EVICTION_INTERVAL).await;
         }
+    }
+}
+
+/// Completes the TLS handshake, if there is one.
+pub(super) async fn accept_stream(
+    socket: TcpStream,
+    tls: Option<&TlsIdentity>,
+) -> io::Result<(Box<dyn Stream>, ChannelBinding)> {
+    socket.set_nodelay(true)?;
+    match tls {
+        Some(tls) => timeout(HANDSHAKE_TIMEOUT, Box::pin(tls.accept_connection(socket))).await?,
+        None => Ok((Box::new(socket), ChannelBinding::default())),
     }
 }
 
@@ -111,16 +126,12 @@ impl Frontend {
         address: SocketAddr,
         close_token: CancellationToken,
     ) -> io::Result<()> {
-        socket.set_nodelay(true)?;
-        let (stream, binding): (Box<dyn Stream>, _) = match &self.tls {
-            Some(tls) => {
-                timeout(HANDSHAKE_TIMEOUT, Box::pin(tls.accept_connection(socket))).await??
-            }
-            None => (Box::new(socket), ChannelBinding::default()),
-        };
+        let (stream, binding) = accept_stream(socket, self.tls.as_ref()).await?;
         let has_request = AtomicBool::new(false);
-        let service = service_fn(|request| {
+        let abort_signal = AbortSignal::default();
+        let service = service_fn(|mut request: Request<Incoming>| {
             has_request.store(true, Ordering::Relaxed);
+            request.extensions_mut().insert(abort_signal.clone());
             let frontend = self.clone();
             async move { Ok::<_, Infallible>(frontend.route_request(request, address, binding).await) }
         });
@@ -134,18 +145,31 @@ impl Frontend {
                 std::future::pending::<()>().await;
             }
         };
+        let serve = async {
+            tokio::select! {
+                biased;
+                result = &mut connection => return result.map_err(io::Error::other),
+                () = detect_silence => return Err(io::ErrorKind::TimedOut.into()),
+                () = close_token.cancelled() => connection.as_mut().graceful_shutdown(),
+            }
+            // A client that does not read its response would keep the connection forever.
+            let close_timeout = self.service.get_state().limits.request_timeout * 2;
+            timeout(close_timeout, connection).await?.map_err(io::Error::other)
+        };
         tokio::select! {
             biased;
-            result = &mut connection => return result.map_err(io::Error::other),
-            () = detect_silence => return Err(io::ErrorKind::TimedOut.into()),
-            () = close_token.cancelled() => connection.as_mut().graceful_shutdown(),
+            () = abort_signal.0.notified() => Err(io::Error::other("a response was not read")),
+            result = serve => result,
         }
-        connection.await.map_err(io::Error::other)
     }
 
     fn configure_protocols(&self) -> auto::Builder<TokioExecutor> {
         let mut builder = auto::Builder::new(TokioExecutor::new());
-        builder.http1().timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT);
+        builder
+            .http1()
+            .timer(TokioTimer::new())
+            .header_read_timeout(IDLE_TIMEOUT)
+            .max_buf_size(MAX_CONNECTION_BUFFER_BYTES);
         // Admission refuses excess requests. A lower stream limit would queue them in the client.
         let max_stream_count = u32::try_from(self.service.get_state().limits.max_request_count);
         builder

@@ -1,5 +1,7 @@
 //! Extractors whose rejections are API errors.
 
+use std::sync::Arc;
+
 use axum::body::{Body, HttpBody};
 use axum::extract::{FromRequest, FromRequestParts, Request};
 use axum::http::request::Parts;
@@ -9,17 +11,16 @@ use bytes::Bytes;
 use http_body_util::BodyExt;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tokio::sync::Notify;
 use zograph_commit::{Error, ErrorCode, Result};
 
+use super::admission::{Direction, MAX_SMALL_REQUEST_BYTES, build_eviction_error};
 use super::caller::Caller;
 use super::error::ApiError;
+use super::json_shape::JsonShape;
 
 /// Larger bodies are parsed on a blocking thread, since 1 MiB takes several milliseconds.
 const MAX_INLINE_PARSE_BYTES: usize = 128 << 10;
-
-/// A parsed value takes this much memory, and as few as 2 bytes of the body.
-const PARSED_VALUE_BYTES: usize = 32;
-const MAX_JSON_VALUE_COUNT: usize = 2_000_000;
 
 /// A JSON request or response body. The request's `Content-Type` is not checked.
 pub(crate) struct Json<T>(pub(crate) T);
@@ -44,26 +45,46 @@ fn build_invalid_request(message: impl std::fmt::Display) -> Error {
     Error::new(ErrorCode::InvalidRequest, format!("{:.1000}", message.to_string()))
 }
 
-/// Buffers `body`. A declared length above the limits is refused before any byte is read.
+/// Buffers `body`, and reserves its memory as it arrives. A declared length above the limit is
+/// refused before any byte is read.
 pub(crate) async fn read_body(caller: &Caller, mut body: Body) -> Result<Vec<u8>> {
-    let limit = caller.get_state().limits.max_body_bytes;
-    let reserve_bytes = |length: usize| {
-        if length > limit {
-            let message = format!("the request body exceeds the limit of {limit} bytes");
-            let details = serde_json::json!({"max_body_bytes": limit});
-            return Err(Error::new(ErrorCode::LimitExceeded, message).with_details(details));
+    let (limit, permit) = (caller.get_state().limits.max_body_bytes, caller.get_permit());
+    let check_length = |length: usize| {
+        if length <= limit {
+            return Ok(());
         }
-        caller.reserve_body_bytes(length)
+        let message = format!("the request body exceeds the limit of {limit} bytes");
+        let details = serde_json::json!({"max_body_bytes": limit});
+        Err(Error::new(ErrorCode::LimitExceeded, message).with_details(details))
     };
-    let declared_length = usize::try_from(body.size_hint().lower()).unwrap_or(usize::MAX);
-    reserve_bytes(declared_length)?;
-    let mut buffer = Vec::with_capacity(declared_length);
-    while let Some(frame) = body.frame().await {
+    let declared_length = body.size_hint().exact().map(|length| length as usize);
+    check_length(declared_length.unwrap_or(0))?;
+    if let Some(length) = declared_length.filter(|&length| length > MAX_SMALL_REQUEST_BYTES) {
+        permit.declare_body_length(length);
+    }
+    let (mut buffer, eviction) = (Vec::new(), Arc::new(Notify::new()));
+    while !body.is_end_stream() {
+        permit.start_transfer(Direction::Upload, &eviction);
+        let frame = tokio::select! {
+            biased;
+            frame = body.frame() => frame.transpose(),
+            () = eviction.notified() => return Err(build_eviction_error()),
+        };
         let frame = frame
             .map_err(|error| build_invalid_request(format!("cannot read the body: {error}")))?;
-        if let Some(chunk) = frame.data_ref() {
-            reserve_bytes(buffer.len() + chunk.len())?;
-            buffer.extend_from_slice(chunk);
+        let chunk = frame.as_ref().and_then(|frame| frame.data_ref()).map_or(&[][..], |it| it);
+        let length = buffer.len() + chunk.len();
+        check_length(length)?;
+        let capacity = match buffer.capacity() {
+            capacity if capacity >= length => capacity,
+            capacity => (2 * capacity).min(declared_length.unwrap_or(limit)).max(length),
+        };
+        // This also ends the transfer, so that a request cannot be evicted after its last frame.
+        permit.reserve_bytes(capacity - buffer.capacity())?;
+        buffer.reserve_exact(capacity - buffer.len());
+        buffer.extend_from_slice(chunk);
+        if frame.is_none() {
+            break;
         }
     }
     Ok(buffer)
@@ -84,49 +105,45 @@ fn parse_json<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
     })
 }
 
-/// Counts the values in `json`. An empty array or object counts twice.
-fn count_json_values(json: &[u8]) -> usize {
-    let (mut count, mut is_in_string, mut bytes) = (1, false, json.iter());
-    while let Some(byte) = bytes.next() {
-        match byte {
-            b'"' => is_in_string = !is_in_string,
-            b'\\' => drop(bytes.next()),
-            b',' | b'[' | b'{' if !is_in_string => count += 1,
-            _ => {}
-        }
-    }
-    count
-}
-
-/// Parses a body whose parsed form may be much larger than its text, after reserving that memory.
-fn parse_large_json<T: DeserializeOwned>(caller: &Caller, bytes: &[u8]) -> Result<T> {
-    let value_count = count_json_values(bytes);
-    if value_count > MAX_JSON_VALUE_COUNT {
-        let message =
-            format!("the body has {value_count} JSON values; the limit is {MAX_JSON_VALUE_COUNT}");
-        return Err(Error::new(ErrorCode::LimitExceeded, message));
-    }
-    // More than one client's share would be throttled forever.
-    let max_share = caller.get_state().limits.max_buffered_bytes / 2;
-    caller.reserve_body_bytes(max_share.min(value_count * PARSED_VALUE_BYTES))?;
-    parse_json(bytes)
-}
-
 impl JsonBody {
+    pub(crate) fn get_length(&self) -> usize {
+        self.bytes.len()
+    }
+
     /// Parses a few fields of a small body, and skips the others without building their values.
     pub(crate) fn peek_fields<T: DeserializeOwned>(&self) -> Option<T> {
         let is_small = self.bytes.len() <= MAX_INLINE_PARSE_BYTES;
         is_small.then(|| serde_json::from_slice(&self.bytes).ok()).flatten()
     }
 
+    /// Parses a type that holds `Record`s and no `serde_json::Value`. It keeps a smaller reservation
+    /// than the `Json` extractor.
     pub(crate) async fn parse_value<T: DeserializeOwned + Send + 'static>(self) -> Result<T> {
+        self.parse_and_reserve(JsonShape::estimate_record_bytes).await
+    }
+
+    async fn parse_and_reserve<T: DeserializeOwned + Send + 'static>(
+        self,
+        estimate_result_bytes: fn(&JsonShape) -> usize,
+    ) -> Result<T> {
         let Self { caller, bytes } = self;
         if bytes.len() <= MAX_INLINE_PARSE_BYTES {
+            // The number of threads bounds the temporary memory of these parses.
+            let result_bytes = estimate_result_bytes(&JsonShape::measure_text(&bytes));
+            caller.get_permit().replace_reservation(result_bytes, false)?;
             return parse_json(&bytes);
         }
         let runtime = caller.get_state().database.store().runtime().clone();
         // The closure owns `caller`, so the reservation lasts even if the client disconnects.
-        runtime.run_blocking(move || parse_large_json(&caller, &bytes)).await
+        let parse_body = move || {
+            let shape = JsonShape::measure_text(&bytes);
+            shape.check_value_count()?;
+            caller.get_permit().replace_reservation(shape.estimate_peak_bytes(), false)?;
+            let value = parse_json(&bytes)?;
+            caller.get_permit().replace_reservation(estimate_result_bytes(&shape), true)?;
+            Ok(value)
+        };
+        runtime.run_blocking(parse_body).await
     }
 }
 
@@ -149,7 +166,8 @@ impl<S: Sync, T: DeserializeOwned + Send + 'static> FromRequest<S> for Json<T> {
     type Rejection = ApiError;
 
     async fn from_request(request: Request, state: &S) -> Result<Self, ApiError> {
-        Ok(Self(JsonBody::from_request(request, state).await?.parse_value().await?))
+        let body = JsonBody::from_request(request, state).await?;
+        Ok(Self(body.parse_and_reserve(JsonShape::estimate_peak_bytes).await?))
     }
 }
 

@@ -6,5 +6,8 @@ pub(crate) mod caller;
 pub(crate) mod connection;
 pub(crate) mod error;
 pub(crate) mod extract;
+mod json_shape;
 pub(crate) mod openapi;
 pub(crate) mod pipeline;
+mod response_body;
+pub(crate) mod start_up;

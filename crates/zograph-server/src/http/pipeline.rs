@@ -12,11 +12,13 @@ use axum::response::{IntoResponse, Response};
 use futures::FutureExt;
 use tokio::time::{Instant, timeout};
 use tower::ServiceExt;
+use zograph::run_with_memory_budget;
 use zograph_commit::{Error, ErrorCode, Result};
 
 use super::admission::ClientId;
 use super::caller::Caller;
 use super::error::ApiError;
+use super::response_body::reserve_response;
 use crate::access::Principal;
 use crate::service::{AnonymousAccess, State};
 
@@ -29,16 +31,21 @@ pub(crate) async fn run_request(
 ) -> Response {
     let start_time = Instant::now();
     let (method, uri) = (request.method().clone(), request.uri().clone());
+    let abort_signal = request.extensions_mut().remove();
     let mut admitted_caller = None;
     let handle = async {
-        let principal = authenticate_request(state, request.headers(), &uri).await?;
+        let principal =
+            authenticate_request(state, request.headers(), &uri, remote_address).await?;
         let client = match &principal {
             Some(principal) => ClientId::Token(principal.name.clone()),
             None => ClientId::Address(remote_address),
         };
         let caller = Caller::new(state.clone(), principal, state.admission.admit_request(client)?);
+        let permit = caller.get_permit().clone();
         request.extensions_mut().insert(admitted_caller.insert(caller).clone());
-        let Ok(response) = router.clone().oneshot(request).await;
+        let reserve_bytes = Arc::new(move |bytes| permit.reserve_bytes(bytes));
+        let Ok(response) =
+            run_with_memory_budget(reserve_bytes, router.clone().oneshot(request)).await;
         Ok(response)
     };
     let request_timeout = state.limits.request_timeout;
@@ -54,7 +61,12 @@ pub(crate) async fn run_request(
             "the request did not complete within {request_timeout:?}"
         ))),
     };
-    let response = result.unwrap_or_else(|error| ApiError(error).into_response());
+    let build_error_response = |error| ApiError(error).into_response();
+    let mut response = result.unwrap_or_else(build_error_response);
+    if let Some(caller) = &admitted_caller {
+        response =
+            reserve_response(caller, response, abort_signal).unwrap_or_else(build_error_response);
+    }
 
     let duration = start_time.elapsed();
     let error = response.extensions().get::<Error>();
@@ -92,6 +104,7 @@ async fn authenticate_request(
     state: &State,
     headers: &HeaderMap,
     uri: &Uri,
+    remote_address: Option<IpAddr>,
 ) -> Result<Option<Arc<Principal>>> {
     let reason = match headers.get(header::AUTHORIZATION) {
         Some(value) => match value.to_str().ok().and_then(|value| value.split_once(' ')) {
@@ -109,6 +122,13 @@ async fn authenticate_request(
             && !has_local_host(headers, uri) =>
         {
             "a Host other than localhost or an IP address requires --allow-unauthenticated or a token"
+        }
+        // A proxy can expose a loopback listener. This process itself has the store's credentials.
+        None if state.anonymous_access == AnonymousAccess::Local
+            && remote_address.is_some()
+            && state.authenticator.has_issued_token().await? =>
+        {
+            "this server requires a token, because one was created for its database"
         }
         None => return Ok(None),
     };

@@ -37,7 +37,11 @@ async fn commit_mutations(caller: Caller, body: JsonBody) -> JsonResult<WriteRes
     {
         let name = branch.as_deref().unwrap_or(MAIN_BRANCH);
         let database = caller.authorize_branch(Right::Write, name)?;
-        database.node().get_branch(name)?.check_write_capacity(database.author(), 0)?;
+        // The encoded payload has about half the size of its JSON.
+        database
+            .node()
+            .get_branch(name)?
+            .check_write_capacity(database.author(), body.get_length() / 2)?;
     }
     let mut request: CommitRequest = body.parse_value().await?;
     let database = caller.authorize_write(&request.branch, &mut request.write_id)?;

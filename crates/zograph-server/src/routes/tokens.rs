@@ -16,7 +16,9 @@ async fn create_token(
 ) -> JsonResult<CreatedToken> {
     let database = caller.authorize_all_branches(Right::Admin)?;
     database.node().check_database().await?;
-    Ok(Json(access::create_token(database.store(), request).await?))
+    let token = access::create_token(database.store(), request).await?;
+    caller.get_state().authenticator.record_new_token();
+    Ok(Json(token))
 }
 
 /// List the tokens, without their secrets.

@@ -2,7 +2,7 @@
 
 use reqwest::Method;
 use serde_json::{Value, json};
-use zograph_server::{AnonymousAccess, TlsIdentity};
+use zograph_server::{AnonymousAccess, Limits, TlsIdentity};
 
 use crate::support::{TestServer, create_client_builder, create_store, send_request, wait_until};
 
@@ -13,7 +13,7 @@ pub(crate) async fn create_token(server: &TestServer, name: &str, grants: Value)
 
 /// Returns a server without tokens, and one on the same store that requires them.
 pub(crate) async fn start_open_and_protected_servers() -> (TestServer, TestServer) {
-    let open = TestServer::start().await;
+    let open = TestServer::start_unrestricted(create_store(), Limits::default()).await;
     let store = open.store.clone();
     (
         open,
@@ -150,7 +150,7 @@ async fn revocation_reaches_another_server_and_secrets_are_not_stored() {
 
 #[tokio::test]
 async fn concurrently_created_tokens_are_all_stored_and_names_are_checked() {
-    let server = TestServer::start().await;
+    let server = TestServer::start_unrestricted(create_store(), Limits::default()).await;
     let names: Vec<_> = (0..8).map(|index| format!("agent-{index}")).collect();
     futures::future::join_all(names.iter().map(|name| create_token(&server, name, json!({}))))
         .await;
@@ -194,4 +194,20 @@ async fn tls_servers_answer_clients_and_forward_to_each_other() {
         assert!(server.get_metrics().await.contains("zograph_submitted_requests_total 0\n"));
         servers.push(server);
     }
+}
+
+#[tokio::test]
+async fn loopback_listener_requires_a_token_once_the_database_has_had_one() {
+    let first = TestServer::start().await;
+    let running = TestServer::start_with(first.store.clone(), |_| {}).await;
+    running.get_json("/v1/log").await.into_success();
+    let token = create_token(&first, "root", json!({"admin": ["*"]})).await;
+    first.get_json("/v1/log").await.assert_error(401, "unauthenticated", "requires a token");
+    wait_until(async || running.get_json("/v1/log").await.status == 401).await;
+    running.get_json("/readyz").await.into_success();
+
+    let revocation = running.build_request(Method::DELETE, "/v1/tokens?name=root");
+    send_request(revocation.bearer_auth(&token)).await.into_success();
+    let later = TestServer::start_with(first.store.clone(), |_| {}).await;
+    assert_eq!(later.get_json("/v1/log").await.status, 401);
 }

@@ -5,11 +5,14 @@ use std::time::Duration;
 
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep};
-use zograph_server::{Service, ServiceOptions};
+use zograph_emulator::{Emulator, EmulatorArguments, Faults, Outage, Profile};
+use zograph_server::{Server, ServerOptions, Service, ServiceOptions};
 use zograph_store::{Runtime, Store};
 
 use crate::backend::DelayedBackend;
-use crate::support::{call_service, wait_until};
+use crate::support::{
+    call_service, create_client_builder, create_s3_store, send_request, wait_until,
+};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -56,4 +59,57 @@ async fn server_that_cannot_see_revocations_stops_accepting_tokens() {
     read_log(None).await.into_success();
     backend.set_failing_prefix(None);
     wait_until(async || read_log(token).await.status == 200).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn loopback_listener_without_tokens_keeps_its_metrics_during_an_outage() {
+    let (service, backend) = open_service().await;
+    let get_metrics = async || {
+        let request = axum::http::Request::get("/metrics").body(Default::default()).unwrap();
+        service.answer_request(request, Some([127, 0, 0, 1].into())).await.status()
+    };
+    assert_eq!(get_metrics().await, 200);
+    backend.set_failing_prefix(Some(""));
+    sleep(Duration::from_secs(100)).await;
+    let start = Instant::now();
+    for _ in 0..10 {
+        assert_eq!(get_metrics().await, 200);
+    }
+    assert_eq!(start.elapsed(), Duration::from_secs(1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn server_that_starts_during_an_outage_waits_for_its_end() {
+    let backend = DelayedBackend::create(false);
+    backend.set_failing_prefix(Some(""));
+    let store = Store::new(backend.clone(), Runtime::seeded(1));
+    let mut start = std::pin::pin!(Server::bind(store, ServerOptions::default()));
+    assert!(tokio::time::timeout(Duration::from_secs(600), &mut start).await.is_err());
+    backend.set_failing_prefix(None);
+    // The commit pool's threads run on the real clock.
+    tokio::time::resume();
+    start.await.unwrap().serve_until(async {}).await;
+}
+
+#[tokio::test]
+async fn waiting_server_answers_503_and_a_denied_one_fails() {
+    let emulator =
+        Emulator::start(&EmulatorArguments::on_ephemeral_port(Profile::None)).await.unwrap();
+    let set_outage = |outage| emulator.set_faults(Faults { outage, ..Faults::default() }).unwrap();
+    let listen = std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let bind_server = || {
+        let options = ServerOptions { listen, ..ServerOptions::default() };
+        Server::bind(create_s3_store(&emulator, "s3://zograph/database"), options)
+    };
+    set_outage(Some(Outage::Denied));
+    assert!(bind_server().await.err().unwrap().to_string().contains("AccessDenied"));
+
+    set_outage(Some(Outage::Error));
+    let client = create_client_builder().build().unwrap();
+    let get_readiness = || send_request(client.get(format!("http://{listen}/readyz")));
+    let (server, ()) = tokio::join!(biased; bind_server(), async {
+        get_readiness().await.assert_error(503, "unavailable", "has not opened its database");
+        set_outage(None);
+    });
+    server.unwrap().serve_until(async { drop(get_readiness().await.into_success()) }).await;
 }

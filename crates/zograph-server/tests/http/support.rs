@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 use zograph_emulator::Emulator;
-use zograph_server::{Server, ServerOptions, Service};
+use zograph_server::{AnonymousAccess, Limits, Server, ServerOptions, Service};
 use zograph_store::{Runtime, S3Backend, Store, StoreOptions};
 
 /// Stops gracefully when it is dropped.
@@ -33,6 +33,15 @@ pub(crate) struct Reply {
 impl TestServer {
     pub(crate) async fn start() -> Self {
         Self::start_with(create_store(), |_| {}).await
+    }
+
+    /// Accepts requests without a token even after one has been created.
+    pub(crate) async fn start_unrestricted(store: Store, limits: Limits) -> Self {
+        Self::start_with(store, |options| {
+            options.service.anonymous_access = AnonymousAccess::Unrestricted;
+            options.service.limits = limits;
+        })
+        .await
     }
 
     pub(crate) async fn start_with(

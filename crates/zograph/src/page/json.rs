@@ -8,6 +8,7 @@ use zograph_commit::{Error, ErrorCode, Result};
 use zograph_graph::{ColumnSchema, Direction, RowVisitor, TableSchema, Value};
 
 use super::{FIELD_BYTES, Page, estimate_value_bytes};
+use crate::response_memory::ResponseReservation;
 
 const SHORT_LABEL_BYTES: usize = 16;
 const INITIAL_CAPACITY: usize = 512;
@@ -24,6 +25,7 @@ pub(crate) struct JsonPage {
     endpoints: Vec<WrittenValue>,
     /// The estimated size of the rows so far; 0 only if there is none.
     estimated_bytes: usize,
+    reservation: ResponseReservation,
     error: Option<serde_json::Error>,
 }
 
@@ -172,6 +174,7 @@ impl Page for JsonPage {
             label_ranges: Vec::with_capacity(table.columns.len()),
             endpoints: vec![WrittenValue::default(); if table.is_edge() { 2 } else { 0 }],
             estimated_bytes: 0,
+            reservation: ResponseReservation::default(),
             error: None,
         };
         match operation_index {
@@ -199,6 +202,7 @@ impl Page for JsonPage {
         }
         table.visit_row(direction, key, value, self)?;
         self.json.push(b'}');
+        self.reservation.reserve_total(self.json.capacity())?;
         Ok(self.estimated_bytes - previous_bytes)
     }
 

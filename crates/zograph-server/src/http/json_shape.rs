@@ -1,0 +1,61 @@
+//! Estimates from a JSON text of the memory that parsing it takes.
+
+use zograph_commit::{Error, ErrorCode, Result};
+
+const MAX_VALUE_COUNT: usize = 2_000_000;
+
+/// A field of a `Record`: a name and a value.
+const RECORD_FIELD_BYTES: usize = 56;
+/// A value in serde's buffer of a tagged enum and in the result, in vectors that are half empty.
+const PEAK_VALUE_BYTES: usize = 128;
+/// The first B-tree node of a `serde_json::Map`. It also covers the four slots with which an array
+/// starts, in serde's buffer and in the result.
+const PEAK_CONTAINER_BYTES: usize = 640;
+
+/// The counts on which the size of a parsed text depends.
+pub(super) struct JsonShape {
+    text_bytes: usize,
+    /// An empty array or object counts twice.
+    value_count: usize,
+    container_count: usize,
+}
+
+impl JsonShape {
+    pub(super) fn measure_text(json: &[u8]) -> Self {
+        let (mut comma_count, mut container_count) = (0, 0);
+        let (mut is_in_string, mut bytes) = (false, json.iter());
+        while let Some(byte) = bytes.next() {
+            match byte {
+                b'"' => is_in_string = !is_in_string,
+                b'\\' => drop(bytes.next()),
+                b',' if !is_in_string => comma_count += 1,
+                b'[' | b'{' if !is_in_string => container_count += 1,
+                _ => {}
+            }
+        }
+        let value_count = 1 + comma_count + container_count;
+        Self { text_bytes: json.len(), value_count, container_count }
+    }
+
+    pub(super) fn check_value_count(&self) -> Result<()> {
+        let value_count = self.value_count;
+        if value_count <= MAX_VALUE_COUNT {
+            return Ok(());
+        }
+        let message =
+            format!("the body has {value_count} JSON values; the limit is {MAX_VALUE_COUNT}");
+        Err(Error::new(ErrorCode::LimitExceeded, message))
+    }
+
+    /// The text, two copies of its strings, and every value in its least compact form.
+    pub(super) fn estimate_peak_bytes(&self) -> usize {
+        3 * self.text_bytes
+            + self.value_count * PEAK_VALUE_BYTES
+            + self.container_count * PEAK_CONTAINER_BYTES
+    }
+
+    /// The values as fields of records, their strings, and the payload that encodes them.
+    pub(super) fn estimate_record_bytes(&self) -> usize {
+        2 * self.text_bytes + self.value_count * RECORD_FIELD_BYTES
+    }
+}

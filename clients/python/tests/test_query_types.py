@@ -77,6 +77,18 @@ def test_values_are_stored_matched_and_returned(client):
     assert client.query("RETURN date('0000-01-01')", typed_results=True).rows == [["0000-01-01"]]
 
 
+def test_durations_and_time_zones_keep_their_types(client):
+    for span in (datetime.timedelta(0), datetime.timedelta(days=2, microseconds=5), DAY - DAY.max):
+        parameters = {"time": TIME.replace(year=9999, month=12, day=31), "span": span / 2}
+        statement = "RETURN $span, $time - duration('P7D') + $span"
+        expected = [span / 2, parameters["time"] - datetime.timedelta(days=7) + span / 2]
+        assert client.query(statement, parameters, typed_results=True).rows == [expected]
+    statement = "RETURN duration('P1M'), duration('P1DT-1M-0.5S'), datetime($time + '[Asia/Tokyo]')"
+    [row] = client.query(statement, {"time": "2026-03-01T09:00"}, typed_results=True).rows
+    assert row[:2] == ["P1M", datetime.timedelta(days=1, seconds=-60.5)]
+    assert row[2].isoformat() == "2026-03-01T09:00:00+09:00"
+
+
 def generate_value(generator, depth):
     """The strings among the scalars are the JSON forms of the typed ones."""
     kind = generator.randrange(3 if depth else 1)

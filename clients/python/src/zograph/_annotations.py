@@ -1,11 +1,12 @@
 """Type annotations: the `parameter_types` and `column_types` of a query.
 
-They say which JSON strings stand for bytes, dates, timestamps and non-finite floats.
+They say which JSON strings stand for bytes, dates, timestamps, durations and non-finite floats.
 """
 
 import base64
 import datetime
 import math
+import re
 from collections.abc import Callable, Mapping
 from typing import Any
 
@@ -13,12 +14,27 @@ import msgspec
 
 from ._json import BINARY_TYPES, convert_value, may_have_non_finite
 
-_TYPED_CLASSES = (*BINARY_TYPES, datetime.date, datetime.datetime)
+_TYPED_CLASSES = (*BINARY_TYPES, datetime.date, datetime.datetime, datetime.timedelta)
 _ANY_TIMESTAMP = datetime.datetime.fromtimestamp(0, datetime.UTC)
+_DURATION_PATTERN = re.compile(r"P(?:(-?\d+)D)?(?:T(?:(-?\d+)H)?(?:(-?\d+)M)?(?:(-?[\d.]+)S)?)?")
+
+
+def _parse_duration(text: str) -> datetime.timedelta | str:
+    """Keeps the text of a duration that has months or is too long for a `timedelta`."""
+    if not (match := _DURATION_PATTERN.fullmatch(text)):
+        return text
+    days, hours, minutes, seconds = map(float, match.groups(default="0"))
+    try:
+        return datetime.timedelta(days=days, hours=hours, minutes=minutes, seconds=seconds)
+    except OverflowError:
+        return text
+
+
 _PARSERS: dict[str, Callable[[Any], Any]] = {
     "bytes": base64.b64decode,
     "date": datetime.date.fromisoformat,
     "timestamp": datetime.datetime.fromisoformat,
+    "duration": _parse_duration,
     "float64": float,
 }
 
@@ -44,6 +60,8 @@ def _annotate_value(value: Any) -> Any:
         return "bytes"
     if isinstance(value, datetime.date):
         return "timestamp" if isinstance(value, datetime.datetime) else "date"
+    if isinstance(value, datetime.timedelta):
+        return "duration"
     return "float64" if isinstance(value, float) and not math.isfinite(value) else None
 
 

@@ -56,6 +56,9 @@ pub(super) enum Command {
 fn parse_parameter(text: &str) -> Result<(String, Parameter)> {
     let (name, value) = text.split_once('=').context("expected NAME=VALUE or NAME:TYPE=VALUE")?;
     let name = name.trim().trim_start_matches('$');
+    if let Some(name) = name.strip_suffix(":duration") {
+        return Ok((name.to_owned(), Parameter::from_duration_text(value)));
+    }
     // A quoted name may contain a colon, so only a type name ends it.
     if let Some((name, type_name)) = name.rsplit_once(':')
         && let Ok(column_type) = type_name.parse::<ColumnType>()

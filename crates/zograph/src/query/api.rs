@@ -29,10 +29,10 @@ pub struct QueryRequest {
     #[serde(default, deserialize_with = "deserialize_parameters")]
     #[schema(value_type = Option<Object>)]
     pub parameters: Map<String, Json>,
-    /// The types of the parameters that hold bytes, dates, timestamps or non-finite floats as
-    /// strings, by name. A type name such as "date" applies to a scalar or to every element of a
-    /// list, an object to the entries of a map or of every map in a list, and an array to the
-    /// elements of a list one by one. Null is plain JSON.
+    /// The types of the parameters that hold bytes, dates, timestamps, durations or non-finite
+    /// floats as strings, by name. A type name such as "date" applies to a scalar or to every
+    /// element of a list, an object to the entries of a map or of every map in a list, and an array
+    /// to the elements of a list one by one. Null is plain JSON.
     #[serde(default, deserialize_with = "deserialize_parameters")]
     #[serde(skip_serializing_if = "Map::is_empty")]
     #[schema(value_type = Option<Object>)]

@@ -1,6 +1,7 @@
 //! The conversion of Rust values to query parameters.
 
 use std::borrow::Cow;
+use std::time::Duration;
 
 use serde_json::{Map, Number, Value as Json};
 
@@ -15,6 +16,23 @@ pub struct Parameter {
     pub(super) json: Json,
     /// The entry of `parameter_types`; null for plain JSON.
     pub(super) annotation: Json,
+}
+
+impl Parameter {
+    /// Creates a duration from ISO 8601 text, such as `P1M7D`. The query checks the text.
+    pub fn from_duration_text(text: &str) -> Self {
+        Self { json: text.into(), annotation: "duration".into() }
+    }
+}
+
+impl From<Duration> for Parameter {
+    fn from(duration: Duration) -> Self {
+        Self::from_duration_text(&format!(
+            "PT{}.{:09}S",
+            duration.as_secs(),
+            duration.subsec_nanos()
+        ))
+    }
 }
 
 impl From<Value> for Parameter {

@@ -129,3 +129,21 @@ async fn types_that_do_not_fit_the_values_are_refused() {
         );
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_duration_is_typed_and_a_replayed_write_keeps_its_time() {
+    let harness = create_notes().await;
+    let text =
+        "CREATE (n:Note {id: 1, time: datetime() - $age}) RETURN datetime() - n.time, n.time";
+    let request = QueryRequest {
+        write_id: Some("w1".into()),
+        typed_results: true,
+        ..QueryRequest::new(text)
+    }
+    .with_parameter("age", std::time::Duration::from_millis(90_500));
+    let response = harness.database.query(request.clone()).await.unwrap();
+    assert_eq!(response.rows[0][0], "PT1M30.5S");
+    assert_eq!(json!(response.column_types), json!(["duration", "timestamp"]));
+    tokio::time::sleep(std::time::Duration::from_secs(5)).await;
+    assert_eq!(harness.database.query(request).await.unwrap().rows, response.rows);
+}

@@ -24,7 +24,8 @@ use crate::value::{Entity, EntityRow};
 /// The entries that are followed in index order.
 const STREAMED_ENTRY_COUNT: usize = 4_096;
 /// The table is scanned if the further entries are more than one in this many of its rows.
-const SCANNED_ROWS_PER_ENTRY: u64 = 16;
+/// `journal/query-index-range.md` has the measurement.
+const SCANNED_ROWS_PER_ENTRY: u64 = 6;
 /// The table is also scanned if the keys of the further entries need more memory than this.
 const MAX_SORTED_BYTES: usize = 64 * MEBIBYTE;
 /// The keys that are sorted without yielding.

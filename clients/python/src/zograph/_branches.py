@@ -3,8 +3,9 @@
 from collections.abc import AsyncIterator
 from typing import Any, Unpack
 
-from msgspec import Struct
+from msgspec import Struct, convert
 
+from . import errors
 from ._operations import Operations
 from ._session import build_request, generate_write_id
 from .models import (
@@ -12,6 +13,7 @@ from .models import (
     ChangeCounts,
     ChangePage,
     DiffSummary,
+    MergeConflict,
     MergeResult,
     Receipt,
     RowChange,
@@ -24,6 +26,7 @@ from .options import (
     DiffOptions,
     LogOptions,
     MergeOptions,
+    ResolutionOptions,
     VersionOptions,
     WriteOptions,
 )
@@ -113,6 +116,35 @@ class BranchOperations(Operations):
         """Merges `source` into `branch` as one commit, or raises `ConflictError`."""
         fields = self._build_fields(options, source=source, source_version=source_version)
         return await self._send_merge("/v1/merge", fields)
+
+    async def iterate_conflicts(
+        self,
+        source: str,
+        *,
+        source_version: int | None = None,
+        **options: Unpack[ResolutionOptions],
+    ) -> AsyncIterator[MergeConflict]:
+        """Yields every conflict that would refuse the merge of `source`. It commits nothing."""
+        fields = self._build_fields(
+            options,
+            source=source,
+            source_version=source_version,
+            dry_run=True,
+            conflict_limit=10_000,
+        )
+        while True:
+            try:
+                await self._send_merge("/v1/merge", fields)
+                return
+            except errors.ConflictError as error:
+                if not error.details.get("conflicts"):
+                    raise
+                page = error.details
+            for conflict in convert(page["conflicts"], list[MergeConflict]):
+                yield conflict
+            fields["conflict_cursor"] = page["next_cursor"]
+            if page["next_cursor"] is None:
+                return
 
     async def revert_commit(self, version: int, **options: Unpack[MergeOptions]) -> MergeResult:
         """Undoes the commit that created `version`, as a new commit."""

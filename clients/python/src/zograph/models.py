@@ -126,6 +126,19 @@ class TagInfo(Struct, frozen=True):
     version: int
 
 
+class MergeConflict(Struct, frozen=True):
+    """`table` and `key` are those of a resolution for it."""
+
+    kind: str
+    table: str
+    key: dict[str, Any] | None
+    property: str | None
+    base: Any
+    source: Any
+    target: Any
+    message: str
+
+
 class MergeResult(Receipt, frozen=True):
     """After a dry run, `version` is the target's version that was tried."""
 

@@ -1,7 +1,7 @@
 """Keyword arguments that several methods share. They are fields of the HTTP API."""
 
 from collections.abc import Mapping, Sequence
-from typing import Any, Literal, TypedDict
+from typing import Any, Literal, NotRequired, TypedDict
 
 
 class BranchOptions(TypedDict, total=False):
@@ -31,9 +31,23 @@ class WriteOptions(BranchOptions, LogOptions, total=False):
     pass
 
 
-class MergeOptions(WriteOptions, total=False):
+class Resolution(TypedDict):
+    """Selects a side for the conflicts of a table, or of one row or owner."""
+
+    table: str
+    key: NotRequired[Mapping[str, Any] | None]
+    take: Literal["fail", "source", "target"]
+
+
+class ResolutionOptions(BranchOptions, total=False):
     on_conflict: Literal["fail", "source", "target"]
+    resolutions: Sequence[Resolution]
+
+
+class MergeOptions(ResolutionOptions, LogOptions, total=False):
     dry_run: bool
+    conflict_limit: int | None
+    conflict_cursor: str | None
 
 
 class DiffOptions(BranchOptions, total=False):

@@ -116,9 +116,22 @@ async fn delete_tag(
     Ok(Json(database.delete_tag(parameters.0).await?))
 }
 
+fn authorize_merge(
+    caller: &Caller,
+    branch: &str,
+    write_id: &mut Option<String>,
+    is_dry_run: bool,
+) -> zograph::Result<zograph::Database> {
+    match is_dry_run {
+        true => caller.authorize_branch(Right::Read, branch),
+        false => caller.authorize_write(branch, write_id),
+    }
+}
+
 /// Merge one branch into another, as one commit.
 ///
-/// A 409 lists `MergeConflict` objects in `error.details.conflicts`. A merge that takes more than
+/// A 409 lists `MergeConflict` objects in `error.details.conflicts`, with `total_count`,
+/// `table_counts` and a `next_cursor` for `conflict_cursor`. A merge that takes more than
 /// 20 s answers 503 `write_in_progress` with `error.details.job_id`, and continues.
 #[utoipa::path(post, path = "/v1/merge", request_body = MergeRequest,
     responses((status = 200, description = "The merge is durable, or would succeed", body = MergeResponse)))]
@@ -127,7 +140,8 @@ async fn merge_branch(
     Json(mut request): Json<MergeRequest>,
 ) -> JsonResult<MergeResponse> {
     caller.authorize_branch(Right::Read, &request.source)?;
-    let database = caller.authorize_write(&request.branch, &mut request.write_id)?;
+    let database =
+        authorize_merge(&caller, &request.branch, &mut request.write_id, request.dry_run)?;
     Ok(Json(database.with_job_wait_timeout(JOB_WAIT_TIMEOUT).merge_branch(request).await?))
 }
 
@@ -138,7 +152,8 @@ async fn revert_commit(
     caller: Caller,
     Json(mut request): Json<RevertRequest>,
 ) -> JsonResult<MergeResponse> {
-    let database = caller.authorize_write(&request.branch, &mut request.write_id)?;
+    let database =
+        authorize_merge(&caller, &request.branch, &mut request.write_id, request.dry_run)?;
     Ok(Json(database.with_job_wait_timeout(JOB_WAIT_TIMEOUT).revert_commit(request).await?))
 }
 

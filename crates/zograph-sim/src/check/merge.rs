@@ -146,7 +146,25 @@ impl Merged {
             }
             merged.0.insert(table, state);
         }
-        if merger.has_unresolved_conflict { Err(Conflict) } else { merged.check_endpoints() }
+        if merger.has_unresolved_conflict {
+            return Err(Conflict);
+        } else if on_conflict == OnConflict::Fail {
+            return merged.check_endpoints();
+        }
+        // A dangling link gets its account back if the winning side has it, and is dropped otherwise.
+        let winner = select_side([target, source, target], on_conflict);
+        let mut links = merged.get(Table::Link)?.clone();
+        let accounts = merged.0.entry(Table::Account).or_default();
+        for key in links.rows.keys().flat_map(|&(from, to)| [(from, 0), (to, 0)]) {
+            if let Some(row) = winner.get(Table::Account)?.rows.get(&key) {
+                accounts.rows.entry(key).or_insert_with(|| accounts.schema.complete_row(row));
+            }
+        }
+        links.rows.retain(|&(from, to), _| {
+            [from, to].iter().all(|&id| accounts.rows.contains_key(&(id, 0)))
+        });
+        merged.0.insert(Table::Link, links);
+        Ok(merged)
     }
 
     /// Returns the merged row and its conflicts. Only the columns of `schema` count, and a side that

@@ -176,7 +176,7 @@ impl Change {
                     on_conflict,
                     write_id,
                     message,
-                    dry_run: false,
+                    ..Default::default()
                 };
                 return Ok(database.revert_commit(request).await?.write.into());
             }
@@ -189,7 +189,7 @@ impl Change {
                     on_conflict,
                     write_id,
                     message,
-                    dry_run: false,
+                    ..Default::default()
                 };
                 return Ok(database.merge_branch(request).await?.write.into());
             }

@@ -86,7 +86,7 @@ async fn link_to_a_deleted_node_is_refused_on_every_path() {
         for (source, target, dry_run) in
             [("work", "main", false), ("main", "work", false), ("main", "work", true)]
         {
-            let request = json!({"branch": target, "source": source, "on_conflict": "source", "dry_run": dry_run});
+            let request = json!({"branch": target, "source": source, "dry_run": dry_run});
             let error = assert_error(
                 harness.database.merge_branch(parse(request)).await,
                 ConstraintViolation,

@@ -11,6 +11,7 @@
 
 use std::path::{Path, PathBuf};
 
+use serde_json::{from_value, json};
 use zograph::load::{Input, LoadContent, LoadRequest};
 use zograph::query::QueryRequest;
 use zograph::{Database, NodeOptions};
@@ -57,4 +58,21 @@ async fn deleting_a_file_deletes_its_edges_before_any_import() {
     let deletion = QueryRequest::new("MATCH (f:File {path: 'r/a.py'}) DETACH DELETE f");
     database.query(deletion).await.unwrap();
     assert_eq!(list_calls(&database).await, "hg kg mg mq");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_merge_takes_files_whole_with_and_without_an_import_before_it() {
+    for (has_import, side, expected) in [
+        (false, "source", "fg fp fq hg mg mp"),
+        (false, "target", "fg fp fq hg mg mq"),
+        (true, "source", "fg fp mg mp"),
+    ] {
+        let database = open_fixture().await;
+        if has_import {
+            import_file(&database).await;
+        }
+        let request = from_value(json!({"source": "topic", "on_conflict": side})).unwrap();
+        assert_eq!(database.merge_branch(request).await.unwrap().resolved_conflict_count, 1);
+        assert_eq!(list_calls(&database).await, expected);
+    }
 }

@@ -1,17 +1,18 @@
 //! `zograph merge`, `revert` and `restore`.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
+use anyhow::Context;
 use axum::http::Method;
 use clap::Args;
 use serde_json::{Value as Json, from_value, json};
-use zograph::branches::{
-    MergeConflict, MergeRequest, MergeResponse, OnConflict, RestoreRequest, RevertRequest,
-};
+use zograph::branches::{MergeConflict, MergeResponse, OnConflict, Resolution, RestoreRequest};
 use zograph::{Error, ErrorCode, WriteStatus};
 
 use super::{BranchArgument, Client, Output, Result, Subcommand, WriteArguments};
 use crate::commands::maintenance::{require_success, wait_for_job};
+use crate::input::read_text;
 use crate::output::{escape_controls, format_table, print_line};
 
 #[derive(Subcommand)]
@@ -58,6 +59,16 @@ pub(in crate::commands) struct MergeArguments {
     /// Where both sides changed one thing: fail, source or target
     #[arg(long, default_value = "fail", value_parser = |text: &str| from_value::<OnConflict>(text.into()))]
     on_conflict: OnConflict,
+    /// An exception to --on-conflict for one table's conflicts, such as File=source
+    #[arg(long, value_name = "TABLE=SIDE", value_parser = parse_table_resolution)]
+    take: Vec<Resolution>,
+    /// A JSON array of exceptions by table, owner or row, such as
+    /// [{"table":"File","key":{"path":"a.py"},"take":"target"}]; `-` for stdin
+    #[arg(long, value_name = "FILE")]
+    resolutions: Option<PathBuf>,
+    /// Commit nothing, and print every conflict as a line of JSON
+    #[arg(long)]
+    list_conflicts: bool,
     /// Report the outcome without committing
     #[arg(long)]
     dry_run: bool,
@@ -65,33 +76,21 @@ pub(in crate::commands) struct MergeArguments {
     write: WriteArguments,
 }
 
+/// The page size of `--list-conflicts`, which is the API's limit.
+const LISTED_CONFLICT_COUNT: usize = 10_000;
+
+fn parse_table_resolution(text: &str) -> Result<Resolution> {
+    let (table, side) = text.rsplit_once('=').context("expected TABLE=SIDE")?;
+    Ok(Resolution { table: table.to_owned(), key: None, take: from_value(side.into())? })
+}
+
 pub(super) async fn run_command(command: Command, client: &Client, output: Output) -> Result<()> {
-    let choose_write_id = |given: Option<String>| {
-        given.or_else(|| Some(zograph::generate_write_id(&zograph::Runtime::system())))
-    };
-    let result = match command {
+    let (path, mut request, arguments) = match command {
         Command::Merge { source, source_version, arguments } => {
-            let MergeArguments { branch, on_conflict, dry_run, write } = arguments;
-            let (branch, write_id, message) =
-                (branch.branch, choose_write_id(write.write_id), write.message);
-            let request = MergeRequest {
-                branch,
-                source,
-                source_version,
-                on_conflict,
-                dry_run,
-                write_id,
-                message,
-            };
-            send_merge(client, "/v1/merge", json!(request)).await
+            ("/v1/merge", json!({"source": source, "source_version": source_version}), arguments)
         }
         Command::Revert { version, arguments } => {
-            let MergeArguments { branch, on_conflict, dry_run, write } = arguments;
-            let (branch, write_id, message) =
-                (branch.branch, choose_write_id(write.write_id), write.message);
-            let request =
-                RevertRequest { branch, version, on_conflict, dry_run, write_id, message };
-            send_merge(client, "/v1/revert", json!(request)).await
+            ("/v1/revert", json!({"version": version}), arguments)
         }
         Command::Restore { version, tag, expected_version, branch, write } => {
             let WriteArguments { write_id, message } = write;
@@ -107,7 +106,33 @@ pub(super) async fn run_command(command: Command, client: &Client, output: Outpu
                 .print_receipt(&client.send_write(Method::POST, "/v1/restore", &request).await?);
         }
     };
-    match result {
+    let MergeArguments {
+        branch,
+        on_conflict,
+        mut take,
+        resolutions,
+        list_conflicts,
+        dry_run,
+        write,
+    } = arguments;
+    if let Some(path) = resolutions {
+        let (name, text) = read_text(&path)?;
+        let given: Vec<Resolution> = serde_json::from_str(&text)
+            .map_err(|error| Error::new(ErrorCode::InvalidRequest, format!("{name}: {error}")))?;
+        take.extend(given);
+    }
+    let write_id =
+        write.write_id.unwrap_or_else(|| zograph::generate_write_id(&zograph::Runtime::system()));
+    request["branch"] = branch.branch.into();
+    request["on_conflict"] = json!(on_conflict);
+    request["resolutions"] = json!(take);
+    request["dry_run"] = (dry_run || list_conflicts).into();
+    request["write_id"] = write_id.into();
+    request["message"] = write.message.into();
+    if list_conflicts {
+        return print_all_conflicts(client, path, request).await;
+    }
+    match send_merge(client, path, request).await {
         Ok(response) if output.is_json || response.dry_run => {
             output.print_value(&response, |response| {
                 let tables = escape_controls(&response.tables.join(", "));
@@ -127,6 +152,22 @@ pub(super) async fn run_command(command: Command, client: &Client, output: Outpu
             Err(error.into())
         }
     }
+}
+
+async fn print_all_conflicts(client: &Client, path: &str, mut request: Json) -> Result<()> {
+    request["conflict_limit"] = LISTED_CONFLICT_COUNT.into();
+    while let Err(error) = send_merge(client, path, request.clone()).await {
+        let mut details = error.get_details();
+        let Some(conflicts) = details["conflicts"].as_array().filter(|it| !it.is_empty()) else {
+            return Err(error.into());
+        };
+        conflicts.iter().try_for_each(|conflict| print_line(&conflict.to_string()))?;
+        request["conflict_cursor"] = details["next_cursor"].take();
+        if request["conflict_cursor"].is_null() {
+            break;
+        }
+    }
+    Ok(())
 }
 
 /// Sends a merge, and waits for its job if it becomes one that outlasts the request. Resending

@@ -20,6 +20,19 @@ pub enum OnConflict {
     Target,
 }
 
+/// Selects a side for some conflicts, in place of `on_conflict`. A row's resolution takes precedence
+/// over its table's.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Resolution {
+    /// The `table` of the conflicts.
+    pub table: String,
+    /// The `key` of the conflicts: a row, or an owner with all its rows. Absent for the whole table.
+    pub key: Option<Record>,
+    /// The side that wins.
+    pub take: OnConflict,
+}
+
 /// Merges the changes of `source` into `branch` as one commit.
 #[derive(Clone, Debug, SmartDefault, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -35,9 +48,16 @@ pub struct MergeRequest {
     /// Resolves conflicts; `fail` by default.
     #[serde(default)]
     pub on_conflict: OnConflict,
-    /// Gives the outcome without committing.
+    /// Exceptions to `on_conflict`, by table, owner or row.
+    #[serde(default)]
+    pub resolutions: Vec<Resolution>,
+    /// Gives the outcome without committing. It needs only the read right.
     #[serde(default)]
     pub dry_run: bool,
+    /// The most conflicts that a refusal lists; 100 by default and at most 10,000.
+    pub conflict_limit: Option<usize>,
+    /// With `dry_run`, the `next_cursor` of a refusal: lists the next conflicts of the same versions.
+    pub conflict_cursor: Option<String>,
     /// Makes the write take effect at most once. Generated if absent.
     pub write_id: Option<String>,
     /// Shown in the log.
@@ -58,9 +78,16 @@ pub struct RevertRequest {
     /// Resolves conflicts with later commits; `source` undoes those too.
     #[serde(default)]
     pub on_conflict: OnConflict,
-    /// Gives the outcome without committing.
+    /// Exceptions to `on_conflict`, by table, owner or row.
+    #[serde(default)]
+    pub resolutions: Vec<Resolution>,
+    /// Gives the outcome without committing. It needs only the read right.
     #[serde(default)]
     pub dry_run: bool,
+    /// The most conflicts that a refusal lists; 100 by default and at most 10,000.
+    pub conflict_limit: Option<usize>,
+    /// With `dry_run`, the `next_cursor` of a refusal: lists the next conflicts of the same versions.
+    pub conflict_cursor: Option<String>,
     /// Makes the write take effect at most once. Generated if absent.
     pub write_id: Option<String>,
     /// Shown in the log.
@@ -97,7 +124,7 @@ pub struct MergeResponse {
     pub dry_run: bool,
     /// The names of the changed tables.
     pub tables: Vec<String>,
-    /// The number of conflicts that `on_conflict` resolved.
+    /// The number of conflicts that `on_conflict` and `resolutions` resolved.
     pub resolved_conflict_count: u64,
 }
 
@@ -109,9 +136,11 @@ pub enum ConflictKind {
     Property,
     /// One side deleted a row that the other changed. The values are whole rows.
     Row,
+    /// The sides changed an owner and its rows differently. The values are the owner's rows.
+    Owner,
     /// The sides changed a table, column or index differently.
     Schema,
-    /// The result would have a dangling edge, or null in a required column.
+    /// The result would have a dangling edge, a row without its owner, or null in a required column.
     Constraint,
 }
 

@@ -14,11 +14,13 @@ use zograph_table::{KeyRange, Layer, Run, TreeId};
 use super::{
     changes::{Change, TablePlan},
     conflicts::Conflicts,
+    policy::Policy,
+    units::UnitHashes,
 };
 use crate::{
     CommitKind,
     branches::{
-        OnConflict, PAGE_KEY_COUNT,
+        PAGE_KEY_COUNT,
         adoption::Adoption,
         candidates::KeyScanner,
         decode_stored,
@@ -41,7 +43,7 @@ pub(in crate::branches) struct MergePlan {
     pub(super) kind: CommitKind,
     /// The state that the log names as the source.
     pub(super) source: Revision,
-    pub(super) on_conflict: OnConflict,
+    pub(super) policy: Arc<Policy>,
     /// The target's version up to which `runs` and the rewritten tables account for its commits.
     pub(super) checked_version: u64,
     pub(super) created_version: u64,
@@ -52,6 +54,8 @@ pub(in crate::branches) struct MergePlan {
     pub(super) adoption: Option<Adoption>,
     pub(super) tables: Vec<TablePlan>,
     pub(super) runs: Option<MergedRuns>,
+    /// A concurrent commit to one of these units makes the plan stale.
+    pub(super) units: UnitHashes,
     /// What planning has found so far.
     pub(super) outcome: MergeOutcome,
 }
@@ -127,6 +131,7 @@ impl MergePlan {
                 return Err(create_stale_plan_error("another merge changed the merge base"));
             }
         }
+        self.check_units(transaction, checked).await?;
         Ok((lineage, self.check_drops(transaction, checked).await?))
     }
 
@@ -146,6 +151,7 @@ impl MergePlan {
     fn depends_on_table(&self, table: &TableSchema) -> bool {
         let is_endpoint = |edges: &TableSchema, nodes: &TableSchema| {
             edges.endpoints.is_some_and(|ends| ends.from == nodes.id || ends.to == nodes.id)
+                || edges.owner.is_some_and(|owner| owner.table == nodes.id)
         };
         self.tables.iter().any(|plan| match plan.get_table() {
             merged if merged.id == table.id => plan.is_rewrite || self.runs.is_some(),
@@ -274,13 +280,13 @@ impl MergePlan {
             job_rows = self.read_rows(graph.transaction()).await?;
         }
         let (mut kept_rows, mut job_rows) = (kept_rows.into_iter(), job_rows.into_iter());
-        let mut conflicts = Conflicts::new(self.on_conflict);
+        let mut conflicts = Conflicts::with_policy(Arc::clone(&self.policy));
         conflicts.resolved_count = self.outcome.resolved_count;
         for plan in &self.tables {
             let table = plan.get_table();
             for (key, change) in &plan.changes {
                 let (kept, job_row) = (kept_rows.next().flatten(), job_rows.next());
-                if change.is_unchanged() && !plan.is_rewrite {
+                if change.keeps_row() && !plan.is_rewrite {
                     continue;
                 }
                 let (value, is_changed) =
@@ -298,7 +304,7 @@ impl MergePlan {
                 graph.replace_entry(table, key.clone(), indexed.as_deref(), value)?;
             }
         }
-        conflicts.check()?;
+        conflicts.check_partial()?;
         for (id, keys) in concurrent_rows.iter().filter(|_| self.runs.is_some()) {
             let table = self.schema.get_table_by_id(*id)?;
             keys.iter().for_each(|key| graph.recheck_row(table, key.clone()));
@@ -308,7 +314,7 @@ impl MergePlan {
             .await?
             .into_iter()
             .for_each(|error| conflicts.report_violation(error));
-        conflicts.check()?;
+        conflicts.check_partial()?;
         self.outcome.tables.iter().for_each(|name| graph.record_table_change(name));
         Ok(MergeOutcome { tables: graph.finish().await?, resolved_count: conflicts.resolved_count })
     }

@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tokio::sync::OnceCell;
 use zograph_commit::Result;
 use zograph_graph::{
     IndexState, Schema, TableId, TableSchema, run_concurrently, run_sorted_lookups,
@@ -12,6 +13,8 @@ use zograph_graph::{
 use super::{
     base::Base,
     conflicts::{Conflicts, Sides},
+    decisions::{Decisions, Winner},
+    policy::Policy,
     rows::{BaseValue, RowMerger},
 };
 use crate::{
@@ -42,6 +45,8 @@ impl KeptSide {
 pub(super) struct Change {
     pub(super) base: BaseValue,
     pub(super) value: Option<Bytes>,
+    /// Replaces the three-way merge of the row.
+    pub(super) winner: Option<Winner>,
     /// The conflicts of this row that a job has resolved and counted already.
     pub(super) resolved_count: u64,
 }
@@ -49,11 +54,16 @@ pub(super) struct Change {
 impl Change {
     /// A row that neither the base nor the applied side has.
     pub(super) const ABSENT: Self =
-        Self { base: BaseValue::Known(None), value: None, resolved_count: 0 };
+        Self { base: BaseValue::Known(None), value: None, winner: None, resolved_count: 0 };
 
     /// Returns whether the applied side has the row of the base.
     pub(super) fn is_unchanged(&self) -> bool {
         matches!(&self.base, BaseValue::Known(base) if *base == self.value)
+    }
+
+    /// Returns whether the result has the kept side's row, whatever that is.
+    pub(super) fn keeps_row(&self) -> bool {
+        self.winner.is_none() && self.is_unchanged()
     }
 
     pub(super) fn count_bytes(&self) -> usize {
@@ -79,22 +89,25 @@ impl TablePlan {
         mut tables: Sides<Option<Arc<TableSchema>>>,
         result: &Arc<TableSchema>,
         kept_side: KeptSide,
-    ) -> Option<Self> {
+    ) -> Self {
         let [applied, kept] = kept_side.arrange([&tables.source, &tables.target]);
-        let applied = applied.as_deref()?;
-        let is_rewrite = kept.as_deref().is_some_and(|kept| {
+        let is_rewrite = applied.as_deref().zip(kept.as_deref()).is_some_and(|(applied, kept)| {
             needs_rewrite(result, tables.base.as_deref(), applied, kept, kept_side)
         });
         // A drop that conflict resolution has overruled deleted no rows.
-        if kept.is_none() {
+        if applied.is_none() || kept.is_none() {
             tables.base = None;
         }
         let merger = RowMerger { tables, result: Arc::clone(result) };
-        Some(Self { merger, kept_side, is_rewrite, changes: BTreeMap::new() })
+        Self { merger, kept_side, is_rewrite, changes: BTreeMap::new() }
     }
 
     pub(super) fn get_table(&self) -> &TableSchema {
         &self.merger.result
+    }
+
+    pub(super) fn is_on_both_sides(&self) -> bool {
+        self.merger.tables.source.is_some() && self.merger.tables.target.is_some()
     }
 
     fn has_dropped_target_column(&self) -> bool {
@@ -113,7 +126,7 @@ impl TablePlan {
     ) -> Result<(Option<Bytes>, bool)> {
         let merger = &self.merger;
         let values = self.kept_side.arrange([change.value.as_deref(), kept]);
-        let row = merger.merge_row(key, &change.base, values, conflicts)?;
+        let row = merger.merge_row(key, &change.base, values, change.winner, conflicts)?;
         let value = row.as_ref().map(|row| merger.result.encode_value(row)).transpose()?;
         let [_, kept_table] =
             self.kept_side.arrange([&merger.tables.source, &merger.tables.target]);
@@ -152,7 +165,9 @@ fn needs_rewrite(
         let other = kept.indexes.iter().find(|other| other.tree == index.tree);
         other.is_none_or(|other| kept_side == KeptSide::Source && other.state != IndexState::Ready)
     });
-    has_invalid_column || has_missing_index
+    // The kept rows have not been checked for their owners.
+    let has_new_owner = result.owner.is_some() && result.owner != kept.owner;
+    has_invalid_column || has_missing_index || has_new_owner
 }
 
 /// The three states of a merge.
@@ -172,12 +187,12 @@ impl MergeStates {
     }
 
     /// Prepares to list the changes that, applied onto `kept_side`, give the tables of `schema`.
-    pub(super) async fn open_changes(
-        &self,
-        database: &Database,
-        schema: &Schema,
+    pub(super) async fn open_changes<'a>(
+        &'a self,
+        database: &'a Database,
+        (schema, policy): (&Schema, &Arc<Policy>),
         kept_side: KeptSide,
-    ) -> Result<SideChanges<'_>> {
+    ) -> Result<SideChanges<'a>> {
         let [applied, kept] = kept_side.arrange([&self.source, &self.target]);
         let paths = find_change_paths(database, &self.base, applied).await?;
         let plan_table = |table: &Arc<TableSchema>| {
@@ -185,8 +200,20 @@ impl MergeStates {
                 self.get_schemas().map(|schema| schema.find_table_by_id(table.id).cloned());
             TablePlan::new(tables, table, kept_side)
         };
-        let tables = schema.list_tables().iter().filter_map(plan_table).collect();
-        Ok(SideChanges { base: &self.base, applied, kept, paths, kept_paths: Vec::new(), tables })
+        let tables = schema.list_tables().iter().map(plan_table).collect();
+        Ok(SideChanges {
+            database,
+            base: &self.base,
+            applied,
+            kept,
+            kept_side,
+            paths,
+            kept_paths: OnceCell::new(),
+            includes_deleted_rows: false,
+            tables,
+            policy: Arc::clone(policy),
+            decisions: Decisions::default(),
+        })
     }
 }
 
@@ -202,39 +229,60 @@ pub(super) async fn find_change_paths(
     Ok(paths)
 }
 
+/// Returns scans of the keys at which `side`, to which `paths` lead, may differ from the base.
+fn scan_side(plan: &TablePlan, side: &State, paths: &[ChangePath]) -> Vec<KeyScanner> {
+    let id = plan.get_table().id;
+    match plan.merger.tables.base {
+        Some(_) => paths.iter().map(|path| path.scan_candidates(id, None)).collect(),
+        None => Vec::from_iter(side.find_table(id).map(|_| KeyScanner::scan_table(side, id))),
+    }
+}
+
 /// The changes of the applied side since the base.
 pub(super) struct SideChanges<'a> {
+    database: &'a Database,
     base: &'a Base,
     pub(super) applied: &'a State,
     pub(super) kept: &'a State,
+    pub(super) kept_side: KeptSide,
     paths: Vec<ChangePath>,
-    /// Empty without [`Self::include_deleted_rows`].
-    kept_paths: Vec<ChangePath>,
-    /// The tables of the result that the applied side has.
+    kept_paths: OnceCell<Vec<ChangePath>>,
+    includes_deleted_rows: bool,
+    /// The tables of the result.
     pub(super) tables: Vec<TablePlan>,
+    pub(super) policy: Arc<Policy>,
+    pub(super) decisions: Decisions,
 }
 
 impl SideChanges<'_> {
     /// Also lists the rows that the target, which is the kept side, has deleted from a table that
     /// loses a column.
-    pub(super) async fn include_deleted_rows(&mut self, database: &Database) -> Result<()> {
-        self.kept_paths = find_change_paths(database, self.base, self.kept).await?;
-        Ok(())
+    pub(super) async fn include_deleted_rows(&mut self) -> Result<()> {
+        self.includes_deleted_rows = true;
+        self.find_kept_paths().await.map(drop)
+    }
+
+    async fn find_kept_paths(&self) -> Result<&Vec<ChangePath>> {
+        self.kept_paths
+            .get_or_try_init(|| find_change_paths(self.database, self.base, self.kept))
+            .await
+    }
+
+    /// Returns a superset of the keys at which the kept side differs from the base.
+    pub(super) async fn scan_kept_keys(&self, plan: &TablePlan) -> Result<KeyScanner> {
+        Ok(KeyScanner::unite(scan_side(plan, self.kept, self.find_kept_paths().await?)))
     }
 
     fn includes_deleted_rows(&self, plan: &TablePlan) -> bool {
-        !self.kept_paths.is_empty() && plan.has_dropped_target_column()
+        self.includes_deleted_rows && plan.has_dropped_target_column()
     }
 
     pub(super) fn scan_keys(&self, plan: &TablePlan) -> KeyScanner {
         let id = plan.get_table().id;
         let scan_table = |state: &State| KeyScanner::scan_table(state, id);
-        let mut scanners = match plan.merger.tables.base {
-            Some(_) => self.paths.iter().map(|path| path.scan_candidates(id, None)).collect(),
-            None => vec![scan_table(self.applied)],
-        };
-        if self.includes_deleted_rows(plan) {
-            scanners.extend(self.kept_paths.iter().map(|path| path.scan_candidates(id, None)));
+        let mut scanners = scan_side(plan, self.applied, &self.paths);
+        if let Some(paths) = self.kept_paths.get().filter(|_| self.includes_deleted_rows(plan)) {
+            scanners.extend(paths.iter().map(|path| path.scan_candidates(id, None)));
         }
         // A rewrite needs the changes too: the target may yet insert a row that both have deleted.
         if plan.is_rewrite {
@@ -243,7 +291,7 @@ impl SideChanges<'_> {
         KeyScanner::unite(scanners)
     }
 
-    pub(super) async fn read_change(&self, plan: &TablePlan, key: &[u8]) -> Result<Change> {
+    pub(super) async fn read_change(&self, plan: &TablePlan, key: &Bytes) -> Result<Change> {
         let id: TableId = plan.get_table().id;
         let read_base = async {
             match plan.merger.tables.base {
@@ -252,7 +300,11 @@ impl SideChanges<'_> {
             }
         };
         let (base, value) = futures::try_join!(read_base, self.applied.get_value(id, key))?;
-        Ok(Change { base, value, resolved_count: 0 })
+        let mut change = Change { base, value, ..Change::ABSENT };
+        if !self.decisions.is_empty() {
+            change.winner = Box::pin(self.find_winner(plan, key, &change)).await?;
+        }
+        Ok(change)
     }
 
     /// Reads the next changes of a table, possibly none. Returns `None` at the end of `keys`.

@@ -1,20 +1,30 @@
 //! Collection and resolution of merge conflicts.
 
-use serde::Serialize;
+use std::{collections::BTreeMap, sync::Arc};
+
+use serde::{Deserialize, Serialize};
 use serde_json::json;
 use zograph_commit::{Error, ErrorCode, Result};
 
-use crate::branches::{ConflictKind, MergeConflict, OnConflict};
+use super::{changes::KeptSide, policy::Policy};
+use crate::{
+    Database,
+    branches::{ConflictKind, MergeConflict, OnConflict},
+    cursor::{CursorScope, decode_cursor, encode_cursor},
+    write::WriteOptions,
+};
 
-/// The most conflicts that one refusal lists.
-const MAX_LISTED_CONFLICT_COUNT: usize = 100;
-/// The most bytes of JSON that one refusal lists, the first conflict aside.
-const MAX_LISTED_BYTES: usize = 128 << 10;
+/// The conflicts that one refusal lists by default, and at most.
+const DEFAULT_CONFLICT_LIMIT: usize = 100;
+const MAX_CONFLICT_LIMIT: usize = 10_000;
+/// The most bytes of JSON that a refusal lists by default, and at most, the first conflict aside.
+const DEFAULT_LISTED_BYTES: usize = 128 << 10;
+const MAX_LISTED_BYTES: usize = 4 << 20;
 /// A longer value is truncated to a string of about this many bytes.
 const MAX_VALUE_BYTES: usize = 16 << 10;
 
 /// One thing in the merge base, the source and the target.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, serde::Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Sides<T> {
     pub(super) base: T,
     pub(super) source: T,
@@ -66,48 +76,130 @@ impl MergeConflict {
     }
 }
 
+/// Where a page of conflicts starts. The versions and the kept side determine their order.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct PagePosition {
+    pub(super) target_version: u64,
+    pub(super) source_version: u64,
+    /// `None` for the conflicts of schemas.
+    pub(super) kept_side: Option<KeptSide>,
+    pub(super) offset: u64,
+}
+
+/// The target and the digest of a request.
+type RequestIdentity = (String, [u8; 16]);
+
+/// The conflicts that a refusal lists.
+#[derive(Clone, Default)]
+pub(super) struct ConflictPage {
+    limit: Option<usize>,
+    scope: Option<Arc<CursorScope<RequestIdentity>>>,
+    pub(super) position: Option<PagePosition>,
+}
+
+impl ConflictPage {
+    pub(super) async fn from_request(
+        database: &Database,
+        options: &WriteOptions,
+        limit: Option<usize>,
+        cursor: Option<&str>,
+        is_dry_run: bool,
+    ) -> Result<Self> {
+        let (code, message) = match limit {
+            Some(0) => (ErrorCode::InvalidRequest, "`conflict_limit` must be positive".to_owned()),
+            Some(limit) if limit > MAX_CONFLICT_LIMIT => {
+                (ErrorCode::LimitExceeded, format!("`conflict_limit` exceeds {MAX_CONFLICT_LIMIT}"))
+            }
+            _ if cursor.is_some() && !is_dry_run => {
+                (ErrorCode::InvalidRequest, "`conflict_cursor` needs `dry_run`".to_owned())
+            }
+            _ => {
+                let scope =
+                    database.create_cursor_scope((options.branch.clone(), options.digest)).await?;
+                return Ok(Self {
+                    limit,
+                    position: decode_cursor(&scope, cursor)?,
+                    scope: Some(scope.into()),
+                });
+            }
+        };
+        Err(Error::new(code, message))
+    }
+
+    fn get_offset(&self) -> u64 {
+        self.position.map_or(0, |position| position.offset)
+    }
+}
+
 /// The conflicts of one merge.
+#[derive(Clone, Default)]
 pub(super) struct Conflicts {
-    on_conflict: OnConflict,
+    policy: Arc<Policy>,
+    page: ConflictPage,
     listed: Vec<MergeConflict>,
     listed_bytes: usize,
+    /// The unresolved conflicts by table.
+    table_counts: BTreeMap<String, u64>,
     unresolved_count: u64,
+    has_other_than_constraints: bool,
     pub(super) resolved_count: u64,
 }
 
 impl Conflicts {
     pub(super) fn new(on_conflict: OnConflict) -> Self {
-        Self {
-            on_conflict,
-            listed: Vec::new(),
-            listed_bytes: 0,
-            unresolved_count: 0,
-            resolved_count: 0,
-        }
+        Self::with_policy(Arc::new(on_conflict.into()))
     }
 
-    /// Returns the side that `on_conflict` selects. With `fail`, records the conflict and returns
+    pub(super) fn with_policy(policy: Arc<Policy>) -> Self {
+        Self::with_page(policy, ConflictPage::default())
+    }
+
+    pub(super) fn with_page(policy: Arc<Policy>, page: ConflictPage) -> Self {
+        Self { policy, page, ..Self::default() }
+    }
+
+    /// Returns a collection with the same policy and page, and no conflicts.
+    pub(super) fn create_empty(&self) -> Self {
+        Self::with_page(Arc::clone(&self.policy), self.page.clone())
+    }
+
+    /// Returns the side that the policy selects. With `fail`, records the conflict and returns
     /// the target, so that the merge goes on to find the other conflicts.
     pub(super) fn resolve<T>(
         &mut self,
         sides: Sides<T>,
         describe: impl FnOnce() -> MergeConflict,
     ) -> T {
-        match self.on_conflict {
-            OnConflict::Fail => self.report(describe),
-            OnConflict::Source | OnConflict::Target => self.resolved_count += 1,
-        }
-        if self.on_conflict == OnConflict::Source { sides.source } else { sides.target }
+        let side = match self.policy.find_uniform_side().filter(|side| *side != OnConflict::Fail) {
+            Some(side) => side,
+            None => {
+                let conflict = describe();
+                let side = self.policy.select_side(&[(&conflict.table, conflict.key.as_ref())]);
+                if side == OnConflict::Fail {
+                    self.report(|| conflict);
+                }
+                side
+            }
+        };
+        self.resolved_count += u64::from(side != OnConflict::Fail);
+        if side == OnConflict::Source { sides.source } else { sides.target }
     }
 
-    /// Records a conflict that `on_conflict` does not resolve.
+    /// Records a conflict that the policy does not resolve.
     pub(super) fn report(&mut self, describe: impl FnOnce() -> MergeConflict) {
-        self.unresolved_count += 1;
-        if !self.is_full() {
-            let conflict = describe();
+        let conflict = describe();
+        *self.table_counts.entry(conflict.table.clone()).or_default() += 1;
+        self.has_other_than_constraints |= conflict.kind != ConflictKind::Constraint;
+        let (limit, max_bytes) = match self.page.limit {
+            Some(limit) => (limit, MAX_LISTED_BYTES),
+            None => (DEFAULT_CONFLICT_LIMIT, DEFAULT_LISTED_BYTES),
+        };
+        let has_room = self.listed.len() < limit && self.listed_bytes < max_bytes;
+        if has_room && self.unresolved_count >= self.page.get_offset() {
             self.listed_bytes += serde_json::to_string(&conflict).map_or(0, |json| json.len());
             self.listed.push(conflict);
         }
+        self.unresolved_count += 1;
     }
 
     /// Records an error of the constraint check, whose details name a table and a key.
@@ -122,27 +214,41 @@ impl Conflicts {
         });
     }
 
-    /// Returns whether further conflicts would not be listed.
-    pub(super) fn is_full(&self) -> bool {
-        self.listed.len() >= MAX_LISTED_CONFLICT_COUNT || self.listed_bytes >= MAX_LISTED_BYTES
+    pub(super) fn has_unresolved(&self) -> bool {
+        self.unresolved_count > 0
     }
 
-    /// Fails, with `conflicts` in the details, if any conflict is unresolved.
+    /// Fails, with `conflicts` and their counts in the details, if any conflict is unresolved.
     pub(super) fn check(&self) -> Result<()> {
-        let Some(first) = self.listed.first() else { return Ok(()) };
-        let is_constraint = |conflict: &MergeConflict| conflict.kind == ConflictKind::Constraint;
-        let code = match self.listed.iter().all(is_constraint) {
-            true => ErrorCode::ConstraintViolation,
-            false => ErrorCode::Conflict,
+        if !self.has_unresolved() {
+            return Ok(());
+        }
+        let code = match self.has_other_than_constraints {
+            true => ErrorCode::Conflict,
+            false => ErrorCode::ConstraintViolation,
         };
-        let message = match (self.unresolved_count, self.is_full()) {
-            (1, false) => format!("merge conflict: {}", first.message),
-            (count, false) => format!("{count} merge conflicts; the first: {}", first.message),
-            (count, true) => {
-                format!("{count} or more merge conflicts; the first: {}", first.message)
-            }
+        let first = self.listed.first().map_or("", |conflict| &conflict.message);
+        let message = match self.unresolved_count {
+            1 => format!("merge conflict: {first}"),
+            count => format!("{count} merge conflicts; the first: {first}"),
         };
-        let details = json!({ "conflicts": self.listed, "is_truncated": self.is_full() });
-        Err(Error::new(code, message).with_details(details))
+        let offset = self.page.get_offset() + self.listed.len() as u64;
+        let is_truncated = offset < self.unresolved_count;
+        let position = self.page.position.filter(|_| is_truncated).zip(self.page.scope.as_deref());
+        let next_cursor =
+            position.map(|(it, scope)| encode_cursor(scope, &PagePosition { offset, ..it }));
+        Err(Error::new(code, message).with_details(json!({
+            "conflicts": self.listed,
+            "is_truncated": is_truncated,
+            "total_count": self.unresolved_count,
+            "table_counts": self.table_counts,
+            "next_cursor": next_cursor,
+        })))
+    }
+
+    /// Like [`Self::check`], for a step that stops at its first conflicts. It asks for a new plan,
+    /// whose survey counts them all and resolves dangling references.
+    pub(super) fn check_partial(&self) -> Result<()> {
+        self.check().map_err(Error::with_new_plan_request)
     }
 }

@@ -129,8 +129,8 @@ async fn is_item_modified(
 impl MergePlan {
     /// Lists what the merge drops from the target, unless the source wins a conflict about it.
     pub(super) fn list_guarded_drops(&self) -> BTreeSet<DroppedItem> {
-        match self.on_conflict {
-            OnConflict::Source => BTreeSet::new(),
+        match self.policy.find_uniform_side() {
+            Some(OnConflict::Source) => BTreeSet::new(),
             _ => list_dropped_items(&self.target_schema, &self.schema),
         }
     }

@@ -79,11 +79,12 @@ impl MergePlan {
         let (tables, namer) = (side.kept.snapshot.tables(), job.namer());
         let mut buffer =
             RunBuffer { tables, namer, memtables: BTreeMap::new(), runs: BTreeMap::new() };
-        let (mut conflicts, mut row_count) = (Conflicts::new(self.on_conflict), 0);
+        let (mut conflicts, mut row_count) = (Conflicts::with_policy(Arc::clone(&self.policy)), 0);
         for plan in &side.tables {
-            let (table, mut keys, first_row) = (plan.get_table(), side.scan_keys(plan), row_count);
-            while !conflicts.is_full()
-                && let Some(changes) = side.read_page(plan, &mut keys, JOB_PAGE_KEY_COUNT).await?
+            let (table, mut pages, first_row) =
+                (plan.get_table(), side.open_pages(plan).await?, row_count);
+            while !conflicts.has_unresolved()
+                && let Some(changes) = pages.read_page(JOB_PAGE_KEY_COUNT).await?
             {
                 let read_kept =
                     |position: usize| side.kept.get_value(table.id, &changes[position].0);
@@ -116,7 +117,7 @@ impl MergePlan {
                 self.tables.push(plan.clone());
             }
         }
-        conflicts.check()?;
+        conflicts.check_partial()?;
         self.outcome.resolved_count += conflicts.resolved_count;
         self.runs = Some(buffer.finish().await?);
         self.check_runs(&side.kept.snapshot, job).await
@@ -126,7 +127,7 @@ impl MergePlan {
         let mut transaction = Transaction::read_only(kept.clone());
         let mut graph = Graph::open(&mut transaction).await?;
         self.install_tables(&mut graph);
-        let (mut conflicts, mut row_count) = (Conflicts::new(self.on_conflict), 0);
+        let (mut conflicts, mut row_count) = (Conflicts::with_policy(Arc::clone(&self.policy)), 0);
         for plan in &self.tables {
             let table = plan.get_table();
             let runs =
@@ -136,18 +137,15 @@ impl MergePlan {
             let layers: Vec<_> = runs.iter().cloned().map(Layer::Run).collect();
             let options = ScanOptions { include_tombstones: true, ..ScanOptions::default() };
             let mut scanner = kept.tables().scan(&layers, KeyRange::all(), u64::MAX, options);
-            while !conflicts.is_full() {
+            while !conflicts.has_unresolved() {
                 let page_length = if table.is_edge() { JOB_PAGE_KEY_COUNT } else { PAGE_KEY_COUNT };
                 let entries = scanner.next_page(page_length).await?;
                 if entries.is_empty() {
                     break;
                 }
                 row_count += entries.len() as u64;
-                // Only a written edge or a deleted node can leave an edge dangling.
-                for entry in
-                    entries.into_iter().filter(|entry| entry.value.is_some() == table.is_edge())
-                {
-                    graph.recheck_row(table, entry.key);
+                for entry in entries {
+                    graph.recheck_change(table, &entry.key, entry.value.is_some());
                 }
                 graph
                     .list_violations()
@@ -158,7 +156,7 @@ impl MergePlan {
                 tokio::task::yield_now().await;
             }
         }
-        conflicts.check()
+        conflicts.check_partial()
     }
 
     /// Revalidates the commits that `branch` has taken since the kept side of `side`, which is at

@@ -7,28 +7,39 @@ mod apply;
 mod base;
 mod changes;
 mod conflicts;
+mod decisions;
 mod drops;
 mod job;
 mod matching;
 mod planning;
+mod policy;
 mod relationship_types;
 mod rows;
 mod schema;
+mod survey;
+mod units;
 mod visibility;
 
 use std::sync::{Arc, OnceLock};
 
-use zograph_commit::{Error, ErrorCode, Job, JobRequest, JobStart, Result, Transaction};
+use zograph_commit::{
+    Error, ErrorCode, Job, JobRequest, JobStart, Result, Transaction, compute_digest,
+    format::encode_row,
+};
 
-use self::{apply::MergeOutcome, visibility::MergedBranches};
+use self::{apply::MergeOutcome, conflicts::ConflictPage, visibility::MergedBranches};
 pub(super) use self::{apply::MergePlan, base::MAX_BASE_DEPTH};
-use super::{MergeRequest, MergeResponse, OnConflict, Payload, RevertRequest, adoption::SourcePin};
+use super::{
+    MergeRequest, MergeResponse, OnConflict, Payload, Resolution, RevertRequest,
+    adoption::SourcePin,
+};
 use crate::{
     Database, WriteResponse,
     write::{WriteOptions, decode_result},
 };
 
-/// A plan becomes stale only by a concurrent merge or schema change, or by any commit if it adopts.
+/// A plan becomes stale only by a concurrent merge or schema change, a commit to an owner's rows that
+/// it changes, or any commit if it adopts. Its first conflict also takes an attempt.
 const MAX_ATTEMPT_COUNT: usize = 6;
 const MAX_ADOPTING_ATTEMPT_COUNT: usize = 2;
 
@@ -46,7 +57,11 @@ struct Merge {
     database: Database,
     source: MergeSource,
     on_conflict: OnConflict,
+    resolutions: Vec<Resolution>,
     is_dry_run: bool,
+    page: ConflictPage,
+    /// An earlier attempt has met a conflict.
+    needs_survey: bool,
     options: WriteOptions,
     job: Option<Job>,
     /// The ID of `job`, for a caller that stops waiting.
@@ -68,7 +83,10 @@ impl Database {
             source,
             source_version,
             on_conflict,
+            resolutions,
             dry_run,
+            conflict_limit,
+            conflict_cursor,
             write_id,
             message,
         } = request;
@@ -83,16 +101,34 @@ impl Database {
             &("merge", &source, source_version, on_conflict),
         );
         let source = MergeSource::Branch { name: source, version: source_version };
-        Merge::new(self, source, on_conflict, dry_run, options).start().await
+        let merge = Merge::new(self, source, (on_conflict, resolutions), dry_run, options);
+        merge.start(conflict_limit, conflict_cursor).await
     }
 
     /// Undoes one commit as a new commit. Later changes to the same properties are conflicts, which
     /// are reported as by [`Self::merge_branch`].
     pub async fn revert_commit(&self, request: RevertRequest) -> Result<MergeResponse> {
-        let RevertRequest { branch, version, on_conflict, dry_run, write_id, message } = request;
+        let RevertRequest {
+            branch,
+            version,
+            on_conflict,
+            resolutions,
+            dry_run,
+            conflict_limit,
+            conflict_cursor,
+            write_id,
+            message,
+        } = request;
         let options =
             self.prepare_write(&branch, write_id, message, &("revert", version, on_conflict));
-        Merge::new(self, MergeSource::Revert(version), on_conflict, dry_run, options).start().await
+        let merge = Merge::new(
+            self,
+            MergeSource::Revert(version),
+            (on_conflict, resolutions),
+            dry_run,
+            options,
+        );
+        merge.start(conflict_limit, conflict_cursor).await
     }
 }
 
@@ -100,16 +136,44 @@ impl Merge {
     fn new(
         database: &Database,
         source: MergeSource,
-        on_conflict: OnConflict,
+        (on_conflict, mut resolutions): (OnConflict, Vec<Resolution>),
         is_dry_run: bool,
-        options: WriteOptions,
+        mut options: WriteOptions,
     ) -> Self {
-        let (database, (job, job_id, pin, branches)) = (database.clone(), Default::default());
-        Self { database, source, on_conflict, is_dry_run, options, job, job_id, pin, branches }
+        // Stored digests of requests without resolutions predate them.
+        if !resolutions.is_empty() {
+            let keys = resolutions.iter_mut().filter_map(|resolution| resolution.key.as_mut());
+            keys.for_each(|key| key.0.sort_by(|left, right| left.0.cmp(&right.0)));
+            options.digest = compute_digest(encode_row(&(options.digest, &resolutions)));
+        }
+        let (job, job_id, pin, branches, page, needs_survey) = Default::default();
+        Self {
+            database: database.clone(),
+            source,
+            on_conflict,
+            resolutions,
+            is_dry_run,
+            page,
+            needs_survey,
+            options,
+            job,
+            job_id,
+            pin,
+            branches,
+        }
     }
 
     /// Runs the merge, in the background once the database's `job_wait_timeout` has passed.
-    async fn start(self) -> Result<MergeResponse> {
+    async fn start(
+        mut self,
+        limit: Option<usize>,
+        cursor: Option<String>,
+    ) -> Result<MergeResponse> {
+        self.options.validate()?;
+        let (database, cursor) = (&self.database, cursor.as_deref());
+        self.page =
+            ConflictPage::from_request(database, &self.options, limit, cursor, self.is_dry_run)
+                .await?;
         let Some(timeout) = self.database.job_wait_timeout else {
             return Box::pin(self.run()).await;
         };
@@ -131,7 +195,6 @@ impl Merge {
     }
 
     async fn run(mut self) -> Result<MergeResponse> {
-        self.options.validate()?;
         let mut attempt_count = 0;
         let result = loop {
             let result =
@@ -139,7 +202,9 @@ impl Merge {
             self.database.release_source_pin(self.pin.take()).await;
             attempt_count += 1;
             match &result {
-                Err(error) if error.needs_new_plan() && attempt_count < MAX_ATTEMPT_COUNT => {}
+                Err(error) if error.needs_new_plan() && attempt_count < MAX_ATTEMPT_COUNT => {
+                    self.needs_survey |= error.get_details()["conflicts"].is_array();
+                }
                 // A collector can delete a file of a cached snapshot during any attempt.
                 Err(error)
                     if error.code == ErrorCode::Damaged && attempt_count < MAX_ATTEMPT_COUNT =>

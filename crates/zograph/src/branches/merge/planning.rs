@@ -1,6 +1,6 @@
 //! Finds the merge base, merges the schemas, and chooses how the rows are merged.
 
-use std::{collections::BTreeSet, future::ready, sync::Arc};
+use std::{collections::BTreeSet, future::ready, sync::Arc, time::Duration};
 
 use zograph_commit::{Error, ErrorCode, Result, Snapshot};
 use zograph_graph::{IdTranslator, Schema};
@@ -10,13 +10,15 @@ use super::{
     apply::{MergeOutcome, MergePlan, create_stale_plan_error},
     base::Base,
     changes::{KeptSide, MergeStates, SideChanges, TablePlan},
-    conflicts::{Conflicts, Sides},
+    conflicts::{Conflicts, PagePosition, Sides},
     drops::find_modified_items,
+    policy::Policy,
     schema::SchemaMerger,
+    units::UnitHashes,
     visibility::MergedBranches,
 };
 use crate::{
-    CommitKind, MAIN_BRANCH,
+    CommitKind, Database, MAIN_BRANCH,
     branches::{PAGE_KEY_COUNT, adoption::Adoption, lineage::Ancestry, state::State},
     history::Revision,
 };
@@ -28,40 +30,43 @@ const MAX_INLINE_BYTES: usize = 4 << 20;
 /// source's files makes every row count as changed for `unchanged_since`.
 const MIN_ADOPTED_ROW_COUNT: usize = 1_000;
 
+/// The search for conflicts becomes a job after this time.
+const JOBLESS_TIMEOUT: Duration = Duration::from_secs(5);
+
 impl Merge {
-    /// Returns the plan, and the snapshot of the side whose files it keeps.
+    /// Returns the plan, and the snapshot of the side whose files it keeps. The plan of a dry run
+    /// has its outcome, and no rows.
     pub(super) async fn create_plan(&mut self, may_adopt: bool) -> Result<(MergePlan, Snapshot)> {
         let database = &self.database.clone();
         let (states, mut plan) = self.open_states().await?;
         self.branches = MergedBranches::from_states(&states);
-        plan.schema = Arc::new(self.merge_schemas(&states, &mut plan.outcome).await?);
+        self.merge_schemas(&states, &mut plan).await?;
         plan.outcome.tables = list_redefined_tables([&plan.target_schema, &plan.schema]);
-        let mut side = states.open_changes(database, &plan.schema, KeptSide::Target).await?;
-        let mut is_adopting = false;
-        // The files of `main` stay its own, and a revert has no other side to take files from.
-        // The target's tables and columns keep their IDs, so the source's files must have those.
-        let has_common_ids = states.source.schema == *states.source.get_stored_schema();
-        if may_adopt
-            && has_common_ids
-            && plan.kind == CommitKind::Merge
-            && self.options.branch != MAIN_BRANCH
-        {
-            let target_side = states.open_changes(database, &plan.schema, KeptSide::Source).await?;
-            if has_fewer_changes(&target_side, &side).await? {
-                plan.outcome.tables.extend(side.list_changed_tables().await?);
-                (side, is_adopting) = (target_side, true);
-            }
+        let mut side = self.select_kept_side(database, &states, &mut plan, may_adopt).await?;
+        let is_adopting = side.kept_side == KeptSide::Source;
+        let conflicts = self.create_conflicts(&plan, Some(side.kept_side));
+        let (needs_survey, is_dry_run) = (self.needs_survey, self.is_dry_run);
+        self.run_as_job_if_slow(decide_conflicts(
+            &mut side,
+            &mut plan,
+            conflicts,
+            needs_survey,
+            is_dry_run,
+        ))
+        .await?;
+        if is_dry_run {
+            return Ok((plan, side.kept.snapshot.clone()));
         }
-        // An adopting plan is stale after any commit, and a dry run sees none.
-        let has_concurrent_commits = !is_adopting && !self.is_dry_run;
+        // An adopting plan is stale after any commit.
+        let has_concurrent_commits = !is_adopting;
         let has_guarded_drops = !plan.list_guarded_drops().is_empty();
         if has_concurrent_commits && has_guarded_drops {
-            side.include_deleted_rows(database).await?;
+            side.include_deleted_rows().await?;
         }
         // The pin protects the adopted files, and the base of the next merge.
         let pin_source = async {
             let Revision { branch, version } = &plan.source;
-            match !self.is_dry_run && (is_adopting || !plan.ancestor_updates.is_empty()) {
+            match is_adopting || !plan.ancestor_updates.is_empty() {
                 true => database
                     .pin_source(branch, Some(*version), &self.options, ready)
                     .await
@@ -97,6 +102,63 @@ impl Merge {
         Ok((plan, side.kept.snapshot.clone()))
     }
 
+    /// Opens the changes of the source, or those of the target if the plan is to adopt the source.
+    async fn select_kept_side<'a>(
+        &self,
+        database: &'a Database,
+        states: &'a MergeStates,
+        plan: &mut MergePlan,
+        may_adopt: bool,
+    ) -> Result<SideChanges<'a>> {
+        let open_changes =
+            |kept_side| states.open_changes(database, (&plan.schema, &plan.policy), kept_side);
+        let side = open_changes(KeptSide::Target).await?;
+        // The files of `main` stay its own, and a revert has no other side to take files from.
+        // The target's tables and columns keep their IDs, so the source's files must have those.
+        let has_common_ids = states.source.schema == *states.source.get_stored_schema();
+        let given_side = self.page.position.and_then(|position| position.kept_side);
+        if may_adopt
+            && has_common_ids
+            && plan.kind == CommitKind::Merge
+            && self.options.branch != MAIN_BRANCH
+            && given_side != Some(KeptSide::Target)
+        {
+            let target_side = open_changes(KeptSide::Source).await?;
+            if given_side.is_some() || has_fewer_changes(&target_side, &side).await? {
+                plan.outcome.tables.extend(side.list_changed_tables().await?);
+                return Ok(target_side);
+            }
+        }
+        Ok(side)
+    }
+
+    /// Returns an empty collection that lists the requested page of the conflicts of `plan`.
+    fn create_conflicts(&self, plan: &MergePlan, kept_side: Option<KeptSide>) -> Conflicts {
+        let mut page = self.page.clone();
+        page.position = Some(PagePosition {
+            target_version: plan.checked_version,
+            source_version: plan.source.version,
+            kept_side,
+            offset: page.position.map_or(0, |position| position.offset),
+        });
+        Conflicts::with_page(Arc::clone(&plan.policy), page)
+    }
+
+    /// Runs `work`, and opens the job if it takes long, so that the caller has one to follow.
+    async fn run_as_job_if_slow(&mut self, work: impl Future<Output = Result<()>>) -> Result<()> {
+        let mut work = Box::pin(work);
+        if let Ok(result) = tokio::time::timeout(JOBLESS_TIMEOUT, &mut work).await {
+            return result;
+        }
+        let job = self.open_job().await?;
+        job.set_progress("find conflicts", 0, None);
+        tokio::select! {
+            biased;
+            error = job.wait_for_abort() => Err(error),
+            result = work => result,
+        }
+    }
+
     /// Opens the target and `version` of the branch `source`, each with its ancestors.
     async fn open_sides(
         &self,
@@ -107,8 +169,11 @@ impl Merge {
             let state = self.database.open_state(branch, version).await?;
             state.read_ancestry().await.map(|ancestry| (state, ancestry))
         };
-        Ok(futures::try_join!(open_side(&self.options.branch, None), open_side(source, version))?
-            .into())
+        Ok(futures::try_join!(
+            open_side(&self.options.branch, self.get_target_version()),
+            open_side(source, version)
+        )?
+        .into())
     }
 
     /// Opens the base whose ancestors are `common`, which were those of the target and `version` of
@@ -145,6 +210,7 @@ impl Merge {
         let translator = &mut IdTranslator::default();
         let (states, kind, source, ancestor_updates) = match &self.source {
             MergeSource::Branch { name, version } => {
+                let version = &self.page.position.map(|it| it.source_version).or(*version);
                 let [(mut target, known), (mut source, merged)] =
                     self.open_sides(name, *version).await?;
                 target.translate_ids(translator);
@@ -158,7 +224,7 @@ impl Merge {
             }
             MergeSource::Revert(version) => {
                 let (mut target, mut base) = futures::try_join!(
-                    database.open_state(branch, None),
+                    database.open_state(branch, self.get_target_version()),
                     database.open_state(branch, Some(*version))
                 )?;
                 if *version <= target.lineage.created_version {
@@ -183,7 +249,7 @@ impl Merge {
         let plan = MergePlan {
             kind,
             source,
-            on_conflict: self.on_conflict,
+            policy: Arc::default(),
             checked_version: states.target.revision.version,
             created_version: states.target.lineage.created_version,
             target_schema: Arc::clone(&states.target.schema),
@@ -192,27 +258,61 @@ impl Merge {
             adoption: None,
             tables: Vec::new(),
             runs: None,
+            units: UnitHashes::default(),
             outcome: MergeOutcome::default(),
         };
         Ok((states, plan))
     }
 
-    async fn merge_schemas(
-        &self,
-        states: &MergeStates,
-        outcome: &mut MergeOutcome,
-    ) -> Result<Schema> {
+    /// Returns the version of the target whose conflicts a cursor continues.
+    fn get_target_version(&self) -> Option<u64> {
+        self.page.position.map(|position| position.target_version)
+    }
+
+    /// Gives `plan` its schema and its policy.
+    async fn merge_schemas(&self, states: &MergeStates, plan: &mut MergePlan) -> Result<()> {
         states.check_matching(&self.database).await?;
         let schemas = states.get_schemas();
         let [source, target] = [&states.source, &states.target].map(|it| Base::State(it.clone()));
         let sides = Sides { base: &states.base, source: &source, target: &target };
         let modified_items = &find_modified_items(&self.database, sides).await?;
-        let conflicts = &mut Conflicts::new(self.on_conflict);
+        let mut policy = Policy::for_tables(self.on_conflict, &self.resolutions, schemas)?;
+        plan.policy = Arc::new(policy.clone());
+        let conflicts = &mut self.create_conflicts(plan, None);
         let schema = SchemaMerger { schemas, modified_items, conflicts }.merge();
         conflicts.check()?;
-        outcome.resolved_count = conflicts.resolved_count;
-        Ok(schema)
+        policy.add_rows(&self.resolutions, &schema)?;
+        (plan.schema, plan.policy) = (Arc::new(schema), Arc::new(policy));
+        plan.outcome.resolved_count = conflicts.resolved_count;
+        Ok(())
     }
+}
+
+/// Makes the decisions of `side`, and fails if it meets a conflict that the policy leaves open.
+async fn decide_conflicts(
+    side: &mut SideChanges<'_>,
+    plan: &mut MergePlan,
+    mut conflicts: Conflicts,
+    needs_survey: bool,
+    is_dry_run: bool,
+) -> Result<()> {
+    plan.units = side.decide_units(&mut conflicts).await?;
+    let unit_count = conflicts.resolved_count;
+    if !(needs_survey || is_dry_run || conflicts.has_unresolved()) {
+        plan.outcome.resolved_count += unit_count;
+        return Ok(());
+    }
+    let survey = side.run_survey(&mut conflicts).await?;
+    conflicts.check()?;
+    side.decisions.units.list_entries().for_each(|(table, key, _)| plan.units.insert(table, key));
+    if is_dry_run {
+        plan.outcome.tables.extend(survey.changed_tables);
+        plan.outcome.resolved_count += conflicts.resolved_count;
+    } else {
+        // The conflicts of single rows are counted when they are merged.
+        plan.outcome.resolved_count += unit_count + survey.resolved_reference_count;
+    }
+    Ok(())
 }
 
 /// Lists the names of the tables that only one of `schemas` has as they are.
@@ -247,9 +347,9 @@ async fn collect_changes(side: &SideChanges<'_>) -> Result<Option<Vec<TablePlan>
     let is_too_large = || exceeds_inline_limit(row_count.load(Relaxed), byte_count.load(Relaxed));
     let collect_table = |position: usize| async move {
         let mut plan = side.tables[position].clone();
-        let mut keys = side.scan_keys(&plan);
+        let mut pages = side.open_pages(&side.tables[position]).await?;
         while !is_too_large()
-            && let Some(changes) = side.read_page(&plan, &mut keys, PAGE_KEY_COUNT).await?
+            && let Some(changes) = pages.read_page(PAGE_KEY_COUNT).await?
         {
             row_count.fetch_add(changes.len(), Relaxed);
             byte_count.fetch_add(

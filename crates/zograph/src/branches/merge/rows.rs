@@ -5,9 +5,14 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zograph_commit::Result;
-use zograph_graph::{ColumnId, ColumnSchema, Direction, Record, Row, TableSchema, Value};
+use zograph_graph::{
+    ColumnId, ColumnSchema, Direction, Record, Row, TableSchema, Value, encode_key_value,
+};
 
-use super::conflicts::{Conflicts, Sides};
+use super::{
+    conflicts::{Conflicts, Sides},
+    decisions::Winner,
+};
 use crate::branches::{ConflictKind, MergeConflict};
 
 /// One row in the merge base.
@@ -85,6 +90,19 @@ enum Comparison {
     Present(Row, Vec<(usize, Sides<Option<Value>>)>),
     /// One side has deleted the row, and the other has changed it.
     RowConflict(Sides<Option<Row>>),
+}
+
+/// One row on the three sides, in the columns of the result.
+pub(super) struct RowState {
+    pub(super) rows: Sides<Option<Row>>,
+    pub(super) exists: Sides<bool>,
+    /// The keys of its owners.
+    pub(super) owners: Sides<Option<Bytes>>,
+    /// Whether the source, and the target, differs from the base.
+    pub(super) is_changed: [bool; 2],
+    /// Whether the source differs from the target.
+    pub(super) differs: bool,
+    pub(super) has_conflict: bool,
 }
 
 impl RowMerger {
@@ -216,6 +234,60 @@ impl RowMerger {
         })
     }
 
+    pub(super) fn inspect_row(
+        &self,
+        key: &[u8],
+        base: &BaseValue,
+        sides: [Option<&[u8]>; 2],
+    ) -> Result<RowState> {
+        let tables = self.tables.as_ref().map(Option::as_deref);
+        let base_row = self.convert_row(tables.base, key, base.get_value())?;
+        let projected = [
+            self.project(tables.source, key, sides[0])?,
+            self.project(tables.target, key, sides[1])?,
+        ];
+        let is_changed = projected.each_ref().map(|row| match row {
+            Some(row) => !self.is_unchanged(row, base, base_row.as_deref()),
+            None => *base != BaseValue::Known(None),
+        });
+        let [source, target] = projected.map(|row| row.map(|row| self.complete(row)));
+        let differs = source != target;
+        let is_changed = is_changed.map(|it| it && (differs || *base != BaseValue::Unknown));
+        let has_conflict = is_changed == [true; 2]
+            && match self.compare_rows(key, base, sides)? {
+                Comparison::Absent => false,
+                Comparison::Present(_, conflicts) => !conflicts.is_empty(),
+                Comparison::RowConflict(_) => true,
+            };
+        let rows = Sides { base: base_row, source, target };
+        let owners = rows.as_ref().map(|row| {
+            let (owner, mut key) = (&row.as_ref()?[self.result.find_owner_column()?], Vec::new());
+            encode_key_value(owner, &mut key);
+            (!owner.is_null()).then(|| key.into())
+        });
+        let exists = rows.as_ref().map(Option::is_some);
+        Ok(RowState { rows, exists, owners, is_changed, differs, has_conflict })
+    }
+
+    /// Returns the row of `winner`. A column that only the other side has keeps that side's value.
+    fn take_row(
+        &self,
+        key: &[u8],
+        winner: Winner,
+        [source, target]: [Option<&[u8]>; 2],
+    ) -> Result<Comparison> {
+        let source = self.project(self.tables.source.as_deref(), key, source)?;
+        let target = self.project(self.tables.target.as_deref(), key, target)?;
+        let (mut row, other) = match (winner, source, target) {
+            (Winner::Source, Some(row), other) | (Winner::Target, other, Some(row)) => (row, other),
+            _ => return Ok(Comparison::Absent),
+        };
+        for (value, other) in row.iter_mut().zip(other.into_iter().flatten()) {
+            *value = value.take().or(other);
+        }
+        Ok(Comparison::Present(self.complete(row), Vec::new()))
+    }
+
     /// Merges the rows of two merge bases, of which `target` may be a merge of bases itself.
     pub(super) fn merge_bases(
         &self,
@@ -286,10 +358,15 @@ impl RowMerger {
         key: &[u8],
         base: &BaseValue,
         sides: [Option<&[u8]>; 2],
+        winner: Option<Winner>,
         conflicts: &mut Conflicts,
     ) -> Result<Option<Row>> {
         let key_record = || self.result.describe_key(key).unwrap_or_default();
-        let row = match self.compare_rows(key, base, sides)? {
+        let comparison = match winner {
+            Some(winner) => self.take_row(key, winner, sides)?,
+            None => self.compare_rows(key, base, sides)?,
+        };
+        let row = match comparison {
             Comparison::Absent => return Ok(None),
             Comparison::Present(mut row, property_conflicts) => {
                 for (position, values) in property_conflicts {
@@ -304,7 +381,7 @@ impl RowMerger {
                 row
             }
             Comparison::RowConflict(rows) => {
-                let describe = || self.describe_row_conflict(key_record(), rows.clone());
+                let describe = || self.describe_row_conflict(key, rows.clone());
                 let Some(row) = base.resolve_conflict(conflicts, rows.as_ref(), describe) else {
                     return Ok(None);
                 };
@@ -324,13 +401,30 @@ impl RowMerger {
         Ok(Some(row))
     }
 
-    fn describe_row_conflict(&self, key: Record, rows: Sides<Option<Row>>) -> MergeConflict {
+    fn describe_row_conflict(&self, key: &[u8], rows: Sides<Option<Row>>) -> MergeConflict {
         let reason = match rows.source {
             Some(_) => "was changed in the source and deleted in the target",
             None => "was deleted in the source and changed in the target",
         };
+        self.describe_rows(ConflictKind::Row, key, rows, reason)
+    }
+
+    /// Describes a conflict whose values are whole rows.
+    pub(super) fn describe_rows(
+        &self,
+        kind: ConflictKind,
+        key: &[u8],
+        rows: Sides<Option<Row>>,
+        reason: &str,
+    ) -> MergeConflict {
         let records = rows.map(|row| row.map(|row| self.result.to_record(row)));
-        self.describe(ConflictKind::Row, key, None, records, reason)
+        self.describe(
+            kind,
+            self.result.describe_key(key).unwrap_or_default(),
+            None,
+            records,
+            reason,
+        )
     }
 
     fn describe(

@@ -36,6 +36,8 @@ pub(super) struct Merger {
     is_revert: bool,
     /// Distinguishes the ambiguous values of this merge from those of any other.
     merge_number: usize,
+    /// The table identities and the keys of the nodes that edges of the result lack.
+    missing_nodes: BTreeSet<(usize, Key)>,
     pub(super) findings: Findings,
 }
 
@@ -95,7 +97,13 @@ fn find_value<'a>(
 
 impl Merger {
     pub(super) fn new(resolution: Resolution, is_revert: bool, merge_number: usize) -> Self {
-        Self { resolution, is_revert, merge_number, findings: Findings::default() }
+        Self {
+            resolution,
+            is_revert,
+            merge_number,
+            missing_nodes: BTreeSet::new(),
+            findings: Findings::default(),
+        }
     }
 
     /// Returns the error of the merge that gave `result`, if it is refused.
@@ -189,6 +197,32 @@ impl Merger {
     }
 
     pub(super) fn merge_states(&mut self, states: [&State; 3]) -> State {
+        let result = self.merge_tables(states);
+        if !matches!(self.resolution, Resolution::Source | Resolution::Target) {
+            return result;
+        }
+        // A dangling edge gets its node back if the winning side has it, and is dropped otherwise.
+        let mut reference_count = 0;
+        for table in &result.tables {
+            let endpoints =
+                table.rows.keys().flat_map(|key| table.endpoints.iter().flatten().zip(key));
+            for (node, id) in endpoints {
+                if !result.find_table(*node).unwrap().rows.contains_key(&vec![*id]) {
+                    self.missing_nodes.insert((*node, vec![*id]));
+                    reference_count += 1;
+                }
+            }
+        }
+        self.findings = Findings { row_conflict_count: reference_count, ..Findings::default() };
+        let restored = self.merge_tables(states);
+        let mut result = restored.clone();
+        for (table, edges) in result.tables.iter_mut().zip(&restored.tables) {
+            table.rows.retain(|key, _| !restored.is_dangling(edges, key));
+        }
+        result
+    }
+
+    fn merge_tables(&mut self, states: [&State; 3]) -> State {
         let list_tables = |is_edge| {
             states.map(|state| {
                 state.tables.iter().filter(|table| table.endpoints.is_some() == is_edge).collect()
@@ -326,8 +360,10 @@ impl Merger {
         }
         let mut may_be_absent = target.is_some_and(|row| row.may_be_absent);
         if let (Some(base), None) = (base, source.and(target)) {
-            (has_change || may_be_absent || base.may_be_absent).then_some(())?;
-            self.findings.row_conflict_count += 1;
+            let has_conflict = has_change || may_be_absent || base.may_be_absent;
+            let is_missing = |identity| self.missing_nodes.contains(&(identity, key.clone()));
+            (has_conflict || unite_identities(tables).into_iter().any(is_missing)).then_some(())?;
+            self.findings.row_conflict_count += u64::from(has_conflict);
             self.resolve_drop(rows).then_some(())?;
             may_be_absent = self.resolution == Resolution::MarkAmbiguous;
         }

@@ -79,7 +79,7 @@ pub(crate) struct Cluster {
 }
 
 impl Cluster {
-    pub(super) fn new(seed: u64) -> Self {
+    pub(crate) fn new(seed: u64) -> Self {
         let runtime = Runtime::seeded(seed);
         let clock = runtime.clone();
         Self { runtime, objects: Arc::new(MemoryBackend::new(move || clock.read_wall_clock_ms())) }
@@ -104,7 +104,7 @@ impl Cluster {
     }
 
     /// Returns a new connection, and the switch that pauses it.
-    pub(super) fn connect(&self) -> (Store, watch::Sender<bool>) {
+    pub(crate) fn connect(&self) -> (Store, watch::Sender<bool>) {
         let (switch, is_paused) = watch::channel(false);
         let backend = DelayedBackend {
             objects: self.objects.clone(),

@@ -1,0 +1,199 @@
+//! Rows that a merge takes whole from one side, in place of their three-way merge.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use zograph_commit::Result;
+use zograph_graph::{TableId, run_sorted_lookups};
+
+use super::{
+    changes::{Change, KeptSide, SideChanges, TablePlan},
+    rows::BaseValue,
+    units::UnitKeys,
+};
+use crate::branches::{OnConflict, candidates::KeyScanner};
+
+/// The side whose row the result has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Winner {
+    Source,
+    Target,
+    /// The result lacks the row.
+    Neither,
+}
+
+impl Winner {
+    pub(super) fn from_resolution(resolution: OnConflict) -> Option<Self> {
+        match resolution {
+            OnConflict::Fail => None,
+            OnConflict::Source => Some(Self::Source),
+            OnConflict::Target => Some(Self::Target),
+        }
+    }
+
+    pub(super) fn is_kept(self, kept_side: KeptSide) -> bool {
+        self == kept_side.arrange([Self::Source, Self::Target])[1]
+    }
+}
+
+/// Winners by table and primary key.
+#[derive(Default)]
+pub(super) struct Winners(BTreeMap<TableId, BTreeMap<Bytes, Winner>>);
+
+impl Winners {
+    pub(super) fn get(&self, table: TableId, key: &[u8]) -> Option<Winner> {
+        self.0.get(&table)?.get(key).copied()
+    }
+
+    pub(super) fn insert(&mut self, table: TableId, key: Bytes, winner: Winner) {
+        self.0.entry(table).or_default().insert(key, winner);
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub(super) fn list_entries(&self) -> impl Iterator<Item = (TableId, &Bytes, Winner)> {
+        self.0.iter().flat_map(|(id, rows)| rows.iter().map(|(key, winner)| (*id, key, *winner)))
+    }
+
+    /// Lists the sorted keys of `table` that the side other than `kept_side` wins, or neither does.
+    fn list_replaced_keys(&self, table: TableId, kept_side: KeptSide) -> Vec<Bytes> {
+        let rows = self.0.get(&table).into_iter().flatten();
+        rows.filter(|(_, winner)| !winner.is_kept(kept_side)).map(|(key, _)| key.clone()).collect()
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Decisions {
+    /// Owners, each with all its rows.
+    pub(super) units: Winners,
+    /// Single rows. They take precedence over `units`.
+    pub(super) rows: Winners,
+}
+
+impl Decisions {
+    pub(super) fn is_empty(&self) -> bool {
+        self.units.is_empty() && self.rows.is_empty()
+    }
+}
+
+impl SideChanges<'_> {
+    /// Returns the decision that covers the row `key`, whose change has no winner yet.
+    pub(super) async fn find_winner(
+        &self,
+        plan: &TablePlan,
+        key: &Bytes,
+        change: &Change,
+    ) -> Result<Option<Winner>> {
+        let (table, Decisions { units, rows }) = (plan.get_table(), &self.decisions);
+        if let Some(winner) = rows.get(table.id, key) {
+            return Ok(Some(winner));
+        } else if change.base == BaseValue::Unknown {
+            return Ok(None);
+        } else if let Some(winner) = units.get(table.id, key) {
+            return Ok(Some(winner));
+        }
+        // A side without the table has no version of its rows that could replace the other's.
+        let owner = table.owner.filter(|_| !units.is_empty() && plan.is_on_both_sides());
+        let Some(owner) = owner else { return Ok(None) };
+        let find_unit = |key: &Option<Bytes>| units.get(owner.table, key.as_ref()?);
+        if table.has_owner_in_key() {
+            return Ok(find_unit(&table.extract_owner_key(key, &[])?));
+        }
+        // The row can have a different owner on each side.
+        let state = self.inspect_row(plan, key, change).await?;
+        let winners = state.owners.as_ref().map(find_unit);
+        if [winners.base, winners.source, winners.target] == [None; 3] {
+            return Ok(None);
+        }
+        let sides = [
+            (Winner::Source, state.exists.source, winners.source),
+            (Winner::Target, state.exists.target, winners.target),
+        ];
+        // A row whose unit has won ranks above one whose unit has no conflict.
+        let [source, target] = sides.map(|(side, exists, winner)| match winner {
+            _ if !exists => 0,
+            Some(winner) => 2 * u8::from(winner == side),
+            None => 1,
+        });
+        Ok(match source.cmp(&target) {
+            std::cmp::Ordering::Greater => Some(Winner::Source),
+            std::cmp::Ordering::Less => Some(Winner::Target),
+            std::cmp::Ordering::Equal => (source == 0).then_some(Winner::Neither),
+        })
+    }
+
+    /// Starts reading every change that the merge applies to the table of `plan`.
+    pub(super) async fn open_pages<'a>(&'a self, plan: &'a TablePlan) -> Result<ChangePages<'a>> {
+        let (table, Decisions { units, rows }) = (plan.get_table(), &self.decisions);
+        let mut pages = ChangePages {
+            side: self,
+            plan,
+            changed_keys: self.scan_keys(plan),
+            decided_keys: KeyScanner::default(),
+            unit_keys: None,
+        };
+        if !plan.is_rewrite {
+            let list_keys = |winners: &Winners, id| winners.list_replaced_keys(id, plan.kept_side);
+            let mut keys = [list_keys(rows, table.id), list_keys(units, table.id)].concat();
+            keys.sort_unstable();
+            keys.dedup();
+            pages.decided_keys = KeyScanner::from_keys(keys.into_iter());
+            let owners = table.owner.map(|owner| list_keys(units, owner.table)).unwrap_or_default();
+            if !owners.is_empty() && plan.is_on_both_sides() {
+                pages.unit_keys = Some(self.scan_unit_keys(plan, owners).await?);
+            }
+        }
+        Ok(pages)
+    }
+}
+
+/// The changes of the applied side, then the kept side's rows that decisions replace.
+pub(super) struct ChangePages<'a> {
+    side: &'a SideChanges<'a>,
+    plan: &'a TablePlan,
+    changed_keys: KeyScanner,
+    decided_keys: KeyScanner,
+    unit_keys: Option<UnitKeys<'a>>,
+}
+
+impl ChangePages<'_> {
+    /// Reads the next changes, possibly none. Returns `None` at the end.
+    pub(super) async fn read_page(
+        &mut self,
+        key_count: usize,
+    ) -> Result<Option<Vec<(Bytes, Change)>>> {
+        let (side, plan, id) = (self.side, self.plan, self.plan.get_table().id);
+        if let Some(changes) = side.read_page(plan, &mut self.changed_keys, key_count).await? {
+            return Ok(Some(changes));
+        }
+        let keys = match (self.decided_keys.read_page(key_count).await?, &mut self.unit_keys) {
+            (Some(page), _) => page.keys,
+            (None, Some(unit_keys)) => {
+                let Some(mut keys) = unit_keys.read_page().await? else { return Ok(None) };
+                keys.retain(|key| side.decisions.rows.get(id, key).is_none());
+                keys
+            }
+            (None, None) => return Ok(None),
+        };
+        let keys = &keys;
+        let read_replacement = |index: usize| async move {
+            let key = &keys[index];
+            let (change, kept) =
+                futures::try_join!(side.read_change(plan, key), side.kept.get_value(id, key))?;
+            let is_replaced = match change.winner {
+                Some(Winner::Neither) => kept.is_some(),
+                winner => {
+                    winner.is_some_and(|it| !it.is_kept(plan.kept_side)) && kept != change.value
+                }
+            };
+            // The other rows are among the changes of the applied side.
+            Ok((is_replaced && change.is_unchanged()).then(|| (key.clone(), change)))
+        };
+        let changes = run_sorted_lookups(keys.len(), read_replacement).await?;
+        tokio::task::yield_now().await;
+        Ok(Some(changes.into_iter().flatten().collect()))
+    }
+}

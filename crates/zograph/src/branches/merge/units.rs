@@ -1,0 +1,348 @@
+//! Conflicts of units: an owner together with the rows that it owns.
+//!
+//! A unit conflicts if the sides have changed its rows differently, or if one has changed them and
+//! the owner's own row conflicts or was deleted by the other. The result then has one side's unit
+//! whole. The cost is that of the units that the applied side has changed.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+use zograph_commit::{Result, Snapshot, Transaction};
+use zograph_graph::{TableId, TableSchema, run_sorted_lookups};
+use zograph_table::KeyRange;
+
+use super::{
+    apply::{MergePlan, create_stale_plan_error},
+    changes::{Change, SideChanges, TablePlan},
+    conflicts::{Conflicts, Sides},
+    decisions::Winner,
+    rows::RowState,
+};
+use crate::branches::{ConflictKind, PAGE_KEY_COUNT, candidates::KeyScanner, state::State};
+
+/// The units whose keys are in memory at once.
+const UNIT_GROUP_LENGTH: usize = 32;
+/// Listing one unit costs about as much as examining this many changed keys.
+const KEYS_PER_UNIT: usize = 64;
+
+/// What the sides have done to the rows of one owner. The arrays are `[source, target]`.
+#[derive(Clone, Copy, Default)]
+struct UnitChanges {
+    /// In the tables that both sides have.
+    has_changed: [bool; 2],
+    has_differences: bool,
+    /// In a table that the other side lacks.
+    has_added: [bool; 2],
+}
+
+/// The hashes of the owners whose units a merge changes. A collision only costs a new plan.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct UnitHashes(BTreeMap<TableId, BTreeSet<u64>>);
+
+fn hash_owner(key: &[u8]) -> u64 {
+    xxh3_64(key)
+}
+
+impl UnitHashes {
+    pub(super) fn insert(&mut self, table: TableId, key: &[u8]) {
+        self.0.entry(table).or_default().insert(hash_owner(key));
+    }
+}
+
+impl UnitChanges {
+    fn add_row(&mut self, row: &RowState, owner: &Bytes, is_on_both_sides: bool) {
+        let is_owned = row.owners.as_ref().map(|other| other.as_ref() == Some(owner));
+        let flags = if is_on_both_sides { &mut self.has_changed } else { &mut self.has_added };
+        for (side, is_owned_here) in [is_owned.source, is_owned.target].into_iter().enumerate() {
+            flags[side] |= row.is_changed[side] && (is_owned_here || is_owned.base);
+        }
+        self.has_differences |=
+            is_on_both_sides && row.differs && (is_owned.source || is_owned.target);
+    }
+
+    /// Returns the reason why the unit conflicts, if it does.
+    fn find_conflict(self, owner: &RowState) -> Option<&'static str> {
+        let is_extended =
+            |side: usize| self.has_added[side] || self.has_changed[side] && self.has_differences;
+        match owner.exists {
+            Sides { base: true, source: false, target: true } if is_extended(1) => {
+                Some("was deleted in the source, and its rows were changed in the target")
+            }
+            Sides { base: true, source: true, target: false } if is_extended(0) => {
+                Some("was deleted in the target, and its rows were changed in the source")
+            }
+            Sides { source: false, target: false, .. } => None,
+            _ if self.has_changed == [true; 2] && self.has_differences => {
+                Some("owns rows that the two sides have changed differently")
+            }
+            _ if self.has_changed != [false; 2] && owner.has_conflict => {
+                Some("has conflicting changes, and its rows were changed with it")
+            }
+            _ => None,
+        }
+    }
+}
+
+/// A superset of the keys at which the kept side has changed the rows of some owners.
+pub(super) struct UnitKeys<'a> {
+    side: &'a SideChanges<'a>,
+    table: &'a TableSchema,
+    /// Sorted.
+    owners: Vec<Bytes>,
+    source: KeySource,
+}
+
+enum KeySource {
+    /// The kept side's changes in the whole table.
+    Changes(KeyScanner),
+    /// The rows that both sides have for the owners from this index on.
+    Listing(usize),
+}
+
+impl UnitKeys<'_> {
+    /// Returns the next keys, possibly none, or `None` at the end.
+    pub(super) async fn read_page(&mut self) -> Result<Option<Vec<Bytes>>> {
+        let (table, mut keys) = (self.table, Vec::new());
+        match &mut self.source {
+            KeySource::Changes(scanner) => {
+                let Some(page) = scanner.read_page(PAGE_KEY_COUNT).await? else { return Ok(None) };
+                for key in page.keys {
+                    if !table.has_owner_in_key()
+                        || table
+                            .extract_owner_key(&key, &[])?
+                            .is_some_and(|owner| self.owners.binary_search(&owner).is_ok())
+                    {
+                        keys.push(key);
+                    }
+                }
+            }
+            KeySource::Listing(start) => {
+                let Some(owners) = self.owners[*start..].chunks(UNIT_GROUP_LENGTH).next() else {
+                    return Ok(None);
+                };
+                *start += owners.len();
+                let (applied, kept) = futures::try_join!(
+                    self.side.applied.list_owned_keys(table.id, owners),
+                    self.side.kept.list_owned_keys(table.id, owners)
+                )?;
+                keys = [applied, kept].concat();
+                keys.sort_unstable();
+                keys.dedup();
+            }
+        }
+        Ok(Some(keys))
+    }
+}
+
+impl State {
+    /// Returns the table `id` with the IDs that it has in `snapshot`.
+    pub(super) fn find_stored_table(&self, id: TableId) -> Option<&TableSchema> {
+        self.find_table(id)?;
+        self.get_stored_schema().find_table_by_id(self.get_stored_id(id)).map(|table| &**table)
+    }
+
+    /// Lists the keys of the rows of the table `id` that the sorted `owners` own.
+    pub(super) async fn list_owned_keys(
+        &self,
+        id: TableId,
+        owners: &[Bytes],
+    ) -> Result<Vec<Bytes>> {
+        let Some(table) = self.find_stored_table(id) else { return Ok(Vec::new()) };
+        table
+            .list_owned_keys(&Transaction::read_only(self.snapshot.clone()), owners, usize::MAX)
+            .await
+    }
+}
+
+impl SideChanges<'_> {
+    pub(super) async fn inspect_row(
+        &self,
+        plan: &TablePlan,
+        key: &Bytes,
+        change: &Change,
+    ) -> Result<RowState> {
+        let kept = self.kept.get_value(plan.get_table().id, key).await?;
+        let sides = plan.kept_side.arrange([change.value.as_deref(), kept.as_deref()]);
+        plan.merger.inspect_row(key, &change.base, sides)
+    }
+
+    async fn inspect_rows(&self, plan: &TablePlan, keys: &[Bytes]) -> Result<Vec<RowState>> {
+        let inspect_row = |index: usize| async move {
+            self.inspect_row(plan, &keys[index], &self.read_change(plan, &keys[index]).await?).await
+        };
+        let rows = run_sorted_lookups(keys.len(), inspect_row).await;
+        tokio::task::yield_now().await;
+        rows
+    }
+
+    /// Selects the cheaper way to find the kept side's changes to the rows of the sorted `owners`.
+    pub(super) async fn scan_unit_keys<'a>(
+        &'a self,
+        plan: &'a TablePlan,
+        owners: Vec<Bytes>,
+    ) -> Result<UnitKeys<'a>> {
+        let table = plan.get_table();
+        let has_order = |side: &Option<Arc<TableSchema>>| {
+            side.as_ref()
+                .is_none_or(|side| side.owner == table.owner && side.find_owner_order().is_some())
+        };
+        let mut source = KeySource::Changes(self.scan_kept_keys(plan).await?);
+        if has_order(&plan.merger.tables.source) && has_order(&plan.merger.tables.target) {
+            let (mut probe, mut allowed_count) =
+                (self.scan_kept_keys(plan).await?, owners.len() * KEYS_PER_UNIT);
+            while let Some(page) = probe.read_page(PAGE_KEY_COUNT.min(allowed_count + 1)).await? {
+                let Some(count) = allowed_count.checked_sub(page.examined_count) else {
+                    source = KeySource::Listing(0);
+                    break;
+                };
+                allowed_count = count;
+            }
+        }
+        Ok(UnitKeys { side: self, table, owners, source })
+    }
+
+    /// Finds the units that the applied side has changed, and what both sides did to their rows.
+    async fn collect_units(&self, owners: &TablePlan) -> Result<BTreeMap<Bytes, UnitChanges>> {
+        let id = owners.get_table().id;
+        let is_owned = |plan: &&TablePlan| plan.get_table().owner.is_some_and(|it| it.table == id);
+        let (owned_tables, mut units) =
+            (Vec::from_iter(self.tables.iter().filter(is_owned)), BTreeMap::new());
+        if owned_tables.is_empty() {
+            return Ok(units);
+        }
+        for plan in owned_tables.iter().copied().chain([owners]) {
+            let mut keys = self.scan_keys(plan);
+            while let Some(mut changes) = self.read_page(plan, &mut keys, PAGE_KEY_COUNT).await? {
+                changes.retain(|(_, change)| !change.is_unchanged());
+                if plan.get_table().id == id {
+                    changes.into_iter().for_each(|(key, _)| _ = units.entry(key).or_default());
+                    continue;
+                }
+                let inspect_row =
+                    |index: usize| self.inspect_row(plan, &changes[index].0, &changes[index].1);
+                for row in run_sorted_lookups(changes.len(), inspect_row).await? {
+                    let [applied, _] =
+                        plan.kept_side.arrange([&row.owners.source, &row.owners.target]);
+                    for owner in [&row.owners.base, applied].into_iter().flatten() {
+                        // A copy, so that the key does not keep the row's block in memory.
+                        let unit: &mut UnitChanges = match units.get_mut(owner) {
+                            Some(unit) => unit,
+                            None => units.entry(Bytes::copy_from_slice(owner)).or_default(),
+                        };
+                        unit.add_row(&row, owner, plan.is_on_both_sides());
+                    }
+                }
+            }
+        }
+        for plan in owned_tables {
+            if units.is_empty() {
+                break;
+            }
+            let mut keys = self.scan_unit_keys(plan, units.keys().cloned().collect()).await?;
+            while let Some(keys) = keys.read_page().await? {
+                for row in self.inspect_rows(plan, &keys).await? {
+                    let Sides { base, source, target } = &row.owners;
+                    for owner in [base, source, target].into_iter().flatten() {
+                        if let Some(unit) = units.get_mut(owner) {
+                            unit.add_row(&row, owner, plan.is_on_both_sides());
+                        }
+                    }
+                }
+            }
+        }
+        Ok(units)
+    }
+
+    /// Resolves or reports the conflicting units, and returns all that the applied side has changed.
+    pub(super) async fn decide_units(&mut self, conflicts: &mut Conflicts) -> Result<UnitHashes> {
+        let (mut hashes, mut decided_units) = (UnitHashes::default(), Vec::new());
+        for plan in self.tables.iter().filter(|plan| plan.is_on_both_sides()) {
+            let (id, units) =
+                (plan.get_table().id, Vec::from_iter(self.collect_units(plan).await?));
+            for units in units.chunks(PAGE_KEY_COUNT) {
+                let keys = Vec::from_iter(units.iter().map(|(key, _)| key.clone()));
+                for ((key, unit), owner) in units.iter().zip(self.inspect_rows(plan, &keys).await?)
+                {
+                    hashes.insert(id, key);
+                    let Some(reason) = unit.find_conflict(&owner) else { continue };
+                    let winners = Sides {
+                        base: Winner::Neither,
+                        source: Winner::Source,
+                        target: Winner::Target,
+                    };
+                    let describe = || {
+                        plan.merger.describe_rows(
+                            ConflictKind::Owner,
+                            key,
+                            owner.rows.clone(),
+                            reason,
+                        )
+                    };
+                    decided_units.push((id, key.clone(), conflicts.resolve(winners, describe)));
+                }
+            }
+        }
+        for (id, key, winner) in decided_units {
+            self.decisions.units.insert(id, key, winner);
+        }
+        Ok(hashes)
+    }
+}
+
+impl MergePlan {
+    /// Fails as a stale plan if a commit after `checked_version` has changed a unit that the merge
+    /// changes. `checked` is the snapshot of that version, if available.
+    pub(super) async fn check_units(
+        &self,
+        transaction: &Transaction,
+        checked: Option<&Snapshot>,
+    ) -> Result<()> {
+        let latest = transaction.snapshot();
+        for table in self.schema.list_tables() {
+            let owner_table = table.owner.map_or(table.id, |owner| owner.table);
+            let stored = self.target_schema.find_table_by_id(table.id);
+            let (Some(hashes), Some(stored)) = (self.units.0.get(&owner_table), stored) else {
+                continue;
+            };
+            // The target's definition decodes its rows, whether or not it declares their owners.
+            let table = &TableSchema { owner: table.owner, ..TableSchema::clone(stored) };
+            let tree = table.get_primary_tree();
+            let create_error =
+                || create_stale_plan_error(&format!("table {:?} changed", table.name));
+            transaction.watch_tree(tree);
+            let mut keys = KeyScanner::default();
+            keys.add_changes(latest, tree, &KeyRange::all(), self.checked_version)
+                .ok_or_else(create_error)?;
+            while let Some(page) = keys.read_page(PAGE_KEY_COUNT).await? {
+                let keys = &page.keys;
+                let list_owners = |index: usize| async move {
+                    let key = &keys[index];
+                    if table.owner.is_none() {
+                        return Ok(vec![key.clone()]);
+                    } else if table.has_owner_in_key() {
+                        return Ok(Vec::from_iter(table.extract_owner_key(key, &[])?));
+                    }
+                    let mut owners = Vec::new();
+                    for snapshot in [checked.ok_or_else(create_error)?, latest] {
+                        if let Some(value) =
+                            snapshot.get(tree, key).await?.and_then(|cell| cell.value)
+                        {
+                            owners.extend(table.extract_owner_key(key, &value)?);
+                        }
+                    }
+                    Ok(owners)
+                };
+                let owners = run_sorted_lookups(keys.len(), list_owners).await?;
+                if owners.iter().flatten().any(|owner| hashes.contains(&hash_owner(owner))) {
+                    return Err(create_error());
+                }
+            }
+        }
+        Ok(())
+    }
+}

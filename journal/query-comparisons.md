@@ -24,8 +24,9 @@ where Neo4j gives 1, silently. So a value keeps its zone, and is a plain timesta
 `jiff::Zoned` ends a day before the columns do, and `9999-12-31` is a common sentinel, so the value is a civil time with
 an offset. `jiff::Span` has one sign for all units, which `P1M-14D` does not fit.
 
-The time zone database is bundled: otherwise the answer would depend on the host that a request reaches. In openCypher
+The time zone database is bundled: otherwise the answer would depend on the host that a request reaches. With
+Debian's database, one scenario of the conformance kit had another offset for Stockholm in 1818. In openCypher
 `<` on durations is null, which is the empty result again; it is answered when no length of a month changes it.
 
-The conformance kit went from 2,314 to 2,510 passed scenarios of 2,934. `time`, `localtime` and `localdatetime`
+The conformance kit went from 2,314 to 2,511 passed scenarios of 2,934. `time`, `localtime` and `localdatetime`
 (about 300 scenarios) were left out: no column holds them.

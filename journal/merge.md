@@ -75,7 +75,7 @@ the size of the minimum. A merge reads the whole vector, which has one row for e
 that has not been measured beyond a few dozen.
 
 Two concurrent merges in opposite directions leave two bases. Picking one can silently undo a change, so
-the bases are merged, row by row and on demand; a row on which they conflict counts as changed on both sides.
+the bases are merged, row by row and on demand; [merge-bases.md](merge-bases.md) has what happens where they conflict.
 Merges of different branches into `main` raise different elements, so they do not invalidate each other.
 
 ## Fork latency

@@ -8,83 +8,64 @@ use tokio::time::{sleep, timeout};
 use zograph_store::{Runtime, Store};
 use zograph_table::FileNamer;
 
-use crate::committer::MaintenanceOperation;
-use crate::format::{LogEntry, StoredHead, WRITE_ID_TREE, WriteRecord};
-use crate::node::Context;
-use crate::reader::{Forwarder, HeadTracker, View};
-use crate::request::{Request, validate_write_id};
-use crate::routing::{FlowControl, Link, RoleSlot};
-use crate::{BranchName, Counter, Error, ErrorCode, Receipt, Result, Snapshot, Write, WriteError};
-
-/// Leaves the HTTP layer time to answer within 25 s.
-pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(22);
+use crate::context::{BranchScope, Context, REQUEST_TIMEOUT};
+use crate::format::{
+    Batch, Checkpoint, CheckpointRef, IntentIndex, LogEntry, StoredHead, WRITE_ID_TREE, WriteRecord,
+};
+use crate::heads::HeadTracker;
+use crate::log::{LogReader, View};
+use crate::operations::{MaintenanceOperation, Request, validate_write_id};
+use crate::peer::PeerClient;
+use crate::reader::Reader;
+use crate::routing::Router;
+use crate::{BranchName, Commit, Error, ErrorCode, Receipt, Result, Snapshot, Write, WriteError};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
-
-/// Timers that scale with the put latency would spin on a local directory without this minimum.
-const MIN_PUT_LATENCY: Duration = Duration::from_millis(10);
 
 /// A checkpoint is requested again after this many reads of the head.
 const POLLS_PER_CHECKPOINT_REQUEST: usize = 25;
 
-/// How often a read resolves its version again after meeting a missing file.
-pub(crate) const MAX_READ_RETRIES: usize = 2;
-
-/// One process's state for one branch name. All of it is a cache.
-pub(crate) struct BranchState {
-    pub(crate) context: Arc<Context>,
-    pub(crate) name: BranchName,
-    pub(crate) heads: HeadTracker,
-    pub(crate) view: View,
-    pub(crate) forwarder: Forwarder,
-    /// Held while an earlier version is reconstructed, so that concurrent readers share the work.
-    pub(crate) history_lock: tokio::sync::Mutex<()>,
-    pub(crate) role: RoleSlot,
-    pub(crate) link: Link,
-    pub(crate) flow: Arc<FlowControl>,
+/// One process's components for one branch name, each of which uses only those before it. All their
+/// state is a cache.
+pub(crate) struct Components {
+    pub(crate) scope: BranchScope,
+    pub(crate) heads: Arc<HeadTracker>,
+    pub(crate) peers: Arc<PeerClient>,
+    pub(crate) log: Arc<LogReader>,
+    pub(crate) view: Arc<View>,
+    pub(crate) router: Arc<Router>,
+    pub(crate) reader: Arc<Reader>,
 }
 
 /// A handle to one branch name. Cheap to clone. Dropping a call's future is safe, though a write
 /// may then still take effect.
 #[derive(Clone)]
-pub struct Branch(pub(crate) Arc<BranchState>);
+pub struct Branch(pub(crate) Arc<Components>);
 
 impl Branch {
     pub(crate) fn new(context: Arc<Context>, name: BranchName) -> Self {
-        Self(Arc::new(BranchState {
-            heads: HeadTracker::new(context.identity.get_guard(&name)),
-            context,
-            name,
-            view: View::default(),
-            forwarder: Forwarder::default(),
-            history_lock: tokio::sync::Mutex::default(),
-            role: RoleSlot::default(),
-            link: Link::default(),
-            flow: Arc::default(),
-        }))
+        let scope = BranchScope::new(context, name);
+        let heads = HeadTracker::new(scope.clone());
+        let peers = PeerClient::new(heads.clone());
+        let log = LogReader::new(heads.clone(), peers.clone());
+        let view = View::new(heads.clone(), peers.clone(), log.clone());
+        let router = Router::new(heads.clone(), peers.clone(), log.clone(), view.clone());
+        let reader = Reader::new(heads.clone(), peers.clone(), log.clone(), view.clone());
+        Self(Arc::new(Components { scope, heads, peers, log, view, router, reader }))
     }
 
     /// The name of the branch.
     pub fn name(&self) -> &BranchName {
-        &self.0.name
+        self.0.scope.name()
     }
 
     /// The object store.
     pub fn store(&self) -> &Store {
-        &self.0.context.store
+        self.0.scope.store()
     }
 
     pub(crate) fn runtime(&self) -> &Runtime {
         self.store().runtime()
-    }
-
-    /// The unit of the delays after which a put is repeated or raced by another.
-    pub(crate) fn estimate_put_latency(&self) -> Duration {
-        self.store().get_median_put_latency().max(MIN_PUT_LATENCY)
-    }
-
-    pub(crate) fn increment_counter(&self, counter: Counter) {
-        self.0.context.counters.increment(counter);
     }
 
     /// Commits `write`, or returns the receipt of the commit that already has its write ID.
@@ -97,7 +78,7 @@ impl Branch {
         write.validate().map_err(WriteError::Refused)?;
         // A job that sends its write again is the same request, and its commit is no replay.
         let nonce = write.job.map_or_else(|| self.runtime().generate_u64(), |job| job.0 as u64);
-        self.send_request(Request::Write { write, nonce }).await
+        self.0.router.send_request(Request::Write { write, nonce }).await
     }
 
     /// Returns the version committed under `write_id`, or makes sure that there will never be one.
@@ -139,7 +120,7 @@ impl Branch {
         F: Future<Output = Result<T>>,
     {
         self.retry_read(|| async {
-            reader(self.check_live(self.resolve_snapshot(version).await?)?).await
+            reader(self.check_live(self.0.reader.resolve_snapshot(version).await?)?).await
         })
         .await
     }
@@ -152,7 +133,7 @@ impl Branch {
     /// A snapshot whose layers are exactly those at its position, so that a pin or a job that
     /// protects the position protects its files. An earlier version is reconstructed every time.
     pub async fn get_exact_snapshot(&self, version: Option<u64>) -> Result<Snapshot> {
-        self.check_live(self.retry_read(|| self.resolve_exact_snapshot(version)).await?)
+        self.check_live(self.retry_read(|| self.0.reader.resolve_exact_snapshot(version)).await?)
     }
 
     /// Like [`read`](Self::read) of the latest state, but also for a deleted branch.
@@ -160,12 +141,13 @@ impl Branch {
     where
         F: Future<Output = Result<T>>,
     {
-        self.retry_read(|| async { reader(self.resolve_snapshot(None).await?).await }).await
+        self.retry_read(|| async { reader(self.0.reader.resolve_snapshot(None).await?).await })
+            .await
     }
 
     /// The latest head and the exact snapshot at its position, also for a deleted branch.
     pub async fn read_state(&self) -> Result<(Arc<StoredHead>, Snapshot)> {
-        let latest = self.retry_read(|| self.synchronize()).await?;
+        let latest = self.retry_read(|| self.0.view.read_latest_state()).await?;
         Ok((latest.head.clone(), latest.get_exact_snapshot()))
     }
 
@@ -231,46 +213,80 @@ impl Branch {
         self.submit(Request::Maintenance(operation)).await.map(drop)
     }
 
-    pub(crate) fn create_not_found_error(&self) -> Error {
-        Error::new(ErrorCode::NotFound, format!("branch {:?} does not exist", self.name().as_str()))
-    }
-
     fn check_live(&self, snapshot: Snapshot) -> Result<Snapshot> {
         if snapshot.is_live() { Ok(snapshot) } else { Err(self.create_not_found_error()) }
+    }
+
+    pub(crate) fn create_not_found_error(&self) -> Error {
+        self.0.scope.create_not_found_error()
     }
 
     pub(crate) fn retry_read<T, F>(&self, read: impl Fn() -> F) -> impl Future<Output = Result<T>>
     where
         F: Future<Output = Result<T>>,
     {
-        retry_after_missing_file(read, || self.refresh_snapshots())
+        self.0.view.retry_read(read)
     }
 
-    /// Makes later snapshots refer to the latest files of their versions.
-    pub(crate) async fn refresh_snapshots(&self) {
-        self.increment_counter(Counter::MissingFileRetries);
-        self.0.context.history.remove_branch(self.name().owner());
-        // If this fails too, the next read reports it.
-        let _ = self.synchronize().await;
-        self.0.view.apply_deferred_edits().await;
+    /// Sends `request` to the committer, for a caller that reports either kind of error as it is.
+    pub(crate) async fn submit(&self, request: Request) -> Result<Receipt> {
+        Ok(self.0.router.send_request(request).await?)
     }
-}
 
-/// A cached snapshot can refer to a file that the collector has deleted, so a missing file is damage
-/// only if `read` still needs it after `refresh_snapshots`.
-pub(crate) async fn retry_after_missing_file<T, F, R>(
-    read: impl Fn() -> F,
-    refresh_snapshots: impl Fn() -> R,
-) -> Result<T>
-where
-    F: Future<Output = Result<T>>,
-    R: Future<Output = ()>,
-{
-    for _ in 0..MAX_READ_RETRIES {
-        match read().await {
-            Err(error) if error.code == ErrorCode::Damaged => Box::pin(refresh_snapshots()).await,
-            result => return result,
-        }
+    /// Takes the committer role if it is vacant, and creates the head if there is none, so that a
+    /// write that is still being prepared need not wait for that.
+    pub async fn claim_role(&self) -> Result<()> {
+        self.0.router.claim_role().await
     }
-    read().await
+
+    /// Returns the `Throttled` error that a write of `author` with about `payload_bytes` would get
+    /// without leaving this process, so that the caller can refuse the write before building it.
+    pub fn check_write_capacity(&self, author: Option<&str>, payload_bytes: usize) -> Result<()> {
+        self.0.router.check_write_capacity(author, payload_bytes)
+    }
+
+    /// Returns a head at least as new as the store's at the time of this call, or `None` if the
+    /// name has never been used.
+    pub async fn read_head(&self) -> Result<Option<Arc<StoredHead>>> {
+        self.0.heads.read_head().await
+    }
+
+    /// Fails once this process has stopped answering for the branch. It makes no request.
+    pub fn check_head_integrity(&self) -> Result<()> {
+        self.0.heads.check_head_integrity()
+    }
+
+    /// Reads a checkpoint object of this branch.
+    pub async fn read_checkpoint(&self, reference: CheckpointRef) -> Result<Checkpoint> {
+        self.0.log.read_checkpoint(reference).await
+    }
+
+    /// Returns batches that hold the records after `after_position` up to `last_position`. They
+    /// may overlap each other and extend beyond both ends.
+    pub async fn read_batches(
+        &self,
+        index: &IntentIndex,
+        after_position: u64,
+        last_position: u64,
+    ) -> Result<Vec<Batch>> {
+        self.0.log.read_batches(index, after_position, last_position).await
+    }
+
+    /// Returns up to `limit` consecutive commits after `after_version`, oldest first. It stops at
+    /// the next checkpoint, so only an empty result means that there are no more.
+    pub async fn read_commits(&self, after_version: u64, limit: usize) -> Result<Vec<Commit>> {
+        let fetch = || self.0.reader.fetch_commits(after_version, limit);
+        self.retry_read(|| self.0.scope.limit_read_time(fetch())).await
+    }
+
+    /// Has the committer answer a read of `version`, or of the latest state as [`read`](Self::read)
+    /// defines it, with [`Evaluator::answer_read`](crate::Evaluator::answer_read). Returns `None` if
+    /// the caller should use `read` instead, and then may not have called `encode_payload`.
+    pub async fn forward_read(
+        &self,
+        version: Option<u64>,
+        encode_payload: impl FnOnce() -> Option<Bytes>,
+    ) -> Option<Result<Bytes>> {
+        self.0.reader.forward_read(version, encode_payload).await
+    }
 }

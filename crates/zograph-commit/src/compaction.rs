@@ -12,9 +12,9 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
 use zograph_store::Task;
-use zograph_table::{KeyRange, Layer, Run, ScanOptions, TombstonePolicy, TreeId};
+use zograph_table::{KeyRange, Layer, Run, ScanOptions, TreeId};
 
-use crate::format::is_system_tree;
+use crate::committer::{create_tombstone_policy, get_max_version};
 use crate::{Branch, Claim, ErrorCode, Job, JobRequest, MAIN_BRANCH, Result, Rewrite, Snapshot};
 
 const JOB_KIND: &str = "compact";
@@ -115,31 +115,6 @@ impl RunTotals {
             self.row_count += run.row_count();
             self.byte_count += run.stored_bytes();
         }
-    }
-}
-
-/// As in [`Rewrite::purged_version`], 0 means that every tombstone is kept.
-pub(crate) fn create_tombstone_policy(purged_version: u64) -> TombstonePolicy {
-    match purged_version {
-        0 => TombstonePolicy::Keep,
-        version => TombstonePolicy::DropUpTo(version),
-    }
-}
-
-fn get_max_version(runs: &[Run]) -> u64 {
-    runs.iter().map(Run::max_version).max().unwrap_or(0)
-}
-
-impl Snapshot {
-    /// The version up to which a merge of `runs`, with nothing beneath them, drops tombstones. A
-    /// diff from a readable version finds the deleted rows by the newer ones.
-    pub(crate) async fn choose_purged_version(&self, tree: TreeId, runs: &[Run]) -> Result<u64> {
-        let mut version = get_max_version(runs);
-        if !is_system_tree(tree) {
-            version = version.min(self.control().bounds.min_version);
-            version = version.min(self.find_oldest_pinned_version().await?.unwrap_or(version));
-        }
-        Ok(version)
     }
 }
 

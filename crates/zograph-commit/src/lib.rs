@@ -5,18 +5,24 @@
 //! to durable *intents*, and publishes many of them with each swap. Any other process forwards its
 //! requests to it, and takes the role over if the head stops advancing.
 //!
+//! Each module imports only those that this table names before it.
+//!
 //! | Module | Job |
 //! |---|---|
-//! | `format` | The stored objects |
-//! | `state` | Snapshots and transactions: the result of applying the log |
-//! | `routing` | Delivers a request to the committer, and takes over from a failed one |
+//! | `error`, `observable`, `flow`, `statistics`, `transport` | Basic types |
+//! | `format`, `name` | The stored objects and their keys |
+//! | `state`, `evaluator` | Snapshots and transactions: the result of applying the log |
+//! | `identity`, `options`, `context` | What the branches of a node share |
+//! | `operations` | The kinds of request, and how each is decided |
+//! | `heads` | The head tracker: reads, checks and upgrades heads |
+//! | `peer` | Calls the committer, and tracks whether it answers |
+//! | `log` | Fetches the log, and holds the latest state |
 //! | `committer` | Orders, publishes and checkpoints requests |
-//! | `reader` | Follows the head, and reconstructs earlier versions |
-//! | `jobs`, `compaction` | Long operations that publish files by reference |
-//! | `pins`, `retention`, `collection` | What must stay readable, and the deletion of the rest |
-//! | `identity`, `upgrade` | Refuses heads of another database or history; upgrades those of format 1 |
-//! | `backup` | Copies the whole database to another store |
-//! | `verification` | Checks every retained object |
+//! | `routing` | The router: delivers a request to the committer, and takes over from a failed one |
+//! | `reader` | Resolves versions, and forwards reads |
+//! | `branch`, `peer_handler`, `node`, `listing` | The public handles |
+//! | `jobs`, `pins`, `retention`, `compaction` | Long operations, and what must stay readable |
+//! | `collection`, `verification`, `backup` | Deletes, checks and copies the retained objects |
 //!
 //! This crate knows nothing of graphs: an [`Evaluator`] gives payloads their meaning.
 
@@ -25,24 +31,30 @@ mod branch;
 mod collection;
 mod committer;
 mod compaction;
+mod context;
 mod error;
+mod evaluator;
 mod flow;
 pub mod format;
+mod heads;
 mod identity;
 mod jobs;
 mod listing;
+mod log;
 mod name;
 mod node;
 mod observable;
+mod operations;
+mod options;
 mod peer;
+mod peer_handler;
 mod pins;
 mod reader;
-mod request;
 mod retention;
 mod routing;
 mod state;
 mod statistics;
-mod upgrade;
+mod transport;
 mod verification;
 
 pub use backup::{BackupOptions, BackupReport, TOKENS_KEY};
@@ -52,23 +64,25 @@ pub use collection::{
 };
 pub use compaction::{Compaction, CompactionOptions, CompactionReport, RunTotals};
 pub use error::{Error, ErrorCode, Result, WriteError};
+pub use evaluator::Evaluator;
 pub use format::{
     BulkEdit, CATALOG_TREE, Claim, DatabaseId, JobId, JobProgress, LogEntry, MAX_TREE_COUNT, Pin,
-    PinHolder, Rewrite,
+    PinHolder, Receipt, Rewrite, compute_digest,
 };
+pub use heads::UpgradeReport;
 pub use identity::{register_branch, reserve_database_id};
-pub use jobs::{COLLECTION_JOB_KIND, Job, JobRequest, JobStart, JobState, JobStatus};
+pub use jobs::{Job, JobStart};
 pub use listing::BranchInfo;
 pub use name::{BranchName, MAIN_BRANCH};
-pub use node::{Node, NodeOptions, PublishOptions, ThreadPools};
-pub use peer::{Transport, TransportError};
-pub use reader::Commit;
-pub use request::{
-    Evaluator, MAX_RESULT_BYTES, MAX_WRITE_ID_BYTES, Receipt, Write, compute_digest,
-    generate_write_id, validate_write_id,
+pub use node::Node;
+pub use operations::{
+    COLLECTION_JOB_KIND, JobRequest, JobState, JobStatus, MAX_RESULT_BYTES, MAX_WRITE_ID_BYTES,
+    Write, generate_write_id, validate_write_id,
 };
+pub use options::{NodeOptions, PublishOptions, ThreadPools};
+pub use reader::Commit;
 pub use retention::{DEFAULT_RETENTION, Retention};
 pub use state::{MAX_COMMIT_BYTES, ScanPage, Snapshot, Transaction};
 pub use statistics::{BATCH_SIZE_BOUNDS, Counter, NodeStatistics};
-pub use upgrade::UpgradeReport;
+pub use transport::{Transport, TransportError};
 pub use verification::VerificationReport;

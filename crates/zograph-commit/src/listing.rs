@@ -3,14 +3,10 @@
 use std::collections::BTreeSet;
 
 use futures::future::try_join_all;
-use zograph_store::Store;
 
-use crate::identity::read_head_once;
-use crate::name::{HEAD_PREFIX, MARKER_PREFIX};
+use crate::heads::read_head_once;
+use crate::name::{HEAD_PREFIX, LIST_PAGE_SIZE, MARKER_PREFIX, list_names};
 use crate::{BranchName, Error, ErrorCode, Node, Result};
-
-/// The largest page of a store's listing.
-const LIST_PAGE_SIZE: usize = 1000;
 
 /// A branch that exists.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -20,27 +16,6 @@ pub struct BranchInfo {
     pub version: u64,
     /// The time of the latest commit.
     pub time_ms: u64,
-}
-
-/// Lists up to `limit` names that have an object under `prefix`, in key order.
-pub(crate) async fn list_names(
-    store: &Store,
-    prefix: &str,
-    after: Option<&str>,
-    limit: usize,
-) -> Result<Vec<BranchName>> {
-    let mut start_after = after.map(|name| BranchName::format_key(prefix, name));
-    let mut names = Vec::new();
-    while names.len() < limit {
-        let page_size = (limit - names.len()).min(LIST_PAGE_SIZE);
-        let mut page = store.list_page(prefix, start_after.as_deref(), page_size).await?;
-        names.extend(page.iter().filter_map(|object| BranchName::parse_key(prefix, &object.key)));
-        if page.len() < page_size {
-            break;
-        }
-        start_after = page.pop().map(|object| object.key);
-    }
-    Ok(names)
 }
 
 impl Node {

@@ -3,6 +3,7 @@
 use std::fmt;
 use std::fmt::Write as _;
 
+use zograph_store::Store;
 use zograph_table::OwnerId;
 
 use crate::format::Epoch;
@@ -123,4 +124,28 @@ impl fmt::Display for BranchName {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str(&self.text)
     }
+}
+
+/// The largest page of a store's listing.
+pub(crate) const LIST_PAGE_SIZE: usize = 1000;
+
+/// Lists up to `limit` names that have an object under `prefix`, in key order.
+pub(crate) async fn list_names(
+    store: &Store,
+    prefix: &str,
+    after: Option<&str>,
+    limit: usize,
+) -> Result<Vec<BranchName>> {
+    let mut start_after = after.map(|name| BranchName::format_key(prefix, name));
+    let mut names = Vec::new();
+    while names.len() < limit {
+        let page_size = (limit - names.len()).min(LIST_PAGE_SIZE);
+        let mut page = store.list_page(prefix, start_after.as_deref(), page_size).await?;
+        names.extend(page.iter().filter_map(|object| BranchName::parse_key(prefix, &object.key)));
+        if page.len() < page_size {
+            break;
+        }
+        start_after = page.pop().map(|object| object.key);
+    }
+    Ok(names)
 }

@@ -10,123 +10,24 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::time::Instant;
-use zograph_store::{Runtime, Store};
-use zograph_table::{DiskCache, TableOptions, TableStore};
+use zograph_store::Store;
+use zograph_table::{TableOptions, TableStore};
 
-use crate::branch::{REQUEST_TIMEOUT, retry_after_missing_file};
-use crate::identity::Identity;
-use crate::reader::{HistoryCache, ReadQuota};
-use crate::state::MemoryBudget;
+use crate::context::{Context, REQUEST_TIMEOUT, ReadQuota};
+use crate::heads::{read_database_id, upgrade_database};
+use crate::identity::{Identity, create_missing_database_error};
+use crate::log::retry_after_missing_file;
+use crate::state::HistoryCache;
 use crate::statistics::Counters;
-use crate::{Branch, BranchName, Evaluator, NodeStatistics, Result, Transport, peer};
+use crate::{
+    Branch, BranchName, DatabaseId, Evaluator, NodeOptions, NodeStatistics, Result, ThreadPools,
+    UpgradeReport, peer_handler,
+};
 
 /// The memory that the states of unused branches may hold.
 const MAX_IDLE_BRANCH_BYTES: u64 = 192 << 20;
 
 const EVICTION_INTERVAL: Duration = Duration::from_secs(1);
-
-/// The settings of a [`Node`].
-#[derive(Clone)]
-pub struct NodeOptions {
-    /// Where peers reach this process. Without it, they submit their requests through the store.
-    pub address: Option<String>,
-    /// How this process reaches peers. Without it, it submits its requests through the store.
-    pub transport: Option<Arc<dyn Transport>>,
-    /// The capacity of the block cache.
-    pub cache_bytes: u64,
-    /// Keeps the blocks read on local disk too; four times the cache's size saved 77% of the store
-    /// requests of Zipf reads. Off by default, because it needs a disk, and a server that reads
-    /// little never fills it. Turn it on if one server makes many reads of data that exceeds its
-    /// memory. See `journal/block-cache.md`.
-    pub disk_cache: Option<DiskCache>,
-    /// A checkpoint is taken after this many intents, which a new reader would have to fetch.
-    pub checkpoint_intent_count: usize,
-    /// The number of requests that this process queues as the committer of one branch.
-    pub max_pending_requests: usize,
-    /// A commit that produces more bytes stores its rows as runs before it is sequenced, and the log
-    /// refers to them. See `journal/isolation.md`.
-    pub max_logged_commit_bytes: usize,
-    /// Trades store requests against commit latency.
-    pub publishing: PublishOptions,
-    /// Whether a process that rarely reads a busy branch sends its reads to the committer instead
-    /// of following the log. `journal/read-forwarding.md` has the gains and the costs.
-    pub forwards_reads: bool,
-    /// Where committers, heavy evaluations and forwarded reads run. Without it, they use the runtime of the store.
-    pub thread_pools: Option<ThreadPools>,
-}
-
-/// Keeps a flood of requests, or a slow one, from delaying the commits of every other process.
-#[derive(Clone)]
-pub struct ThreadPools {
-    /// Runs the committers of this process.
-    pub commits: Runtime,
-    /// Runs the reads that other processes forward.
-    pub reads: Runtime,
-    /// Runs the evaluations that need more than about a millisecond.
-    pub evaluations: Runtime,
-    /// The number of threads of `evaluations`.
-    pub thread_count: usize,
-}
-
-/// How a committer spends store requests to cut latency. The defaults spend under one put a commit;
-/// `journal/commit-latency.md` has the gain and the cost of each setting.
-#[derive(Clone, Copy, Debug)]
-pub struct PublishOptions {
-    /// The time between intent puts, in median put latencies.
-    pub intent_spacing: f64,
-    /// Whether an intent repeats the earlier batches that are not yet durable.
-    pub repeats_batches: bool,
-    /// When a slow swap is raced by another, in median put latencies.
-    pub swap_hedge_delay: f64,
-    /// Whether the head is read while a swap is in flight, to learn its success early.
-    pub probes_head: bool,
-}
-
-impl Default for PublishOptions {
-    fn default() -> Self {
-        Self {
-            intent_spacing: 0.4,
-            repeats_batches: true,
-            swap_hedge_delay: 0.6,
-            probes_head: true,
-        }
-    }
-}
-
-impl Default for NodeOptions {
-    fn default() -> Self {
-        Self {
-            address: None,
-            transport: None,
-            cache_bytes: 256 << 20,
-            disk_cache: None,
-            checkpoint_intent_count: 128,
-            max_pending_requests: 24_576,
-            max_logged_commit_bytes: 4 << 20,
-            publishing: PublishOptions::default(),
-            forwards_reads: true,
-            thread_pools: None,
-        }
-    }
-}
-
-/// What all branches of a node share.
-pub(crate) struct Context {
-    pub(crate) store: Store,
-    pub(crate) tables: TableStore,
-    pub(crate) evaluator: Arc<dyn Evaluator>,
-    pub(crate) options: NodeOptions,
-    pub(crate) counters: Counters,
-    pub(crate) history: HistoryCache,
-    pub(crate) identity: Identity,
-    pub(crate) pools: ThreadPools,
-    pub(crate) read_quota: ReadQuota,
-    pub(crate) evaluation_memory: Arc<MemoryBudget>,
-    /// Identifies this process.
-    pub(crate) nonce: u64,
-    pub(crate) is_shut_down: AtomicBool,
-    pub(crate) last_shed_write: Mutex<Option<Instant>>,
-}
 
 struct OpenBranches {
     /// Each branch with the time of its last use.
@@ -217,7 +118,7 @@ impl Node {
     /// Answers a message that a peer's [`Transport`] sent.
     pub async fn handle_peer_request(&self, request: Bytes) -> Bytes {
         let find_branch = |name: &str| Some(self.branches.lock().by_name.get(name)?.0.clone());
-        peer::handle_request(request, find_branch).await
+        peer_handler::handle_request(request, find_branch).await
     }
 
     /// Runs `read`, which may use several branches, and repeats it as [`Branch::read`] does if the
@@ -235,27 +136,45 @@ impl Node {
         let is_recent = |entry: &&(Branch, Instant)| entry.1.elapsed() < REQUEST_TIMEOUT;
         let recent: Vec<_> =
             self.branches.lock().by_name.values().filter(is_recent).cloned().collect();
-        join_all(recent.iter().map(|(branch, _)| branch.refresh_snapshots())).await;
+        join_all(recent.iter().map(|(branch, _)| branch.0.view.refresh_snapshots())).await;
     }
 
     /// Finishes the accepted requests and gives up every committer role, so that other processes
     /// need not wait for a timeout. Later writes only succeed through another committer.
     pub async fn shut_down(&self) {
         self.context.is_shut_down.store(true, Ordering::SeqCst);
-        join_all(self.list_open_branches().iter().map(Branch::release_role)).await;
+        join_all(self.list_open_branches().iter().map(|branch| branch.0.router.release_role()))
+            .await;
     }
 
     /// Returns the counters and the present roles.
     pub fn get_statistics(&self) -> NodeStatistics {
         let mut statistics = self.context.counters.read();
         for branch in self.list_open_branches() {
-            if let Some(committer) = branch.0.role.get_committer() {
+            if let Some(committer) = branch.0.router.role.get_committer() {
                 statistics.committer_branches.push(branch.name().to_string());
                 statistics.pending_request_count += committer.count_pending() as u64;
                 statistics.compaction_backlog += committer.count_unmerged_runs() as u64;
             }
         }
         statistics
+    }
+
+    /// The ID of the database, once this process has read a head.
+    pub fn get_database_id(&self) -> Option<DatabaseId> {
+        self.context.identity.get_database_id()
+    }
+
+    /// Confirms with one request that the store still holds this process's database. Call it before
+    /// changing an object that no head publishes.
+    pub async fn check_database(&self) -> Result<DatabaseId> {
+        read_database_id(&self.context).await?.ok_or_else(create_missing_database_error)
+    }
+
+    /// Upgrades the database to this release's format, or finishes an interrupted upgrade. Running
+    /// processes of format 1 stop serving it.
+    pub async fn upgrade_database(&self) -> Result<UpgradeReport> {
+        upgrade_database(&self.context).await
     }
 
     fn list_open_branches(&self) -> Vec<Branch> {
@@ -266,7 +185,9 @@ impl Node {
 impl OpenBranches {
     /// Drops the least recently used branches that nothing refers to, beyond the memory limit.
     fn evict_idle_branches(&mut self) {
-        let idle = self.by_name.iter().filter(|(_, (branch, _))| Arc::strong_count(&branch.0) == 1);
+        let idle = self.by_name.iter().filter(|(_, (branch, _))| {
+            Arc::strong_count(&branch.0) == 1 && !branch.0.router.role.is_claimed()
+        });
         let mut idle: Vec<_> = idle.collect();
         idle.sort_by_key(|(_, (_, last_use))| std::cmp::Reverse(*last_use));
         let mut total_bytes = 0;

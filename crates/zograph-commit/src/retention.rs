@@ -9,42 +9,19 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use serde::{Deserialize, Serialize};
 use zograph_store::StoreError;
 
-use crate::committer::MaintenanceOperation;
-use crate::format::{
-    Bounds, Claim, Control, Edit, JobId, JobProgress, LOG_TREE, LogEntry, OpenJob, SETTING_TREE,
-    decode_row, encode_row,
-};
-use crate::request::Request;
-use crate::{Branch, Error, ErrorCode, MAIN_BRANCH, Node, Result, Snapshot, Transaction};
+use crate::format::{Bounds, LOG_TREE, LogEntry, SETTING_TREE, decode_row};
+use crate::operations::{ExpiryOperation, MaintenanceOperation, RETENTION_KEY, Request};
+use crate::{Branch, Error, ErrorCode, MAIN_BRANCH, Node, Result, Snapshot};
 
 /// The retention of a database whose `main` has no setting.
 pub const DEFAULT_RETENTION: Duration = Duration::from_secs(7 * 24 * 3600);
-
-pub(crate) const RETENTION_KEY: Bytes = Bytes::from_static(b"retention");
-
-pub(crate) const EXPIRY_JOB_KIND: &str = "expire";
 
 /// An expiry sends no heartbeats, because it only lasts for one read of the retention.
 const EXPIRY_TIMEOUT_MS: u64 = 30_000;
 
 const MAX_CONCURRENT_HEADS: usize = 256;
-
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum ExpiryOperation {
-    /// Answers with the ID of the open expiry, which concurrent collectors share.
-    Open {
-        deadline_ms: u64,
-    },
-    /// Raises the bounds and closes the expiry. Answers with `None` if it is no longer open.
-    Complete {
-        id: JobId,
-        bounds: Bounds,
-    },
-    Cancel,
-}
 
 /// The time for which a version of one branch stays readable after it is superseded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -52,53 +29,6 @@ pub struct Retention {
     pub period: Duration,
     /// Whether the branch has no setting, and uses that of `main` or [`DEFAULT_RETENTION`].
     pub is_inherited: bool,
-}
-
-impl ExpiryOperation {
-    /// `transaction` must depend on its exact position.
-    pub(crate) fn decide(&self, transaction: &mut Transaction) -> Bytes {
-        let control = transaction.snapshot().state.control.clone();
-        let open_id = control.find_expiry();
-        match *self {
-            Self::Open { deadline_ms } => {
-                // A random ID could be opened again by a later attempt of the same request.
-                let id = open_id.unwrap_or(JobId(transaction.snapshot().position().into()));
-                if open_id.is_none() {
-                    transaction.edits.push(Edit::OpenJob(OpenJob {
-                        id,
-                        kind: EXPIRY_JOB_KIND.to_owned(),
-                        write_id_hash: None,
-                        position: 0,
-                        file_sequence: 0,
-                        claim: Claim::None,
-                        deadline_ms,
-                        progress: JobProgress::default(),
-                    }));
-                }
-                encode_row(&id)
-            }
-            Self::Complete { id, bounds } => {
-                let (bounds, is_open) =
-                    (control.compute_raised_bounds(bounds), open_id == Some(id));
-                let is_raised = bounds != control.bounds;
-                if is_open {
-                    transaction.edits.push(Edit::CloseJob(id));
-                    transaction.edits.extend(is_raised.then_some(Edit::RaiseBounds(bounds)));
-                }
-                encode_row(&(is_open || !is_raised).then_some(bounds))
-            }
-            Self::Cancel => {
-                transaction.edits.extend(open_id.map(Edit::CloseJob));
-                Bytes::new()
-            }
-        }
-    }
-}
-
-impl Control {
-    fn find_expiry(&self) -> Option<JobId> {
-        self.jobs.iter().find(|job| job.kind == EXPIRY_JOB_KIND).map(|job| job.id)
-    }
 }
 
 impl Branch {

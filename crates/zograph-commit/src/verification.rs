@@ -73,7 +73,7 @@ impl Branch {
             let roots = Roots::read(self).await?;
             let verifier = Verifier { roots, earlier, report: Mutex::default() };
             verifier.verify_roots().await?;
-            let marker_result = self.verify_marker(&verifier.roots.stored.head).await;
+            let marker_result = self.0.heads.verify_marker(&verifier.roots.stored.head).await;
             verifier.report.lock().record_damage(marker_result)?;
             let pass = verifier.report.into_inner();
             let has_problems = !pass.problems.is_empty();

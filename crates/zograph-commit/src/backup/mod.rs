@@ -3,14 +3,13 @@
 //! 1. A job on `main` defers every collection's deletions for as long as it sends heartbeats.
 //! 2. `cut` reads one head of every branch, such that together they form a valid database.
 //! 3. `copier` copies the objects that those heads reach and that the destination lacks.
-//! 4. `publication` replaces all heads of the destination with one swap.
+//! 4. `identity::publication` replaces all heads of the destination with one swap.
 //! 5. The objects that no later backup can need are deleted from the destination.
 //!
 //! See `journal/backup.md`.
 
 mod copier;
 mod cut;
-mod publication;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -22,19 +21,19 @@ use serde::Serialize;
 use tokio::time::sleep;
 use zograph_store::{Store, encode_object, read_format_version};
 
-pub(crate) use publication::CopyStatus;
-
 use crate::collection::{Roots, delete_unreachable_objects};
 use crate::format::{Bounds, DatabaseId, Head, StoredHead};
-use crate::listing::list_names;
+use crate::identity::publication::{
+    self, Phase, Replacement, State, hash_content, read_optional_object,
+};
 use crate::name::HEAD_PREFIX;
+use crate::name::list_names;
 use crate::{
     Branch, BranchName, Error, ErrorCode, Job, JobRequest, JobState, MAIN_BRANCH, Node,
     NodeOptions, Result, reserve_database_id,
 };
 use copier::Copier;
 use cut::Cut;
-use publication::{Phase, Replacement, State, hash_content, read_optional_object};
 
 const BACKUP_JOB_KIND: &str = "backup";
 

@@ -9,9 +9,9 @@ use zograph_table::FileId;
 
 use super::roots::Roots;
 use super::{Collector, retry_while_changing};
-use crate::branch::REQUEST_TIMEOUT;
+use crate::context::REQUEST_TIMEOUT;
 use crate::format::{WRITE_ID_TREE, WriteRecord};
-use crate::request::Request;
+use crate::operations::Request;
 use crate::{Branch, ErrorCode, Pin, PinHolder, Result};
 
 const THROTTLING_DELAY: Duration = Duration::from_millis(200);

@@ -4,8 +4,8 @@ use zograph_table::{KeyRange, ScanOptions};
 
 use super::Collector;
 use crate::format::JOB_TREE;
-use crate::jobs::JobOperation;
-use crate::request::Request;
+use crate::operations::JobOperation;
+use crate::operations::Request;
 use crate::{Branch, Result};
 
 /// This many statuses are kept whatever their age, so that a client that polls a job finds its

@@ -89,7 +89,7 @@ impl Roots {
 
     /// The roots of `stored`, which need not be the latest head of `branch`.
     pub(crate) async fn load(branch: &Branch, stored: Arc<StoredHead>) -> Result<Self> {
-        let snapshot = branch.load_head_snapshot(&stored.head).await?;
+        let snapshot = branch.0.log.load_head_snapshot(&stored.head).await?;
         let (bounds, pins) = (snapshot.control().bounds, snapshot.list_all_pins().await?);
         Ok(Self { branch: branch.clone(), stored, snapshot, bounds, pins })
     }

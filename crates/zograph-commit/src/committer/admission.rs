@@ -9,7 +9,8 @@ use super::credits::{CreditAllocator, PublisherLoad};
 use super::decisions::DecisionCache;
 use super::request_queue::Priority;
 use crate::flow::{Cost, Credit, Demand, MAX_COST_UNITS, PerClass, SenderId, SizeClass};
-use crate::request::{Attempt, AttemptId, Reply, Request};
+use crate::format::{AttemptId, Reply};
+use crate::operations::{Attempt, Request};
 use crate::{Error, ErrorCode};
 
 /// The least queue of small requests, which leaves room for a burst on a quiet branch.

@@ -10,10 +10,11 @@ use tokio::time::sleep;
 use zograph_store::{compute_backoff, encode_object};
 use zograph_table::{FileKind, FileNamer, Layer};
 
-use super::{Committer, MaintenanceOperation};
+use super::Committer;
 use crate::format::{Checkpoint, CheckpointRef, CheckpointTree, Segment};
-use crate::request::Request;
-use crate::{Branch, Counter, Result, Snapshot};
+use crate::operations::MaintenanceOperation;
+use crate::operations::Request;
+use crate::{Counter, Result, Snapshot};
 
 const BASE_BACKOFF: Duration = Duration::from_millis(100);
 const MAX_BACKOFF: Duration = Duration::from_secs(5);
@@ -29,11 +30,10 @@ pub(super) async fn take_checkpoint(committer: Arc<Committer>) {
     let (sender, receiver) = oneshot::channel();
     *committer.seal_sender.lock() = Some(sender);
     let seal = committer.submit_own(Request::Maintenance(MaintenanceOperation::Seal));
-    let branch = &committer.branch;
     // Nothing refers to the runs before the checkpoint does, so they need not wait for the seal's swap.
     let first_flush = async {
         let sealed = receiver.await.map_err(drop)?;
-        Ok((flush_memtables(branch, &sealed).await, sealed))
+        Ok((flush_memtables(&committer, &sealed).await, sealed))
     };
     let Ok((_, (mut flush, sealed))) = try_join(seal.map_err(drop), first_flush).await else {
         return;
@@ -41,19 +41,23 @@ pub(super) async fn take_checkpoint(committer: Arc<Committer>) {
     for retry_index in 0.. {
         match async { write_checkpoint(&committer, &sealed, flush?).await }.await {
             Ok(()) => break,
-            Err(error) => tracing::warn!(branch = %branch.name(), %error, "checkpoint failed"),
+            Err(error) => {
+                tracing::warn!(branch = %committer.scope.name(), %error, "checkpoint failed")
+            }
         }
-        sleep(compute_backoff(branch.runtime(), retry_index, BASE_BACKOFF, MAX_BACKOFF)).await;
-        flush = flush_memtables(branch, &sealed).await;
+        sleep(compute_backoff(committer.scope.runtime(), retry_index, BASE_BACKOFF, MAX_BACKOFF))
+            .await;
+        flush = flush_memtables(&committer, &sealed).await;
     }
-    branch.increment_counter(Counter::Checkpoints);
+    committer.scope.increment_counter(Counter::Checkpoints);
     // Usually the last reference to the memtables, and freeing them takes tens of milliseconds.
-    branch.runtime().run_blocking(move || drop(sealed)).await;
+    committer.scope.runtime().run_blocking(move || drop(sealed)).await;
 }
 
-async fn flush_memtables(branch: &Branch, sealed: &Snapshot) -> Result<Flush> {
-    let stored = branch.0.heads.get_latest().ok_or_else(|| branch.create_not_found_error())?;
-    let namer = FileNamer { owner: branch.name().owner(), sequence: stored.head.sequence };
+async fn flush_memtables(committer: &Committer, sealed: &Snapshot) -> Result<Flush> {
+    let stored =
+        committer.heads.get_latest().ok_or_else(|| committer.scope.create_not_found_error())?;
+    let namer = FileNamer { owner: committer.scope.name().owner(), sequence: stored.head.sequence };
     Ok(Flush { trees: sealed.flush_trees(&namer, |_| true).await?, namer })
 }
 
@@ -64,8 +68,9 @@ async fn write_checkpoint(
     sealed: &Snapshot,
     flush: Flush,
 ) -> Result<()> {
-    let (branch, Flush { namer, trees }) = (&committer.branch, flush);
-    let stored = branch.0.heads.get_latest().ok_or_else(|| branch.create_not_found_error())?;
+    let Flush { namer, trees } = flush;
+    let stored =
+        committer.heads.get_latest().ok_or_else(|| committer.scope.create_not_found_error())?;
     let mut runs = Vec::new();
     for (stored_tree, tree) in trees.iter().zip(sealed.layout.trees.values()) {
         let layers = tree.layers.iter().zip(&tree.orders);
@@ -74,10 +79,10 @@ async fn write_checkpoint(
             runs.extend(flushed.map(|run| (stored_tree.id, run.clone())));
         }
     }
-    let file = namer.generate(branch.runtime(), FileKind::Checkpoint);
+    let file = namer.generate(committer.scope.runtime(), FileKind::Checkpoint);
     let dropped_version = sealed.layout.dropped_version;
     let checkpoint = Checkpoint { state: sealed.state.clone(), trees, dropped_version };
-    branch.store().put_immutable(&file.to_key(), encode_object(&checkpoint)).await?;
+    committer.scope.store().put_immutable(&file.to_key(), encode_object(&checkpoint)).await?;
     let control = sealed.control();
     let segment = Box::new(Segment {
         base: control.checkpoint,

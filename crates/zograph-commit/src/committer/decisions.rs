@@ -6,7 +6,7 @@
 
 use std::collections::{HashMap, VecDeque};
 
-use crate::request::{AttemptId, Reply};
+use crate::format::{AttemptId, Reply};
 
 const GENERATION_COUNT: usize = 4;
 /// A generation holds this much per slot of the queue: 6 MiB by default.

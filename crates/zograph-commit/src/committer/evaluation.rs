@@ -7,11 +7,12 @@ use futures::FutureExt;
 use tokio::time::{Instant, timeout_at};
 use zograph_table::TreeId;
 
-use super::decision::decide_request;
 use super::reservations::Ticket;
 use super::{Committer, spill};
+use crate::format::AttemptId;
 use crate::format::{Control, LogState, Record};
-use crate::request::{AttemptId, Request};
+use crate::operations::Request;
+use crate::operations::decide_request;
 use crate::state::{Meter, PreparedRows, ReadSet, Validity};
 use crate::{Error, ErrorCode, Receipt, Result, Snapshot, Transaction, compute_digest};
 
@@ -124,7 +125,7 @@ pub(super) async fn evaluate_request(
     meter.add_memory(request.get_payload_bytes() * PAYLOAD_EXPANSION);
     let decision = async {
         transaction.check_size()?;
-        decide_request(&committer.branch, &request, &mut transaction).await
+        decide_request(&committer.scope, &request, &mut transaction).await
     };
     let outcome = match timeout_at(deadline, AssertUnwindSafe(decision).catch_unwind()).await {
         Ok(Ok(outcome)) => outcome,
@@ -138,7 +139,7 @@ pub(super) async fn evaluate_request(
         meter.release_memory();
     }
     meter.subtract_memory(request.get_payload_bytes() * PAYLOAD_EXPANSION);
-    let max_logged_bytes = committer.branch.0.context.options.max_logged_commit_bytes;
+    let max_logged_bytes = committer.scope.context.options.max_logged_commit_bytes;
     let is_spilled =
         transaction.commit.is_some() && transaction.count_written_bytes() > max_logged_bytes;
     if is_spilled {
@@ -155,7 +156,7 @@ pub(super) async fn evaluate_request(
         evaluation.advance_base(&committer, &request).await;
     }
     if is_spilled && evaluation.validity == Validity::Valid {
-        let spill = spill::spill_rows(&committer.branch, &mut evaluation.record);
+        let spill = spill::spill_rows(&committer, &mut evaluation.record);
         match Box::pin(timeout_at(deadline, spill)).await {
             Ok(Ok(())) => evaluation.meter.release_memory(),
             Ok(Err(error)) => evaluation.decline(error),

@@ -14,7 +14,8 @@ use super::admission::Admission;
 use super::sequencer::Input;
 use crate::Counter;
 use crate::flow::SizeClass;
-use crate::request::{Attempt, AttemptId, Reply};
+use crate::format::{AttemptId, Reply};
+use crate::operations::Attempt;
 
 /// A listing is billed like a put, so the inbox is listed slowly until it is used.
 const IDLE_LIST_INTERVAL: Duration = Duration::from_millis(250);
@@ -90,12 +91,12 @@ impl Inbox {
         if self.last_submission.is_none_or(|time| time.elapsed() > BUSY_PERIOD) {
             return IDLE_LIST_INTERVAL;
         }
-        let interval = self.committer.branch.store().get_median_put_latency().mul_f64(LIST_SPACING);
+        let interval = self.committer.scope.store().get_median_put_latency().mul_f64(LIST_SPACING);
         interval.clamp(MIN_LIST_INTERVAL, IDLE_LIST_INTERVAL)
     }
 
     fn start_request(&mut self, request: impl Future<Output = Event> + Send + 'static) {
-        self.requests.push(self.committer.branch.runtime().spawn(request));
+        self.requests.push(self.committer.scope.runtime().spawn(request));
     }
 
     fn start_listing(&mut self) {
@@ -103,15 +104,15 @@ impl Inbox {
             self.committer.begin_release();
         }
         if self.committer.routes.lock().detect_partition() {
-            let branch = &self.committer.branch;
-            tracing::info!(branch = %branch.name(), "peers have lost their route to this committer");
-            branch.increment_counter(Counter::Resignations);
+            let committer = &self.committer;
+            tracing::info!(branch = %committer.scope.name(), "peers have lost their route to this committer");
+            committer.scope.increment_counter(Counter::Resignations);
             self.committer.begin_release();
         }
         if self.listing_count < MAX_CONCURRENT_LISTINGS {
             self.listing_count += 1;
-            let store = self.committer.branch.store().clone();
-            let prefix = self.committer.branch.name().format_inbox_prefix(self.committer.epoch);
+            let store = self.committer.scope.store().clone();
+            let prefix = self.committer.scope.name().format_inbox_prefix(self.committer.epoch);
             self.start_request(async move { Event::Listed(store.list(&prefix).await) });
         }
     }
@@ -124,7 +125,7 @@ impl Inbox {
         }
         if !self.received_keys.is_empty() {
             let keys = std::mem::take(&mut self.received_keys);
-            let store = self.committer.branch.store().clone();
+            let store = self.committer.scope.store().clone();
             self.start_request(async move {
                 // A key that remains is received and deleted again.
                 let _ = store.delete(keys.clone()).await;
@@ -154,7 +155,7 @@ impl Inbox {
 }
 
 async fn receive_submission(committer: Arc<Committer>, key: String) -> Event {
-    let object = committer.branch.store().get(&key).await;
+    let object = committer.scope.store().get(&key).await;
     match object.and_then(|object| decode_object::<Vec<Attempt>>(&key, &object.bytes)) {
         Ok(attempts) => {
             attempts.into_iter().for_each(|attempt| admit_submission(&committer, attempt))
@@ -179,7 +180,7 @@ fn admit_submission(committer: &Arc<Committer>, attempt: Attempt) {
             let owner = committer.clone();
             let echo =
                 async move { receiver.await.map(|(reply, _)| echo_reply(&owner, id, reply)) };
-            committer.branch.runtime().spawn(echo).detach();
+            committer.scope.runtime().spawn(echo).detach();
         }
     }
 }

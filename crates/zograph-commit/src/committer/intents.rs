@@ -13,9 +13,9 @@ use zograph_store::{Task, encode_object};
 
 use super::Committer;
 use super::sequencer::Group;
+use crate::format::BLOCKING_BATCH_BYTES;
+use crate::format::{AttemptId, Reply};
 use crate::format::{Batch, EncodedBatch, Head, Intent, IntentRef};
-use crate::reader::BLOCKING_BATCH_BYTES;
-use crate::request::{AttemptId, Reply};
 use crate::state::Meter;
 use crate::{Counter, Snapshot};
 
@@ -201,7 +201,7 @@ impl IntentPipeline {
     }
 
     fn close_batch(&mut self, group: Group, now: Instant) {
-        let store = self.committer.branch.store();
+        let store = self.committer.scope.store();
         let Group { records, replies, byte_count, snapshot } = group;
         let batch =
             Batch { previous_position: snapshot.position() - records.len() as u64, records };
@@ -222,7 +222,7 @@ impl IntentPipeline {
 
     /// Puts the batch at `last_index`, with as many earlier ones as are needed and fit.
     fn start_put(&mut self, last_index: usize, now: Instant) {
-        let branch = self.committer.branch.clone();
+        let committer = self.committer.clone();
         let (mut first_index, mut repeated_bytes) = (last_index, 0);
         for index in (0..last_index).rev() {
             repeated_bytes += self.batches[index].byte_count;
@@ -235,15 +235,15 @@ impl IntentPipeline {
                 first_index = index;
             }
         }
-        branch.increment_counter(Counter::Intents);
+        committer.scope.increment_counter(Counter::Intents);
         if self.batches[last_index].put_count > 0 {
-            branch.increment_counter(Counter::HedgedIntents);
+            committer.scope.increment_counter(Counter::HedgedIntents);
         }
         let indexes = first_index..=last_index;
         let byte_count: usize =
             self.batches.range(indexes.clone()).map(|batch| batch.byte_count).sum();
         let transfer_time = Duration::from_micros((byte_count / BYTES_PER_MICROSECOND) as u64);
-        let repeat_delay = branch.estimate_put_latency();
+        let repeat_delay = committer.scope.estimate_put_latency();
         let backoff = 1 << self.batches[last_index].put_count.min(8);
         let repeat_at = now + transfer_time + (repeat_delay * backoff).min(MAX_REPEAT_DELAY);
         let mut shared_batches = Vec::new();
@@ -265,13 +265,16 @@ impl IntentPipeline {
             let batches = shared_batches.iter().map(|shared| shared.get_encoded()).collect();
             encode_object(&Intent { epoch, number, time_ms, batches })
         };
-        let runtime = branch.runtime().clone();
+        let runtime = committer.scope.runtime().clone();
         self.puts.push(runtime.spawn(async move {
             let is_large = byte_count > BLOCKING_BATCH_BYTES;
-            let body =
-                if is_large { branch.runtime().run_blocking(encode).await } else { encode() };
-            let key = branch.name().format_intent_key(epoch, number);
-            let result = branch.store().put_once(&key, body).await;
+            let body = if is_large {
+                committer.scope.runtime().run_blocking(encode).await
+            } else {
+                encode()
+            };
+            let key = committer.scope.name().format_intent_key(epoch, number);
+            let result = committer.scope.store().put_once(&key, body).await;
             result
                 .inspect_err(|error| tracing::debug!(%error, "cannot put an intent"))
                 .ok()

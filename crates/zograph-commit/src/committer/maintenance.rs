@@ -14,9 +14,9 @@ use zograph_table::{Run, RunId};
 use super::merger::{MergePlan, plan_merges, run_merge};
 use super::{Committer, checkpointer};
 use crate::format::JobId;
-use crate::jobs::JobOperation;
-use crate::reader::Published;
-use crate::request::Request;
+use crate::log::Published;
+use crate::operations::JobOperation;
+use crate::operations::Request;
 use crate::{ErrorCode, Result};
 
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
@@ -74,7 +74,7 @@ pub(super) async fn run_maintenance(committer: Arc<Committer>) {
             () = sleep(TICK_INTERVAL) => {}
         }
         let is_loaded = committer.speculative.borrow().is_some();
-        if let Some(published) = committer.branch.0.view.get_published().filter(|_| is_loaded)
+        if let Some(published) = committer.view.get_published().filter(|_| is_loaded)
             && maintenance.schedule(&published)
         {
             return committer.begin_release();
@@ -86,7 +86,7 @@ impl Maintenance {
     /// Starts the work that is due, and returns whether to give up the role.
     fn schedule(&mut self, published: &Published) -> bool {
         let committer = &self.committer;
-        let is_exiting = committer.branch.0.context.is_shut_down.load(Ordering::SeqCst);
+        let is_exiting = committer.scope.context.is_shut_down.load(Ordering::SeqCst);
         if is_exiting && committer.is_contended() {
             // The successor will do the remaining work, and other processes are waiting.
             return true;
@@ -105,11 +105,11 @@ impl Maintenance {
     }
 
     fn start_task(&mut self, task: impl Future<Output = Event> + Send + 'static) {
-        self.tasks.push(self.committer.branch.runtime().spawn(task));
+        self.tasks.push(self.committer.scope.runtime().spawn(task));
     }
 
     fn schedule_checkpoint(&mut self, published: &Published, is_leaving: bool) {
-        let intent_limit = self.committer.branch.0.context.options.checkpoint_intent_count;
+        let intent_limit = self.committer.scope.context.options.checkpoint_intent_count;
         let (intent_limit, byte_limit) = match is_leaving {
             true => (intent_limit.min(IDLE_TAIL_INTENTS), IDLE_TAIL_BYTES),
             false => (intent_limit, CHECKPOINT_BYTES),
@@ -130,7 +130,7 @@ impl Maintenance {
     }
 
     fn schedule_merges(&mut self, published: &Published, is_exiting: bool) {
-        let mut plans = plan_merges(&self.committer.branch, &published.snapshot, &self.busy_runs);
+        let mut plans = plan_merges(&self.committer, &published.snapshot, &self.busy_runs);
         let planned_count: usize = plans.iter().map(|plan| plan.runs.len()).sum();
         self.committer
             .unmerged_run_count
@@ -155,7 +155,7 @@ impl Maintenance {
     }
 
     fn schedule_aborts(&mut self, published: &Published) {
-        let now_ms = self.committer.branch.store().estimate_clock_ms();
+        let now_ms = self.committer.scope.store().estimate_clock_ms();
         let jobs = published.snapshot.control().jobs.iter();
         let overdue: Vec<_> =
             jobs.filter(|job| job.deadline_ms < now_ms).map(|job| job.id).collect();
@@ -185,7 +185,7 @@ impl Maintenance {
                 if let Err(error) = result.as_ref()
                     && error.code != ErrorCode::Conflict
                 {
-                    tracing::warn!(branch = %self.committer.branch.name(), %error, "run merge failed");
+                    tracing::warn!(branch = %self.committer.scope.name(), %error, "run merge failed");
                     self.next_merge_at = Instant::now() + MERGE_FAILURE_DELAY;
                 }
             }

@@ -6,11 +6,12 @@ use std::sync::Arc;
 
 use zograph_table::{FileNamer, KeyRange, Layer, Run, RunId, TreeId};
 
-use super::{Committer, MaintenanceOperation, RewriteWriter};
-use crate::compaction::create_tombstone_policy;
+use super::Committer;
+use super::create_tombstone_policy;
 use crate::format::Rewrite;
-use crate::request::Request;
-use crate::{Branch, Counter, MAIN_BRANCH, Result, Snapshot};
+use crate::operations::Request;
+use crate::operations::{MaintenanceOperation, RewriteWriter};
+use crate::{Counter, MAIN_BRANCH, Result, Snapshot};
 
 /// A run joins a merge if it has at most this many times the rows of the newer runs in it.
 const SIZE_RATIO: u64 = 2;
@@ -42,11 +43,11 @@ impl MergePlan {
 
 /// Plans at most one merge per tree, among the runs that no job and no running merge has claimed.
 pub(super) fn plan_merges(
-    branch: &Branch,
+    committer: &Committer,
     snapshot: &Snapshot,
     busy: &BTreeSet<RunId>,
 ) -> Vec<MergePlan> {
-    let name = branch.name();
+    let name = committer.scope.name();
     let trees =
         snapshot.layout.trees.iter().filter(|(_, tree)| tree.layers.len() >= MIN_MERGE_WIDTH);
     let plans = trees.filter_map(|(&id, tree)| {
@@ -93,12 +94,11 @@ fn choose_runs(row_counts: &[Option<u64>]) -> Option<Range<usize>> {
 }
 
 pub(super) async fn run_merge(committer: &Arc<Committer>, plan: &MergePlan) -> Result<()> {
-    let branch = &committer.branch;
-    let file_sequence = branch.0.heads.get_latest().map_or(0, |stored| stored.head.sequence);
-    let namer = FileNamer { owner: branch.name().owner(), sequence: file_sequence };
+    let file_sequence = committer.heads.get_latest().map_or(0, |stored| stored.head.sequence);
+    let namer = FileNamer { owner: committer.scope.name().owner(), sequence: file_sequence };
     // Two ranges at a time leave the other cores to commits.
-    let tables = &branch.0.context.tables;
-    let purged_version = match branch.0.view.get_published().filter(|_| plan.is_bottom) {
+    let tables = &committer.scope.context.tables;
+    let purged_version = match committer.view.get_published().filter(|_| plan.is_bottom) {
         Some(published) => published.snapshot.choose_purged_version(plan.tree, &plan.runs).await?,
         None => 0,
     };
@@ -114,7 +114,7 @@ pub(super) async fn run_merge(committer: &Arc<Committer>, plan: &MergePlan) -> R
     committer
         .submit_own(Request::Maintenance(MaintenanceOperation::Rewrite { rewrite, writer }))
         .await?;
-    branch.increment_counter(Counter::Merges);
+    committer.scope.increment_counter(Counter::Merges);
     Ok(())
 }
 

@@ -10,14 +10,12 @@
 mod admission;
 mod checkpointer;
 mod credits;
-mod decision;
 mod decisions;
 mod evaluation;
 mod inbox;
 mod intents;
 mod maintenance;
 mod merger;
-mod operations;
 mod publisher;
 mod recent_batches;
 mod request_queue;
@@ -26,6 +24,7 @@ mod routes;
 mod scheduler;
 mod sequencer;
 mod spill;
+mod tombstones;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
@@ -35,13 +34,17 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio::time::Instant;
 
-pub(crate) use operations::{MaintenanceOperation, RewriteWriter};
+pub(crate) use tombstones::{create_tombstone_policy, get_max_version};
 
+use crate::context::BranchScope;
 use crate::flow::{Credit, Demand, SenderId, SizeClass};
+use crate::format::{AttemptId, Reply};
 use crate::format::{Epoch, StoredHead};
+use crate::heads::HeadTracker;
+use crate::log::View;
 use crate::observable::Observable;
-use crate::request::{Attempt, AttemptId, Reply, Request};
-use crate::{Branch, Counter, Error, ErrorCode, PublishOptions, Receipt, Result, Snapshot};
+use crate::operations::{Attempt, Request};
+use crate::{Counter, Error, ErrorCode, PublishOptions, Receipt, Result, Snapshot};
 use admission::{Admission, Answer, AttemptTable};
 use evaluation::{Evaluation, QueuedRequest};
 use publisher::EndReason;
@@ -55,7 +58,9 @@ use sequencer::{Input, Inputs, MAX_QUEUED_INPUTS};
 const EVALUATION_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub(crate) struct Committer {
-    branch: Branch,
+    scope: BranchScope,
+    heads: Arc<HeadTracker>,
+    view: Arc<View>,
     epoch: Epoch,
     attempts: Mutex<AttemptTable>,
     next_ticket: AtomicU64,
@@ -78,10 +83,14 @@ pub(crate) struct Committer {
 
 impl Committer {
     /// Starts the committer of the epoch that `stored` begins.
-    pub(crate) fn start(branch: Branch, stored: Arc<StoredHead>) {
+    pub(crate) fn start(
+        heads: Arc<HeadTracker>,
+        view: Arc<View>,
+        stored: Arc<StoredHead>,
+    ) -> Arc<Self> {
         let (light_inputs, light) = mpsc::channel(MAX_QUEUED_INPUTS);
         let (heavy_inputs, heavy) = mpsc::unbounded_channel();
-        let context = &branch.0.context;
+        let context = heads.scope.context.clone();
         let (max_pending_count, thread_count) =
             (context.options.max_pending_requests, context.pools.thread_count);
         let committer = Arc::new(Self {
@@ -104,17 +113,23 @@ impl Committer {
             publisher_wakeup: Notify::new(),
             maintenance_wakeup: Notify::new(),
             has_ended: Observable::new(false),
-            branch: branch.clone(),
+            scope: heads.scope.clone(),
+            heads,
+            view,
         });
-        branch.0.role.install_committer(committer.clone());
         // The tasks that it spawns inherit its thread pool.
-        context.pools.commits.spawn(committer.run(stored, Inputs { light, heavy })).detach();
+        context
+            .pools
+            .commits
+            .spawn(committer.clone().run(stored, Inputs { light, heavy }))
+            .detach();
+        committer
     }
 
     async fn run(self: Arc<Self>, stored: Arc<StoredHead>, inputs: Inputs) {
         // Dropped on a panic too, so that no request waits for a committer that is gone.
         let mut guard = EndGuard { committer: self.clone(), end_reason: EndReason::Abandoned };
-        let runtime = self.branch.runtime();
+        let runtime = self.scope.runtime();
         let (group_sender, groups) = mpsc::unbounded_channel();
         let sequencer = runtime.spawn(sequencer::run_sequencer(
             self.clone(),
@@ -157,6 +172,10 @@ impl Committer {
 
     pub(crate) fn wake_maintenance(&self) {
         self.maintenance_wakeup.notify_one();
+    }
+
+    pub(crate) fn has_ended(&self) -> bool {
+        *self.has_ended.borrow()
     }
 
     pub(crate) async fn wait_for_end(&self) {
@@ -209,15 +228,15 @@ impl Committer {
                 self.queue_request(queued, *priority);
             }
             Admission::Settled((Reply::Expired, _)) => {
-                self.branch.increment_counter(Counter::ExpiredAttempts)
+                self.scope.increment_counter(Counter::ExpiredAttempts)
             }
             Admission::Settled((Reply::Declined(error), _))
                 if error.code == ErrorCode::Throttled =>
             {
-                self.branch.increment_counter(Counter::Throttled);
+                self.scope.increment_counter(Counter::Throttled);
             }
             Admission::Duplicate(_) | Admission::Settled(_) => {
-                self.branch.increment_counter(Counter::DuplicateAttempts)
+                self.scope.increment_counter(Counter::DuplicateAttempts)
             }
             Admission::Closed => {}
         }
@@ -227,10 +246,10 @@ impl Committer {
     /// Submits a request of the committer itself, which must not outlive the epoch.
     async fn submit_own(self: &Arc<Self>, request: Request) -> Result<Receipt> {
         let attempt = Attempt {
-            id: AttemptId::generate(self.branch.runtime()),
+            id: AttemptId::generate(self.scope.runtime()),
             epoch: self.epoch,
             generation: u64::MAX,
-            sender: self.branch.get_sender_id(),
+            sender: self.scope.get_sender_id(),
             is_light_client: false,
             request: Arc::new(request),
         };
@@ -250,7 +269,7 @@ impl Committer {
     }
 
     fn get_publish_options(&self) -> PublishOptions {
-        self.branch.0.context.options.publishing
+        self.scope.context.options.publishing
     }
 
     fn is_contended(&self) -> bool {
@@ -265,17 +284,16 @@ struct EndGuard {
 
 impl Drop for EndGuard {
     fn drop(&mut self) {
-        let Committer { branch, epoch, attempts, has_ended, .. } = &*self.committer;
+        let committer @ Committer { epoch, attempts, has_ended, .. } = &*self.committer;
         attempts.lock().abandon_attempts();
         has_ended.send_replace(true);
-        branch.0.view.end_appends(*epoch, self.end_reason == EndReason::Released);
-        branch.0.role.clear_epoch(*epoch);
+        committer.view.end_appends(*epoch, self.end_reason == EndReason::Released);
         if self.end_reason == EndReason::Released {
-            branch.increment_counter(Counter::Releases);
-            tracing::debug!(branch = %branch.name(), %epoch, "released the committer role");
+            committer.scope.increment_counter(Counter::Releases);
+            tracing::debug!(branch = %committer.scope.name(), %epoch, "released the committer role");
         } else {
-            branch.increment_counter(Counter::LostEpochs);
-            tracing::info!(branch = %branch.name(), %epoch, end_reason = ?self.end_reason, "lost the committer role");
+            committer.scope.increment_counter(Counter::LostEpochs);
+            tracing::info!(branch = %committer.scope.name(), %epoch, end_reason = ?self.end_reason, "lost the committer role");
         }
     }
 }

@@ -19,7 +19,7 @@ use super::intents::IntentPipeline;
 use super::sequencer::Group;
 use crate::Counter;
 use crate::format::{Head, Role, StoredHead};
-use crate::reader::Published;
+use crate::log::Published;
 
 /// While requests are pending the head advances this often, so that their senders can tell a slow
 /// request from a failed committer.
@@ -95,7 +95,7 @@ pub(super) async fn run_publisher(
     stored: Arc<StoredHead>,
     mut groups: mpsc::UnboundedReceiver<Group>,
 ) -> EndReason {
-    let mut heads = committer.branch.0.heads.subscribe();
+    let mut heads = committer.heads.subscribe();
     heads.mark_changed();
     let mut next = stored.head.clone();
     next.clear_replies();
@@ -145,9 +145,8 @@ pub(super) async fn run_publisher(
 impl Publisher {
     /// Starts the swaps and probes that are due, and returns when the next may be.
     fn start_swap_requests(&mut self, now: Instant) -> Option<Instant> {
-        let (store, options) =
-            (self.committer.branch.store(), self.committer.get_publish_options());
-        let put_latency = self.committer.branch.estimate_put_latency();
+        let (store, options) = (self.committer.scope.store(), self.committer.get_publish_options());
+        let put_latency = self.committer.scope.estimate_put_latency();
         let probe_interval = (store.get_median_get_latency() / 2).max(Duration::from_millis(2));
         if self.round.is_none() && self.is_swap_needed(now) {
             let next_probe_at = now
@@ -168,7 +167,7 @@ impl Publisher {
         let mut round = self.round.take()?;
         if now >= round.next_swap_at {
             if round.swap_count > 0 {
-                self.committer.branch.increment_counter(Counter::HedgedSwaps);
+                self.committer.scope.increment_counter(Counter::HedgedSwaps);
             }
             round.swap_count += 1;
             let hedge_delay = put_latency.mul_f64(options.swap_hedge_delay) * round.swap_count;
@@ -190,7 +189,7 @@ impl Publisher {
 
     /// Tells flow control what waits for the store.
     fn report_load(&mut self, now: Instant) {
-        let put_latency = self.committer.branch.store().get_median_put_latency();
+        let put_latency = self.committer.scope.store().get_median_put_latency();
         let max_age = QUEUE_TIME.max(put_latency * MAX_PUBLICATION_PUT_COUNT);
         let is_behind = self.pipeline.get_oldest_age(now) > max_age;
         let mut deferred_count = 0;
@@ -231,15 +230,17 @@ impl Publisher {
         if let Role::Held { generation, .. } = &mut self.next.role {
             *generation = self.committer.get_generation();
         }
-        let (branch, current, head) =
-            (self.committer.branch.clone(), self.current.clone(), self.next.clone());
-        self.requests.push(self.committer.branch.runtime().spawn(async move {
+        let (committer, current, head) =
+            (self.committer.clone(), self.current.clone(), self.next.clone());
+        self.requests.push(self.committer.scope.runtime().spawn(async move {
             let bytes = encode_object(&head);
-            let key = branch.name().head_key();
-            let outcome = branch.store().swap(key, bytes.clone(), Some(&current.etag)).await;
+            let key = committer.scope.name().head_key();
+            let outcome =
+                committer.scope.store().swap(key, bytes.clone(), Some(&current.etag)).await;
             if let SwapOutcome::Applied(etag) = &outcome {
                 // Damage reaches the publisher through the head tracker.
-                let _ = branch
+                let _ = committer
+                    .heads
                     .observe_head(Arc::new(StoredHead { head, etag: etag.clone(), bytes }), 0);
             }
             Some((current.head.sequence, outcome))
@@ -248,12 +249,11 @@ impl Publisher {
 
     /// A get is faster than a put, so it often reveals a swap's success before the response does.
     fn start_probe(&mut self) {
-        let branch = self.committer.branch.clone();
+        let committer = self.committer.clone();
         self.requests.push(
-            self.committer
-                .branch
-                .runtime()
-                .spawn(async move { branch.fetch_head(false).await.ok().and(None) }),
+            self.committer.scope.runtime().spawn(async move {
+                committer.heads.clone().fetch_head(false).await.ok().and(None)
+            }),
         );
     }
 
@@ -265,7 +265,7 @@ impl Publisher {
         if matches!(outcome, SwapOutcome::Applied(_)) {
             return;
         }
-        self.committer.branch.increment_counter(Counter::UnknownSwaps);
+        self.committer.scope.increment_counter(Counter::UnknownSwaps);
         let now = Instant::now();
         round.next_probe_at = now;
         if matches!(outcome, SwapOutcome::Unknown(_)) {
@@ -300,15 +300,19 @@ impl Publisher {
             // Answering thousands of requests takes milliseconds, which the next swap overlaps.
             self.start_swap_requests(Instant::now());
         }
-        let branch = &self.committer.branch;
-        branch.0.context.counters.record_swap(head.state.version - previous.head.state.version);
+        let committer = &self.committer;
+        committer
+            .scope
+            .context
+            .counters
+            .record_swap(head.state.version - previous.head.state.version);
         if let Some(last) = batches.last() {
             let snapshot = last.snapshot.clone();
             let intent_ratio = head.count_tail_intents() as f64 / MAX_TAIL_INTENTS as f64;
             let byte_ratio =
                 snapshot.layout.count_memtable_bytes() as f64 / MAX_MEMTABLE_BYTES as f64;
             self.committer.attempts.lock().set_backlog_ratio(intent_ratio.max(byte_ratio));
-            branch.0.view.adopt_published(
+            committer.view.adopt_published(
                 self.committer.epoch,
                 Published { head: stored.clone(), snapshot },
             );
@@ -316,7 +320,11 @@ impl Publisher {
         for batch in batches {
             let committer = self.committer.clone();
             // Freeing the records is as expensive as answering them, so neither delays this task.
-            branch.runtime().spawn(async move { batch.send_replies(&committer) }).detach();
+            self.committer
+                .scope
+                .runtime()
+                .spawn(async move { batch.send_replies(&committer) })
+                .detach();
         }
         is_released.then_some(EndReason::Released)
     }

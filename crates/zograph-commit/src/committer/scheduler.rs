@@ -74,7 +74,7 @@ impl Evaluating {
 impl Committer {
     pub(super) fn queue_request(self: &Arc<Self>, queued: QueuedRequest, priority: Priority) {
         // The caller may run on another thread pool.
-        let pool = &self.branch.0.context.pools.commits;
+        let pool = &self.scope.context.pools.commits;
         // The memtables grow for as long as the two requests of a checkpoint wait, and credits
         // bound the large requests.
         if queued.request.is_internal() || queued.request.get_cost().class == SizeClass::Large {
@@ -105,7 +105,7 @@ impl Committer {
         snapshot: Snapshot,
         is_heavy: bool,
     ) -> Evaluating {
-        let meter = Arc::new(Meter::new(self.branch.0.context.evaluation_memory.clone()));
+        let meter = Arc::new(Meter::new(self.scope.context.evaluation_memory.clone()));
         if is_heavy || queued.request.get_cost().class == SizeClass::Large {
             meter.mark_heavy();
         }
@@ -136,7 +136,7 @@ impl Committer {
         evaluating: Evaluating,
     ) {
         let remainder = self.clone().finish_evaluation(queued, evaluating);
-        self.branch.0.context.pools.commits.spawn(remainder).detach();
+        self.scope.context.pools.commits.spawn(remainder).detach();
     }
 
     async fn finish_evaluation(self: Arc<Self>, queued: QueuedRequest, mut evaluating: Evaluating) {
@@ -144,7 +144,7 @@ impl Committer {
             let _ = self.light_inputs.send(Input::Evaluated(queued, evaluation)).await;
             return;
         }
-        self.branch.increment_counter(Counter::HeavyEvaluations);
+        self.scope.increment_counter(Counter::HeavyEvaluations);
         let Evaluating { mut future, meter } = evaluating;
         let sliced = poll_fn(move |context| {
             meter.start_slice();
@@ -153,7 +153,7 @@ impl Committer {
         // Dropping the task at the end of the epoch frees its threads and memory for the successor.
         tokio::select! {
             biased;
-            evaluation = self.branch.0.context.pools.evaluations.spawn(sliced) => {
+            evaluation = self.scope.context.pools.evaluations.spawn(sliced) => {
                 let _ = self.heavy_inputs.send((queued, evaluation));
             }
             () = self.wait_for_end() => {}

@@ -10,10 +10,11 @@ use tokio::time::Instant;
 use super::Committer;
 use super::evaluation::{Evaluation, QueuedRequest};
 use super::reservations::{Reservations, Ticket};
-use crate::branch::MAX_READ_RETRIES;
+use crate::context::MAX_READ_RETRIES;
 use crate::flow::PerClass;
+use crate::format::{AttemptId, Reply};
 use crate::format::{Edit, Record, StoredHead};
-use crate::request::{AttemptId, Reply, Request};
+use crate::operations::Request;
 use crate::state::{Layout, Meter, PreparedRows, ReadSet, Validity};
 use crate::{Counter, Error, ErrorCode, Snapshot};
 
@@ -108,10 +109,10 @@ pub(super) async fn run_sequencer(
 
 /// Returns `None` if the epoch has ended, or ends because its state cannot be loaded.
 async fn load_state(committer: &Committer, stored: Arc<StoredHead>) -> Option<Snapshot> {
-    let mut error = match committer.branch.take_state(stored).await {
+    let mut error = match committer.view.take_state(stored).await {
         Ok(_) if *committer.has_ended.borrow() => {
             // The epoch ended on another thread before the view was handed over.
-            committer.branch.0.view.end_appends(committer.epoch, true);
+            committer.view.end_appends(committer.epoch, true);
             return None;
         }
         Ok(snapshot) => return Some(snapshot),
@@ -119,13 +120,13 @@ async fn load_state(committer: &Committer, stored: Arc<StoredHead>) -> Option<Sn
     };
     // After a takeover, the collector may delete the files that this epoch starts from.
     if error.code == ErrorCode::Damaged {
-        match committer.branch.read_head().await {
+        match committer.heads.read_head().await {
             Ok(Some(latest)) if !latest.head.is_held_by(committer.epoch) => return None,
             Ok(_) => {}
             Err(read_error) => error = read_error,
         }
     }
-    tracing::warn!(branch = %committer.branch.name(), %error, "cannot load the branch");
+    tracing::warn!(branch = %committer.scope.name(), %error, "cannot load the branch");
     committer.attempts.lock().decline_all(&error);
     committer.begin_release();
     None
@@ -158,7 +159,7 @@ impl Sequencer {
     fn sequence_request(&mut self, mut queued: QueuedRequest, mut evaluation: Evaluation) {
         loop {
             if let Some(holder) = self.reservations.find_holder(queued.ticket, &evaluation.record) {
-                self.committer.branch.increment_counter(Counter::ReservationWaits);
+                self.committer.scope.increment_counter(Counter::ReservationWaits);
                 return self.reservations.add_waiter(holder, queued.ticket, (queued, evaluation));
             }
             let validity = self.check_evaluation(&queued, &evaluation);
@@ -203,7 +204,7 @@ impl Sequencer {
         previous: Evaluation,
         validity: Validity,
     ) -> Option<(QueuedRequest, Evaluation)> {
-        self.committer.branch.increment_counter(Counter::Reevaluations);
+        self.committer.scope.increment_counter(Counter::Reevaluations);
         let is_loss = !previous.is_fault();
         queued.loss_count += u32::from(is_loss);
         queued.retry_count += usize::from(!is_loss);
@@ -220,7 +221,7 @@ impl Sequencer {
             self.drop_elsewhere((record, rows));
         }
         if is_loss && (evaluating.is_heavy() || queued.loss_count >= MAX_UNRESERVED_LOSSES) {
-            self.committer.branch.increment_counter(Counter::Reservations);
+            self.committer.scope.increment_counter(Counter::Reservations);
             // A request that lost despite its reservation reads other keys each time.
             if let Validity::Invalid(Some(tree)) = validity
                 && self.reservations.is_held_by(queued.ticket)
@@ -241,7 +242,7 @@ impl Sequencer {
                 receipt.version = self.group.snapshot.version() + 1
             }
             Ok(receipt) if receipt.replayed => {
-                self.committer.branch.increment_counter(Counter::Replays)
+                self.committer.scope.increment_counter(Counter::Replays)
             }
             Ok(_) => {}
             Err(error) => {
@@ -250,7 +251,7 @@ impl Sequencer {
                     "a refusal has an effect"
                 );
                 if matches!(error.code, ErrorCode::Conflict | ErrorCode::ConstraintViolation) {
-                    self.committer.branch.increment_counter(Counter::Conflicts);
+                    self.committer.scope.increment_counter(Counter::Conflicts);
                 }
             }
         }
@@ -268,14 +269,7 @@ impl Sequencer {
 
     /// Frees a large `value` on another thread, because this task is the serial part of every commit.
     fn drop_elsewhere(&self, value: impl Send + 'static) {
-        self.committer
-            .branch
-            .0
-            .context
-            .pools
-            .evaluations
-            .spawn(async move { drop(value) })
-            .detach();
+        self.committer.scope.context.pools.evaluations.spawn(async move { drop(value) }).detach();
     }
 
     fn append_record(&mut self, record: Record, rows: PreparedRows) {

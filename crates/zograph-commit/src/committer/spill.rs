@@ -5,24 +5,25 @@ use std::sync::Arc;
 
 use zograph_table::{FileNamer, HashedRow, Memtable};
 
+use super::Committer;
 use crate::format::{BulkEdit, CATALOG_TREE, Changes, Edit, Record};
-use crate::{Branch, Counter, Result};
+use crate::{Counter, Result};
 
 /// Replaces the rows of each tree that holds a large part of `record` by a bulk edit.
-pub(super) async fn spill_rows(branch: &Branch, record: &mut Record) -> Result<()> {
-    let context = &branch.0.context;
-    branch.increment_counter(Counter::SpilledCommits);
+pub(super) async fn spill_rows(committer: &Committer, record: &mut Record) -> Result<()> {
+    let context = &committer.scope.context;
+    committer.scope.increment_counter(Counter::SpilledCommits);
     let min_bytes = context.options.max_logged_commit_bytes / 64;
     let is_large =
         |changes: &mut Changes| changes.tree > CATALOG_TREE && changes.count_bytes() > min_bytes;
     let spilled: Vec<_> = record.changes.extract_if(.., is_large).collect();
     let trees: Vec<_> = spilled.iter().map(|changes| changes.tree).collect();
     let build_memtables = move || spilled.iter().map(build_memtable).collect::<Result<Vec<_>>>();
-    let memtables = branch.runtime().run_blocking(build_memtables).await?;
+    let memtables = committer.scope.runtime().run_blocking(build_memtables).await?;
     // No bounds that the evaluation has seen exceed this sequence, and a later change of the bounds
     // invalidates the evaluation. So the collector has not fenced the files off when they commit.
-    let sequence = branch.0.heads.get_latest().map_or(0, |stored| stored.head.sequence);
-    let namer = FileNamer { owner: branch.name().owner(), sequence };
+    let sequence = committer.heads.get_latest().map_or(0, |stored| stored.head.sequence);
+    let namer = FileNamer { owner: committer.scope.name().owner(), sequence };
     for (tree, run) in trees.into_iter().zip(context.tables.flush(&namer, memtables).await?) {
         let edit = run.map(|run| BulkEdit { tree, runs: vec![run], is_replacement: false });
         record.edits.extend(edit.map(Edit::Bulk));

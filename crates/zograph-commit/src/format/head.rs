@@ -12,8 +12,8 @@ use super::{
     Batch, DatabaseId, Edit, IntentIndex, IntentRef, LogState, MAX_TREE_COUNT, Record,
     is_system_tree,
 };
+use super::{Receipt, Reply};
 use crate::ErrorCode;
-use crate::request::{Receipt, Reply};
 
 /// The limits on trees, jobs, replies and intents together keep a head below this size.
 pub const MAX_HEAD_BYTES: usize = 64 * 1024;

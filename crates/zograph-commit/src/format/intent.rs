@@ -4,9 +4,10 @@ use std::io::Read;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use zograph_store::{StoreError, deserialize_counter};
+use zograph_store::{Runtime, StoreError, deserialize_counter};
 
 use super::{Epoch, Record, decode_row, encode_row};
+use crate::Result;
 
 /// Keys repeat heavily within a batch, so the fastest standard level already gains the most.
 const COMPRESSION_LEVEL: i32 = 1;
@@ -94,6 +95,22 @@ impl EncodedBatch {
         }
         Ok(Batch { previous_position: self.previous_position, records })
     }
+}
+
+/// Batches above this size are encoded and decoded off the async threads.
+pub(crate) const BLOCKING_BATCH_BYTES: usize = 128 * 1024;
+
+/// Decodes those of `batches` that have records after `after_position`.
+pub(crate) async fn decode_batches(
+    runtime: &Runtime,
+    source: String,
+    mut batches: Vec<EncodedBatch>,
+    after_position: u64,
+) -> Result<Vec<Batch>> {
+    batches.retain(|batch| batch.last_position > after_position);
+    let byte_count: usize = batches.iter().map(|batch| batch.body.len()).sum();
+    let decode = move || batches.iter().map(|batch| Ok(batch.decode(&source)?)).collect();
+    if byte_count > BLOCKING_BATCH_BYTES { runtime.run_blocking(decode).await } else { decode() }
 }
 
 impl Intent {

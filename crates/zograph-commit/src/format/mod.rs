@@ -7,6 +7,7 @@ mod head;
 mod head_format_1;
 mod intent;
 mod record;
+mod reply;
 mod system;
 
 pub use checkpoint::{Checkpoint, CheckpointRef, CheckpointTree, OrderedRun};
@@ -14,10 +15,13 @@ pub use control::{Bounds, Claim, Control, JobId, JobProgress, LogState, OpenJob}
 pub use database_id::DatabaseId;
 pub(crate) use head::ShortReply;
 pub use head::{Epoch, Head, MAX_HEAD_BYTES, Role, StoredHead};
+pub(crate) use intent::{BLOCKING_BATCH_BYTES, decode_batches};
 pub use intent::{Batch, EncodedBatch, Intent, IntentIndex, IntentRef};
 pub use record::{BulkEdit, Changes, CommitInfo, Edit, Record, Rewrite};
+pub use reply::Receipt;
+pub(crate) use reply::{AttemptId, Reply};
 pub use system::{
     CATALOG_TREE, JOB_TREE, LOG_TREE, LogEntry, MAX_TREE_COUNT, PIN_TREE, Pin, PinHolder,
-    SEGMENT_TREE, SETTING_TREE, Segment, WRITE_ID_TREE, WriteRecord, decode_row, encode_row,
-    is_system_tree,
+    SEGMENT_TREE, SETTING_TREE, Segment, WRITE_ID_TREE, WriteRecord, compute_digest, decode_row,
+    encode_row, is_system_tree,
 };

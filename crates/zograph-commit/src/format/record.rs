@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 use zograph_store::{StoreError, deserialize_counter};
 use zograph_table::{Run, RunId, TreeId};
 
+use super::{AttemptId, Reply};
 use super::{Bounds, CheckpointRef, JobId, JobProgress, OpenJob, OrderedRun};
-use crate::request::{AttemptId, Reply};
 
 /// The effects of one request. A refusal has none, but still waits for its record to be published.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

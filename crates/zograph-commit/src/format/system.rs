@@ -126,3 +126,9 @@ pub fn decode_row<T: DeserializeOwned>(source: &str, bytes: &[u8]) -> Result<T, 
     postcard::from_bytes_exact(bytes)
         .map_err(|error| StoreError::damaged(source, format!("cannot decode a row: {error:?}")))
 }
+
+/// Returns the first 16 bytes of the BLAKE3 hash. Object keys and the write-ID index store it.
+pub fn compute_digest(bytes: impl AsRef<[u8]>) -> [u8; 16] {
+    let hash = blake3::hash(bytes.as_ref());
+    std::array::from_fn(|index| hash.as_bytes()[index])
+}

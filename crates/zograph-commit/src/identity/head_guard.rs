@@ -8,8 +8,8 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::Error;
 use crate::format::{Epoch, StoredHead};
-use crate::{Branch, Error};
 
 /// Bounds how long a process that only reads cached versions serves a database that is gone.
 const CHECK_INTERVAL: Duration = Duration::from_secs(10);
@@ -23,7 +23,7 @@ struct Fingerprint {
 
 /// How a head relates to the newest one seen before it.
 #[derive(Debug, PartialEq, Eq)]
-pub(super) enum Continuity {
+pub(crate) enum Continuity {
     Verified,
     /// Too many epochs lie between them to tell, so no cached state of the branch may be used.
     Unknown,
@@ -38,7 +38,7 @@ pub(crate) struct HeadGuard {
     /// When a read of a cached version next starts a check of the head.
     next_check_at: Mutex<Option<Instant>>,
     /// Never cleared, because the caches may hold a history that the store no longer has.
-    pub(super) damage: OnceLock<Error>,
+    pub(crate) damage: OnceLock<Error>,
 }
 
 impl HeadGuard {
@@ -53,7 +53,7 @@ impl HeadGuard {
     }
 
     /// Whether the caller should check the head now; true for one caller per interval.
-    fn begin_check(&self) -> bool {
+    pub(crate) fn begin_check(&self) -> bool {
         let (mut next_check_at, now) = (self.next_check_at.lock(), Instant::now());
         let is_due = now >= *next_check_at.get_or_insert(now + CHECK_INTERVAL);
         if is_due {
@@ -64,7 +64,7 @@ impl HeadGuard {
 
     /// Records `stored`, or returns why it is damage. `min_sequence` is the result of
     /// [`get_sequence`](Self::get_sequence) before the read of `stored` started.
-    pub(super) fn record_head(
+    pub(crate) fn record_head(
         &self,
         stored: &StoredHead,
         min_sequence: u64,
@@ -97,15 +97,5 @@ impl HeadGuard {
         };
         *newest = Fingerprint { sequence, epoch: head.epoch, content_hash };
         Ok(continuity)
-    }
-}
-
-impl Branch {
-    /// Reads the head in the background if that is due, for a read that needs no request itself.
-    pub(crate) fn start_due_head_check(&self) {
-        if self.0.heads.guard.begin_check() {
-            let branch = self.clone();
-            self.runtime().spawn(async move { drop(branch.read_shared_head().await) }).detach();
-        }
     }
 }

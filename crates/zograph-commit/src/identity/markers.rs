@@ -6,9 +6,9 @@
 use tokio::time::sleep;
 use zograph_store::{Store, StoreError, SwapOutcome, decode_object, encode_object};
 
-use crate::format::{DatabaseId, Head};
+use crate::format::DatabaseId;
 use crate::name::HEAD_PREFIX;
-use crate::{Branch, BranchName, Error, ErrorCode, MAIN_BRANCH, Result};
+use crate::{BranchName, Error, ErrorCode, MAIN_BRANCH, Result};
 
 const MAX_RESERVATION_TRIES: u32 = 12;
 
@@ -48,24 +48,11 @@ pub(crate) async fn agree_on_database_id(
 }
 
 /// An object that does not decode counts as none, since it may be another program's.
-pub(super) async fn read_marker(store: &Store, name: &BranchName) -> Result<Option<DatabaseId>> {
+pub(crate) async fn read_marker(store: &Store, name: &BranchName) -> Result<Option<DatabaseId>> {
     let key = name.format_marker_key();
     match store.get(&key).await {
         Ok(object) => Ok(decode_object(&key, &object.bytes).ok()),
         Err(StoreError::NotFound { .. }) => Ok(None),
         Err(error) => Err(error.into()),
-    }
-}
-
-impl Branch {
-    /// Checks the marker that must exist once `head` has a record.
-    pub(crate) async fn verify_marker(&self, head: &Head) -> Result<()> {
-        if head.state.position == 0
-            || read_marker(self.store(), self.name()).await? == Some(head.database_id)
-        {
-            return Ok(());
-        }
-        let reason = "it is missing or does not name this database; `zograph upgrade` rewrites it";
-        Err(StoreError::damaged(self.name().format_marker_key(), reason).into())
     }
 }

@@ -2,8 +2,9 @@
 
 use zograph_table::{Entry, KeyRange, TreeId};
 
+use super::Reader;
+use crate::Result;
 use crate::format::{BulkEdit, Edit, LOG_TREE, LogEntry, Record, is_system_tree};
-use crate::{Branch, Result};
 
 /// One commit and its changes to user trees.
 #[derive(Clone, Debug)]
@@ -38,15 +39,13 @@ impl Commit {
     }
 }
 
-impl Branch {
-    /// Returns up to `limit` consecutive commits after `after_version`, oldest first. It stops at
-    /// the next checkpoint, so only an empty result means that there are no more.
-    pub async fn read_commits(&self, after_version: u64, limit: usize) -> Result<Vec<Commit>> {
-        self.retry_read(|| self.limit_read_time(self.fetch_commits(after_version, limit))).await
-    }
-
-    async fn fetch_commits(&self, after_version: u64, limit: usize) -> Result<Vec<Commit>> {
-        let latest = self.synchronize().await?;
+impl Reader {
+    pub(crate) async fn fetch_commits(
+        &self,
+        after_version: u64,
+        limit: usize,
+    ) -> Result<Vec<Commit>> {
+        let latest = self.view.read_latest_state().await?;
         let last_version =
             after_version.saturating_add(limit as u64).min(latest.snapshot.version());
         if last_version <= after_version {
@@ -66,7 +65,7 @@ impl Branch {
             return Ok(Vec::new());
         };
         let batches =
-            self.read_batches(&range.intents, oldest.position - 1, newest.position).await?;
+            self.log.read_batches(&range.intents, oldest.position - 1, newest.position).await?;
         let mut commits = Vec::with_capacity(entries.len());
         for (position, record) in batches.iter().flat_map(|batch| batch.list_records_after(0)) {
             if let Some(entry) = entries.pop_if(|entry| entry.position == position) {

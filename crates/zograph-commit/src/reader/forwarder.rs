@@ -13,10 +13,11 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use super::{POLL_INTERVAL, ReadAnswer};
+use super::Reader;
 use crate::format::{Head, Role, StoredHead};
-use crate::peer::{PeerRequest, PeerResponse};
-use crate::{Branch, Counter, Result};
+use crate::heads::POLL_INTERVAL;
+use crate::peer::{PeerRequest, PeerResponse, ReadAnswer};
+use crate::{Counter, Result};
 
 /// Forwarding one read costs about as much traffic and CPU as applying this many records.
 const RECORDS_PER_READ: i64 = 4;
@@ -110,33 +111,30 @@ enum Outcome {
 /// An outcome, or the head whose committer to ask next.
 type Step = ControlFlow<Outcome, Arc<StoredHead>>;
 
-impl Branch {
-    /// Has the committer answer a read of `version`, or of the latest state as [`read`](Self::read)
-    /// defines it, with [`Evaluator::answer_read`](crate::Evaluator::answer_read). Returns `None` if
-    /// the caller should use `read` instead, and then may not have called `encode_payload`.
-    pub async fn forward_read(
+impl Reader {
+    pub(crate) async fn forward_read(
         &self,
         version: Option<u64>,
         encode_payload: impl FnOnce() -> Option<Bytes>,
     ) -> Option<Result<Bytes>> {
-        let options = &self.0.context.options;
+        let options = &self.scope.context.options;
         if !options.forwards_reads
             || options.transport.is_none()
             || version.is_some_and(|version| self.find_cached_snapshot(version).is_some())
         {
             return None;
         }
-        let stored = self.0.heads.get_latest()?;
-        let is_forwarding = self.0.forwarder.0.lock().begin_read(&stored.head);
+        let stored = self.heads.get_latest()?;
+        let is_forwarding = self.forwarder.0.lock().begin_read(&stored.head);
         if !is_forwarding || !self.can_forward_to(&stored.head) {
             return None;
         }
         let payload = encode_payload()?;
         let exchange = async { Ok(self.ask_committers(stored, version, payload).await) };
-        let suspension = match Box::pin(self.limit_read_time(exchange)).await {
+        let suspension = match Box::pin(self.scope.limit_read_time(exchange)).await {
             Err(error) => return Some(Err(error)),
             Ok(Outcome::Answer(ReadAnswer::Answered(result))) => {
-                self.increment_counter(Counter::ForwardedReads);
+                self.scope.increment_counter(Counter::ForwardedReads);
                 return Some(result);
             }
             Ok(Outcome::NoCommitter) => return None,
@@ -145,14 +143,14 @@ impl Branch {
             Ok(Outcome::TimedOut) => Some(TIMEOUT_SUSPENSION),
         };
         if let Some(duration) = suspension {
-            self.0.forwarder.0.lock().suspended_until = Some(Instant::now() + duration);
+            self.forwarder.0.lock().suspended_until = Some(Instant::now() + duration);
         }
-        self.increment_counter(Counter::FailedForwards);
+        self.scope.increment_counter(Counter::FailedForwards);
         None
     }
 
     fn is_busy(&self) -> bool {
-        self.0.forwarder.0.lock().is_busy()
+        self.forwarder.0.lock().is_busy()
     }
 
     fn can_forward_to(&self, head: &Head) -> bool {
@@ -161,8 +159,8 @@ impl Branch {
             Role::Held { .. } => {
                 let awaits_takeover =
                     || self.is_busy() && !self.has_timed_out(head, Duration::ZERO);
-                self.can_reach_committer(head)
-                    || self.has_remote_committer(head) && awaits_takeover()
+                self.peers.can_reach_committer(head)
+                    || self.peers.has_remote_committer(head) && awaits_takeover()
             }
         }
     }
@@ -193,9 +191,9 @@ impl Branch {
     }
 
     async fn ask_committer(&self, head: &Head, request: PeerRequest) -> Step {
-        match self.call_committer(head, request).await {
+        match self.peers.call_committer(head, request).await {
             Some(Ok(PeerResponse::Read { answer, position })) => {
-                let mut state = self.0.forwarder.0.lock();
+                let mut state = self.forwarder.0.lock();
                 state.record_position(position);
                 state.has_answer = true;
                 return ControlFlow::Break(Outcome::Answer(answer));
@@ -217,7 +215,7 @@ impl Branch {
         }
         // If only the connection has failed, nothing else would end the wait.
         sleep(POLL_INTERVAL).await;
-        match self.0.heads.get_latest() {
+        match self.heads.get_latest() {
             Some(stored) => ControlFlow::Continue(stored),
             None => ControlFlow::Break(Outcome::NoCommitter),
         }
@@ -228,7 +226,7 @@ impl Branch {
         let start = Instant::now();
         while !self.has_timed_out(head, start.elapsed()) {
             sleep(POLL_INTERVAL).await;
-            self.ping_committer(head);
+            self.peers.ping_committer(head);
             if let Some(stored) = self.poll_role_change(head).await {
                 return ControlFlow::Continue(stored);
             }
@@ -238,14 +236,17 @@ impl Branch {
 
     /// Whether a read that has waited `elapsed` for the committer of `head` should run locally.
     fn has_timed_out(&self, head: &Head, elapsed: Duration) -> bool {
-        let takeover_timeout = TAKEOVER_TIMEOUT + self.compute_stagger(head.epoch, FALLBACK_WINDOW);
+        let takeover_timeout =
+            TAKEOVER_TIMEOUT + self.scope.compute_stagger(head.epoch, FALLBACK_WINDOW);
         let (wait_time, time_limit) = match head.role {
-            _ if !self.is_busy() => (elapsed, self.get_peer_read_timeout() * 5),
+            _ if !self.is_busy() => (elapsed, self.peers.get_peer_read_timeout() * 5),
             Role::Vacant { .. } => (elapsed, takeover_timeout),
-            Role::Held { .. } => (self.0.link.get_unanswered_time(head.epoch), takeover_timeout),
+            Role::Held { .. } => {
+                (self.peers.link.get_unanswered_time(head.epoch), takeover_timeout)
+            }
         };
         // If a congested store is what delays the committer, local reads would keep it congested.
-        match self.0.heads.get_last_read_latency() <= POLL_INTERVAL / 2 {
+        match self.heads.get_last_read_latency() <= POLL_INTERVAL / 2 {
             true => wait_time >= time_limit || elapsed >= ANSWER_TIMEOUT,
             false => wait_time >= CONGESTION_TIMEOUT,
         }
@@ -253,8 +254,8 @@ impl Branch {
 
     /// Returns the latest head if its role differs from that of `old`.
     async fn poll_role_change(&self, old: &Head) -> Option<Arc<StoredHead>> {
-        let stored = self.poll_head(POLL_INTERVAL).await.ok()??;
-        self.0.forwarder.0.lock().record_head(&stored.head);
+        let stored = self.heads.poll_head(POLL_INTERVAL).await.ok()??;
+        self.forwarder.0.lock().record_head(&stored.head);
         let new = &stored.head;
         (new.epoch != old.epoch || new.is_held_by(old.epoch) != old.is_held_by(old.epoch))
             .then_some(stored)

@@ -1,21 +1,13 @@
 //! Resolves a version to a snapshot, reconstructing it from a segment of the log if necessary.
 
-use parking_lot::Mutex;
 use zograph_store::StoreError;
-use zograph_table::{KeyRange, OwnerId};
+use zograph_table::KeyRange;
 
-use super::Published;
-use super::snapshot_list::SnapshotList;
+use super::Reader;
 use crate::format::{Batch, CheckpointRef, IntentIndex, SEGMENT_TREE, Segment};
+use crate::log::Published;
 use crate::state::Layout;
-use crate::{Branch, Counter, Error, ErrorCode, Result, Snapshot};
-
-const MAX_CACHED_BYTES: u64 = 128 << 20;
-const MAX_CACHED_SNAPSHOTS: usize = 256;
-
-/// Reconstructed snapshots of all branches, most recently used first.
-#[derive(Default)]
-pub(crate) struct HistoryCache(Mutex<SnapshotList<OwnerId>>);
+use crate::{Counter, Error, ErrorCode, Result, Snapshot};
 
 /// A retained part of the log, and the checkpoint that it starts from.
 pub(super) struct LogRange {
@@ -24,74 +16,59 @@ pub(super) struct LogRange {
     pub(super) last_position: u64,
 }
 
-impl HistoryCache {
-    fn find_snapshot(&self, owner: OwnerId, version: u64) -> Option<Snapshot> {
-        let mut entries = self.0.lock();
-        let (index, snapshot) = entries.find_snapshot(owner, version)?;
-        entries.move_to_front(index);
-        Some(snapshot)
-    }
-
-    fn insert(&self, owner: OwnerId, snapshot: Snapshot) {
-        let byte_count = snapshot.estimate_memory_bytes();
-        let mut entries = self.0.lock();
-        entries.push_front(owner, snapshot, byte_count);
-        entries.evict_entries(MAX_CACHED_BYTES, 1..=MAX_CACHED_SNAPSHOTS);
-    }
-
-    pub(crate) fn remove_branch(&self, owner: OwnerId) {
-        self.0.lock().remove_entries(owner);
-    }
-}
-
-impl Branch {
+impl Reader {
     pub(crate) async fn resolve_snapshot(&self, version: Option<u64>) -> Result<Snapshot> {
         let Some(version) = version else {
-            return Ok(Box::pin(self.synchronize()).await?.snapshot);
+            return Ok(Box::pin(self.view.read_latest_state()).await?.snapshot);
         };
         match self.find_cached_snapshot(version) {
             Some(snapshot) => {
-                self.start_due_head_check();
+                self.peers.start_due_head_check();
                 Ok(snapshot)
             }
-            None => Box::pin(self.limit_read_time(self.load_snapshot(version))).await,
+            None => Box::pin(self.scope.limit_read_time(self.load_snapshot(version))).await,
         }
     }
 
     pub(crate) async fn resolve_exact_snapshot(&self, version: Option<u64>) -> Result<Snapshot> {
-        let latest = self.synchronize().await?;
+        let latest = self.view.read_latest_state().await?;
         let Some(version) = version.filter(|&version| version != latest.snapshot.version()) else {
             return Ok(latest.get_exact_snapshot());
         };
-        self.limit_read_time(async {
-            let (range, pinned_position) = self.locate_version(&latest, version).await?;
-            let (mut snapshot, batches) = self.fetch_range(&range).await?;
-            let position = pinned_position
-                .or_else(|| find_commit_position(&snapshot, &batches, |other, _| other == version))
-                .unwrap_or(snapshot.position());
-            snapshot.replay(&batches, position)?;
-            Layout::apply_deferred_edits(&mut snapshot.layout);
-            self.check_version(Some(snapshot).filter(|found| found.version() == version), version)
-        })
-        .await
+        self.scope
+            .limit_read_time(async {
+                let (range, pinned_position) = self.locate_version(&latest, version).await?;
+                let (mut snapshot, batches) = self.fetch_range(&range).await?;
+                let position = pinned_position
+                    .or_else(|| {
+                        find_commit_position(&snapshot, &batches, |other, _| other == version)
+                    })
+                    .unwrap_or(snapshot.position());
+                snapshot.replay(&batches, position)?;
+                Layout::apply_deferred_edits(&mut snapshot.layout);
+                self.check_version(
+                    Some(snapshot).filter(|found| found.version() == version),
+                    version,
+                )
+            })
+            .await
     }
 
     pub(super) fn find_cached_snapshot(&self, version: u64) -> Option<Snapshot> {
-        self.check_head_integrity().ok()?;
-        let history = &self.0.context.history;
-        self.0
-            .view
-            .find_snapshot(&self.0.heads.guard, version)
-            .or_else(|| history.find_snapshot(self.name().owner(), version))
+        self.heads.check_head_integrity().ok()?;
+        let history = &self.scope.context.history;
+        self.view
+            .find_snapshot(version)
+            .or_else(|| history.find_snapshot(self.scope.name().owner(), version))
     }
 
     async fn load_snapshot(&self, version: u64) -> Result<Snapshot> {
-        let latest = self.synchronize().await?;
+        let latest = self.view.read_latest_state().await?;
         if let Some(snapshot) = latest.snapshot.rewind(version) {
             return Ok(snapshot);
         }
         let (range, _) = self.locate_version(&latest, version).await?;
-        let _guard = self.0.history_lock.lock().await;
+        let _guard = self.history_lock.lock().await;
         if let Some(snapshot) = self.find_cached_snapshot(version) {
             return Ok(snapshot);
         }
@@ -102,7 +79,7 @@ impl Branch {
             find_commit_position(&snapshot, &batches, |other, is_bulk| is_bulk && other > version);
         let last_position = bulk_position.map_or(u64::MAX, |position| position - 1);
         snapshot.replay(&batches, last_position.min(range.last_position))?;
-        self.0.context.history.insert(self.name().owner(), snapshot.clone());
+        self.scope.context.history.insert(self.scope.name().owner(), snapshot.clone());
         self.check_version(snapshot.rewind(version), version)
     }
 
@@ -145,11 +122,11 @@ impl Branch {
     }
 
     async fn fetch_range(&self, range: &LogRange) -> Result<(Snapshot, Vec<Batch>)> {
-        self.increment_counter(Counter::HistoryLoads);
+        self.scope.increment_counter(Counter::HistoryLoads);
         let base_position = range.base.map_or(0, |base| base.position);
         futures::try_join!(
-            self.load_checkpoint(range.base),
-            self.read_batches(&range.intents, base_position, range.last_position),
+            self.log.load_checkpoint(range.base),
+            self.log.read_batches(&range.intents, base_position, range.last_position),
         )
     }
 
@@ -158,7 +135,7 @@ impl Branch {
         if (1..=latest_version).contains(&version) {
             return Ok(());
         }
-        let name = self.name().as_str();
+        let name = self.scope.name().as_str();
         let message =
             format!("branch {name:?} has no version {version}; its latest is {latest_version}");
         Err(Error::new(ErrorCode::NotFound, message))
@@ -166,7 +143,7 @@ impl Branch {
 
     pub(super) fn create_expired_error(&self, latest: &Published, version: u64) -> Error {
         let min_version = latest.snapshot.control().bounds.min_version;
-        let name = self.name().as_str();
+        let name = self.scope.name().as_str();
         let message = format!(
             "version {version} of branch {name:?} has expired; the oldest retained is {min_version}"
         );
@@ -176,7 +153,7 @@ impl Branch {
 
     fn check_version<T>(&self, found: Option<T>, version: u64) -> Result<T> {
         let reason = || format!("its history does not contain version {version}");
-        Ok(found.ok_or_else(|| StoreError::damaged(self.name().head_key(), reason()))?)
+        Ok(found.ok_or_else(|| StoreError::damaged(self.scope.name().head_key(), reason()))?)
     }
 }
 

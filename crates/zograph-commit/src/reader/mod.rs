@@ -1,20 +1,39 @@
-//! Reads: learning the latest head, following the log, and reconstructing earlier versions.
+//! Reads: resolves a version to a snapshot, or has another process answer.
 
-mod coalescer;
 mod commits;
 mod forwarded;
 mod forwarder;
-mod heads;
 mod history;
-mod log;
-mod snapshot_list;
-mod view;
 
-use coalescer::Coalescer;
+use std::sync::Arc;
+
 pub use commits::Commit;
-pub(crate) use forwarded::{ReadAnswer, ReadQuota};
-pub(crate) use forwarder::Forwarder;
-pub(crate) use heads::{HeadTracker, POLL_INTERVAL};
-pub(crate) use history::HistoryCache;
-pub(crate) use log::{BLOCKING_BATCH_BYTES, decode_batches};
-pub(crate) use view::{Published, View};
+use forwarder::Forwarder;
+
+use crate::context::BranchScope;
+use crate::heads::HeadTracker;
+use crate::log::{LogReader, View};
+use crate::peer::PeerClient;
+
+pub(crate) struct Reader {
+    scope: BranchScope,
+    heads: Arc<HeadTracker>,
+    peers: Arc<PeerClient>,
+    log: Arc<LogReader>,
+    view: Arc<View>,
+    forwarder: Forwarder,
+    /// Held while an earlier version is reconstructed, so that concurrent readers share the work.
+    history_lock: tokio::sync::Mutex<()>,
+}
+
+impl Reader {
+    pub(crate) fn new(
+        heads: Arc<HeadTracker>,
+        peers: Arc<PeerClient>,
+        log: Arc<LogReader>,
+        view: Arc<View>,
+    ) -> Arc<Self> {
+        let (scope, (forwarder, history_lock)) = (heads.scope.clone(), Default::default());
+        Arc::new(Self { scope, heads, peers, log, view, forwarder, history_lock })
+    }
+}

@@ -7,14 +7,16 @@ use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
 
+use super::Router;
 use super::flow_control::Permit;
 use super::window::Claimant;
+use crate::Result;
 use crate::committer::Committer;
+use crate::format::Reply;
 use crate::format::StoredHead;
 use crate::observable::Observable;
+use crate::operations::Attempt;
 use crate::peer::{PeerRequest, PeerResponse};
-use crate::request::{Attempt, Reply};
-use crate::{Branch, Result};
 
 /// Nearly every reply arrives before this, so a healthy branch is not watched at all.
 const WATCH_DELAY: Duration = Duration::from_millis(300);
@@ -26,7 +28,7 @@ const FIRST_RESEND_DELAY: Duration = Duration::from_secs(4);
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(500);
 
 struct Delivery<'a> {
-    branch: &'a Branch,
+    router: &'a Arc<Router>,
     stored: &'a Arc<StoredHead>,
     attempt: Attempt,
     /// Whether an attempt of the request has left this process and is not declined.
@@ -37,20 +39,20 @@ struct Delivery<'a> {
     may_leave: Observable<bool>,
 }
 
-impl Branch {
+impl Router {
     /// Returns `NotCommitter` only once this process knows that the attempt's epoch has ended. Sets
     /// `may_have_effect` before the attempt leaves, and declines it for lack of credit only before.
     pub(super) async fn deliver(
-        &self,
+        self: &Arc<Self>,
         stored: &Arc<StoredHead>,
         attempt: Attempt,
         may_have_effect: &AtomicBool,
     ) -> Reply {
         let (has_failed, may_leave) =
-            (Observable::new(!self.has_route(&stored.head)), Observable::new(false));
+            (Observable::new(!self.peers.has_route(&stored.head)), Observable::new(false));
         let delivery =
-            Delivery { branch: self, stored, attempt, may_have_effect, has_failed, may_leave };
-        if let Some(committer) = self.0.role.find_committer(stored.head.epoch).await
+            Delivery { router: self, stored, attempt, may_have_effect, has_failed, may_leave };
+        if let Some(committer) = self.role.find_committer(stored.head.epoch).await
             && let Some(reply) = delivery.send_locally(&committer).await
         {
             return reply;
@@ -59,7 +61,7 @@ impl Branch {
             return Reply::NotCommitter;
         }
         let fallback = async {
-            if !self.0.link.is_unreachable(stored.head.epoch) {
+            if !self.peers.link.is_unreachable(stored.head.epoch) {
                 let _ = timeout(WATCH_DELAY, delivery.wait_for_failure()).await;
             }
             Box::pin(delivery.run_fallback()).await
@@ -81,7 +83,7 @@ impl Delivery<'_> {
             let (cost, may_be_refused) = (request.get_cost(), !self.may_have_effect.load(Relaxed));
             let claimant =
                 Claimant { units: cost.units, is_light_client: *is_light_client, may_be_refused };
-            permit = Some(self.branch.acquire_permit(self.stored, cost.class, claimant).await?);
+            permit = Some(self.router.acquire_permit(self.stored, cost.class, claimant).await?);
         }
         self.may_have_effect.store(true, Relaxed);
         self.may_leave.send_replace(true);
@@ -100,7 +102,7 @@ impl Delivery<'_> {
         };
         let attempt = Attempt { generation: committer.get_generation(), ..self.attempt.clone() };
         let (reply, credit) = committer.submit(attempt).await?;
-        self.branch.0.flow.apply_credit(
+        self.router.flow.apply_credit(
             self.attempt.epoch,
             self.attempt.request.get_cost().class,
             credit,
@@ -113,19 +115,19 @@ impl Delivery<'_> {
     }
 
     fn has_epoch_ended(&self) -> bool {
-        let latest = self.branch.0.heads.get_latest();
+        let latest = self.router.heads.get_latest();
         latest.is_some_and(|stored| !stored.head.is_held_by(self.attempt.epoch))
     }
 
     async fn send_to_peer(&self) -> Reply {
-        let (branch, head) = (self.branch, &self.stored.head);
+        let (router, head) = (self.router, &self.stored.head);
         let _permit = tokio::select! {
             biased;
             permit = self.acquire_permit() => match permit {
                 Ok(permit) => permit,
                 Err(error) => return Reply::Declined(error),
             },
-            () = branch.0.heads.wait_for_epoch_end(head.epoch) => {
+            () = router.heads.wait_for_epoch_end(head.epoch) => {
                 // The fallback returns, after it has looked for a reply that came through the store.
                 self.has_failed.send_replace(true);
                 return pending().await;
@@ -134,9 +136,9 @@ impl Delivery<'_> {
         let (mut resend_delay, mut retry_delay) = (FIRST_RESEND_DELAY, FIRST_RETRY_DELAY);
         loop {
             let request = PeerRequest::Submit(self.attempt.clone());
-            match timeout(resend_delay, branch.call_committer(head, request)).await {
+            match timeout(resend_delay, router.peers.call_committer(head, request)).await {
                 Ok(Some(Ok(PeerResponse::Reply { reply, credit, .. }))) => {
-                    branch.0.flow.apply_credit(
+                    router.flow.apply_credit(
                         head.epoch,
                         self.attempt.request.get_cost().class,
                         credit,
@@ -155,7 +157,7 @@ impl Delivery<'_> {
     }
 
     async fn run_fallback(&self) -> Reply {
-        let Some(watcher) = self.branch.join_watcher(&self.stored.head) else {
+        let Some(watcher) = self.router.join_watcher(&self.stored.head) else {
             return Reply::NotCommitter;
         };
         let store_route = async {
@@ -164,22 +166,22 @@ impl Delivery<'_> {
                 () = self.wait_for_failure() => {}
                 () = watcher.wait_for_store_route() => {}
             }
-            if self.branch.0.link.is_refused(self.attempt.epoch) {
+            if self.router.peers.link.is_refused(self.attempt.epoch) {
                 // The usual cause is a stale head, which makes a submission pointless.
-                let _ = self.branch.read_head().await;
+                let _ = self.router.heads.read_head().await;
                 if self.has_epoch_ended() {
                     return Reply::NotCommitter;
                 }
                 watcher.wait_for_store_route().await;
             }
-            let (flow, class) = (&self.branch.0.flow, self.attempt.request.get_cost().class);
+            let (flow, class) = (&self.router.flow, self.attempt.request.get_cost().class);
             flow.open_store_route(
                 self.attempt.epoch,
                 class,
-                !self.branch.has_route(&self.stored.head),
+                !self.router.peers.has_route(&self.stored.head),
             );
             drop(self.may_leave.wait_for(|may_leave| *may_leave).await);
-            let reply = watcher.get_outbox().submit(self.branch, &self.attempt).await;
+            let reply = watcher.get_outbox().submit(self.router, &self.attempt).await;
             flow.open_store_route(self.attempt.epoch, class, true);
             reply
         };

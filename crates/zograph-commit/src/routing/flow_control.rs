@@ -7,12 +7,13 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::Router;
 use super::window::{CREDIT_REFRESH_INTERVAL, Claimant, ClientActivity, SendWindow, Verdict};
 use crate::flow::{Cost, Credit, PerClass, SizeClass};
 use crate::format::{Epoch, StoredHead};
+use crate::heads::POLL_INTERVAL;
 use crate::peer::{PeerRequest, PeerResponse};
-use crate::reader::POLL_INTERVAL;
-use crate::{Branch, Counter, Error, ErrorCode, Result};
+use crate::{Counter, Error, ErrorCode, Result};
 
 /// A request for credit that is unanswered for this long is sent again.
 const CREDIT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -132,14 +133,16 @@ impl Drop for WaiterGuard<'_> {
     }
 }
 
-impl Branch {
-    /// Returns the `Throttled` error that a write of `author` with about `payload_bytes` would get
-    /// without leaving this process, so that the caller can refuse the write before building it.
-    pub fn check_write_capacity(&self, author: Option<&str>, payload_bytes: usize) -> Result<()> {
-        let Some(stored) = self.0.heads.get_latest() else { return Ok(()) };
+impl Router {
+    pub(crate) fn check_write_capacity(
+        self: &Arc<Self>,
+        author: Option<&str>,
+        payload_bytes: usize,
+    ) -> Result<()> {
+        let Some(stored) = self.heads.get_latest() else { return Ok(()) };
         let (Cost { class, units }, now) =
             (Cost::from_payload_bytes(payload_bytes), Instant::now());
-        let mut state = self.0.flow.lock_epoch(stored.head.epoch);
+        let mut state = self.flow.lock_epoch(stored.head.epoch);
         let is_light_client = state.clients.is_light_client(author);
         let claimant = Claimant { units, is_light_client, may_be_refused: true };
         if state.windows[class].judge_claimant(claimant, now) != Verdict::Refuse {
@@ -152,12 +155,12 @@ impl Branch {
 
     /// Waits until the committer that `stored` names has room for `claimant`, or refuses it.
     pub(super) async fn acquire_permit(
-        &self,
+        self: &Arc<Self>,
         stored: &Arc<StoredHead>,
         class: SizeClass,
         claimant: Claimant,
     ) -> Result<Permit> {
-        let flow = &self.0.flow;
+        let flow = &self.flow;
         let (sender, receiver) = oneshot::channel();
         let _guard = {
             let mut state = flow.lock_epoch(stored.head.epoch);
@@ -182,14 +185,14 @@ impl Branch {
     }
 
     fn refuse_write(&self) -> Error {
-        self.increment_counter(Counter::Throttled);
-        *self.0.context.last_shed_write.lock() = Some(Instant::now());
+        self.scope.increment_counter(Counter::Throttled);
+        *self.scope.context.last_shed_write.lock() = Some(Instant::now());
         Error::new(ErrorCode::Throttled, "the branch's commit queue is full, or is not moving")
     }
 
     /// Starts asking for credit if writes wait for it or it is stale, unless a task already does.
     fn refresh_credit(
-        &self,
+        self: &Arc<Self>,
         mut state: MutexGuard<'_, State>,
         stored: &Arc<StoredHead>,
         class: SizeClass,
@@ -200,12 +203,12 @@ impl Branch {
             && state.asked_epochs[class].replace(epoch) != Some(epoch)
         {
             drop(state);
-            self.runtime().spawn(self.clone().ask_for_credit(stored.clone(), class)).detach();
+            self.scope.runtime().spawn(self.clone().ask_for_credit(stored.clone(), class)).detach();
         }
     }
 
-    async fn ask_for_credit(self, stored: Arc<StoredHead>, class: SizeClass) {
-        let (flow, epoch) = (&self.0.flow, stored.head.epoch);
+    async fn ask_for_credit(self: Arc<Self>, stored: Arc<StoredHead>, class: SizeClass) {
+        let (flow, epoch) = (&self.flow, stored.head.epoch);
         loop {
             let credit = self.request_credit(&stored, class).await;
             if let Some(credit) = credit {
@@ -224,17 +227,18 @@ impl Branch {
 
     async fn request_credit(&self, stored: &StoredHead, class: SizeClass) -> Option<Credit> {
         let (sender, demand) =
-            (self.get_sender_id(), self.0.flow.0.lock().windows[class].get_demand());
-        if let Some(committer) = self.0.role.find_committer(stored.head.epoch).await {
+            (self.scope.get_sender_id(), self.flow.0.lock().windows[class].get_demand());
+        if let Some(committer) = self.role.find_committer(stored.head.epoch).await {
             return committer.grant_credit(sender, class, demand);
         }
-        let call =
-            self.call_committer(&stored.head, PeerRequest::RequestCredit { sender, class, demand });
+        let call = self
+            .peers
+            .call_committer(&stored.head, PeerRequest::RequestCredit { sender, class, demand });
         match timeout(CREDIT_TIMEOUT, call).await.ok()?? {
             Ok(PeerResponse::Credit(credit)) => Some(credit),
             _ => {
                 // The usual cause is a stale head. A newer one ends the waits for this epoch.
-                let _ = self.poll_head(POLL_INTERVAL).await;
+                let _ = self.heads.poll_head(POLL_INTERVAL).await;
                 None
             }
         }

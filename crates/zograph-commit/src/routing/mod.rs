@@ -2,30 +2,34 @@
 
 mod delivery;
 mod flow_control;
-mod link;
 mod outbox;
 mod role;
 mod takeover;
 mod watcher;
 mod window;
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 use zograph_store::compute_backoff;
 
-pub(crate) use flow_control::FlowControl;
-pub(crate) use link::Link;
-pub(crate) use role::RoleSlot;
+use flow_control::FlowControl;
+use role::RoleSlot;
+use watcher::Watcher;
 
-use crate::branch::REQUEST_TIMEOUT;
-use crate::flow::SenderId;
-use crate::format::{Head, Role, StoredHead};
-use crate::reader::POLL_INTERVAL;
-use crate::request::{Attempt, AttemptId, Reply, Request};
-use crate::{Branch, Counter, Error, ErrorCode, Receipt, Result, Write, WriteError};
+use crate::context::BranchScope;
+use crate::context::REQUEST_TIMEOUT;
+use crate::format::{AttemptId, Reply};
+use crate::format::{Epoch, Head, Role, StoredHead};
+use crate::heads::HeadTracker;
+use crate::heads::POLL_INTERVAL;
+use crate::log::{LogReader, View};
+use crate::operations::{Attempt, Request};
+use crate::peer::PeerClient;
+use crate::{Counter, Error, ErrorCode, Receipt, Result, Write, WriteError};
 
 const BASE_BACKOFF: Duration = Duration::from_millis(20);
 const MAX_BACKOFF: Duration = Duration::from_millis(500);
@@ -42,24 +46,38 @@ const HANDOVER_WINDOW: Duration = Duration::from_millis(300);
 /// How long a vacant role is left to the processes that could not reach its last holder.
 const RESIGNATION_PERIOD: Duration = Duration::from_millis(800);
 
-impl Branch {
-    /// Takes the committer role if it is vacant, and creates the head if there is none, so that a
-    /// write that is still being prepared need not wait for that.
-    pub async fn claim_role(&self) -> Result<()> {
+pub(crate) struct Router {
+    scope: BranchScope,
+    heads: Arc<HeadTracker>,
+    peers: Arc<PeerClient>,
+    log: Arc<LogReader>,
+    view: Arc<View>,
+    pub(crate) role: RoleSlot,
+    flow: Arc<FlowControl>,
+    /// The watcher that the late requests of an epoch share.
+    watcher: Mutex<(Epoch, Weak<Watcher>)>,
+}
+
+impl Router {
+    pub(crate) fn new(
+        heads: Arc<HeadTracker>,
+        peers: Arc<PeerClient>,
+        log: Arc<LogReader>,
+        view: Arc<View>,
+    ) -> Arc<Self> {
+        let (scope, (role, flow, watcher)) = (heads.scope.clone(), Default::default());
+        Arc::new(Self { scope, heads, peers, log, view, role, flow, watcher })
+    }
+
+    pub(crate) async fn claim_role(self: &Arc<Self>) -> Result<()> {
         self.find_committer_head(true, &mut 0).await.map(drop)
     }
 
-    pub(crate) fn get_sender_id(&self) -> SenderId {
-        SenderId(self.0.context.nonce)
-    }
-
-    /// Like [`send_request`](Self::send_request), for a caller that reports either error as it is.
-    pub(crate) async fn submit(&self, request: Request) -> Result<Receipt> {
-        Ok(self.send_request(request).await?)
-    }
-
     /// Sends `request` until it is decided, or until the request timeout.
-    pub(crate) async fn send_request(&self, request: Request) -> Result<Receipt, WriteError> {
+    pub(crate) async fn send_request(
+        self: &Arc<Self>,
+        request: Request,
+    ) -> Result<Receipt, WriteError> {
         let request = Arc::new(request);
         let may_have_effect = AtomicBool::new(false);
         let (mut last_error, start) = (None, Instant::now());
@@ -70,7 +88,7 @@ impl Branch {
             return Err(self.create_timeout_error(&request, may_have_effect, last_error, start));
         };
         if let (true, Err(damage)) =
-            (may_have_effect && outcome.is_err(), self.check_head_integrity())
+            (may_have_effect && outcome.is_err(), self.heads.check_head_integrity())
         {
             return Err(create_unanswered_error(&request, true, damage));
         }
@@ -80,7 +98,7 @@ impl Branch {
     /// A new attempt starts only when no earlier one can still be decided: its epoch has ended, or
     /// its committer has said so. The new one then finds any earlier commit in the write-ID index.
     async fn repeat_attempts(
-        &self,
+        self: &Arc<Self>,
         request: &Arc<Request>,
         may_have_effect: &AtomicBool,
         last_error: &mut Option<Error>,
@@ -88,17 +106,17 @@ impl Branch {
         let (mut failure_count, mut vacancy_count) = (0, 0);
         let plain_write = request.get_write().filter(|_| !request.has_priority());
         let is_light_client =
-            plain_write.is_some_and(|write| self.0.flow.record_write(write.author.as_deref()));
+            plain_write.is_some_and(|write| self.flow.record_write(write.author.as_deref()));
         loop {
             let is_repeated = may_have_effect.load(Relaxed);
             let head = self.find_committer_head(request.creates_head(), &mut vacancy_count).await;
             let error = match head {
                 Ok(stored) => {
                     let attempt = Attempt {
-                        id: AttemptId::generate(self.runtime()),
+                        id: AttemptId::generate(self.scope.runtime()),
                         epoch: stored.head.epoch,
-                        generation: self.0.link.get_generation(&stored.head),
-                        sender: self.get_sender_id(),
+                        generation: self.peers.link.get_generation(&stored.head),
+                        sender: self.scope.get_sender_id(),
                         is_light_client,
                         request: request.clone(),
                     };
@@ -107,7 +125,7 @@ impl Branch {
                         Reply::NeedsNewPlan(error) => return Err(error.with_new_plan_request()),
                         Reply::Declined(error) => error,
                         Reply::Expired | Reply::NotCommitter => {
-                            self.increment_counter(Counter::RepeatedAttempts);
+                            self.scope.increment_counter(Counter::RepeatedAttempts);
                             continue;
                         }
                     }
@@ -117,12 +135,13 @@ impl Branch {
             may_have_effect.store(is_repeated, Relaxed);
             let is_throttled = error.code == ErrorCode::Throttled;
             if !(is_repeated || is_throttled && request.waits_for_queue())
-                || self.check_head_integrity().is_err()
+                || self.heads.check_head_integrity().is_err()
             {
                 return Err(error);
             }
             *last_error = Some(error);
-            sleep(compute_backoff(self.runtime(), failure_count, BASE_BACKOFF, MAX_BACKOFF)).await;
+            sleep(compute_backoff(self.scope.runtime(), failure_count, BASE_BACKOFF, MAX_BACKOFF))
+                .await;
             failure_count += 1;
         }
     }
@@ -130,11 +149,11 @@ impl Branch {
     /// Returns a head that names a committer, possibly a stale one, after claiming the role if it
     /// is vacant.
     async fn find_committer_head(
-        &self,
+        self: &Arc<Self>,
         creates_head: bool,
         vacancy_count: &mut u32,
     ) -> Result<Arc<StoredHead>> {
-        let mut latest = self.get_known_head()?;
+        let mut latest = self.heads.get_known_head()?;
         loop {
             match latest {
                 Some(stored) if matches!(stored.head.role, Role::Held { .. }) => return Ok(stored),
@@ -143,7 +162,7 @@ impl Branch {
                     // request reaches it. Claiming it again would loop without finding the cause.
                     if *vacancy_count >= LOAD_CHECK_VACANCY_COUNT {
                         sleep(BASE_BACKOFF).await;
-                        Box::pin(self.read_state()).await?;
+                        Box::pin(self.view.retry_read(|| self.view.read_latest_state())).await?;
                     }
                     *vacancy_count += 1;
                     latest = Box::pin(self.fill_vacancy(known, creates_head)).await?;
@@ -153,45 +172,45 @@ impl Branch {
     }
 
     async fn fill_vacancy(
-        &self,
+        self: &Arc<Self>,
         known: Option<Arc<StoredHead>>,
         creates_head: bool,
     ) -> Result<Option<Arc<StoredHead>>> {
         let mut latest = match known {
-            Some(_) => self.read_recent_head(VACANCY_MAX_AGE).await?,
-            None => self.read_head().await?,
+            Some(_) => self.heads.read_recent_head(VACANCY_MAX_AGE).await?,
+            None => self.heads.read_head().await?,
         };
         if let Some(stored) = &latest
             && stored.head.role == (Role::Vacant { is_contended: true })
         {
             let claim_delay = self.compute_claim_delay(&stored.head);
             let _ = timeout(claim_delay, self.wait_for_claim(stored.head.sequence)).await;
-            latest = self.read_head().await?;
+            latest = self.heads.read_head().await?;
         }
         match &latest {
-            None if !creates_head => return Err(self.create_not_found_error()),
+            None if !creates_head => return Err(self.scope.create_not_found_error()),
             Some(stored) if matches!(stored.head.role, Role::Held { .. }) => {}
             _ => self.acquire_role(latest).await?,
         }
-        self.get_known_head()
+        self.heads.get_known_head()
     }
 
     /// A committer resigns when most senders reach it only through the store, which leaves their
     /// replies in `vacant`. A process that did reach it is on its side of the partition and hears of
     /// the vacancy first, but as its successor would be just as unreachable.
     fn compute_claim_delay(&self, vacant: &Head) -> Duration {
-        let stagger = self.compute_stagger(vacant.epoch, HANDOVER_WINDOW);
-        match vacant.has_replies() && !self.0.link.is_unreachable(vacant.epoch) {
+        let stagger = self.scope.compute_stagger(vacant.epoch, HANDOVER_WINDOW);
+        match vacant.has_replies() && !self.peers.link.is_unreachable(vacant.epoch) {
             true => RESIGNATION_PERIOD + stagger,
             false => stagger,
         }
     }
 
     /// Waits until the head has advanced beyond the vacancy at `sequence`.
-    async fn wait_for_claim(&self, sequence: u64) {
-        while !self.has_advanced(sequence) {
+    async fn wait_for_claim(self: &Arc<Self>, sequence: u64) {
+        while !self.heads.has_advanced(sequence) {
             sleep(POLL_INTERVAL).await;
-            let _ = self.poll_head(POLL_INTERVAL).await;
+            let _ = self.heads.poll_head(POLL_INTERVAL).await;
         }
     }
 
@@ -202,9 +221,9 @@ impl Branch {
         last_error: Option<Error>,
         start: Instant,
     ) -> WriteError {
-        let store_error = self.store().find_error_since(start).map(Error::from);
+        let store_error = self.scope.store().find_error_since(start).map(Error::from);
         let cause = store_error.or(last_error).map_or(String::new(), |error| format!(" ({error})"));
-        let (name, seconds) = (self.name().as_str(), REQUEST_TIMEOUT.as_secs());
+        let (name, seconds) = (self.scope.name().as_str(), REQUEST_TIMEOUT.as_secs());
         let message = format!("no committer of branch {name:?} answered within {seconds} s{cause}");
         create_unanswered_error(
             request,

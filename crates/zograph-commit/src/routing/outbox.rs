@@ -12,9 +12,11 @@ use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use zograph_store::encode_object;
 
+use super::Router;
+use crate::format::Reply;
 use crate::format::{Epoch, Head, ShortReply, StoredHead};
-use crate::request::{Attempt, Reply};
-use crate::{Branch, Counter, Error, ErrorCode, Receipt, Result};
+use crate::operations::Attempt;
+use crate::{Counter, Error, ErrorCode, Receipt, Result};
 
 const MAX_ATTEMPTS_PER_OBJECT: usize = 256;
 const MAX_OBJECT_BYTES: usize = 1 << 20;
@@ -60,7 +62,7 @@ impl Outbox {
     }
 
     /// Returns the reply to `attempt`. It needs [`run`](Self::run) to be running.
-    pub(super) async fn submit(&self, branch: &Branch, attempt: &Attempt) -> Reply {
+    pub(super) async fn submit(&self, router: &Arc<Router>, attempt: &Attempt) -> Reply {
         loop {
             let (sender, receiver) = oneshot::channel();
             let now = Instant::now();
@@ -75,7 +77,7 @@ impl Outbox {
             self.put_wakeup.notify_one();
             self.poll_wakeup.notify_one();
             if let Ok((stored, reply)) = receiver.await
-                && let Ok(Some(reply)) = expand_reply(branch, &stored.head, attempt, reply).await
+                && let Ok(Some(reply)) = expand_reply(router, &stored.head, attempt, reply).await
             {
                 return reply;
             }
@@ -83,12 +85,12 @@ impl Outbox {
     }
 
     /// Never returns.
-    pub(super) async fn run(&self, branch: &Branch, epoch: Epoch) {
-        futures::join!(self.put_attempts(branch, epoch), self.poll_replies(branch));
+    pub(super) async fn run(&self, router: &Arc<Router>, epoch: Epoch) {
+        futures::join!(self.put_attempts(router, epoch), self.poll_replies(router));
     }
 
-    async fn put_attempts(&self, branch: &Branch, epoch: Epoch) {
-        let prefix = branch.name().format_inbox_prefix(epoch);
+    async fn put_attempts(&self, router: &Arc<Router>, epoch: Epoch) {
+        let prefix = router.scope.name().format_inbox_prefix(epoch);
         let mut puts = FuturesUnordered::new();
         let mut next_put_at = Instant::now();
         loop {
@@ -96,10 +98,15 @@ impl Outbox {
             let attempts =
                 if now >= next_put_at { self.take_due_attempts(now) } else { Vec::new() };
             if !attempts.is_empty() {
-                branch.0.context.counters.add(Counter::SubmittedRequests, attempts.len() as u64);
-                let key = format!("{prefix}{:016x}", branch.runtime().generate_u64());
-                puts.push(self.put_object(branch, key, attempts));
-                next_put_at = now + branch.store().get_median_put_latency().mul_f64(PUT_SPACING);
+                router
+                    .scope
+                    .context
+                    .counters
+                    .add(Counter::SubmittedRequests, attempts.len() as u64);
+                let key = format!("{prefix}{:016x}", router.scope.runtime().generate_u64());
+                puts.push(self.put_object(router, key, attempts));
+                next_put_at =
+                    now + router.scope.store().get_median_put_latency().mul_f64(PUT_SPACING);
             }
             let is_spacing = now < next_put_at;
             tokio::select! {
@@ -127,22 +134,22 @@ impl Outbox {
         attempts
     }
 
-    async fn put_object(&self, branch: &Branch, key: String, attempts: Vec<Attempt>) {
+    async fn put_object(&self, router: &Arc<Router>, key: String, attempts: Vec<Attempt>) {
         let body = encode_object(&attempts);
         drop(attempts);
-        if branch.store().put_immutable(&key, body).await.is_ok() {
+        if router.scope.store().put_immutable(&key, body).await.is_ok() {
             sleep(ACKNOWLEDGEMENT_TIMEOUT).await;
             // A put that lands late can leave an object behind although everything is answered.
             let is_overdue = |entry: &Entry| entry.queued_at.elapsed() >= ACKNOWLEDGEMENT_TIMEOUT;
             let is_waiting = self.entries.lock().values().any(is_overdue);
-            let is_ignored = is_waiting && branch.store().get_once(&key).await.is_ok();
+            let is_ignored = is_waiting && router.scope.store().get_once(&key).await.is_ok();
             self.is_ignored.store(is_ignored, Ordering::Relaxed);
         }
     }
 
-    async fn poll_replies(&self, branch: &Branch) {
+    async fn poll_replies(&self, router: &Arc<Router>) {
         // A process with a transport is here because of a partition, and so are hundreds of others.
-        let has_transport = branch.0.context.options.transport.is_some();
+        let has_transport = router.scope.context.options.transport.is_some();
         let mut last_sequence = 0;
         loop {
             let Some(queued_at) = self.entries.lock().values().map(|entry| entry.queued_at).min()
@@ -151,20 +158,21 @@ impl Outbox {
                 continue;
             };
             sleep_until(
-                queued_at + branch.store().get_median_put_latency().mul_f64(FIRST_POLL_DELAY),
+                queued_at + router.scope.store().get_median_put_latency().mul_f64(FIRST_POLL_DELAY),
             )
             .await;
             let (interval, head) = if has_transport {
-                let head_bytes = branch.0.heads.get_latest().map_or(0, |stored| stored.bytes.len());
+                let head_bytes = router.heads.get_latest().map_or(0, |stored| stored.bytes.len());
                 let interval = (POLL_INTERVAL_PER_BYTE * head_bytes as u32)
                     .clamp(MAX_POLL_INTERVAL, MAX_PARTITION_POLL_INTERVAL);
-                let poll = timeout(MAX_PARTITION_POLL_INTERVAL * 2, branch.poll_head(interval));
+                let poll =
+                    timeout(MAX_PARTITION_POLL_INTERVAL * 2, router.heads.poll_head(interval));
                 (interval, poll.await.unwrap_or(Ok(None)))
             } else {
                 // Poll less often the longer the wait: hundreds of processes may be waiting.
                 let interval =
                     (queued_at.elapsed() / 16).clamp(Duration::from_millis(1), MAX_POLL_INTERVAL);
-                (interval, branch.read_recent_head(interval).await)
+                (interval, router.heads.read_recent_head(interval).await)
             };
             if let Ok(Some(stored)) = head
                 && std::mem::replace(&mut last_sequence, stored.head.sequence) != last_sequence
@@ -186,7 +194,7 @@ impl Outbox {
 }
 
 async fn expand_reply(
-    branch: &Branch,
+    router: &Arc<Router>,
     head: &Head,
     attempt: &Attempt,
     reply: ShortReply,
@@ -200,8 +208,10 @@ async fn expand_reply(
             "the branch's committer is overloaded",
         ))),
         ShortReply::InRecord { position } => {
-            let batches =
-                branch.read_batches(&head.intents, position.saturating_sub(1), position).await?;
+            let batches = router
+                .log
+                .read_batches(&head.intents, position.saturating_sub(1), position)
+                .await?;
             let records = batches.into_iter().flat_map(|batch| batch.records);
             let mut replies = records.filter_map(|record| record.reply);
             replies.find(|(id, _)| *id == attempt.id).map(|(_, reply)| reply)

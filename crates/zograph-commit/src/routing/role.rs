@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tokio::time::timeout;
 
-use crate::Branch;
+use super::Router;
 use crate::committer::Committer;
 use crate::format::Epoch;
 use crate::observable::Observable;
@@ -29,7 +29,7 @@ pub(crate) struct RoleSlot {
 impl LocalRole {
     fn get_committer(&self) -> Option<Arc<Committer>> {
         match self {
-            Self::Committer(committer) => Some(committer.clone()),
+            Self::Committer(committer) => (!committer.has_ended()).then(|| committer.clone()),
             Self::None | Self::Acquiring(_) => None,
         }
     }
@@ -93,10 +93,10 @@ impl RoleSlot {
     }
 }
 
-impl Branch {
+impl Router {
     /// Waits until the local committer, which has seen the node's shutdown flag, has ended.
     pub(crate) async fn release_role(&self) {
-        let role = &self.0.role;
+        let role = &self.role;
         let release = async {
             role.wait_for_acquisition().await;
             if let Some(committer) = role.get_committer() {
@@ -105,7 +105,7 @@ impl Branch {
             }
         };
         if timeout(RELEASE_TIMEOUT, release).await.is_err() {
-            tracing::warn!(branch = %self.name(), "cannot release the committer role in time");
+            tracing::warn!(branch = %self.scope.name(), "cannot release the committer role in time");
         }
     }
 }

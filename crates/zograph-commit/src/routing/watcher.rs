@@ -9,11 +9,11 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout};
 use zograph_store::Task;
 
+use super::Router;
 use super::outbox::Outbox;
-use crate::Branch;
 use crate::format::Head;
+use crate::heads::POLL_INTERVAL;
 use crate::observable::Observable;
-use crate::reader::POLL_INTERVAL;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// A head read that is slower is overtaken by another. The limit doubles each time.
@@ -33,7 +33,7 @@ const READS_PER_PUT: u32 = 4;
 const TAKEOVER_WINDOW: Duration = Duration::from_millis(500);
 
 struct Shared {
-    branch: Branch,
+    router: Arc<Router>,
     /// A head of the watched epoch.
     head: Head,
     outbox: Outbox,
@@ -47,16 +47,30 @@ pub(super) struct Watcher {
     _task: Task<()>,
 }
 
+impl Router {
+    /// The watcher of the epoch of `head`, started if necessary; `None` if a later epoch is known.
+    pub(super) fn join_watcher(self: &Arc<Self>, head: &Head) -> Option<Arc<Watcher>> {
+        let mut current = self.watcher.lock();
+        if !self.peers.link.record_watch(head.epoch) {
+            return None;
+        }
+        let running = current.1.upgrade().filter(|_| current.0 == head.epoch);
+        let watcher = running.unwrap_or_else(|| Arc::new(Watcher::start(self, head)));
+        *current = (head.epoch, Arc::downgrade(&watcher));
+        Some(watcher)
+    }
+}
+
 impl Watcher {
-    pub(super) fn start(branch: &Branch, head: &Head) -> Self {
+    fn start(router: &Arc<Router>, head: &Head) -> Self {
         let shared = Arc::new(Shared {
-            branch: branch.clone(),
+            router: router.clone(),
             head: head.clone(),
             outbox: Outbox::default(),
             needs_store_route: Observable::new(false),
             has_epoch_ended: Observable::new(false),
         });
-        Self { _task: branch.runtime().spawn(shared.clone().run()), shared }
+        Self { _task: router.scope.runtime().spawn(shared.clone().run()), shared }
     }
 
     pub(super) fn get_outbox(&self) -> &Outbox {
@@ -78,20 +92,20 @@ impl Shared {
         let epoch = self.head.epoch;
         tokio::select! {
             biased;
-            () = self.branch.0.heads.wait_for_epoch_end(epoch) => {}
+            () = self.router.heads.wait_for_epoch_end(epoch) => {}
             () = self.check_link() => {}
             () = self.check_progress() => {}
-            () = self.outbox.run(&self.branch, epoch) => {}
+            () = self.outbox.run(&self.router, epoch) => {}
         }
         // The first head of an epoch still has the replies of the previous one.
-        if let Some(stored) = self.branch.0.heads.get_latest() {
+        if let Some(stored) = self.router.heads.get_latest() {
             self.outbox.deliver_replies(&stored);
         }
         self.has_epoch_ended.send_replace(true);
     }
 
     fn update_route(&self) {
-        let is_needed = self.branch.0.link.needs_store_route(self.head.epoch);
+        let is_needed = self.router.peers.link.needs_store_route(self.head.epoch);
         self.needs_store_route
             .send_if_modified(|old| std::mem::replace(old, is_needed) != is_needed);
     }
@@ -100,24 +114,24 @@ impl Shared {
     async fn check_link(&self) {
         loop {
             self.update_route();
-            self.branch.ping_committer(&self.head);
+            self.router.peers.ping_committer(&self.head);
             sleep(CHECK_INTERVAL).await;
         }
     }
 
     async fn check_progress(&self) {
-        let (branch, epoch) = (&self.branch, self.head.epoch);
-        let stagger = branch.compute_stagger(epoch, TAKEOVER_WINDOW);
+        let (router, epoch) = (&self.router, self.head.epoch);
+        let stagger = router.scope.compute_stagger(epoch, TAKEOVER_WINDOW);
         // The newest sequence, and when this watcher first saw it.
         let mut progress: Option<(u64, Instant)> = None;
         let (mut poll_timeout, mut min_read_latency) = (FIRST_POLL_TIMEOUT, MAX_POLL_TIMEOUT);
         loop {
             let mut delay = POLL_INTERVAL;
-            let read = timeout(poll_timeout, branch.poll_head(CHECK_INTERVAL)).await;
+            let read = timeout(poll_timeout, router.heads.poll_head(CHECK_INTERVAL)).await;
             poll_timeout = match read {
                 Ok(_) => FIRST_POLL_TIMEOUT,
                 Err(_) => {
-                    branch.0.link.record_slow_poll(epoch);
+                    router.peers.link.record_slow_poll(epoch);
                     MAX_POLL_TIMEOUT.min(poll_timeout * 2)
                 }
             };
@@ -128,17 +142,17 @@ impl Shared {
                 let sequence = stored.head.sequence;
                 if progress.is_some_and(|(old, _)| old < sequence) && !self.outbox.is_ignored() {
                     progress = None;
-                    branch.0.link.record_progress(epoch);
+                    router.peers.link.record_progress(epoch);
                     self.update_route();
                 }
                 let (_, since) = *progress.get_or_insert((sequence, Instant::now()));
-                min_read_latency = min_read_latency.min(branch.0.heads.get_last_read_latency());
+                min_read_latency = min_read_latency.min(router.heads.get_last_read_latency());
                 let remaining = (self.get_stall_timeout(min_read_latency) + stagger)
                     .saturating_sub(since.elapsed());
                 delay = delay.min(remaining);
                 if remaining.is_zero() {
-                    if let Err(error) = branch.acquire_role(Some(stored)).await {
-                        tracing::debug!(branch = %branch.name(), %error, "takeover failed");
+                    if let Err(error) = router.acquire_role(Some(stored)).await {
+                        tracing::debug!(branch = %router.scope.name(), %error, "takeover failed");
                     }
                     (progress, delay) = (None, CHECK_INTERVAL);
                 }
@@ -149,16 +163,17 @@ impl Shared {
 
     /// `min_read_latency` is that of the fastest head read since this watcher started.
     fn get_stall_timeout(&self, min_read_latency: Duration) -> Duration {
-        if self.branch.0.link.has_committer_exited(self.head.epoch) || self.outbox.is_ignored() {
+        if self.router.peers.link.has_committer_exited(self.head.epoch) || self.outbox.is_ignored()
+        {
             return Duration::ZERO;
         }
         // A waiting process makes few puts, so their median can date from a stall that has ended.
         let max_put_latency = min_read_latency * READS_PER_PUT;
-        let put_latency = self.branch.store().get_median_put_latency().min(max_put_latency);
+        let put_latency = self.router.scope.store().get_median_put_latency().min(max_put_latency);
         let stall_timeout = (MIN_STALL_TIMEOUT
-            * self.branch.0.link.get_timeout_factor(self.head.epoch))
+            * self.router.peers.link.get_timeout_factor(self.head.epoch))
         .max(put_latency * STALL_PUT_COUNT);
-        match self.branch.0.link.has_stopped_responding(self.head.epoch) {
+        match self.router.peers.link.has_stopped_responding(self.head.epoch) {
             true => stall_timeout.mul_f64(UNREACHABLE_STALL_FACTOR),
             false => stall_timeout,
         }

@@ -1,15 +1,19 @@
 //! The state of a branch in memory: the result of applying its log to a checkpoint.
 
 mod append;
+mod history_cache;
 mod layout;
 mod meter;
 mod read_set;
 mod snapshot;
+mod snapshot_list;
 mod transaction;
 
 pub(crate) use append::PreparedRows;
+pub(crate) use history_cache::HistoryCache;
 pub(crate) use layout::{Layout, compute_order};
 pub(crate) use meter::{MemoryBudget, Meter};
 pub(crate) use read_set::{ReadSet, Validity};
 pub use snapshot::Snapshot;
+pub(crate) use snapshot_list::SnapshotList;
 pub use transaction::{MAX_COMMIT_BYTES, ScanPage, Transaction};

@@ -7,7 +7,7 @@ use zograph_table::{KeyRange, ScanOptions, TreeId};
 
 use super::{Meter, Snapshot};
 use crate::Result;
-use crate::format::{LogState, is_system_tree};
+use crate::format::{LogState, WRITE_ID_TREE, is_system_tree};
 
 /// Up to this many keys of a tree are looked up. For more, the changes are searched in the keys.
 const MAX_PROBED_KEYS: usize = 256;
@@ -126,7 +126,8 @@ impl TreeReads<'_> {
         if current.get_tree_version(self.tree) <= stamp {
             return Ok(false);
         }
-        if current.get_purged_version(self.tree) > stamp {
+        // A dropped tombstone hides a deletion, but no write ID is ever deleted.
+        if self.tree != WRITE_ID_TREE && current.get_purged_version(self.tree) > stamp {
             return Ok(true);
         }
         let options = ScanOptions {

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod forwarding;
+mod layers;
 mod names;
 mod overload;
 mod protocol;

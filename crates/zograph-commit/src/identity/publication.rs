@@ -13,9 +13,10 @@ use tokio::time::sleep;
 use xxhash_rust::xxh3::xxh3_128;
 use zograph_store::{Object, Store, StoreError, SwapOutcome, decode_object, encode_object};
 
-use super::MAX_CONCURRENT_HEADS;
 use crate::format::Head;
 use crate::{BranchName, Error, ErrorCode, MAIN_BRANCH, Result, register_branch};
+
+const MAX_CONCURRENT_HEADS: usize = 256;
 
 const PREFIX: &str = "backup/";
 const STATE_KEY: &str = "backup/state";
@@ -27,18 +28,18 @@ const MAX_SWAP_TRIES: u32 = 12;
 
 /// The contents of [`STATE_KEY`]. No two are equal.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct State {
+pub(crate) struct State {
     /// Counts the backups.
     generation: u64,
     /// Distinguishes the backups that attempted this generation.
     nonce: u64,
-    pub(super) phase: Phase,
+    pub(crate) phase: Phase,
     /// The hash of the tokens that this or an earlier backup has written.
-    pub(super) tokens_hash: Option<u128>,
+    pub(crate) tokens_hash: Option<u128>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) enum Phase {
+pub(crate) enum Phase {
     /// The backup has committed, and some objects may still have their old contents.
     Publishing {
         part_count: u64,
@@ -51,11 +52,11 @@ pub(super) enum Phase {
 /// The next contents of a head or of the tokens. Neither ever repeats, so a delayed process cannot
 /// apply this after a later change.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Replacement {
-    pub(super) key: String,
+pub(crate) struct Replacement {
+    pub(crate) key: String,
     /// `None` if the object does not exist.
-    pub(super) old_hash: Option<u128>,
-    pub(super) bytes: Bytes,
+    pub(crate) old_hash: Option<u128>,
+    pub(crate) bytes: Bytes,
 }
 
 /// What one process has done for a database that a backup created.
@@ -93,11 +94,11 @@ impl CopyStatus {
     }
 }
 
-pub(super) fn hash_content(bytes: &[u8]) -> u128 {
+pub(crate) fn hash_content(bytes: &[u8]) -> u128 {
     xxh3_128(bytes)
 }
 
-pub(super) async fn read_optional_object(store: &Store, key: &str) -> Result<Option<Object>> {
+pub(crate) async fn read_optional_object(store: &Store, key: &str) -> Result<Option<Object>> {
     match store.get(key).await {
         Err(StoreError::NotFound { .. }) => Ok(None),
         object => Ok(Some(object?)),
@@ -105,7 +106,7 @@ pub(super) async fn read_optional_object(store: &Store, key: &str) -> Result<Opt
 }
 
 /// `None` until the first backup has committed.
-pub(super) async fn read_state(store: &Store) -> Result<Option<State>> {
+pub(crate) async fn read_state(store: &Store) -> Result<Option<State>> {
     let object = read_optional_object(store, STATE_KEY).await?;
     Ok(object.map(|object| decode_object(STATE_KEY, &object.bytes)).transpose()?)
 }
@@ -114,12 +115,12 @@ fn create_overtaken_error() -> Error {
     Error::new(ErrorCode::Unavailable, "another process has changed the destination")
 }
 
-pub(super) async fn check_state(store: &Store, expected: Option<State>) -> Result<()> {
+pub(crate) async fn check_state(store: &Store, expected: Option<State>) -> Result<()> {
     if read_state(store).await? == expected { Ok(()) } else { Err(create_overtaken_error()) }
 }
 
 /// Applies all of `replacements`, or none if the state is no longer `previous`.
-pub(super) async fn publish(
+pub(crate) async fn publish(
     store: &Store,
     previous: Option<State>,
     mut replacements: Vec<Replacement>,
@@ -168,7 +169,7 @@ fn split_into_parts(replacements: Vec<Replacement>) -> Vec<Vec<Replacement>> {
 }
 
 /// Returns a state that is not `Publishing`, after applying the replacements of one that is.
-pub(super) async fn complete_publication(store: &Store) -> Result<Option<State>> {
+pub(crate) async fn complete_publication(store: &Store) -> Result<Option<State>> {
     loop {
         let state = read_state(store).await?;
         let Some(state @ State { phase: Phase::Publishing { part_count }, .. }) = state else {

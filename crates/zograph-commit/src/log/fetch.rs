@@ -1,36 +1,25 @@
 //! Fetches checkpoints and published batches.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::timeout;
-use zograph_store::{Runtime, StoreError, decode_object};
+use zograph_store::{StoreError, decode_object};
 
+use crate::context::BranchScope;
 use crate::format::{
-    Batch, Checkpoint, CheckpointRef, EncodedBatch, Head, Intent, IntentIndex, IntentRef,
+    Batch, Checkpoint, CheckpointRef, Head, Intent, IntentIndex, IntentRef, decode_batches,
 };
-use crate::peer::{PeerRequest, PeerResponse};
+use crate::heads::HeadTracker;
+use crate::peer::{PeerClient, PeerRequest, PeerResponse};
 use crate::state::Layout;
-use crate::{Branch, Result, Snapshot};
+use crate::{Result, Snapshot};
 
 /// Enough to fetch the intents between two checkpoints in one round trip.
 const MAX_COMMITTER_FETCHES: usize = 256;
 /// Each get in flight needs a connection, and hundreds of readers may load a branch at once.
 const MAX_READER_FETCHES: usize = 32;
-
-/// Batches above this size are encoded and decoded off the async threads.
-pub(crate) const BLOCKING_BATCH_BYTES: usize = 128 * 1024;
-
-/// Decodes those of `batches` that have records after `after_position`.
-pub(crate) async fn decode_batches(
-    runtime: &Runtime,
-    source: String,
-    mut batches: Vec<EncodedBatch>,
-    after_position: u64,
-) -> Result<Vec<Batch>> {
-    batches.retain(|batch| batch.last_position > after_position);
-    let byte_count: usize = batches.iter().map(|batch| batch.body.len()).sum();
-    let decode = move || batches.iter().map(|batch| Ok(batch.decode(&source)?)).collect();
-    if byte_count > BLOCKING_BATCH_BYTES { runtime.run_blocking(decode).await } else { decode() }
-}
 
 /// Whether `batches` hold every record after `after_position` up to `last_position`.
 fn is_complete(batches: &[Batch], after_position: u64, last_position: u64) -> bool {
@@ -40,11 +29,24 @@ fn is_complete(batches: &[Batch], after_position: u64, last_position: u64) -> bo
     end.is_some_and(|end| end >= last_position)
 }
 
-impl Branch {
+pub(crate) struct LogReader {
+    scope: BranchScope,
+    heads: Arc<HeadTracker>,
+    peers: Arc<PeerClient>,
+    /// Whether this process is, or is becoming, the committer, for which every writer waits.
+    pub(crate) is_urgent: AtomicBool,
+}
+
+impl LogReader {
+    pub(crate) fn new(heads: Arc<HeadTracker>, peers: Arc<PeerClient>) -> Arc<Self> {
+        Arc::new(Self { scope: heads.scope.clone(), heads, peers, is_urgent: false.into() })
+    }
+
     /// Reads a checkpoint object of this branch.
-    pub async fn read_checkpoint(&self, reference: CheckpointRef) -> Result<Checkpoint> {
+    pub(crate) async fn read_checkpoint(&self, reference: CheckpointRef) -> Result<Checkpoint> {
         let key = reference.file.to_key();
-        let checkpoint: Checkpoint = decode_object(&key, &self.store().get(&key).await?.bytes)?;
+        let checkpoint: Checkpoint =
+            decode_object(&key, &self.scope.store().get(&key).await?.bytes)?;
         if checkpoint.state.position != reference.position {
             return Err(StoreError::damaged(key, "it holds another checkpoint").into());
         }
@@ -53,7 +55,7 @@ impl Branch {
 
     /// Returns batches that hold the records after `after_position` up to `last_position`. They
     /// may overlap each other and extend beyond both ends.
-    pub async fn read_batches(
+    pub(crate) async fn read_batches(
         &self,
         index: &IntentIndex,
         after_position: u64,
@@ -69,16 +71,18 @@ impl Branch {
         });
         let fetches: Vec<_> = fetches.collect();
         let fetch_limit =
-            if self.0.role.is_claimed() { MAX_COMMITTER_FETCHES } else { MAX_READER_FETCHES };
+            if self.is_urgent.load(Relaxed) { MAX_COMMITTER_FETCHES } else { MAX_READER_FETCHES };
         let batches = stream::iter(fetches).buffered(fetch_limit).try_concat().await?;
         if !is_complete(&batches, after_position, last_position) {
             let reason = format!("positions {after_position} to {last_position} have a gap");
-            return Err(StoreError::damaged(self.name().format_intent_prefix(), reason).into());
+            return Err(
+                StoreError::damaged(self.scope.name().format_intent_prefix(), reason).into()
+            );
         }
         Ok(batches)
     }
 
-    pub(super) async fn load_checkpoint(
+    pub(crate) async fn load_checkpoint(
         &self,
         reference: Option<CheckpointRef>,
     ) -> Result<Snapshot> {
@@ -86,7 +90,7 @@ impl Branch {
             Some(reference) => self.read_checkpoint(reference).await?,
             None => Checkpoint::default(),
         };
-        Ok(Snapshot::from_checkpoint(self.0.context.tables.clone(), checkpoint))
+        Ok(Snapshot::from_checkpoint(self.scope.context.tables.clone(), checkpoint))
     }
 
     /// The exact snapshot of `head`, which need not be the latest, from the store alone.
@@ -102,22 +106,23 @@ impl Branch {
     }
 
     /// The batches from `after_position` to `head`, from the committer's memory if possible.
-    pub(super) async fn fetch_tail(&self, head: &Head, after_position: u64) -> Result<Vec<Batch>> {
+    pub(crate) async fn fetch_tail(&self, head: &Head, after_position: u64) -> Result<Vec<Batch>> {
         let last_position = head.state.position;
         // The caller holds the view's lock, which a successor of the committer needs.
-        if self.can_reach_committer(head) {
+        if self.peers.can_reach_committer(head) {
             let request = PeerRequest::ReadBatches { after_position, last_position };
             // The alternative is a get per intent, by every follower at once.
-            let time_limit = self.get_peer_read_timeout() * 5;
-            let call = timeout(time_limit, self.call_committer(head, request));
+            let time_limit = self.peers.get_peer_read_timeout() * 5;
+            let call = timeout(time_limit, self.peers.call_committer(head, request));
             let response = tokio::select! {
                 biased;
                 response = call => response.ok().flatten(),
-                () = self.0.heads.wait_for_epoch_end(head.epoch) => None,
+                () = self.heads.wait_for_epoch_end(head.epoch) => None,
             };
             if let Some(Ok(PeerResponse::Batches(batches))) = response
                 && let Ok(batches) =
-                    decode_batches(self.runtime(), "peer".into(), batches, after_position).await
+                    decode_batches(self.scope.runtime(), "peer".into(), batches, after_position)
+                        .await
                 && is_complete(&batches, after_position, last_position)
             {
                 return Ok(batches);
@@ -127,18 +132,18 @@ impl Branch {
     }
 
     async fn fetch_intent(&self, reference: IntentRef, after_position: u64) -> Result<Vec<Batch>> {
-        let key = self.name().format_intent_key(reference.epoch, reference.number);
-        let intent: Intent = decode_object(&key, &self.store().get(&key).await?.bytes)?;
+        let key = self.scope.name().format_intent_key(reference.epoch, reference.number);
+        let intent: Intent = decode_object(&key, &self.scope.store().get(&key).await?.bytes)?;
         if (intent.epoch, intent.number) != (reference.epoch, reference.number) {
             return Err(StoreError::damaged(key, "it holds another intent").into());
         }
-        decode_batches(self.runtime(), key, intent.batches, after_position).await
+        decode_batches(self.scope.runtime(), key, intent.batches, after_position).await
     }
 }
 
 impl Snapshot {
     /// Applies the records of `batches` after this snapshot's position, up to `last_position`.
-    pub(super) fn replay(&mut self, batches: &[Batch], last_position: u64) -> Result<()> {
+    pub(crate) fn replay(&mut self, batches: &[Batch], last_position: u64) -> Result<()> {
         for batch in batches {
             let records = batch.list_records_after(self.position());
             for (_, record) in records.take_while(|(position, _)| *position <= last_position) {

@@ -4,10 +4,11 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{JobRequest, JobState, JobStatus};
+use crate::context::BranchScope;
 use crate::format::{
     Edit, JOB_TREE, JobId, JobProgress, OpenJob, WRITE_ID_TREE, WriteRecord, encode_row,
 };
-use crate::{Branch, Counter, Error, ErrorCode, Result, Transaction, compute_digest};
+use crate::{Counter, Error, ErrorCode, Result, Transaction, compute_digest};
 
 /// The share of the head that open jobs may take, and what each may grow by as it reports progress.
 const MAX_JOB_BYTES: usize = 14 * 1024;
@@ -42,13 +43,13 @@ impl JobOperation {
 
     pub(crate) async fn decide(
         &self,
-        branch: &Branch,
+        scope: &BranchScope,
         transaction: &mut Transaction,
         now_ms: u64,
     ) -> Result<Bytes> {
         match self {
             Self::Open { id, request, file_sequence } => {
-                let version = open_job(branch, transaction, *id, request, *file_sequence, now_ms);
+                let version = open_job(scope, transaction, *id, request, *file_sequence, now_ms);
                 return Ok(encode_row(&version.await?));
             }
             Self::Renew { id, timeout_ms, progress } => {
@@ -65,7 +66,7 @@ impl JobOperation {
                 transaction.watch_position();
                 let job = transaction.snapshot().control().find_job(*id);
                 if job.is_some_and(|job| job.deadline_ms < now_ms) {
-                    abort_overdue_job(branch, transaction, *id);
+                    abort_overdue_job(scope, transaction, *id);
                 }
             }
         }
@@ -74,7 +75,7 @@ impl JobOperation {
 }
 
 async fn open_job(
-    branch: &Branch,
+    scope: &BranchScope,
     transaction: &mut Transaction,
     id: JobId,
     request: &JobRequest,
@@ -90,14 +91,14 @@ async fn open_job(
         match transaction.get_row(WRITE_ID_TREE, write_id.as_bytes()).await? {
             Some(WriteRecord::Committed { version, .. }) => return Ok(Some(version)),
             Some(WriteRecord::Fenced) => return Err(create_fenced_error(write_id)),
-            None => free_write_id(branch, transaction, write_id, false, now_ms)?,
+            None => free_write_id(scope, transaction, write_id, false, now_ms)?,
         }
     }
     if !control.is_live && !request.creates_branch {
-        return Err(branch.create_not_found_error());
+        return Err(scope.create_not_found_error());
     }
     for overlapping_job in control.jobs.iter().filter(|job| job.claim.overlaps(&request.claim)) {
-        displace_job(branch, transaction, overlapping_job, now_ms, "has claimed the same tables")?;
+        displace_job(scope, transaction, overlapping_job, now_ms, "has claimed the same tables")?;
     }
     let job = OpenJob {
         id,
@@ -152,7 +153,7 @@ pub(crate) fn abort_all_jobs(transaction: &mut Transaction, reason: &str) {
 
 /// Aborts the job that holds `write_id` if it is overdue or `cancel` is set, and fails otherwise.
 pub(crate) fn free_write_id(
-    branch: &Branch,
+    scope: &BranchScope,
     transaction: &mut Transaction,
     write_id: &str,
     cancel: bool,
@@ -167,7 +168,7 @@ pub(crate) fn free_write_id(
             Ok(())
         }
         Some(job) => {
-            displace_job(branch, transaction, &job, now_ms, &format!("holds write_id {write_id:?}"))
+            displace_job(scope, transaction, &job, now_ms, &format!("holds write_id {write_id:?}"))
         }
     }
 }
@@ -179,7 +180,7 @@ pub(crate) fn create_fenced_error(write_id: &str) -> Error {
 }
 
 fn displace_job(
-    branch: &Branch,
+    scope: &BranchScope,
     transaction: &mut Transaction,
     job: &OpenJob,
     now_ms: u64,
@@ -187,20 +188,17 @@ fn displace_job(
 ) -> Result<()> {
     if job.deadline_ms < now_ms {
         transaction.watch_position();
-        abort_overdue_job(branch, transaction, job.id);
+        abort_overdue_job(scope, transaction, job.id);
         return Ok(());
     }
-    let job_id = job.id.to_text(branch.name());
+    let job_id = job.id.to_text(scope.name());
     Err(Error::new(ErrorCode::WriteInProgress, format!("{} job {job_id} {obstruction}", job.kind))
         .with_details(serde_json::json!({ "job_id": job_id })))
 }
 
-fn abort_overdue_job(branch: &Branch, transaction: &mut Transaction, id: JobId) {
-    branch.increment_counter(Counter::JobsAborted);
-    tracing::info!(
-        job = id.to_text(branch.name()),
-        "aborting a job that has missed its heartbeats"
-    );
+fn abort_overdue_job(scope: &BranchScope, transaction: &mut Transaction, id: JobId) {
+    scope.increment_counter(Counter::JobsAborted);
+    tracing::info!(job = id.to_text(scope.name()), "aborting a job that has missed its heartbeats");
     // `Unavailable` tells the client that the same job is worth starting again.
     abort_job(transaction, id, ErrorCode::Unavailable, "it missed its heartbeats");
 }

@@ -1,4 +1,7 @@
-//! The side of a job that runs it, and the calls by which any process observes or cancels it.
+//! Jobs: long operations that upload files first and publish them by reference.
+//!
+//! An open job protects its files and its base from the collector, and blocks no other writer. Any
+//! process may abort a job that has missed its heartbeats, after which it can never publish.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,16 +14,28 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 use zograph_store::Task;
 use zograph_table::{FileNamer, Layer, Run, TreeId};
 
-use super::{JobOperation, JobRequest, JobStart, JobState, JobStatus};
-use crate::committer::{MaintenanceOperation, RewriteWriter};
 use crate::format::{JOB_TREE, JobId, JobProgress, OpenJob, Rewrite, decode_row};
-use crate::request::{MAX_RESULT_BYTES, Request, check_length, validate_write_id};
+use crate::operations::{
+    JobOperation, JobRequest, JobState, JobStatus, MAX_RESULT_BYTES, MaintenanceOperation, Request,
+    RewriteWriter, check_length, validate_write_id,
+};
 use crate::state::compute_order;
 use crate::{Branch, Error, ErrorCode, Result, Snapshot};
 
 const HEARTBEATS_PER_TIMEOUT: u32 = 4;
 const MAX_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_LABEL_BYTES: usize = 32;
+
+/// The answer to [`Branch::open_job`](crate::Branch).
+#[must_use]
+#[expect(clippy::large_enum_variant, reason = "it is only returned, once for each job")]
+pub enum JobStart {
+    Opened(Job),
+    /// The write ID is already committed. A write under it is a replay or `WriteIdReused`.
+    AlreadyCommitted {
+        version: u64,
+    },
+}
 
 /// An open job. It sends heartbeats until it is dropped, which leaves it open until its timeout.
 ///
@@ -166,7 +181,7 @@ impl Branch {
 
     /// Returns the status of a job, after aborting it if it has missed its heartbeats.
     pub async fn get_job(&self, id: JobId) -> Result<JobStatus> {
-        let stored = self.read_shared_head().await?;
+        let stored = self.0.peers.read_shared_head().await?;
         if let Some(job) = stored.as_ref().and_then(|stored| stored.head.state.control.find_job(id))
         {
             if job.deadline_ms >= self.store().estimate_clock_ms() {

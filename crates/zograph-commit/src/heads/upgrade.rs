@@ -15,12 +15,12 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep};
 use zograph_store::{FORMAT_VERSION, StoreError, SwapOutcome, compute_backoff, encode_object};
 
+use super::{HeadTracker, read_database_id};
+use crate::context::{BranchScope, Context};
 use crate::format::{DatabaseId, Epoch, Head, Role, StoredHead};
-use crate::identity::{agree_on_database_id, create_missing_database_error, read_database_id};
-use crate::listing::list_names;
-use crate::name::HEAD_PREFIX;
-use crate::node::Context;
-use crate::{Branch, BranchName, Error, ErrorCode, MAIN_BRANCH, Node, Result, register_branch};
+use crate::identity::{agree_on_database_id, create_missing_database_error};
+use crate::name::{HEAD_PREFIX, list_names};
+use crate::{BranchName, Error, ErrorCode, MAIN_BRANCH, Result, register_branch};
 
 const MAX_CONCURRENT_BRANCHES: usize = 64;
 
@@ -41,7 +41,7 @@ const VACANCY_DURATION: Duration = Duration::from_millis(500);
 /// If the role is claimed again this often, the upgrade replaces a held head.
 const MAX_VACANCY_COUNT: u32 = 3;
 
-/// The result of [`Node::upgrade_database`].
+/// The result of [`Node::upgrade_database`](crate::Node::upgrade_database).
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct UpgradeReport {
     pub database_id: DatabaseId,
@@ -53,15 +53,7 @@ pub struct UpgradeReport {
     pub damaged_branches: BTreeSet<String>,
 }
 
-impl Node {
-    /// Upgrades the database to this release's format, or finishes an interrupted upgrade. Running
-    /// processes of format 1 stop serving it.
-    pub async fn upgrade_database(&self) -> Result<UpgradeReport> {
-        upgrade_database(&self.context).await
-    }
-}
-
-async fn upgrade_database(context: &Arc<Context>) -> Result<UpgradeReport> {
+pub(crate) async fn upgrade_database(context: &Arc<Context>) -> Result<UpgradeReport> {
     let (store, main) = (&context.store, BranchName::new(MAIN_BRANCH)?);
     store.check_put_conditions().await?;
     let is_format_1 = match store.get(main.head_key()).await {
@@ -77,7 +69,8 @@ async fn upgrade_database(context: &Arc<Context>) -> Result<UpgradeReport> {
     let mut report = UpgradeReport { database_id, ..UpgradeReport::default() };
     let mut visited_names = BTreeSet::from([main.to_string()]);
     upgrade_unvisited_heads(context, &mut visited_names, &mut report).await?;
-    let is_upgraded = Branch::new(context.clone(), main).upgrade_head(database_id).await?;
+    let is_upgraded =
+        HeadTracker::new(BranchScope::new(context.clone(), main)).upgrade_head(database_id).await?;
     report.upgraded_branch_count += u64::from(is_upgraded);
     // Until that swap, processes of format 1 could fork `main`.
     upgrade_unvisited_heads(context, &mut visited_names, &mut report).await?;
@@ -94,17 +87,17 @@ async fn upgrade_unvisited_heads(
     names.retain(|name| visited_names.insert(name.to_string()));
     let (context, database_id) = (context.clone(), report.database_id);
     let upgrade = move |name| {
-        let branch = Branch::new(context.clone(), name);
-        async move { Ok::<_, Error>((branch.upgrade_head(database_id).await, branch)) }
+        let heads = HeadTracker::new(BranchScope::new(context.clone(), name));
+        async move { Ok::<_, Error>((heads.upgrade_head(database_id).await, heads)) }
     };
     let mut outcomes = stream::iter(names).map(upgrade).buffer_unordered(MAX_CONCURRENT_BRANCHES);
-    while let Some((outcome, branch)) = outcomes.try_next().await? {
+    while let Some((outcome, heads)) = outcomes.try_next().await? {
         match outcome {
             Ok(is_upgraded) => report.upgraded_branch_count += u64::from(is_upgraded),
             // One damaged head must not keep the other branches from being served.
             Err(error) if error.code == ErrorCode::Damaged => {
-                tracing::warn!(branch = %branch.name(), %error, "cannot upgrade the branch");
-                report.damaged_branches.insert(branch.name().to_string());
+                tracing::warn!(branch = %heads.scope.name(), %error, "cannot upgrade the branch");
+                report.damaged_branches.insert(heads.scope.name().to_string());
             }
             Err(error) => return Err(error),
         }
@@ -112,15 +105,15 @@ async fn upgrade_unvisited_heads(
     Ok(())
 }
 
-impl Branch {
+impl HeadTracker {
     /// Handles a head of format 1 that a read has returned. On success the head has format 2.
     pub(crate) async fn upgrade_on_read(&self) -> Result<()> {
-        let context = &self.0.context;
+        let context = &self.scope.context;
         if !self.is_main() {
             let id = read_database_id(context).await?.ok_or_else(create_missing_database_error)?;
             return self.upgrade_head(id).await.map(drop);
         }
-        if !self.store().is_directory() {
+        if !self.scope.store().is_directory() {
             let message = format!(
                 "the database has format version 1, and this release needs version \
                  {FORMAT_VERSION}; run `zograph upgrade` on this store. Servers of earlier \
@@ -135,8 +128,8 @@ impl Branch {
 
     /// Returns whether the head had format 1.
     async fn upgrade_head(&self, database_id: DatabaseId) -> Result<bool> {
-        let (store, key) = (self.store(), self.name().head_key());
-        register_branch(store, self.name(), database_id).await?;
+        let (store, key) = (self.scope.store(), self.scope.name().head_key());
+        register_branch(store, self.scope.name(), database_id).await?;
         let start = Instant::now();
         let (mut swap_count, mut vacancy_count, mut is_committer_running) = (0, 0, false);
         while start.elapsed() < HEAD_TIMEOUT {
@@ -162,7 +155,8 @@ impl Branch {
             } else if head.role == (Role::Vacant { is_contended: true }) {
                 sleep(VACANCY_DURATION).await;
             }
-            let epoch = Epoch { sequence: head.sequence + 1, nonce: self.runtime().generate_u64() };
+            let epoch =
+                Epoch { sequence: head.sequence + 1, nonce: self.scope.runtime().generate_u64() };
             head.start_epoch(epoch, Role::Vacant { is_contended: false });
             let is_last_swap = !is_held || vacancy_count >= MAX_VACANCY_COUNT;
             let bytes = if is_last_swap {
@@ -178,8 +172,9 @@ impl Branch {
                 SwapOutcome::Applied(_) => vacancy_count += 1,
                 SwapOutcome::Rejected => is_committer_running = true,
                 _ => {
-                    let base = self.estimate_put_latency();
-                    sleep(compute_backoff(self.runtime(), swap_count, base / 4, base * 4)).await;
+                    let base = self.scope.estimate_put_latency();
+                    sleep(compute_backoff(self.scope.runtime(), swap_count, base / 4, base * 4))
+                        .await;
                 }
             }
         }

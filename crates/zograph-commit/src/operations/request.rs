@@ -2,17 +2,14 @@
 
 use std::sync::Arc;
 
-use async_trait::async_trait;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zograph_store::Runtime;
 
-use crate::committer::MaintenanceOperation;
+use super::{JobOperation, MaintenanceOperation, PinOperation};
 use crate::flow::{Cost, SenderId};
-use crate::format::{Epoch, JobId};
-use crate::jobs::JobOperation;
-use crate::pins::PinOperation;
-use crate::{Error, ErrorCode, Result, Snapshot, Transaction};
+use crate::format::{AttemptId, Epoch, JobId};
+use crate::{Error, ErrorCode, Result};
 
 /// The limit on the length of a write ID.
 pub const MAX_WRITE_ID_BYTES: usize = 256;
@@ -23,22 +20,6 @@ pub const MAX_RESULT_BYTES: usize = 1 << 20;
 const MAX_MESSAGE_BYTES: usize = 64 * 1024;
 /// Bounds the write that publishes a job. The layer above has a lower limit for other writes.
 const MAX_JOB_PAYLOAD_BYTES: usize = 64 << 20;
-
-/// Gives payloads their meaning. Every process that opens a store must use the same evaluator.
-#[async_trait]
-pub trait Evaluator: Send + Sync {
-    /// Applies `payload` to `transaction` and returns the result for the client.
-    ///
-    /// It may be called several times for one request, and cancelled at any await, so it must
-    /// have no other effect.
-    async fn evaluate(&self, payload: &Bytes, transaction: &mut Transaction) -> Result<Bytes>;
-
-    /// Answers the `payload` of [`Branch::forward_read`](crate::Branch::forward_read) from
-    /// `snapshot`. `None` leaves the read to its sender, for example because it is expensive.
-    async fn answer_read(&self, _payload: Bytes, _snapshot: Snapshot) -> Result<Option<Bytes>> {
-        Ok(None)
-    }
-}
 
 /// A request that takes one version if it is accepted.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -55,16 +36,6 @@ pub struct Write {
     pub creates_branch: bool,
     /// The job that this write publishes and closes. A refusal leaves the job open.
     pub job: Option<JobId>,
-}
-
-/// The answer to an accepted write.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Receipt {
-    pub version: u64,
-    /// Whether an earlier request made the commit.
-    pub replayed: bool,
-    /// What the evaluator returned.
-    pub result: Bytes,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -84,9 +55,6 @@ pub(crate) enum Request {
     Maintenance(MaintenanceOperation),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub(crate) struct AttemptId(u128);
-
 /// One try of a request. However many copies arrive, by whichever routes, the committer of
 /// `epoch` decides it at most once, and no other committer accepts it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -99,49 +67,6 @@ pub(crate) struct Attempt {
     /// Its client sends clearly less than the other clients of its sender.
     pub(crate) is_light_client: bool,
     pub(crate) request: Arc<Request>,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Reply {
-    /// The outcome on a published state, whose write-ID index covers every earlier attempt too.
-    Decided(Result<Receipt>),
-    /// The attempt may have been decided earlier, and will not be decided from now on.
-    Expired,
-    /// The receiver is not, or is no longer, the committer of the attempt's epoch.
-    NotCommitter,
-    /// This attempt has no effect and never will. That says nothing about earlier attempts.
-    Declined(Error),
-    /// A decided refusal whose error [`needs_new_plan`](Error::needs_new_plan).
-    NeedsNewPlan(Error),
-}
-
-impl Reply {
-    /// Classifies the result of an evaluation. A fault may have ended it before it read the
-    /// write-ID index.
-    pub(crate) fn from_outcome(outcome: Result<Receipt>) -> Self {
-        match outcome {
-            Err(error) if error.code.is_fault() => Self::Declined(error),
-            Err(error) if error.needs_new_plan() => Self::NeedsNewPlan(error),
-            outcome => Self::Decided(outcome),
-        }
-    }
-}
-
-impl AttemptId {
-    pub(crate) fn generate(runtime: &Runtime) -> Self {
-        Self(runtime.generate_u128())
-    }
-
-    /// Enough bits to tell apart the few hundred replies in a head.
-    pub(crate) fn get_tag(self) -> u64 {
-        self.0 as u64
-    }
-}
-
-/// Returns the first 16 bytes of the BLAKE3 hash. Object keys and the write-ID index store it.
-pub fn compute_digest(bytes: impl AsRef<[u8]>) -> [u8; 16] {
-    let hash = blake3::hash(bytes.as_ref());
-    std::array::from_fn(|index| hash.as_bytes()[index])
 }
 
 /// Returns a random write ID of 128 bits.

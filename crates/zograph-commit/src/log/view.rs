@@ -3,15 +3,15 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use tokio::time::timeout;
-
-use super::snapshot_list::SnapshotList;
-use crate::branch::REQUEST_TIMEOUT;
+use super::LogReader;
+use crate::context::{BranchScope, MAX_READ_RETRIES};
 use crate::format::{Epoch, StoredHead};
+use crate::heads::HeadTracker;
 use crate::identity::HeadGuard;
 use crate::observable::Observable;
-use crate::state::Layout;
-use crate::{Branch, Counter, Error, ErrorCode, Result, Snapshot};
+use crate::peer::PeerClient;
+use crate::state::{Layout, SnapshotList};
+use crate::{Counter, Error, ErrorCode, Result, Snapshot};
 
 /// A follower defers checkpoints and rewrites up to these limits; see `Layout::deferred_edits`.
 const MAX_DEFERRED_EDITS: usize = 64;
@@ -21,9 +21,8 @@ const MAX_DEFERRED_BYTES: u64 = 48 << 20;
 /// answer forwarded reads of a recent version: minutes at 100 commits a second.
 const MAX_REPLACED_BYTES: u64 = 48 << 20;
 
-/// Estimates of the memory of a branch without rows, and of one layer.
+/// An estimate of the memory of a branch without rows.
 const BRANCH_BYTES: u64 = 16 * 1024;
-const LAYER_BYTES: u64 = 400;
 
 /// A head and the snapshot at its position.
 #[derive(Clone)]
@@ -52,8 +51,11 @@ struct Current {
     replaced: SnapshotList<()>,
 }
 
-#[derive(Default)]
 pub(crate) struct View {
+    scope: BranchScope,
+    heads: Arc<HeadTracker>,
+    peers: Arc<PeerClient>,
+    log: Arc<LogReader>,
     current: Observable<Current>,
     update_lock: tokio::sync::Mutex<()>,
     byte_count: AtomicU64,
@@ -64,13 +66,6 @@ impl Published {
         let mut snapshot = self.snapshot.clone();
         Layout::apply_deferred_edits(&mut snapshot.layout);
         snapshot
-    }
-}
-
-impl Snapshot {
-    pub(super) fn estimate_memory_bytes(&self) -> u64 {
-        let layer_count: usize = self.layout.trees.values().map(|tree| tree.layers.len()).sum();
-        self.layout.count_memtable_bytes() + layer_count as u64 * LAYER_BYTES
     }
 }
 
@@ -92,17 +87,26 @@ impl Current {
 }
 
 impl View {
+    pub(crate) fn new(
+        heads: Arc<HeadTracker>,
+        peers: Arc<PeerClient>,
+        log: Arc<LogReader>,
+    ) -> Arc<Self> {
+        let (scope, (current, update_lock, byte_count)) = (heads.scope.clone(), Default::default());
+        Arc::new(Self { scope, heads, peers, log, current, update_lock, byte_count })
+    }
+
     pub(crate) fn get_published(&self) -> Option<Published> {
         self.current.borrow().published.clone()
     }
 
     /// The snapshot of `version`, if the view can answer for it without a request.
-    pub(super) fn find_snapshot(&self, guard: &HeadGuard, version: u64) -> Option<Snapshot> {
-        self.current.borrow().get_trusted(guard)?.snapshot.rewind(version)
+    pub(crate) fn find_snapshot(&self, version: u64) -> Option<Snapshot> {
+        self.current.borrow().get_trusted(&self.heads.guard)?.snapshot.rewind(version)
     }
 
     /// The snapshot of an unexpired `version` that the local committer still has in memory.
-    pub(super) fn find_replaced_snapshot(&self, version: u64) -> Option<Snapshot> {
+    pub(crate) fn find_replaced_snapshot(&self, version: u64) -> Option<Snapshot> {
         let current = self.current.borrow();
         if version < current.published.as_ref()?.snapshot.control().bounds.min_version {
             return None;
@@ -162,34 +166,22 @@ impl View {
             ..Current::default()
         });
     }
-}
 
-impl Branch {
     /// Returns a state that has every commit acknowledged before this call.
-    pub(crate) async fn synchronize(&self) -> Result<Published> {
-        self.limit_read_time(async {
-            let head = self.read_shared_head().await?;
-            self.catch_up(head.ok_or_else(|| self.create_not_found_error())?).await
-        })
-        .await
-    }
-
-    pub(super) async fn limit_read_time<T>(
-        &self,
-        read: impl Future<Output = Result<T>>,
-    ) -> Result<T> {
-        timeout(REQUEST_TIMEOUT, read).await.unwrap_or_else(|_| {
-            let message =
-                format!("cannot read branch {:?} from the store in time", self.name().as_str());
-            Err(Error::new(ErrorCode::Unavailable, message))
-        })
+    pub(crate) async fn read_latest_state(&self) -> Result<Published> {
+        self.scope
+            .limit_read_time(async {
+                let head = self.peers.read_shared_head().await?;
+                self.catch_up(head.ok_or_else(|| self.scope.create_not_found_error())?).await
+            })
+            .await
     }
 
     /// Returns the state at `head` or a later one.
     pub(crate) async fn catch_up(&self, head: Arc<StoredHead>) -> Result<Published> {
-        let (view, head_guard) = (&self.0.view, &self.0.heads.guard);
+        let head_guard = &self.heads.guard;
         let position = head.head.state.position;
-        let get_newest_head = || self.0.heads.get_latest().unwrap_or_else(|| head.clone());
+        let get_newest_head = || self.heads.get_latest().unwrap_or_else(|| head.clone());
         loop {
             // The local committer adopts each head of its epoch as soon as this process sees it,
             // and releases the view as soon as this process sees another epoch.
@@ -198,19 +190,19 @@ impl Branch {
                     || !matches!(current.appender, Appender::Committer(_))
             };
             if let Some(published) =
-                view.current.wait_for(is_settled).await.find_at_least(head_guard, position)
+                self.current.wait_for(is_settled).await.find_at_least(head_guard, position)
             {
                 return Ok(published.clone());
             }
-            let _guard = view.update_lock.lock().await;
+            let _guard = self.update_lock.lock().await;
             let is_needed = {
-                let current = view.current.borrow();
+                let current = self.current.borrow();
                 is_settled(&current) && current.find_at_least(head_guard, position).is_none()
             };
             if is_needed {
                 // The newest head serves the readers queued behind this one too.
                 let published = Box::pin(self.build_state(get_newest_head())).await?;
-                view.replace(published.clone(), Appender::Follower);
+                self.replace(published.clone(), Appender::Follower);
                 return Ok(published);
             }
         }
@@ -218,12 +210,12 @@ impl Branch {
 
     /// Hands the state at `head`, which starts an epoch, to that epoch's committer.
     pub(crate) async fn take_state(&self, head: Arc<StoredHead>) -> Result<Snapshot> {
-        let _guard = self.0.view.update_lock.lock().await;
+        let _guard = self.update_lock.lock().await;
         let epoch = head.head.epoch;
         let snapshot = self.build_state(head.clone()).await?.get_exact_snapshot();
         if snapshot.position() == head.head.state.position {
             let published = Published { head, snapshot: snapshot.clone() };
-            self.0.view.replace(published, Appender::Committer(epoch));
+            self.replace(published, Appender::Committer(epoch));
             return Ok(snapshot);
         }
         Err(Error::new(ErrorCode::Unavailable, "another process has taken the committer role"))
@@ -235,8 +227,8 @@ impl Branch {
         let head = &stored.head;
         let last_position = head.state.position;
         let base = {
-            let current = self.0.view.current.borrow();
-            current.get_trusted(&self.0.heads.guard).cloned().filter(|published| {
+            let current = self.current.borrow();
+            current.get_trusted(&self.heads.guard).cloned().filter(|published| {
                 current.appender == Appender::Follower
                     || published.snapshot.position() > last_position
             })
@@ -247,11 +239,11 @@ impl Branch {
             }
             let mut snapshot = base.snapshot;
             if snapshot.position() >= head.intents.get_previous_position() {
-                match self.fetch_tail(head, snapshot.position()).await {
+                match self.log.fetch_tail(head, snapshot.position()).await {
                     Ok(batches) => {
                         let revision = snapshot.control().revision;
                         if let Err(error) = snapshot.replay(&batches, last_position) {
-                            self.0.view.current.send_replace(Current::default());
+                            self.current.send_replace(Current::default());
                             return Err(error);
                         }
                         limit_deferred_edits(&mut snapshot, revision);
@@ -263,15 +255,31 @@ impl Branch {
                 }
             }
         }
-        self.increment_counter(Counter::StateLoads);
+        self.scope.increment_counter(Counter::StateLoads);
         let control = &head.state.control;
         let (mut snapshot, batches) = futures::try_join!(
-            self.load_checkpoint(control.checkpoint),
-            self.fetch_tail(head, control.get_checkpoint_position()),
+            self.log.load_checkpoint(control.checkpoint),
+            self.log.fetch_tail(head, control.get_checkpoint_position()),
         )?;
         snapshot.replay(&batches, last_position)?;
         Layout::apply_deferred_edits(&mut snapshot.layout);
         Ok(Published { head: stored, snapshot })
+    }
+
+    pub(crate) fn retry_read<T, F>(&self, read: impl Fn() -> F) -> impl Future<Output = Result<T>>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        retry_after_missing_file(read, || self.refresh_snapshots())
+    }
+
+    /// Makes later snapshots refer to the latest files of their versions.
+    pub(crate) async fn refresh_snapshots(&self) {
+        self.scope.increment_counter(Counter::MissingFileRetries);
+        self.scope.context.history.remove_branch(self.scope.name().owner());
+        // If this fails too, the next read reports it.
+        let _ = self.read_latest_state().await;
+        self.apply_deferred_edits().await;
     }
 }
 
@@ -284,4 +292,23 @@ fn limit_deferred_edits(snapshot: &mut Snapshot, previous_revision: u64) {
     {
         Layout::apply_deferred_edits(&mut snapshot.layout);
     }
+}
+
+/// A cached snapshot can refer to a file that the collector has deleted, so a missing file is damage
+/// only if `read` still needs it after `refresh_snapshots`.
+pub(crate) async fn retry_after_missing_file<T, F, R>(
+    read: impl Fn() -> F,
+    refresh_snapshots: impl Fn() -> R,
+) -> Result<T>
+where
+    F: Future<Output = Result<T>>,
+    R: Future<Output = ()>,
+{
+    for _ in 0..MAX_READ_RETRIES {
+        match read().await {
+            Err(error) if error.code == ErrorCode::Damaged => Box::pin(refresh_snapshots()).await,
+            result => return result,
+        }
+    }
+    read().await
 }

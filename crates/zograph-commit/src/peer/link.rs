@@ -1,15 +1,13 @@
 //! What this process has learned about its network route to the current committer.
 
-use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
-use super::watcher::Watcher;
+use super::PeerResponse;
+use crate::TransportError;
 use crate::format::{Epoch, Head, Role};
-use crate::peer::{PeerRequest, PeerResponse};
-use crate::{Branch, TransportError};
 
 /// After this long without any response, the route counts as failing.
 const RESPONSE_TIMEOUT: Duration = Duration::from_millis(700);
@@ -20,7 +18,6 @@ const RESPONSE_TIMEOUT: Duration = Duration::from_millis(700);
 const SHORT_EPOCH_DURATION: Duration = Duration::from_secs(4);
 
 const PING_INTERVAL: Duration = Duration::from_millis(250);
-const PING_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 struct LinkState {
@@ -36,7 +33,6 @@ struct LinkState {
     is_refused: bool,
     /// The committer advanced the head after its last answer, while the route was failing.
     has_outlived_failure: bool,
-    watcher: Weak<Watcher>,
     /// When this process first used the epoch, if it was waiting for the previous one to end.
     takeover_time: Option<Instant>,
     last_watch: Option<Instant>,
@@ -90,6 +86,11 @@ impl Link {
         MutexGuard::try_map(state, |state| (state.epoch == epoch).then_some(state)).ok()
     }
 
+    /// Records that a request is late, and returns false if a later epoch is known.
+    pub(crate) fn record_watch(&self, epoch: Epoch) -> bool {
+        self.lock_epoch(epoch).map(|mut state| state.last_watch = Some(Instant::now())).is_some()
+    }
+
     pub(crate) fn record_call(&self, epoch: Epoch) {
         if let Some(mut state) = self.lock_epoch(epoch) {
             state.unanswered_since.get_or_insert_with(Instant::now);
@@ -117,22 +118,22 @@ impl Link {
         }
     }
 
-    pub(super) fn get_generation(&self, head: &Head) -> u64 {
+    pub(crate) fn get_generation(&self, head: &Head) -> u64 {
         let Role::Held { generation, .. } = head.role else { return 0 };
         self.lock_epoch(head.epoch).map_or(generation, |state| state.generation.max(generation))
     }
 
     /// Whether the last call was refused, or none has been answered for a long time.
-    fn is_failing(&self, epoch: Epoch) -> bool {
+    pub(super) fn is_failing(&self, epoch: Epoch) -> bool {
         self.lock_epoch(epoch).is_some_and(|state| state.is_failing())
     }
 
     /// Whether the committer has probably exited, or its epoch has ended.
-    pub(super) fn is_refused(&self, epoch: Epoch) -> bool {
+    pub(crate) fn is_refused(&self, epoch: Epoch) -> bool {
         self.lock_epoch(epoch).is_some_and(|state| state.is_refused)
     }
 
-    pub(super) fn is_unreachable(&self, epoch: Epoch) -> bool {
+    pub(crate) fn is_unreachable(&self, epoch: Epoch) -> bool {
         self.lock_epoch(epoch).is_some_and(|state| state.is_unreachable())
     }
 
@@ -143,7 +144,7 @@ impl Link {
     }
 
     /// Whether the caller should send a ping now; true for one caller per interval.
-    fn begin_ping(&self, epoch: Epoch) -> bool {
+    pub(super) fn begin_ping(&self, epoch: Epoch) -> bool {
         let Some(mut state) = self.lock_epoch(epoch) else { return false };
         let is_due = state.last_ping.is_none_or(|start| start.elapsed() >= PING_INTERVAL);
         if is_due {
@@ -153,30 +154,30 @@ impl Link {
     }
 
     /// Records that the head has advanced within `epoch`.
-    pub(super) fn record_progress(&self, epoch: Epoch) {
+    pub(crate) fn record_progress(&self, epoch: Epoch) {
         if let Some(mut state) = self.lock_epoch(epoch) {
             state.has_outlived_failure |= state.is_failing();
         }
     }
 
-    pub(super) fn record_slow_poll(&self, epoch: Epoch) {
+    pub(crate) fn record_slow_poll(&self, epoch: Epoch) {
         if let Some(mut state) = self.lock_epoch(epoch) {
             state.has_slow_poll = true;
         }
     }
 
     /// The factor by which the stall timeout grows after takeovers in quick succession.
-    pub(super) fn get_timeout_factor(&self, epoch: Epoch) -> u32 {
+    pub(crate) fn get_timeout_factor(&self, epoch: Epoch) -> u32 {
         self.lock_epoch(epoch).map_or(1, |state| state.get_timeout_factor())
     }
 
     /// Whether a takeover need not wait for a stall.
-    pub(super) fn has_committer_exited(&self, epoch: Epoch) -> bool {
+    pub(crate) fn has_committer_exited(&self, epoch: Epoch) -> bool {
         self.lock_epoch(epoch).is_some_and(|state| state.is_refused && !state.has_outlived_failure)
     }
 
     /// Whether the committer used to answer, and has neither answered nor advanced the head since.
-    pub(super) fn has_stopped_responding(&self, epoch: Epoch) -> bool {
+    pub(crate) fn has_stopped_responding(&self, epoch: Epoch) -> bool {
         self.lock_epoch(epoch).is_some_and(|state| state.is_failing() && !state.may_be_running())
     }
 
@@ -184,56 +185,7 @@ impl Link {
     ///
     /// If a route stops working, the committer has probably failed, unless the head still advances.
     /// The submissions of hundreds of processes would then only delay the takeover.
-    pub(super) fn needs_store_route(&self, epoch: Epoch) -> bool {
+    pub(crate) fn needs_store_route(&self, epoch: Epoch) -> bool {
         self.lock_epoch(epoch).is_some_and(|state| state.is_failing() && state.may_be_running())
-    }
-}
-
-impl Branch {
-    /// The watcher of the epoch of `head`, started if necessary; `None` if a later epoch is known.
-    pub(super) fn join_watcher(&self, head: &Head) -> Option<Arc<Watcher>> {
-        let mut state = self.0.link.lock_epoch(head.epoch)?;
-        let watcher =
-            state.watcher.upgrade().unwrap_or_else(|| Arc::new(Watcher::start(self, head)));
-        state.watcher = Arc::downgrade(&watcher);
-        state.last_watch = Some(Instant::now());
-        Some(watcher)
-    }
-
-    /// Whether this process can call the committer that `head` names at all.
-    pub(super) fn has_route(&self, head: &Head) -> bool {
-        self.0.context.options.transport.is_some()
-            && matches!(head.role, Role::Held { address: Some(_), .. })
-    }
-
-    /// Whether `head` names another process as committer, and both have a network.
-    pub(crate) fn has_remote_committer(&self, head: &Head) -> bool {
-        let options = &self.0.context.options;
-        let Role::Held { address: address @ Some(_), .. } = &head.role else { return false };
-        options.transport.is_some() && *address != options.address
-    }
-
-    /// Whether `head` names another process as committer, and the route to it works. If the route
-    /// is failing, a ping finds out for a later caller whether it works again.
-    pub(crate) fn can_reach_committer(&self, head: &Head) -> bool {
-        if !self.has_remote_committer(head) {
-            return false;
-        }
-        let is_failing = self.0.link.is_failing(head.epoch);
-        if is_failing {
-            self.ping_committer(head);
-        }
-        !is_failing
-    }
-
-    /// Updates the link in the background, unless that was done recently.
-    pub(crate) fn ping_committer(&self, head: &Head) {
-        if self.0.link.begin_ping(head.epoch) {
-            let (branch, head) = (self.clone(), head.clone());
-            let ping = async move {
-                drop(timeout(PING_TIMEOUT, branch.call_committer(&head, PeerRequest::Ping)).await);
-            };
-            self.runtime().spawn(ping).detach();
-        }
     }
 }

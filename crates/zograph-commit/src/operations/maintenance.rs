@@ -6,11 +6,11 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zograph_table::{Run, TreeId};
 
+use super::{EXPIRY_JOB_KIND, ExpiryOperation, RETENTION_KEY};
 use crate::format::{
     Bounds, Control, Edit, JobId, OpenJob, OrderedRun, Rewrite, SEGMENT_TREE, SETTING_TREE,
     Segment, encode_row,
 };
-use crate::retention::{EXPIRY_JOB_KIND, ExpiryOperation, RETENTION_KEY};
 use crate::state::compute_order;
 use crate::{COLLECTION_JOB_KIND, Error, ErrorCode, Result, Transaction};
 
@@ -85,7 +85,7 @@ impl MaintenanceOperation {
 
 impl Control {
     /// Whether a job has the sole right to rewrite the layer of `tree` with rank `order`.
-    pub(super) fn is_claimed(&self, tree: TreeId, order: u64) -> bool {
+    pub(crate) fn is_claimed(&self, tree: TreeId, order: u64) -> bool {
         self.jobs
             .iter()
             .any(|job| job.claim.contains(tree) && order <= compute_order(job.position, true))

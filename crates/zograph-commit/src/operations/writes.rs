@@ -5,28 +5,28 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use futures::FutureExt;
 
+use super::{JobState, MAX_RESULT_BYTES, Request, check_length, jobs};
+use crate::context::BranchScope;
 use crate::format::{
     CommitInfo, Edit, MAX_TREE_COUNT, WRITE_ID_TREE, WriteRecord, encode_row, is_system_tree,
 };
-use crate::jobs::{self, JobState};
-use crate::request::{MAX_RESULT_BYTES, Request, check_length};
-use crate::{Branch, Error, ErrorCode, Receipt, Result, Transaction, Write};
+use crate::{Error, ErrorCode, Receipt, Result, Transaction, Write};
 
 /// Leaves the effects of `request` in `transaction`. The sequencer sets a new commit's version.
-pub(super) async fn decide_request(
-    branch: &Branch,
+pub(crate) async fn decide_request(
+    scope: &BranchScope,
     request: &Request,
     transaction: &mut Transaction,
 ) -> Result<Receipt> {
-    let now_ms = branch.store().estimate_clock_ms();
+    let now_ms = scope.store().estimate_clock_ms();
     let result = match request {
         Request::Write { write, nonce } => {
-            return decide_write(branch, write, *nonce, transaction, now_ms).await;
+            return decide_write(scope, write, *nonce, transaction, now_ms).await;
         }
         Request::Status { write_id, cancel } => {
-            return decide_status(branch, write_id, *cancel, transaction, now_ms).await;
+            return decide_status(scope, write_id, *cancel, transaction, now_ms).await;
         }
-        Request::Job(operation) => Box::pin(operation.decide(branch, transaction, now_ms)).await?,
+        Request::Job(operation) => Box::pin(operation.decide(scope, transaction, now_ms)).await?,
         Request::Pin(operation) => Box::pin(operation.decide(transaction)).await?,
         Request::Maintenance(operation) => operation.decide(transaction)?,
     };
@@ -34,7 +34,7 @@ pub(super) async fn decide_request(
 }
 
 async fn decide_write(
-    branch: &Branch,
+    scope: &BranchScope,
     write: &Write,
     nonce: u64,
     transaction: &mut Transaction,
@@ -47,7 +47,7 @@ async fn decide_write(
         return replay_write(write, nonce, record);
     }
     transaction.seed = nonce;
-    let result = evaluate_write(branch, write, transaction, now_ms).await;
+    let result = evaluate_write(scope, write, transaction, now_ms).await;
     if cached.is_none()
         && let Some(record) = transaction.get_row(WRITE_ID_TREE, key).await?
     {
@@ -61,7 +61,7 @@ async fn decide_write(
         request_nonce: nonce,
         author: write.author.clone(),
         message: write.message.clone(),
-        time_ms: branch.store().estimate_commit_time_ms(),
+        time_ms: scope.store().estimate_commit_time_ms(),
         details: std::mem::take(&mut transaction.log_details),
         result: result.clone(),
     });
@@ -87,21 +87,21 @@ fn replay_write(write: &Write, nonce: u64, record: WriteRecord) -> Result<Receip
 }
 
 async fn evaluate_write(
-    branch: &Branch,
+    scope: &BranchScope,
     write: &Write,
     transaction: &mut Transaction,
     now_ms: u64,
 ) -> Result<Bytes> {
     if !transaction.snapshot().is_live() && !write.creates_branch {
-        return Err(branch.create_not_found_error());
+        return Err(scope.create_not_found_error());
     }
     match write.job {
         Some(id) => {
             jobs::require_open_job(transaction, id).await?;
         }
-        None => jobs::free_write_id(branch, transaction, &write.write_id, false, now_ms)?,
+        None => jobs::free_write_id(scope, transaction, &write.write_id, false, now_ms)?,
     }
-    let result = branch.0.context.evaluator.evaluate(&write.payload, transaction).await;
+    let result = scope.context.evaluator.evaluate(&write.payload, transaction).await;
     // Checked first: an evaluator that has lost writes to the limit may fail for that reason.
     transaction.check_size()?;
     let result = result?;
@@ -154,7 +154,7 @@ fn check_tree_count(transaction: &Transaction) -> Result<()> {
 
 /// "Not committed" is itself a write, so that a request delayed in a proxy can never land later.
 async fn decide_status(
-    branch: &Branch,
+    scope: &BranchScope,
     write_id: &str,
     cancel: bool,
     transaction: &mut Transaction,
@@ -166,7 +166,7 @@ async fn decide_status(
         }
         Some(WriteRecord::Fenced) => {}
         None => {
-            jobs::free_write_id(branch, transaction, write_id, cancel, now_ms)?;
+            jobs::free_write_id(scope, transaction, write_id, cancel, now_ms)?;
             let key = Bytes::copy_from_slice(write_id.as_bytes());
             transaction.put(WRITE_ID_TREE, key, encode_row(&WriteRecord::Fenced));
         }

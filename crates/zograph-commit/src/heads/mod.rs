@@ -1,19 +1,29 @@
 //! The newest head that this process has seen, and the ways to refresh it.
 
+mod coalescer;
+mod integrity;
+mod recovery;
+mod upgrade;
+
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 use zograph_store::{ETag, Object, StoreError, read_format_version};
 
-use super::Coalescer;
+pub(crate) use coalescer::Coalescer;
+pub(crate) use integrity::{read_database_id, read_head_once};
+pub(crate) use recovery::Recovery;
+pub use upgrade::UpgradeReport;
+pub(crate) use upgrade::upgrade_database;
+
+use crate::Result;
+use crate::context::BranchScope;
 use crate::format::{Epoch, StoredHead};
 use crate::identity::HeadGuard;
-use crate::peer::{PeerRequest, PeerResponse};
-use crate::{Branch, Result};
 
 /// The time between the head reads of a process that waits for a committer. Hundreds of processes
 /// poll one key, and a successor needs about this long to load the branch.
@@ -22,24 +32,21 @@ pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// Overlapping head reads start this many times per median GET latency.
 const READS_PER_ROUND_TRIP: u32 = 5;
 
-const MIN_PEER_READ_TIMEOUT: Duration = Duration::from_millis(100);
-/// The median get can date from a stall that has ended.
-const MAX_PEER_READ_TIMEOUT: Duration = Duration::from_millis(300);
-
-#[derive(Default)]
 pub(crate) struct HeadTracker {
+    pub(crate) scope: BranchScope,
     pub(crate) guard: Arc<HeadGuard>,
     /// `None` before the first head, and again once the guard has found damage.
     latest: watch::Sender<Option<Arc<StoredHead>>>,
     store_reads: Coalescer,
-    committer_reads: Coalescer,
     polls: Coalescer,
     last_read_latency: Mutex<Duration>,
 }
 
 impl HeadTracker {
-    pub(crate) fn new(guard: Arc<HeadGuard>) -> Self {
-        Self { guard, ..Self::default() }
+    pub(crate) fn new(scope: BranchScope) -> Arc<Self> {
+        let guard = scope.context.identity.get_guard(scope.name());
+        let (latest, store_reads, polls, last_read_latency) = Default::default();
+        Arc::new(Self { scope, guard, latest, store_reads, polls, last_read_latency })
     }
 
     /// How long the latest read of the head from the store took.
@@ -76,27 +83,23 @@ impl HeadTracker {
             false
         });
     }
-}
 
-impl Branch {
     /// Returns a head at least as new as the store's at the time of this call, or `None` if the
     /// name has never been used.
-    pub async fn read_head(&self) -> Result<Option<Arc<StoredHead>>> {
+    pub(crate) async fn read_head(self: &Arc<Self>) -> Result<Option<Arc<StoredHead>>> {
         let create_read = || self.clone().fetch_head(true);
-        self.0
-            .heads
-            .store_reads
-            .refresh(self.runtime(), self.get_read_spacing(), create_read)
+        self.store_reads
+            .refresh(self.scope.runtime(), self.get_read_spacing(), create_read)
             .await?;
         self.get_known_head()
     }
 
     /// Returns a head at least as new as the store's `max_age` ago.
     pub(crate) async fn read_recent_head(
-        &self,
+        self: &Arc<Self>,
         max_age: Duration,
     ) -> Result<Option<Arc<StoredHead>>> {
-        match self.0.heads.store_reads.join_recent_refresh(max_age).await {
+        match self.store_reads.join_recent_refresh(max_age).await {
             Some(Ok(())) => self.get_known_head(),
             Some(Err(_)) | None => self.read_head().await,
         }
@@ -104,36 +107,24 @@ impl Branch {
 
     /// Like [`read_recent_head`](Self::read_recent_head), for a caller that repeats it while it waits
     /// for a committer. It is not hedged, because hundreds of processes may be waiting.
-    pub(crate) async fn poll_head(&self, max_age: Duration) -> Result<Option<Arc<StoredHead>>> {
-        let polls = &self.0.heads.polls;
+    pub(crate) async fn poll_head(
+        self: &Arc<Self>,
+        max_age: Duration,
+    ) -> Result<Option<Arc<StoredHead>>> {
+        let polls = &self.polls;
         match polls.join_recent_refresh(max_age).await {
             Some(result) => result?,
             None => {
                 let create_read = || self.clone().fetch_head(false);
-                polls.refresh(self.runtime(), Duration::ZERO, create_read).await?;
+                polls.refresh(self.scope.runtime(), Duration::ZERO, create_read).await?;
             }
         }
         self.get_known_head()
     }
 
-    /// Like [`read_head`](Self::read_head), but through the committer if there is one, because
-    /// hundreds of servers reading one key would exceed the store's request limit.
-    pub(crate) async fn read_shared_head(&self) -> Result<Option<Arc<StoredHead>>> {
-        let known =
-            self.0.heads.get_latest().filter(|stored| self.can_reach_committer(&stored.head));
-        let Some(known) = known else { return self.read_head().await };
-        let create_read = || self.clone().fetch_head_from_committer(known);
-        self.0
-            .heads
-            .committer_reads
-            .refresh(self.runtime(), self.get_read_spacing(), create_read)
-            .await?;
-        self.get_known_head()
-    }
-
     /// The newest head seen, unless this process has stopped answering for the branch.
     pub(crate) fn get_known_head(&self) -> Result<Option<Arc<StoredHead>>> {
-        let latest = self.0.heads.get_latest();
+        let latest = self.get_latest();
         self.check_head_integrity().map(|()| latest)
     }
 
@@ -142,7 +133,7 @@ impl Branch {
     pub(crate) fn observe_head(&self, stored: Arc<StoredHead>, min_sequence: u64) -> Result<()> {
         let mut result = Ok(());
         // Checked under the lock, so that no head is recorded after damage has cleared `latest`.
-        self.0.heads.latest.send_if_modified(|latest| {
+        self.latest.send_if_modified(|latest| {
             result = self.verify_head(&stored, min_sequence);
             if result.is_err() {
                 return latest.take().is_some();
@@ -164,36 +155,36 @@ impl Branch {
         etag: ETag,
         min_sequence: u64,
     ) -> Result<()> {
-        let stored = match self.0.heads.get_latest().filter(|latest| latest.bytes == bytes) {
+        let stored = match self.get_latest().filter(|latest| latest.bytes == bytes) {
             Some(latest) => latest,
-            None => Arc::new(StoredHead::decode(self.name().head_key(), bytes, etag)?),
+            None => Arc::new(StoredHead::decode(self.scope.name().head_key(), bytes, etag)?),
         };
         self.observe_head(stored, min_sequence)
     }
 
-    fn get_read_spacing(&self) -> Duration {
-        self.store().get_median_get_latency() / READS_PER_ROUND_TRIP
+    pub(crate) fn get_read_spacing(&self) -> Duration {
+        self.scope.store().get_median_get_latency() / READS_PER_ROUND_TRIP
     }
 
     /// Reads the head from the store at once, and records it.
-    pub(crate) async fn fetch_head(self, is_hedged: bool) -> Result<()> {
-        let copy_status = &self.0.context.identity.copy_status;
+    pub(crate) async fn fetch_head(self: Arc<Self>, is_hedged: bool) -> Result<()> {
+        let copy_status = &self.scope.context.identity.copy_status;
         let was_complete = copy_status.is_complete();
         let mut result = self.fetch_and_observe_head(is_hedged).await;
         if result.is_ok() && !was_complete && self.is_in_copy() {
-            Box::pin(copy_status.complete_backup(self.store())).await?;
+            Box::pin(copy_status.complete_backup(self.scope.store())).await?;
             result = self.fetch_and_observe_head(is_hedged).await;
         }
         self.check_head_integrity().inspect_err(|_| {
             // Ends the local committer, and every wait for another one.
-            self.0.heads.latest.send_if_modified(|latest| latest.take().is_some());
+            self.latest.send_if_modified(|latest| latest.take().is_some());
         })?;
         result
     }
 
     async fn fetch_and_observe_head(&self, is_hedged: bool) -> Result<()> {
         self.check_head_integrity()?;
-        let (key, min_sequence) = (self.name().head_key(), self.0.heads.guard.get_sequence());
+        let (key, min_sequence) = (self.scope.name().head_key(), self.guard.get_sequence());
         let object = match self.get_head_object(is_hedged).await? {
             Some(object) if read_format_version(key, &object.bytes)? > 1 => Some(object),
             object if min_sequence > 0 => {
@@ -204,14 +195,14 @@ impl Branch {
             object => Box::pin(self.resolve_first_head(object)).await?,
         };
         let Some(object) = object else { return Ok(()) };
-        self.0.heads.refresh_etag(&object.bytes, &object.etag);
+        self.refresh_etag(&object.bytes, &object.etag);
         self.observe_head_object(object.bytes, object.etag, min_sequence)
     }
 
     /// Handles an `object` that is missing or has format 1, while this process has seen no head of
     /// the name. Returns a head of this format, or `None` if the name has never been used.
     async fn resolve_first_head(&self, mut object: Option<Object>) -> Result<Option<Object>> {
-        let key = self.name().head_key();
+        let key = self.scope.name().head_key();
         if object.is_none() {
             let Some(evidence) = self.find_head_evidence().await? else { return Ok(None) };
             // The head may have been created since its read.
@@ -223,13 +214,14 @@ impl Branch {
             }
         }
         self.upgrade_on_read().await?;
-        Ok(Some(self.store().get(key).await?))
+        Ok(Some(self.scope.store().get(key).await?))
     }
 
     async fn get_head_object(&self, is_hedged: bool) -> Result<Option<Object>> {
-        let (store, key, start) = (self.store(), self.name().head_key(), Instant::now());
+        let (store, key, start) =
+            (self.scope.store(), self.scope.name().head_key(), Instant::now());
         let object = if is_hedged { store.get(key).await } else { store.get_once(key).await };
-        *self.0.heads.last_read_latency.lock() = start.elapsed();
+        *self.last_read_latency.lock() = start.elapsed();
         match object {
             Ok(object) => Ok(Some(object)),
             Err(StoreError::NotFound { .. }) => Ok(None),
@@ -237,21 +229,13 @@ impl Branch {
         }
     }
 
-    async fn fetch_head_from_committer(self, known: Arc<StoredHead>) -> Result<()> {
-        let request = PeerRequest::ReadHead { known_sequence: known.head.sequence };
-        let call = timeout(self.get_peer_read_timeout(), self.call_committer(&known.head, request));
-        match call.await {
-            Ok(Some(Ok(PeerResponse::Head(None)))) => Ok(()),
-            Ok(Some(Ok(PeerResponse::Head(Some((bytes, etag)))))) => {
-                self.observe_head_object(bytes, etag, known.head.sequence)
-            }
-            _ => self.read_head().await.map(drop),
-        }
+    pub(crate) fn has_advanced(&self, sequence: u64) -> bool {
+        self.get_latest().is_some_and(|latest| latest.head.sequence > sequence)
     }
+}
 
-    /// After this time a reader turns from the committer to the store.
-    pub(super) fn get_peer_read_timeout(&self) -> Duration {
-        (self.store().get_median_get_latency() * 5)
-            .clamp(MIN_PEER_READ_TIMEOUT, MAX_PEER_READ_TIMEOUT)
+impl Drop for HeadTracker {
+    fn drop(&mut self) {
+        self.scope.context.identity.release_guard(self.scope.name(), &self.guard);
     }
 }

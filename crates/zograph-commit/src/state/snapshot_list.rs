@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use crate::Snapshot;
 
 /// Snapshots with a key and a size in bytes. The last one is evicted first.
-pub(super) struct SnapshotList<K>(VecDeque<(K, Snapshot, u64)>);
+pub(crate) struct SnapshotList<K>(VecDeque<(K, Snapshot, u64)>);
 
 impl<K> Default for SnapshotList<K> {
     fn default() -> Self {
@@ -17,22 +17,22 @@ impl<K> Default for SnapshotList<K> {
 impl<K: PartialEq> SnapshotList<K> {
     /// Returns the index of the first entry of `key` that can answer for `version`, and that
     /// version's snapshot.
-    pub(super) fn find_snapshot(&self, key: K, version: u64) -> Option<(usize, Snapshot)> {
+    pub(crate) fn find_snapshot(&self, key: K, version: u64) -> Option<(usize, Snapshot)> {
         let mut candidates = self.0.iter().enumerate().filter(|(_, entry)| entry.0 == key);
         candidates.find_map(|(index, entry)| Some((index, entry.1.rewind(version)?)))
     }
 
-    pub(super) fn push_front(&mut self, key: K, snapshot: Snapshot, byte_count: u64) {
+    pub(crate) fn push_front(&mut self, key: K, snapshot: Snapshot, byte_count: u64) {
         self.0.push_front((key, snapshot, byte_count));
     }
 
-    pub(super) fn move_to_front(&mut self, index: usize) {
+    pub(crate) fn move_to_front(&mut self, index: usize) {
         self.0.make_contiguous()[..=index].rotate_right(1);
     }
 
     /// Evicts entries until the rest have at most `max_bytes`, and keeps a number in `counts`
     /// unless there are fewer.
-    pub(super) fn evict_entries(&mut self, max_bytes: u64, counts: RangeInclusive<usize>) {
+    pub(crate) fn evict_entries(&mut self, max_bytes: u64, counts: RangeInclusive<usize>) {
         self.0.truncate(*counts.end());
         while self.0.len() > *counts.start()
             && self.0.iter().map(|entry| entry.2).sum::<u64>() > max_bytes
@@ -41,7 +41,7 @@ impl<K: PartialEq> SnapshotList<K> {
         }
     }
 
-    pub(super) fn remove_entries(&mut self, key: K) {
+    pub(crate) fn remove_entries(&mut self, key: K) {
         self.0.retain(|entry| entry.0 != key);
     }
 }

@@ -1,20 +1,9 @@
-//! Jobs: long operations that upload files first and publish them by reference.
-//!
-//! An open job protects its files and its base from the collector, and blocks no other writer. Any
-//! process may abort a job that has missed its heartbeats, after which it can never publish.
-
-mod handle;
-mod operations;
+//! What a job asks for, and what any process can tell about it.
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-
-pub use handle::Job;
-pub(crate) use operations::{
-    JobOperation, abort_all_jobs, close_job, create_fenced_error, free_write_id, require_open_job,
-};
 
 use crate::format::{Claim, JobId, JobProgress};
 use crate::{BranchName, Error, ErrorCode, Result};
@@ -36,17 +25,6 @@ pub struct JobRequest {
     pub timeout: Duration,
     /// Whether the job may run on a branch that is deleted or does not exist yet.
     pub creates_branch: bool,
-}
-
-/// The answer to [`Branch::open_job`](crate::Branch).
-#[must_use]
-#[expect(clippy::large_enum_variant, reason = "it is only returned, once for each job")]
-pub enum JobStart {
-    Opened(Job),
-    /// The write ID is already committed. A write under it is a replay or `WriteIdReused`.
-    AlreadyCommitted {
-        version: u64,
-    },
 }
 
 /// Where a job stands.
@@ -102,7 +80,7 @@ impl JobId {
             .ok_or_else(|| Error::new(ErrorCode::NotFound, format!("job {text:?} does not exist")))
     }
 
-    fn encode_key(self) -> Bytes {
+    pub(crate) fn encode_key(self) -> Bytes {
         Bytes::copy_from_slice(&self.0.to_be_bytes())
     }
 }

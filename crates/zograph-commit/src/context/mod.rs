@@ -1,0 +1,113 @@
+//! What all branches of a node share, and what all components of one branch share.
+
+mod read_quota;
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+use zograph_store::{Runtime, Store};
+use zograph_table::TableStore;
+
+pub(crate) use read_quota::ReadQuota;
+
+use crate::flow::SenderId;
+use crate::format::Epoch;
+use crate::identity::Identity;
+use crate::state::{HistoryCache, MemoryBudget};
+use crate::statistics::Counters;
+use crate::{BranchName, Counter, Error, ErrorCode, Evaluator, NodeOptions, Result, ThreadPools};
+
+/// Leaves the HTTP layer time to answer within 25 s.
+pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(22);
+
+/// Timers that scale with the put latency would spin on a local directory without this minimum.
+const MIN_PUT_LATENCY: Duration = Duration::from_millis(10);
+
+/// How often a read resolves its version again after meeting a missing file.
+pub(crate) const MAX_READ_RETRIES: usize = 2;
+
+/// The number of waiting processes that the stagger is shaped for.
+const EXPECTED_WAITER_COUNT: f64 = 400.0;
+
+/// What all branches of a node share.
+pub(crate) struct Context {
+    pub(crate) store: Store,
+    pub(crate) tables: TableStore,
+    pub(crate) evaluator: Arc<dyn Evaluator>,
+    pub(crate) options: NodeOptions,
+    pub(crate) counters: Counters,
+    pub(crate) history: HistoryCache,
+    pub(crate) identity: Identity,
+    pub(crate) pools: ThreadPools,
+    pub(crate) read_quota: ReadQuota,
+    pub(crate) evaluation_memory: Arc<MemoryBudget>,
+    /// Identifies this process.
+    pub(crate) nonce: u64,
+    pub(crate) is_shut_down: AtomicBool,
+    pub(crate) last_shed_write: Mutex<Option<Instant>>,
+}
+
+/// One branch name within a node. It has no state of its own. Cheap to clone.
+#[derive(Clone)]
+pub(crate) struct BranchScope {
+    pub(crate) context: Arc<Context>,
+    name: Arc<BranchName>,
+}
+
+impl BranchScope {
+    pub(crate) fn new(context: Arc<Context>, name: BranchName) -> Self {
+        Self { context, name: Arc::new(name) }
+    }
+
+    pub(crate) fn name(&self) -> &BranchName {
+        &self.name
+    }
+
+    pub(crate) fn store(&self) -> &Store {
+        &self.context.store
+    }
+
+    pub(crate) fn runtime(&self) -> &Runtime {
+        self.store().runtime()
+    }
+
+    pub(crate) fn get_sender_id(&self) -> SenderId {
+        SenderId(self.context.nonce)
+    }
+
+    /// The unit of the delays after which a put is repeated or raced by another.
+    pub(crate) fn estimate_put_latency(&self) -> Duration {
+        self.store().get_median_put_latency().max(MIN_PUT_LATENCY)
+    }
+
+    pub(crate) fn increment_counter(&self, counter: Counter) {
+        self.context.counters.increment(counter);
+    }
+
+    /// This process's delay within `window`. The density of delays grows exponentially, so that few
+    /// processes act before the first one's swap is visible, whether 4 or 400 are waiting.
+    pub(crate) fn compute_stagger(&self, epoch: Epoch, window: Duration) -> Duration {
+        let hash = xxh3_64_with_seed(&epoch.nonce.to_le_bytes(), self.context.nonce);
+        let uniform = (hash >> 11) as f64 / (1u64 << 53) as f64;
+        window.mul_f64((1.0 + uniform.ln() / EXPECTED_WAITER_COUNT.ln()).max(0.0))
+    }
+
+    pub(crate) async fn limit_read_time<T>(
+        &self,
+        read: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        timeout(REQUEST_TIMEOUT, read).await.unwrap_or_else(|_| {
+            let message =
+                format!("cannot read branch {:?} from the store in time", self.name().as_str());
+            Err(Error::new(ErrorCode::Unavailable, message))
+        })
+    }
+
+    pub(crate) fn create_not_found_error(&self) -> Error {
+        Error::new(ErrorCode::NotFound, format!("branch {:?} does not exist", self.name().as_str()))
+    }
+}

@@ -1,0 +1,142 @@
+//! Checks each head against the database and the history that this process has seen.
+
+use std::sync::Arc;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use zograph_store::{StoreError, read_format_version};
+
+use super::HeadTracker;
+use crate::context::{BranchScope, Context};
+use crate::format::{DatabaseId, Head, StoredHead};
+use crate::identity::{Continuity, create_missing_database_error, read_marker};
+use crate::name::HEAD_PREFIX;
+use crate::{BranchName, Error, MAIN_BRANCH, Result};
+
+/// Reads the head of `name` without opening the branch in the node.
+pub(crate) fn read_head_once(
+    context: &Arc<Context>,
+    name: BranchName,
+) -> BoxFuture<'static, Result<Option<Arc<StoredHead>>>> {
+    let heads = HeadTracker::new(BranchScope::new(context.clone(), name));
+    async move { heads.clone().fetch_head(true).await.and_then(|()| heads.get_known_head()) }
+        .boxed()
+}
+
+/// Reads the ID in the head of `main`; `None` if the store has no database.
+pub(crate) async fn read_database_id(context: &Arc<Context>) -> Result<Option<DatabaseId>> {
+    let stored = read_head_once(context, BranchName::new(MAIN_BRANCH)?).await?;
+    Ok(stored.map(|stored| stored.head.database_id))
+}
+
+impl HeadTracker {
+    /// Fails once this process has stopped answering for the branch. It makes no request.
+    pub(crate) fn check_head_integrity(&self) -> Result<()> {
+        let replacement = || self.scope.context.identity.replacement.get();
+        self.guard.damage.get().or_else(replacement).cloned().map_or(Ok(()), Err)
+    }
+
+    /// Whether a backup has created the database.
+    pub(crate) fn is_in_copy(&self) -> bool {
+        self.scope.context.identity.get_database_id().is_some_and(|id| id.is_copy())
+    }
+
+    pub(crate) fn is_main(&self) -> bool {
+        self.scope.name().as_str() == MAIN_BRANCH
+    }
+
+    /// The ID for the first head of this name. Only `main` starts a database.
+    pub(crate) fn choose_database_id(&self) -> Result<DatabaseId> {
+        match self.scope.context.identity.get_database_id() {
+            Some(id) => Ok(id),
+            None if self.is_main() => Ok(DatabaseId::generate(self.scope.runtime())),
+            None => Err(create_missing_database_error()),
+        }
+    }
+
+    /// Checks a head that the store has held; see [`HeadGuard::record_head`] for `min_sequence`.
+    pub(crate) fn verify_head(&self, stored: &StoredHead, min_sequence: u64) -> Result<()> {
+        self.check_head_integrity()?;
+        let (context, actual_id) = (&self.scope.context, stored.head.database_id);
+        let expected_id = *context.identity.database_id.get_or_init(|| actual_id);
+        if actual_id != expected_id {
+            let error = self.record_damage(&format!(
+                "it belongs to database {actual_id}, and this process opened database {expected_id}"
+            ));
+            if self.is_main() {
+                context.identity.replacement.get_or_init(|| error.clone());
+            }
+            return Err(error);
+        }
+        let continuity = self.guard.record_head(stored, min_sequence);
+        if continuity.map_err(|reason| self.record_damage(&reason))? == Continuity::Unknown {
+            context.history.remove_branch(self.scope.name().owner());
+            context.tables.clear_responses();
+        }
+        Ok(())
+    }
+
+    /// Stops this process from answering for the branch, and returns the error that says why.
+    pub(crate) fn record_damage(&self, reason: &str) -> Error {
+        let create_error = || {
+            let reason = format!(
+                "{reason}. The database was deleted, re-created or restored under this process, \
+                 which no longer serves branch {:?}; check the store, then restart the process",
+                self.scope.name().as_str()
+            );
+            let error = Error::from(StoreError::damaged(self.scope.name().head_key(), reason));
+            tracing::error!(branch = %self.scope.name(), %error, "stopped serving the branch");
+            error
+        };
+        self.guard.damage.get_or_init(create_error).clone()
+    }
+
+    /// Describes an object that is only written after this branch's head, if there is one. It
+    /// fails if the store no longer holds this process's database.
+    pub(crate) async fn find_head_evidence(&self) -> Result<Option<String>> {
+        let marker = read_marker(self.scope.store(), self.scope.name());
+        let (marker, other_evidence) = futures::try_join!(marker, async {
+            match self.is_main() {
+                true => self.find_database_evidence().await,
+                false => read_database_id(&self.scope.context).await.map(|_| None),
+            }
+        })?;
+        let key = self.scope.name().format_marker_key();
+        let describe_marker = |id: DatabaseId| match id.is_copy() && self.is_main() {
+            true => format!("{key} exists; if the first backup was interrupted, run it again"),
+            false => format!("{key} exists"),
+        };
+        Ok(marker.map(describe_marker).or(other_evidence))
+    }
+
+    /// Covers a database of format 1, which has no markers. An intent of format 2 proves nothing:
+    /// a committer writes one before its swap can tell that the database was deleted.
+    async fn find_database_evidence(&self) -> Result<Option<String>> {
+        if let Some(id) = self.scope.context.identity.get_database_id() {
+            return Ok(Some(format!("this process has opened database {id}")));
+        }
+        let (store, intent_prefix) = (self.scope.store(), self.scope.name().format_intent_prefix());
+        let (heads, intents) = futures::try_join!(
+            store.list_page(HEAD_PREFIX, None, 1),
+            store.list_page(&intent_prefix, None, 1)
+        )?;
+        let mut evidence = heads.first().filter(|it| BranchName::parse_head_key(&it.key).is_some());
+        if let (None, Some(intent)) = (evidence, intents.first())
+            && read_format_version(&intent.key, &store.get(&intent.key).await?.bytes) == Ok(1)
+        {
+            evidence = Some(intent);
+        }
+        Ok(evidence.map(|object| format!("{} exists", object.key)))
+    }
+
+    /// Checks the marker that must exist once `head` has a record.
+    pub(crate) async fn verify_marker(&self, head: &Head) -> Result<()> {
+        if head.state.position == 0
+            || read_marker(self.scope.store(), self.scope.name()).await? == Some(head.database_id)
+        {
+            return Ok(());
+        }
+        let reason = "it is missing or does not name this database; `zograph upgrade` rewrites it";
+        Err(StoreError::damaged(self.scope.name().format_marker_key(), reason).into())
+    }
+}

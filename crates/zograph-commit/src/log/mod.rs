@@ -1,0 +1,7 @@
+//! Fetches a branch's log, and holds its latest published state in memory.
+
+mod fetch;
+mod view;
+
+pub(crate) use fetch::LogReader;
+pub(crate) use view::{Published, View, retry_after_missing_file};

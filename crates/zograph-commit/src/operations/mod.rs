@@ -1,0 +1,20 @@
+//! The kinds of request, and how each is decided against one snapshot.
+
+mod expiry;
+mod job_status;
+mod jobs;
+mod maintenance;
+mod pins;
+mod request;
+mod writes;
+
+pub(crate) use expiry::{EXPIRY_JOB_KIND, ExpiryOperation, RETENTION_KEY};
+pub use job_status::{COLLECTION_JOB_KIND, JobRequest, JobState, JobStatus};
+pub(crate) use jobs::JobOperation;
+pub(crate) use maintenance::{MaintenanceOperation, RewriteWriter};
+pub(crate) use pins::PinOperation;
+pub(crate) use request::{Attempt, Request, check_length};
+pub use request::{
+    MAX_RESULT_BYTES, MAX_WRITE_ID_BYTES, Write, generate_write_id, validate_write_id,
+};
+pub(crate) use writes::decide_request;

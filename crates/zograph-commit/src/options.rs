@@ -1,0 +1,93 @@
+//! The settings of a node.
+
+use std::sync::Arc;
+
+use zograph_store::Runtime;
+use zograph_table::DiskCache;
+
+use crate::Transport;
+
+/// The settings of a [`Node`](crate::Node).
+#[derive(Clone)]
+pub struct NodeOptions {
+    /// Where peers reach this process. Without it, they submit their requests through the store.
+    pub address: Option<String>,
+    /// How this process reaches peers. Without it, it submits its requests through the store.
+    pub transport: Option<Arc<dyn Transport>>,
+    /// The capacity of the block cache.
+    pub cache_bytes: u64,
+    /// Keeps the blocks read on local disk too; four times the cache's size saved 77% of the store
+    /// requests of Zipf reads. Off by default, because it needs a disk, and a server that reads
+    /// little never fills it. Turn it on if one server makes many reads of data that exceeds its
+    /// memory. See `journal/block-cache.md`.
+    pub disk_cache: Option<DiskCache>,
+    /// A checkpoint is taken after this many intents, which a new reader would have to fetch.
+    pub checkpoint_intent_count: usize,
+    /// The number of requests that this process queues as the committer of one branch.
+    pub max_pending_requests: usize,
+    /// A commit that produces more bytes stores its rows as runs before it is sequenced, and the log
+    /// refers to them. See `journal/isolation.md`.
+    pub max_logged_commit_bytes: usize,
+    /// Trades store requests against commit latency.
+    pub publishing: PublishOptions,
+    /// Whether a process that rarely reads a busy branch sends its reads to the committer instead
+    /// of following the log. `journal/read-forwarding.md` has the gains and the costs.
+    pub forwards_reads: bool,
+    /// Where committers, heavy evaluations and forwarded reads run. Without it, they use the runtime of the store.
+    pub thread_pools: Option<ThreadPools>,
+}
+
+/// Keeps a flood of requests, or a slow one, from delaying the commits of every other process.
+#[derive(Clone)]
+pub struct ThreadPools {
+    /// Runs the committers of this process.
+    pub commits: Runtime,
+    /// Runs the reads that other processes forward.
+    pub reads: Runtime,
+    /// Runs the evaluations that need more than about a millisecond.
+    pub evaluations: Runtime,
+    /// The number of threads of `evaluations`.
+    pub thread_count: usize,
+}
+
+/// How a committer spends store requests to cut latency. The defaults spend under one put a commit;
+/// `journal/commit-latency.md` has the gain and the cost of each setting.
+#[derive(Clone, Copy, Debug)]
+pub struct PublishOptions {
+    /// The time between intent puts, in median put latencies.
+    pub intent_spacing: f64,
+    /// Whether an intent repeats the earlier batches that are not yet durable.
+    pub repeats_batches: bool,
+    /// When a slow swap is raced by another, in median put latencies.
+    pub swap_hedge_delay: f64,
+    /// Whether the head is read while a swap is in flight, to learn its success early.
+    pub probes_head: bool,
+}
+
+impl Default for PublishOptions {
+    fn default() -> Self {
+        Self {
+            intent_spacing: 0.4,
+            repeats_batches: true,
+            swap_hedge_delay: 0.6,
+            probes_head: true,
+        }
+    }
+}
+
+impl Default for NodeOptions {
+    fn default() -> Self {
+        Self {
+            address: None,
+            transport: None,
+            cache_bytes: 256 << 20,
+            disk_cache: None,
+            checkpoint_intent_count: 128,
+            max_pending_requests: 24_576,
+            max_logged_commit_bytes: 4 << 20,
+            publishing: PublishOptions::default(),
+            forwards_reads: true,
+            thread_pools: None,
+        }
+    }
+}

@@ -1,0 +1,131 @@
+//! Calls the committer of one branch, and tracks whether it answers.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::timeout;
+use zograph_store::{decode_object, encode_object};
+
+use super::link::Link;
+use super::{Envelope, PeerRequest, PeerResponse};
+use crate::context::BranchScope;
+use crate::format::{Head, Role, StoredHead};
+use crate::heads::{Coalescer, HeadTracker};
+use crate::{Result, TransportError};
+
+const PING_TIMEOUT: Duration = Duration::from_secs(2);
+
+const MIN_PEER_READ_TIMEOUT: Duration = Duration::from_millis(100);
+/// The median get can date from a stall that has ended.
+const MAX_PEER_READ_TIMEOUT: Duration = Duration::from_millis(300);
+
+pub(crate) struct PeerClient {
+    scope: BranchScope,
+    heads: Arc<HeadTracker>,
+    pub(crate) link: Link,
+    head_reads: Coalescer,
+}
+
+impl PeerClient {
+    pub(crate) fn new(heads: Arc<HeadTracker>) -> Arc<Self> {
+        let (scope, (link, head_reads)) = (heads.scope.clone(), Default::default());
+        Arc::new(Self { scope, heads, link, head_reads })
+    }
+
+    /// Calls the committer that `head` names; `None` if this process has no route to it.
+    pub(crate) async fn call_committer(
+        &self,
+        head: &Head,
+        request: PeerRequest,
+    ) -> Option<Result<PeerResponse, TransportError>> {
+        let transport = self.scope.context.options.transport.as_ref()?;
+        let Role::Held { address: Some(address), .. } = &head.role else { return None };
+        let envelope =
+            Envelope { branch: self.scope.name().to_string(), epoch: head.epoch, request };
+        let message = encode_object(&envelope);
+        self.link.record_call(head.epoch);
+        let response = transport.call(address, message).await.and_then(|bytes| {
+            decode_object("peer response", &bytes).map_err(|_| TransportError::Failed)
+        });
+        self.link.record_response(head.epoch, &response);
+        Some(response)
+    }
+
+    /// Whether this process can call the committer that `head` names at all.
+    pub(crate) fn has_route(&self, head: &Head) -> bool {
+        self.scope.context.options.transport.is_some()
+            && matches!(head.role, Role::Held { address: Some(_), .. })
+    }
+
+    /// Whether `head` names another process as committer, and both have a network.
+    pub(crate) fn has_remote_committer(&self, head: &Head) -> bool {
+        let options = &self.scope.context.options;
+        let Role::Held { address: address @ Some(_), .. } = &head.role else { return false };
+        options.transport.is_some() && *address != options.address
+    }
+
+    /// Whether `head` names another process as committer, and the route to it works. If the route
+    /// is failing, a ping finds out for a later caller whether it works again.
+    pub(crate) fn can_reach_committer(self: &Arc<Self>, head: &Head) -> bool {
+        if !self.has_remote_committer(head) {
+            return false;
+        }
+        let is_failing = self.link.is_failing(head.epoch);
+        if is_failing {
+            self.ping_committer(head);
+        }
+        !is_failing
+    }
+
+    /// Updates the link in the background, unless that was done recently.
+    pub(crate) fn ping_committer(self: &Arc<Self>, head: &Head) {
+        if self.link.begin_ping(head.epoch) {
+            let (client, head) = (self.clone(), head.clone());
+            let ping = async move {
+                drop(timeout(PING_TIMEOUT, client.call_committer(&head, PeerRequest::Ping)).await);
+            };
+            self.scope.runtime().spawn(ping).detach();
+        }
+    }
+
+    /// Like [`read_head`](HeadTracker::read_head), but through the committer if there is one, because
+    /// hundreds of servers reading one key would exceed the store's request limit.
+    pub(crate) async fn read_shared_head(self: &Arc<Self>) -> Result<Option<Arc<StoredHead>>> {
+        let known = self.heads.get_latest().filter(|stored| self.can_reach_committer(&stored.head));
+        let Some(known) = known else { return self.heads.read_head().await };
+        let create_read = || self.clone().fetch_head_from_committer(known);
+        self.head_reads
+            .refresh(self.scope.runtime(), self.heads.get_read_spacing(), create_read)
+            .await?;
+        self.heads.get_known_head()
+    }
+
+    /// Reads the head in the background if that is due, for a read that needs no request itself.
+    pub(crate) fn start_due_head_check(self: &Arc<Self>) {
+        if self.heads.guard.begin_check() {
+            let client = self.clone();
+            self.scope
+                .runtime()
+                .spawn(async move { drop(client.read_shared_head().await) })
+                .detach();
+        }
+    }
+
+    async fn fetch_head_from_committer(self: Arc<Self>, known: Arc<StoredHead>) -> Result<()> {
+        let request = PeerRequest::ReadHead { known_sequence: known.head.sequence };
+        let call = timeout(self.get_peer_read_timeout(), self.call_committer(&known.head, request));
+        match call.await {
+            Ok(Some(Ok(PeerResponse::Head(None)))) => Ok(()),
+            Ok(Some(Ok(PeerResponse::Head(Some((bytes, etag)))))) => {
+                self.heads.observe_head_object(bytes, etag, known.head.sequence)
+            }
+            _ => self.heads.read_head().await.map(drop),
+        }
+    }
+
+    /// After this time a reader turns from the committer to the store.
+    pub(crate) fn get_peer_read_timeout(&self) -> Duration {
+        (self.scope.store().get_median_get_latency() * 5)
+            .clamp(MIN_PEER_READ_TIMEOUT, MAX_PEER_READ_TIMEOUT)
+    }
+}

@@ -101,15 +101,20 @@ class ScriptedServer(http.server.ThreadingHTTPServer):
     """Answers with `responses` in order, and repeats the last.
 
     A response is `(status, body)`, `(status, body, headers)`, or None to close the connection.
+    A function is called for its response. Probes of `/readyz` are answered and not
+    recorded. While `is_running` is clear, every request is held, as by a frozen process.
     """
 
     def __init__(self, *responses):
         super().__init__(("127.0.0.1", 0), _ScriptedHandler)
         self.url = f"http://127.0.0.1:{self.server_port}"
         self.responses, self.requests = list(responses), []
+        self.is_running = threading.Event()
+        self.is_running.set()
         threading.Thread(target=self.serve_forever, args=[0.01]).start()
 
     def __exit__(self, *exception):
+        self.is_running.set()
         self.shutdown()
         self.server_close()
 
@@ -117,11 +122,21 @@ class ScriptedServer(http.server.ThreadingHTTPServer):
 class _ScriptedHandler(http.server.BaseHTTPRequestHandler):
     protocol_version = "HTTP/1.1"
 
+    def handle(self):
+        # The client closes the connection of a copy that it abandons.
+        with contextlib.suppress(ConnectionError):
+            super().handle()
+
     def answer_request(self):
         body = self.rfile.read(int(self.headers.get("content-length", 0)))
-        self.server.requests.append((self.path, body))
-        responses = self.server.responses
+        responses = [(200, {})]
+        if not self.path.endswith("/readyz"):
+            self.server.requests.append((self.path, body))
+            responses = self.server.responses
         response = responses.pop(0) if len(responses) > 1 else responses[0]
+        self.server.is_running.wait()
+        if callable(response):
+            response = response()
         if response is None:
             self.close_connection = True
             return

@@ -52,6 +52,9 @@ def closed_url():
         ([LOST, COMMITTED, REUSED], 0, zograph.WriteIdReusedError, "csc"),
         ([LOST, UNAVAILABLE], 0, zograph.OutcomeUnknownError, "cs"),
         ([LOST, build_error(401, "unauthenticated")], 60, zograph.OutcomeUnknownError, "ccs"),
+        ([build_error(503, "store_denied")], 60, zograph.StoreDeniedError, "c"),
+        ([build_error(500, "internal")], 60, zograph.InternalError, "c"),
+        ([LOST, build_error(500, "internal"), COMMITTED, RECEIPT], 60, Receipt, "ccsc"),
         ([(307, b"", {"location": "/other"})], 60, zograph.InvalidRequestError, "c"),
     ],
 )
@@ -112,7 +115,8 @@ def test_refused_connection_is_a_definite_failure(create_client, closed_url):
         create_client(closed_url, retry_timeout_s=0).commit([])
 
 
-def test_client_switches_from_a_failed_server(create_client, closed_url):
+def test_client_switches_from_a_failed_server(create_client, closed_url, monkeypatch):
+    monkeypatch.setattr("zograph._servers._EXCLUSION_S", 3600)
     with ScriptedServer(UNAVAILABLE) as failed, ScriptedServer(RECEIPT) as healthy:
         client = create_client([closed_url, failed.url, healthy.url + "/prefix/"])
         for _ in range(5):
@@ -136,6 +140,7 @@ def test_error_of_a_later_release_keeps_its_code(create_client):
         {"url": "http://user:secret@localhost"},
         {"token": "secret\r\nx: y"},
         {"retry_timeout_s": -1},
+        {"request_timeout_s": 0},
     ],
 )
 def test_invalid_options_are_refused_without_showing_secrets(options):

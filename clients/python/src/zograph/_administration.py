@@ -5,9 +5,10 @@ from typing import Any, Unpack
 
 from msgspec import Struct
 
+from ._dispatch import Request
 from ._jobs import JobOperations
 from ._json import encode_json
-from ._session import Request, build_request
+from ._session import build_request
 from .models import PinInfo, RetentionInfo, TokenInfo
 from .options import BranchOptions, CompactionOptions, VersionOptions
 

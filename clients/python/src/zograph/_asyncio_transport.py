@@ -3,7 +3,7 @@
 import asyncio
 import io
 import ssl
-from collections.abc import Callable, Coroutine, Sequence
+from collections.abc import Callable, Collection, Coroutine, Sequence
 from typing import Any, TypeVar
 
 import aiohttp
@@ -11,15 +11,15 @@ from yarl import URL
 
 from ._transport import (
     CONNECT_TIMEOUT_S,
-    RESPONSE_TIMEOUT_S,
     NotSentError,
     ReplyLostError,
     Response,
+    Task,
 )
 
 T = TypeVar("T")
 
-_MAX_CONNECTIONS = 512
+_MAX_CONNECTIONS_PER_SERVER = 512
 _MAX_UNSTREAMED_BYTES = 1 << 20
 
 
@@ -41,16 +41,16 @@ class AsyncioTransport:
     def __init__(self, tls_context: ssl.SSLContext | None) -> None:
         self._tls_context = tls_context
         self._session: aiohttp.ClientSession | None = None
+        self._tasks: set[asyncio.Task[Any]] = set()
 
     def _get_session(self) -> aiohttp.ClientSession:
         # A session needs a running event loop, which the constructor may not have.
         if self._session is None:
             self._session = aiohttp.ClientSession(
                 connector=aiohttp.TCPConnector(
-                    limit=_MAX_CONNECTIONS, ssl=self._tls_context or True
-                ),
-                timeout=aiohttp.ClientTimeout(
-                    sock_connect=CONNECT_TIMEOUT_S, total=CONNECT_TIMEOUT_S + RESPONSE_TIMEOUT_S
+                    limit=0,
+                    limit_per_host=_MAX_CONNECTIONS_PER_SERVER,
+                    ssl=self._tls_context or True,
                 ),
                 cookie_jar=aiohttp.DummyCookieJar(),
                 middlewares=[_prevent_resend],
@@ -58,19 +58,36 @@ class AsyncioTransport:
         return self._session
 
     async def send_request(
-        self, method: str, origin: str, path: str, headers: dict[str, str], body: bytes | None
+        self,
+        method: str,
+        origin: str,
+        path: str,
+        headers: dict[str, str],
+        body: bytes | None,
+        timeout_s: float,
     ) -> Response:
         url = URL(origin + path, encoded=True)
         # aiohttp writes `bytes` in one call, which blocks the event loop for a large body.
         data = io.BytesIO(body) if body and len(body) > _MAX_UNSTREAMED_BYTES else body
+        timeout = aiohttp.ClientTimeout(sock_connect=CONNECT_TIMEOUT_S, total=timeout_s)
         try:
             async with self._get_session().request(
-                method, url, headers=headers, data=data, allow_redirects=False
+                method, url, headers=headers, data=data, allow_redirects=False, timeout=timeout
             ) as response:
                 content = await response.read()
         except (aiohttp.ClientError, TimeoutError) as error:
             raise ReplyLostError(str(error) or type(error).__name__) from error
         return Response(response.status, response.headers.get("retry-after"), content)
+
+    def start_task(self, coroutine: Coroutine[Any, Any, T]) -> Task[T]:
+        task = asyncio.create_task(coroutine)
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+        return task
+
+    async def wait_for_any(self, tasks: Collection[Any], timeout_s: float) -> Collection[Any]:
+        done, _ = await asyncio.wait(tasks, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED)
+        return done
 
     async def sleep(self, duration_s: float) -> None:
         await asyncio.sleep(duration_s)
@@ -84,6 +101,9 @@ class AsyncioTransport:
         return [task.result() for task in tasks]
 
     async def close(self) -> None:
+        for task in self._tasks:
+            task.cancel()
+        await asyncio.gather(*self._tasks, return_exceptions=True)
         session, self._session = self._session, None
         if session is not None:
             await session.close()

@@ -8,8 +8,10 @@ from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
 from ._administration import AdministrationOperations
 from ._branches import BranchOperations
+from ._dispatch import Dispatcher
 from ._graph import GraphOperations
 from ._loads import LoadOperations
+from ._servers import ServerPool
 from ._session import Session
 from ._transport import BlockingTransport, Transport, run_coroutine
 
@@ -17,6 +19,8 @@ P = ParamSpec("P")
 T = TypeVar("T")
 
 DEFAULT_URL = "http://127.0.0.1:7400"
+# A server answers within 25 s, and a proxy gives up at 30 s.
+DEFAULT_REQUEST_TIMEOUT_S = 35.0
 
 
 class AsyncClient(GraphOperations, BranchOperations, LoadOperations, AdministrationOperations):
@@ -29,14 +33,16 @@ class AsyncClient(GraphOperations, BranchOperations, LoadOperations, Administrat
         token: str | None = None,
         branch: str = "main",
         retry_timeout_s: float = 60,
+        request_timeout_s: float = DEFAULT_REQUEST_TIMEOUT_S,
         tls_context: ssl.SSLContext | None = None,
     ) -> None:
         if url is None:
             url = os.environ.get("ZOGRAPH_SERVER") or DEFAULT_URL
-        urls = [url] if isinstance(url, str) else list(url)
+        urls = url.split(",") if isinstance(url, str) else list(url)
         token = os.environ.get("ZOGRAPH_TOKEN") if token is None else token
         transport = self._create_transport(tls_context)
-        super().__init__(Session(transport, urls, token, retry_timeout_s), branch)
+        dispatcher = Dispatcher(transport, ServerPool(urls), token, request_timeout_s)
+        super().__init__(Session(dispatcher, retry_timeout_s), branch)
 
     def _create_transport(self, tls_context: ssl.SSLContext | None) -> Transport:
         # Importing aiohttp takes longer than a short script's requests.
@@ -96,11 +102,12 @@ class Client:
     """A blocking, thread-safe client. Create a new one in a forked process.
 
     Args:
-        url: A server or load balancer, or several servers of one database. By default
-            `ZOGRAPH_SERVER`, or else http://127.0.0.1:7400.
+        url: A server or load balancer, or several servers of one database, as a list or
+            separated by commas. By default `ZOGRAPH_SERVER`, or else http://127.0.0.1:7400.
         token: The bearer token. By default `ZOGRAPH_TOKEN`.
         branch: The branch of the calls that name none.
         retry_timeout_s: How long a request is resent after its first transient failure.
+        request_timeout_s: How long one attempt waits for its response.
         tls_context: Replaces the system's certificates for https URLs.
     """
 
@@ -111,6 +118,7 @@ class Client:
         token: str | None = None,
         branch: str = "main",
         retry_timeout_s: float = 60,
+        request_timeout_s: float = DEFAULT_REQUEST_TIMEOUT_S,
         tls_context: ssl.SSLContext | None = None,
     ) -> None:
         self._operations = _BlockingOperations(
@@ -118,6 +126,7 @@ class Client:
             token=token,
             branch=branch,
             retry_timeout_s=retry_timeout_s,
+            request_timeout_s=request_timeout_s,
             tls_context=tls_context,
         )
 
@@ -162,6 +171,7 @@ class Client:
     delete_tag = _wrap_call(AsyncClient.delete_tag)
     list_tags = _wrap_call(AsyncClient.list_tags)
     merge_branch = _wrap_call(AsyncClient.merge_branch)
+    iterate_conflicts = _wrap_iterator(AsyncClient.iterate_conflicts)
     revert_commit = _wrap_call(AsyncClient.revert_commit)
     restore_version = _wrap_call(AsyncClient.restore_version)
     iterate_diff = _wrap_iterator(AsyncClient.iterate_diff)

@@ -7,8 +7,8 @@ from urllib.parse import quote
 from msgspec import Struct
 
 from . import errors
+from ._dispatch import Request
 from ._operations import Operations
-from ._session import Request
 from .models import JobInfo
 from .options import BranchOptions
 

@@ -13,9 +13,10 @@ import msgspec
 
 from . import errors
 from ._column_types import AmbiguousValues
+from ._dispatch import Attempts, Request
 from ._jobs import JobOperations, check_job
 from ._json import encode_json_lines
-from ._session import Attempts, Request, build_request, generate_write_id
+from ._session import build_request, generate_write_id
 from .models import LoadResult
 from .mutations import Record
 from .options import FileOptions, GuardedWriteOptions, LoadOptions

@@ -1,19 +1,19 @@
 """Requests, retries, and the resolution of writes whose reply was lost."""
 
 import math
-import random
 import secrets
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
-from typing import Any, NamedTuple, Protocol, TypeVar
-from urllib.parse import quote, urlencode, urlsplit
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
+from typing import Any, Protocol, TypeVar
+from urllib.parse import quote, urlencode
 
 import msgspec
 
 from . import errors
+from ._dispatch import Attempts, Dispatcher, Race, Request
 from ._json import encode_json
-from ._transport import NotSentError, ReplyLostError, Response, Transport
-from .models import ErrorInfo, WriteStatus
+from ._servers import RANDOM
+from .models import WriteStatus
 
 T = TypeVar("T")
 
@@ -21,8 +21,6 @@ _MIN_BACKOFF_S = 0.02
 _MAX_BACKOFF_S = 2.0
 # If no server has ever accepted a connection, a wrong URL is more likely than a restart.
 _FIRST_CONNECTION_TIMEOUT_S = 2.0
-# Independent of `random.seed`, which would make processes retry at the same times.
-_RANDOM = random.SystemRandom()
 
 
 class _Page(Protocol):
@@ -31,26 +29,6 @@ class _Page(Protocol):
 
 
 PageT = TypeVar("PageT", bound=_Page)
-
-
-class _ErrorResponse(msgspec.Struct):
-    error: ErrorInfo
-
-
-class Request(NamedTuple):
-    method: str
-    path: str
-    body: bytes | None = None
-    content_type: str = "application/json"
-
-
-class Attempts:
-    """What the attempts of one call have shown so far."""
-
-    def __init__(self) -> None:
-        # Whether an attempt without a successful reply may have taken effect.
-        self.is_uncertain = False
-        self.retry_after_s = 0.0
 
 
 def build_request(method: str, path: str, fields: Mapping[str, Any]) -> Request:
@@ -69,85 +47,25 @@ def generate_write_id() -> str:
     return secrets.token_hex(16)
 
 
-def _parse_url(url: str) -> tuple[str, str]:
-    """Returns the origin and the path prefix."""
-    parts = urlsplit(url)
-    is_valid = parts.scheme in ("http", "https") and parts.hostname and parts.port != 0
-    if not is_valid or parts.query or parts.fragment or "@" in parts.netloc:
-        raise ValueError("a server URL must be http://HOST[:PORT][/PATH] or the same with https")
-    return f"{parts.scheme}://{parts.netloc}", parts.path.rstrip("/")
-
-
-def _parse_retry_after(text: str | None) -> float:
-    return float(text) if text and text.isdecimal() else 0.0
-
-
-def _parse_error(response: Response) -> errors.ZographError:
-    try:
-        error = msgspec.json.decode(response.body, type=_ErrorResponse).error
-    except msgspec.DecodeError:
-        # The response is a proxy's own, and its 5xx does not say whether it delivered the request.
-        text = response.body[:200].decode(errors="replace")
-        code = "outcome_unknown" if response.status >= 500 else "invalid_request"
-        code = {408: "unavailable", 429: "throttled"}.get(response.status, code)
-        return errors.create_error(code, f"the server answered {response.status}: {text!r}")
-    return errors.create_error(error.code, error.message, error.details)
-
-
 class Session:
-    """Sends requests to one server until it fails, and then to the next."""
+    """Repeats the attempts of calls, and decides what their failures mean."""
 
-    def __init__(
-        self, transport: Transport, urls: Sequence[str], token: str | None, retry_timeout_s: float
-    ) -> None:
-        if not urls:
-            raise ValueError("at least one server URL is required")
+    def __init__(self, dispatcher: Dispatcher, retry_timeout_s: float) -> None:
         if math.isnan(retry_timeout_s) or retry_timeout_s < 0:
             raise ValueError(f"retry_timeout_s is {retry_timeout_s}; it must not be negative")
-        # The HTTP libraries would quote a malformed token in their errors.
-        if token and not (token.isascii() and token.isprintable()):
-            raise ValueError("the token must consist of printable ASCII characters")
-        self.transport = transport
-        self._servers = [_parse_url(url) for url in urls]
-        self._server_index = _RANDOM.randrange(len(urls))
-        self._headers = {"authorization": f"Bearer {token}"} if token else {}
+        self.transport = dispatcher.transport
+        self._dispatcher = dispatcher
         self._retry_timeout_s = retry_timeout_s
-        self._has_connected = False
 
     async def send_once(self, request: Request, response_type: type[T], attempts: Attempts) -> T:
-        """Sends one attempt. After a transient error, the next one goes to another server."""
-        server_index = self._server_index
-        try:
-            return await self._send_to_server(server_index, request, response_type, attempts)
-        except errors.ZographError as error:
-            if error.is_transient:
-                self._server_index = (server_index + 1) % len(self._servers)
-            raise
-
-    async def _send_to_server(
-        self, server_index: int, request: Request, response_type: type[T], attempts: Attempts
-    ) -> T:
-        origin, prefix = self._servers[server_index]
-        headers = {**self._headers, "content-type": request.content_type}
-        try:
-            response = await self.transport.send_request(
-                request.method, origin, prefix + request.path, headers, request.body
-            )
-        except NotSentError as error:
-            raise errors.UnavailableError(f"cannot reach {origin}: {error}") from None
-        except ReplyLostError as error:
-            self._has_connected = True
-            raise errors.OutcomeUnknownError(f"the reply of {origin} was lost: {error}") from None
-        self._has_connected = True
-        if not 200 <= response.status < 300:
-            attempts.retry_after_s = _parse_retry_after(response.retry_after)
-            raise _parse_error(response)
+        """Makes one attempt. After a transient error, the next one goes to another server."""
+        body = await Race(self._dispatcher, request, attempts).run_copies()
         if response_type is bytes:
-            return response.body  # type: ignore[return-value]
+            return body  # type: ignore[return-value]
         try:
-            return msgspec.json.decode(response.body, type=response_type)
+            return msgspec.json.decode(body, type=response_type)
         except msgspec.DecodeError as error:
-            message = f"the reply of {origin} is not the expected JSON: {error}"
+            message = f"the reply is not the expected JSON: {error}"
             raise errors.OutcomeUnknownError(message) from None
 
     async def run_with_retries(
@@ -167,12 +85,15 @@ class Session:
                     first_failure_time = now
                 failure_count += 1
                 backoff_s = min(_MIN_BACKOFF_S * 2 ** min(failure_count, 16), _MAX_BACKOFF_S)
-                is_first_round = failure_count < len(self._servers)
-                delay_s = 0 if is_first_round else backoff_s * _RANDOM.uniform(0.5, 1)
+                is_first_round = failure_count < len(self._dispatcher.pool.servers)
+                delay_s = 0 if is_first_round else backoff_s * RANDOM.uniform(0.5, 1)
                 delay_s, attempts.retry_after_s = delay_s + attempts.retry_after_s, 0
                 timeout_s = self._retry_timeout_s
-                if not self._has_connected and not is_first_round:
+                if not self._dispatcher.pool.has_connected and not is_first_round:
                     timeout_s = min(timeout_s, _FIRST_CONNECTION_TIMEOUT_S)
+                if isinstance(error, errors.StoreDeniedError):
+                    # Another server may have valid credentials, but waiting rarely corrects them.
+                    delay_s, timeout_s = 0, timeout_s if is_first_round else 0
                 if not error.is_transient or now + delay_s >= first_failure_time + timeout_s:
                     raise
             await self.transport.sleep(delay_s)
@@ -253,7 +174,7 @@ class Session:
             message = f"the outcome of write {write_id!r} on branch {branch!r} is unknown: {error}"
             raise errors.OutcomeUnknownError(message, identity) from last_error
         if version is None:
-            if last_error.is_transient:
+            if last_error.is_transient and not isinstance(last_error, errors.StoreDeniedError):
                 message = f"write {write_id!r} is not committed, and its ID is fenced: {last_error}"
                 raise errors.UnavailableError(message, identity) from last_error
             raise last_error
@@ -275,7 +196,9 @@ class Session:
         self, method: str, path: str, fields: Mapping[str, Any], response_type: type[T]
     ) -> T:
         """Sends a read."""
-        return await self.send_idempotent(build_request(method, path, fields), response_type)
+        request = build_request(method, path, fields)
+        request = request._replace(is_read=True, wait_s=fields.get("wait_s") or 0)
+        return await self.send_idempotent(request, response_type)
 
     async def iterate_pages(
         self, method: str, path: str, fields: Mapping[str, Any], page_type: type[PageT]

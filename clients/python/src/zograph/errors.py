@@ -82,6 +82,19 @@ class DamagedError(ZographError):
     code = "damaged"
 
 
+class InternalError(ZographError):
+    """The server has a defect. Its log has the details."""
+
+    code = "internal"
+
+
+class StoreDeniedError(ZographError):
+    """The object store refuses the servers' requests, for example for expired credentials."""
+
+    code = "store_denied"
+    is_transient = True
+
+
 class UnavailableError(ZographError):
     """No server gave an answer within `retry_timeout_s`."""
 

@@ -2,7 +2,9 @@
 
 mod backend;
 mod local;
+mod race;
 mod retry;
+mod servers;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,13 +24,19 @@ use zograph_server::Service;
 use self::backend::Backend;
 pub use self::local::IfMissing;
 use self::local::LocalService;
+use self::servers::ServerPool;
 
-/// Sends requests, and resends them while they are throttled or their replies are lost.
+/// A server answers within 25 s, and a proxy gives up at 30 s.
+pub const DEFAULT_REQUEST_TIMEOUT_S: u32 = 35;
+
+/// Spreads requests over its servers, and resends them while they are slow or throttled, or their
+/// replies are lost. Clones share their connections and their knowledge of the servers.
 #[derive(Clone)]
 pub struct Client {
-    backend: Backend,
+    pool: Arc<ServerPool>,
     authorization: Option<HeaderValue>,
     retry_timeout: Duration,
+    request_timeout: Duration,
 }
 
 /// A request that can be sent more than once.
@@ -64,13 +72,20 @@ impl EncodedRequest {
 }
 
 impl Client {
-    fn new(backend: Backend) -> Self {
-        Self { backend, authorization: None, retry_timeout: Duration::from_secs(60) }
+    fn new(backends: Vec<Backend>) -> Self {
+        Self {
+            pool: Arc::new(ServerPool::new(backends)),
+            authorization: None,
+            retry_timeout: Duration::from_secs(60),
+            request_timeout: Duration::from_secs(DEFAULT_REQUEST_TIMEOUT_S.into()),
+        }
     }
 
-    /// Returns a client of the server at `url`. `trusted_pem` replaces the system's certificates.
-    pub fn connect(url: &str, trusted_pem: Option<&[u8]>) -> anyhow::Result<Self> {
-        Backend::create_remote(url, trusted_pem).map(Self::new)
+    /// Returns a client of the servers in `urls`, which are separated by commas.
+    /// `trusted_pem` replaces the system's certificates.
+    pub fn connect(urls: &str, trusted_pem: Option<&[u8]>) -> anyhow::Result<Self> {
+        let backends = urls.split(',').map(|url| Backend::create_remote(url.trim(), trusted_pem));
+        backends.collect::<anyhow::Result<_>>().map(Self::new)
     }
 
     /// Returns a client that calls a service in this process, which `open` provides on first use.
@@ -79,7 +94,7 @@ impl Client {
         F: Future<Output = Result<Service>> + Send + 'static,
     {
         let service = LocalService::new(Box::new(move |if_missing| open(if_missing).boxed()));
-        Self::new(Backend::InProcess(Arc::new(service)))
+        Self::new(vec![Backend::InProcess(Arc::new(service))])
     }
 
     /// Sends `token` with every request.
@@ -90,26 +105,39 @@ impl Client {
         Ok(Self { authorization: Some(value), ..self })
     }
 
-    /// Sets how long a request is resent. Zero sends it once. Default: 60 s.
+    /// Sets how long a request is resent after its first failure. Zero sends it once. Default: 60 s.
     #[must_use]
     pub fn with_retry_timeout(self, retry_timeout: Duration) -> Self {
         Self { retry_timeout, ..self }
     }
 
+    /// Sets how long one attempt waits for its response. Default: 35 s.
+    #[must_use]
+    pub fn with_request_timeout(self, request_timeout: Duration) -> Self {
+        Self { request_timeout, ..self }
+    }
+
+    fn get_local_service(&self) -> Option<&LocalService> {
+        match &self.pool.servers[0].backend {
+            Backend::InProcess(local) => Some(local),
+            Backend::Remote { .. } => None,
+        }
+    }
+
     /// Returns whether this process opens the store itself.
     pub fn is_local(&self) -> bool {
-        matches!(self.backend, Backend::InProcess(_))
+        self.get_local_service().is_some()
     }
 
     /// Opens the database unless a server has it. A request does so with [`IfMissing::Fail`].
     pub async fn open_local_database(&self, if_missing: IfMissing) -> Result<Option<&Database>> {
-        let Backend::InProcess(local) = &self.backend else { return Ok(None) };
+        let Some(local) = self.get_local_service() else { return Ok(None) };
         Ok(Some(local.open_service(if_missing).await?.get_database()))
     }
 
     /// Hands over any committer role that this process holds.
     pub async fn close(&self) {
-        if let Backend::InProcess(local) = &self.backend
+        if let Some(local) = self.get_local_service()
             && let Some(service) = local.get_opened_service()
         {
             service.close().await;
@@ -269,7 +297,8 @@ impl Client {
         path_and_query: &str,
         body: Body,
     ) -> Result<Response<Body>> {
-        let response = self.send_once(method, path_and_query, body).await;
+        let server = &self.pool.servers[self.pool.choose_server(&[])];
+        let response = self.send_once(server, method, path_and_query, body).await;
         response.map_err(|failure| failure.error)
     }
 }

@@ -4,16 +4,16 @@ use std::time::Duration;
 
 use axum::body::{Body, HttpBody, to_bytes};
 use axum::http::{Method, Request, Response, StatusCode, header};
+use bytes::Bytes;
 use serde::de::DeserializeOwned;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 use zograph::{Error, ErrorCode};
 use zograph_server::ErrorResponse;
 use zograph_store::{Runtime, compute_backoff};
 
+use super::servers::Server;
 use super::{Client, EncodedRequest, build_invalid_request};
 
-/// A server answers within 25 s, and a proxy gives up at 30 s.
-const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(35);
 /// A server that no attempt has reached is more likely a wrong URL than a restart.
 const UNREACHABLE_TIMEOUT: Duration = Duration::from_secs(2);
 const MIN_BACKOFF: Duration = Duration::from_millis(50);
@@ -37,7 +37,18 @@ impl From<Error> for Failure {
     }
 }
 
-fn build_lost_reply(cause: impl Into<anyhow::Error>) -> Failure {
+impl Failure {
+    /// Combines the failures of two concurrent copies. A refusal outranks a transient error.
+    pub(super) fn follow_failure(self, earlier: Option<Self>) -> Self {
+        let Some(earlier) = earlier else { return self };
+        let is_uncertain = self.is_uncertain || earlier.is_uncertain;
+        let is_connected = self.is_connected || earlier.is_connected;
+        let kept = if is_transient(earlier.error.code) { self } else { earlier };
+        Self { is_uncertain, is_connected, ..kept }
+    }
+}
+
+pub(super) fn build_lost_reply(cause: impl Into<anyhow::Error>) -> Failure {
     Error::new(ErrorCode::OutcomeUnknown, format!("the reply was lost: {:#}", cause.into())).into()
 }
 
@@ -71,6 +82,7 @@ async fn read_failure(response: Response<Body>) -> Failure {
 impl Client {
     pub(super) async fn send_once(
         &self,
+        server: &Server,
         method: Method,
         path_and_query: &str,
         body: Body,
@@ -83,7 +95,10 @@ impl Client {
             request = request.header(header::AUTHORIZATION, authorization);
         }
         let request = request.body(body).map_err(build_invalid_request)?;
-        let delivered = self.backend.deliver_request(request).await;
+        let delivered = server.backend.deliver_request(request).await;
+        if let Ok(Ok(_)) = delivered {
+            server.health.lock().response_time = Some(Instant::now());
+        }
         match delivered.map_err(|error| Failure {
             is_connected: false,
             is_uncertain: false,
@@ -102,14 +117,31 @@ impl Client {
         }
     }
 
+    /// Sends `request` to `server`, and records a failure that another server might not have.
+    pub(super) async fn send_copy(
+        &self,
+        server: &Server,
+        request: &EncodedRequest,
+    ) -> Result<Bytes, Failure> {
+        let EncodedRequest { method, path_and_query, body } = request;
+        let exchange = async {
+            let body = Body::from(body.clone());
+            let response = self.send_once(server, method.clone(), path_and_query, body).await?;
+            to_bytes(response.into_body(), usize::MAX).await.map_err(build_lost_reply)
+        };
+        exchange.await.inspect_err(|Failure { error, .. }| {
+            use ErrorCode::{OutcomeUnknown, StoreDenied, Throttled, Unavailable};
+            if matches!(error.code, OutcomeUnknown | StoreDenied | Throttled | Unavailable) {
+                server.health.lock().failure_time = Some(Instant::now());
+            }
+        })
+    }
+
     async fn send_attempt<T: DeserializeOwned>(
         &self,
         request: &EncodedRequest,
     ) -> Result<T, Failure> {
-        let body = Body::from(request.body.clone());
-        let response =
-            self.send_once(request.method.clone(), &request.path_and_query, body).await?;
-        let body = to_bytes(response.into_body(), usize::MAX).await.map_err(build_lost_reply)?;
+        let body = self.race_copies(request).await?;
         serde_json::from_slice(&body).map_err(|error| {
             let message = format!("the reply is not the expected JSON: {error}");
             Failure { is_uncertain: true, ..Error::new(ErrorCode::Damaged, message).into() }
@@ -120,22 +152,28 @@ impl Client {
         &self,
         request: &EncodedRequest,
     ) -> Result<T, Failure> {
-        let start_time = Instant::now();
+        let mut first_failure_time = None;
         let (mut is_uncertain, mut is_connected, mut retry_index) = (false, false, 0);
         loop {
-            let failure = match timeout(ATTEMPT_TIMEOUT, self.send_attempt(request)).await {
-                Ok(Ok(response)) => return Ok(response),
-                Ok(Err(failure)) => failure,
-                Err(elapsed) => build_lost_reply(elapsed),
+            let failure = match self.send_attempt(request).await {
+                Ok(response) => return Ok(response),
+                Err(failure) => failure,
             };
             is_uncertain |= failure.is_uncertain;
             is_connected |= failure.is_connected;
+            // Another server may have valid credentials, but waiting rarely corrects them.
+            let has_untried_server = (retry_index as usize) + 1 < self.pool.servers.len();
+            let is_denied = failure.error.code == ErrorCode::StoreDenied;
             let backoff =
                 compute_backoff(&Runtime::system(), retry_index, MIN_BACKOFF, MAX_BACKOFF);
-            let delay = failure.retry_after + backoff;
-            let limit = if is_connected { self.retry_timeout } else { UNREACHABLE_TIMEOUT };
-            if !is_transient(failure.error.code)
-                || start_time.elapsed() + delay > limit.min(self.retry_timeout)
+            let delay = if has_untried_server { Duration::ZERO } else { backoff };
+            let delay = if is_denied { delay } else { delay + failure.retry_after };
+            let is_reachable = is_connected || has_untried_server;
+            let limit = if is_reachable { self.retry_timeout } else { UNREACHABLE_TIMEOUT };
+            // A request that has timed out gets its retries too.
+            let failure_time = first_failure_time.get_or_insert_with(Instant::now);
+            if !(is_transient(failure.error.code) || (is_denied && has_untried_server))
+                || failure_time.elapsed() + delay >= limit.min(self.retry_timeout)
             {
                 return Err(Failure { is_uncertain, ..failure });
             }

@@ -11,7 +11,7 @@ use zograph::{Error, ErrorCode};
 use zograph_server::{Service, ServiceOptions};
 use zograph_store::{Runtime, Store, StoreOptions};
 
-use crate::client::{Client, IfMissing};
+use crate::client::{Client, DEFAULT_REQUEST_TIMEOUT_S, IfMissing};
 
 const DEFAULT_STORE_URL: &str = "./zograph-data";
 
@@ -89,7 +89,7 @@ impl StoreArguments {
 #[derive(Args, Default)]
 #[command(next_help_heading = "Connection options")]
 pub(super) struct TargetArguments {
-    /// URL of a server or load balancer; without it, this process opens --store itself
+    /// URL of a server or load balancer, or several separated by commas; without it, this process opens --store itself
     #[arg(long, env = "ZOGRAPH_SERVER", global = true, value_name = "URL")]
     pub(super) server: Option<String>,
     /// Bearer token; prefer the variable, since other users can list a process's arguments
@@ -107,6 +107,10 @@ pub(super) struct TargetArguments {
         default_value_t = 60
     )]
     retry_timeout_s: u32,
+    /// How long one attempt of a request waits for its response
+    #[arg(long, env = "ZOGRAPH_REQUEST_TIMEOUT_S", global = true, value_name = "SECONDS",
+        default_value_t = DEFAULT_REQUEST_TIMEOUT_S, value_parser = clap::value_parser!(u32).range(1..))]
+    request_timeout_s: u32,
     /// Print results, and errors on stderr, as JSON
     #[arg(long, global = true)]
     pub(super) json: bool,
@@ -148,7 +152,9 @@ impl TargetArguments {
                 Client::from_opener(move |if_missing| arguments.clone().open_service(if_missing))
             }
         };
-        let client = client.with_retry_timeout(Duration::from_secs(self.retry_timeout_s.into()));
+        let client = client
+            .with_retry_timeout(Duration::from_secs(self.retry_timeout_s.into()))
+            .with_request_timeout(Duration::from_secs(self.request_timeout_s.into()));
         match self.token.as_deref().filter(|token| !token.is_empty()) {
             Some(token) => client.with_token(token),
             None => Ok(client),

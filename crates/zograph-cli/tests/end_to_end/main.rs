@@ -7,6 +7,7 @@
 
 mod branches;
 mod commands;
+mod failover;
 mod history;
 mod loads;
 mod local_clusters;

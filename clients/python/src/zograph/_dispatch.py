@@ -1,0 +1,227 @@
+"""One attempt of a call: a first copy, and more if that is slow or its server is frozen."""
+
+import contextlib
+import math
+import time
+from typing import NamedTuple
+
+import msgspec
+
+from . import errors
+from ._servers import PROBE_INTERVAL_S, Server, ServerPool
+from ._transport import NotSentError, ReplyLostError, Response, Task, Transport
+from .models import ErrorInfo
+
+_MAX_COPY_COUNT = 4
+_MAX_HEDGED_BYTES = 1 << 20
+# How often a slow call checks the health of its servers and the budget.
+_CHECK_INTERVAL_S = 0.025
+# Like GET requests, these may be sent twice at once: they read, or have a write ID.
+_HEDGED_ENDPOINTS = {"DELETE /v1/branches"} | {
+    f"POST /v1/{name}"
+    for name in "commit query read history write-status branches merge revert restore".split()  # noqa: SIM905
+}
+
+
+class Request(NamedTuple):
+    method: str
+    path: str
+    body: bytes | None = None
+    content_type: str = "application/json"
+    # The time for which the server may hold the request on purpose.
+    wait_s: float = 0
+    # Whether an error of one copy is the answer for all of them.
+    is_read: bool = False
+
+
+class Attempts:
+    """What the attempts of one call have shown so far."""
+
+    def __init__(self) -> None:
+        # Whether a copy without a successful reply may have taken effect, or still may.
+        self.is_uncertain = False
+        self.retry_after_s = 0.0
+
+
+class _Failure(NamedTuple):
+    error: errors.ZographError
+    retry_after_s: float = 0
+
+
+class _Copy(NamedTuple):
+    server: Server
+    start_time: float
+
+
+class _ErrorResponse(msgspec.Struct):
+    error: ErrorInfo
+
+
+def _parse_failure(response: Response) -> _Failure:
+    try:
+        info = msgspec.json.decode(response.body, type=_ErrorResponse).error
+        error = errors.create_error(info.code, info.message, info.details)
+    except msgspec.DecodeError:
+        # The response is a proxy's own, and its 5xx does not say whether it delivered the request.
+        text = response.body[:200].decode(errors="replace")
+        code = "outcome_unknown" if response.status >= 500 else "invalid_request"
+        code = {408: "unavailable", 429: "throttled"}.get(response.status, code)
+        error = errors.create_error(code, f"the server answered {response.status}: {text!r}")
+    retry_after = response.retry_after or ""
+    return _Failure(error, float(retry_after) if retry_after.isdecimal() else 0)
+
+
+class Dispatcher:
+    """Sends copies of requests to the servers of a pool."""
+
+    def __init__(
+        self, transport: Transport, pool: ServerPool, token: str | None, request_timeout_s: float
+    ) -> None:
+        if not 0 < request_timeout_s < math.inf:
+            raise ValueError(f"request_timeout_s is {request_timeout_s}; it must be positive")
+        # The HTTP libraries would quote a malformed token in their errors.
+        if token and not (token.isascii() and token.isprintable()):
+            raise ValueError("the token must consist of printable ASCII characters")
+        self.transport, self.pool, self.request_timeout_s = transport, pool, request_timeout_s
+        self._headers = {"authorization": f"Bearer {token}"} if token else {}
+
+    async def _exchange(self, server: Server, request: Request) -> Response:
+        headers = {**self._headers, "content-type": request.content_type}
+        path, timeout_s = server.path_prefix + request.path, self.request_timeout_s + request.wait_s
+        try:
+            response = await self.transport.send_request(
+                request.method, server.origin, path, headers, request.body, timeout_s
+            )
+        except (NotSentError, ReplyLostError):
+            server.failure_time = time.monotonic()
+            raise
+        server.response_time = time.monotonic()
+        return response
+
+    async def send_copy(self, server: Server, request: Request) -> bytes | _Failure:
+        self.pool.add_pending(server, 1)
+        try:
+            response = await self._exchange(server, request)
+        except NotSentError as error:
+            return _Failure(errors.UnavailableError(f"cannot reach {server.origin}: {error}"))
+        except ReplyLostError as error:
+            self.pool.has_connected = True
+            message = f"the reply of {server.origin} was lost: {error}"
+            return _Failure(errors.OutcomeUnknownError(message))
+        finally:
+            self.pool.add_pending(server, -1)
+        self.pool.has_connected = True
+        if 200 <= response.status < 300:
+            return response.body
+        failure = _parse_failure(response)
+        if failure.error.is_transient and failure.error.code != "write_in_progress":
+            server.failure_time = time.monotonic()
+        return failure
+
+    def start_probe(self, server: Server) -> None:
+        """Any response shows that `server` is running, however slow its other requests are."""
+
+        async def send_probe() -> None:
+            try:
+                with contextlib.suppress(NotSentError, ReplyLostError):
+                    await self._exchange(server, Request("GET", "/readyz"))
+            finally:
+                server.is_probe_pending = False
+
+        if self.pool.begin_probe(server):
+            self.transport.start_task(send_probe())
+
+
+class Race:
+    """The copies of one attempt. The first success is the result."""
+
+    def __init__(self, dispatcher: Dispatcher, request: Request, attempts: Attempts) -> None:
+        self._dispatcher, self._pool = dispatcher, dispatcher.pool
+        self._request, self._attempts = request, attempts
+        # Without the query string and a job's ID.
+        path = "/".join(request.path.partition("?")[0].split("/")[:3])
+        self._endpoint = f"{request.method} {path}"
+        is_hedged = request.method == "GET" or self._endpoint in _HEDGED_ENDPOINTS
+        self._hedge_delay_s = math.inf
+        if is_hedged and not request.wait_s and len(request.body or b"") <= _MAX_HEDGED_BYTES:
+            self._hedge_delay_s = self._pool.get_hedge_delay_s(self._endpoint)
+        self._copies: list[_Copy] = []
+        self._pending: dict[Task[bytes | _Failure], _Copy] = {}
+        self._failure: _Failure | None = None
+        self._token_count = 0
+        self._deadline = time.monotonic() + dispatcher.request_timeout_s + request.wait_s
+
+    async def run_copies(self) -> bytes:
+        """Returns the body of a success. An error is final only if `is_uncertain` stays false."""
+        self._start_copy(self._pool.choose_server(()))
+        try:
+            wait_s = min(self._hedge_delay_s, PROBE_INTERVAL_S)
+            while self._pending and (now := time.monotonic()) < self._deadline:
+                wait_s = min(wait_s, self._deadline - now)
+                for task in await self._dispatcher.transport.wait_for_any(self._pending, wait_s):
+                    if (
+                        body := self._finish_copy(self._pending.pop(task), task.result())
+                    ) is not None:
+                        return body
+                if self._pending and not self._check_copies(time.monotonic()):
+                    break
+                wait_s = _CHECK_INTERVAL_S
+        finally:
+            for task in self._pending:
+                task.cancel()
+                self._attempts.is_uncertain = True
+        if self._failure is None:
+            for copy in self._pending.values():
+                copy.server.failure_time = time.monotonic()
+            self._pool.has_connected = True
+            origin, timeout_s = self._copies[0].server.origin, self._dispatcher.request_timeout_s
+            raise errors.OutcomeUnknownError(f"{origin} did not answer within {timeout_s} s")
+        self._attempts.retry_after_s = self._failure.retry_after_s
+        raise self._failure.error
+
+    def _start_copy(self, server: Server) -> None:
+        self._copies.append(_Copy(server, time.monotonic()))
+        send_copy = self._dispatcher.send_copy(server, self._request)
+        self._pending[self._dispatcher.transport.start_task(send_copy)] = self._copies[-1]
+
+    def _finish_copy(self, copy: _Copy, outcome: bytes | _Failure) -> bytes | None:
+        now = time.monotonic()
+        if isinstance(outcome, bytes):
+            # A fast copy shows that the delay was not overload, which the budget guards against.
+            latency_s = now - copy.start_time
+            refunded_tokens = self._token_count if latency_s < self._hedge_delay_s else 0
+            self._pool.record_success(self._endpoint, latency_s, refunded_tokens)
+            for other in self._pending.values():
+                self._dispatcher.start_probe(other.server)
+            return outcome
+        if outcome.error.code in ("outcome_unknown", "write_in_progress"):
+            self._attempts.is_uncertain = True
+        if self._failure is None or self._failure.error.is_transient:
+            self._failure = outcome
+        if not outcome.error.is_transient:
+            if self._request.is_read:
+                self._deadline = now
+            elif len(self._pool.servers) == 1:
+                # No probe can tell whether the other copy's server is running.
+                self._deadline = min(self._deadline, now + PROBE_INTERVAL_S)
+        return None
+
+    def _check_copies(self, now: float) -> bool:
+        """Sends the probes and the copy that are due. Returns whether to keep waiting."""
+        for server, start_time in self._pending.values():
+            if now - max(start_time, server.response_time) >= PROBE_INTERVAL_S:
+                self._dispatcher.start_probe(server)
+        is_stalled = all(copy.server.is_unresponsive(now) for copy in self._pending.values())
+        if self._failure is not None:
+            return not is_stalled
+        used = [copy.server for copy in self._copies]
+        server = self._pool.choose_server(used)
+        # A sole URL may be a load balancer, which sends the copy to another server.
+        is_new = server not in used or len(self._pool.servers) == 1
+        if not is_new or server.is_unresponsive(now) or len(used) >= _MAX_COPY_COUNT:
+            return True
+        is_slow = now - self._copies[-1].start_time >= self._hedge_delay_s
+        if is_stalled or (is_slow and self._pool.take_hedge_token()):
+            self._token_count += not is_stalled
+            self._start_copy(server)
+        return True

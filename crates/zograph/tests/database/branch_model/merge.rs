@@ -179,6 +179,12 @@ impl Merger {
                 groups.push(group);
             }
         }
+        // Restores have separated the objects on both sides, but they are one in the base.
+        self.findings.is_unspecified |= groups.iter().any(|[_, source, target]| {
+            source
+                .zip(*target)
+                .is_some_and(|it| it.0.get_identities().is_disjoint(it.1.get_identities()))
+        });
         let is_new_in_source = |group: &mut Sides<'a, T>| matches!(group, [None, Some(_), None]);
         for [_, source, _] in Vec::from_iter(groups.extract_if(.., is_new_in_source)) {
             let is_same = |group: &&mut Sides<'a, T>| match (source, **group) {

@@ -64,10 +64,12 @@ fn has_secret(body: &Value) -> bool {
 }
 
 /// Returns the position of `cursor` with the checksum for the request that `scope` identifies.
-fn forge_cursor(cursor: &str, scope: &impl Serialize) -> String {
+async fn forge_cursor(fixture: &Fixture, cursor: &str, scope: &impl Serialize) -> String {
+    let database = zograph::Database::new(fixture.open.store.clone(), Default::default());
+    let database_id = database.node().check_database().await.unwrap();
     let bytes = BASE64_URL_SAFE_NO_PAD.decode(cursor).unwrap();
     let position = &bytes[..bytes.len() - CHECKSUM_BYTES];
-    let hash = blake3::hash(&encode_row(&(scope, position)));
+    let hash = blake3::hash(&encode_row(&(database_id, scope, position)));
     BASE64_URL_SAFE_NO_PAD.encode([position, &hash.as_bytes()[..CHECKSUM_BYTES]].concat())
 }
 
@@ -88,7 +90,7 @@ async fn send_foreign_cursor(
     send(true, "secret", Some(cursor)).await.assert_error(403, "forbidden", "secret");
     send(true, "own", Some(cursor)).await.assert_error(400, "invalid_request", "cursor");
 
-    let forged_cursor = forge_cursor(cursor, &scope);
+    let forged_cursor = forge_cursor(fixture, cursor, &scope).await;
     // Success with every right shows that the forged checksum is accepted.
     send(false, "own", Some(&forged_cursor)).await.into_success();
     let reply = send(true, "own", Some(&forged_cursor)).await;
@@ -137,7 +139,12 @@ async fn forged_log_cursor_does_not_reveal_whether_a_branch_exists() {
     let fixture = Fixture::start().await;
     for (branch, version) in [("secret", 2_u64), ("secret", 0), ("absent", 2), ("", 2)] {
         let position = [&encode_row(&(branch, version))[..], &[0; CHECKSUM_BYTES]].concat();
-        let cursor = forge_cursor(&BASE64_URL_SAFE_NO_PAD.encode(position), &("log", "own", false));
+        let cursor = forge_cursor(
+            &fixture,
+            &BASE64_URL_SAFE_NO_PAD.encode(position),
+            &("log", "own", false),
+        )
+        .await;
         let path = format!("/v1/log?branch=own&cursor={cursor}");
         fixture.send(true, &path, &Value::Null).await.assert_error(403, "forbidden", branch);
     }

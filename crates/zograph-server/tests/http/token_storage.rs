@@ -37,6 +37,27 @@ async fn list_that_is_deleted_and_written_again_replaces_the_cached_one() {
     assert_eq!((get_status(&old_secret).await, get_status(&new_secret).await), (401, 200));
 }
 
+#[tokio::test(start_paused = true)]
+async fn server_of_a_replaced_database_neither_accepts_nor_changes_the_new_tokens() {
+    let (old_service, store) = open_service().await;
+    let old_secret = create_reader(&old_service).await;
+    let read_cached_version = async |secret: &str| {
+        let request = json!({"version": 1, "requests": []});
+        call_service(&old_service, "/v1/read", request, Some(secret)).await
+    };
+    read_cached_version(&old_secret).await.into_success();
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    let keys = store.list("").await.unwrap().into_iter().map(|object| object.key);
+    store.delete(keys.collect()).await.unwrap();
+    let new_service = Service::open(store.clone(), ServiceOptions::default()).await.unwrap();
+    let new_secret = create_reader(&new_service).await;
+    read_cached_version(&new_secret).await.assert_error(500, "damaged", "heads/main");
+    let reply = call_service(&old_service, "/v1/tokens", json!({"name": "late"}), None).await;
+    reply.assert_error(500, "damaged", "heads/main");
+    let reply = call_service(&old_service, "/readyz", Value::Null, None).await;
+    reply.assert_error(500, "damaged", "heads/main");
+}
+
 /// Replaces the byte at `index` by `replacement`, and sends requests that decode the list.
 async fn check_damage(index: Index, replacement: Vec<u8>, recomputes_checksum: bool) {
     let (service, store) = open_service().await;

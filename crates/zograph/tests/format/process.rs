@@ -1,0 +1,125 @@
+//! Processes with their own caches on shared objects, which a test can copy, replace and inspect.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::time::sleep;
+use zograph::{Database, NodeOptions, PayloadEvaluator, Runtime, Store};
+use zograph_store::{Backend, ETag, ListPage, MemoryBackend, Object, Result, SwapOutcome};
+
+use crate::workload::{Objects, open_database};
+
+#[derive(Clone)]
+pub(crate) struct SharedStore {
+    objects: Arc<MemoryBackend>,
+    runtime: Runtime,
+    pub(crate) is_directory: bool,
+    /// Replaces the objects just before the next listing of files.
+    pub(crate) pending_replacement: Arc<Mutex<Option<Objects>>>,
+}
+
+/// One process's connection.
+struct Connection {
+    store: SharedStore,
+    /// Below 0 the process counts as killed, and no request is answered.
+    remaining_write_count: AtomicI64,
+}
+
+impl SharedStore {
+    pub(crate) async fn create(seed: u64, objects: &Objects) -> Self {
+        let (runtime, clock) = (Runtime::seeded(seed), Runtime::seeded(seed));
+        let backend = Arc::new(MemoryBackend::new(move || clock.read_wall_clock_ms()));
+        let pending_replacement = Arc::default();
+        let store = Self { objects: backend, runtime, is_directory: false, pending_replacement };
+        store.replace_objects(objects).await;
+        store
+    }
+
+    pub(crate) fn draw_below(&self, bound: u64) -> u64 {
+        self.runtime.generate_u64() % bound
+    }
+
+    /// Omits probes, which every process writes when it starts.
+    pub(crate) fn copy_objects(&self) -> Objects {
+        let objects = self.objects.copy_objects().into_iter().map(|(key, it)| (key, it.bytes));
+        objects.filter(|(key, _)| !key.starts_with("probes/")).collect()
+    }
+
+    pub(crate) async fn replace_objects(&self, objects: &Objects) {
+        self.objects.delete(&Vec::from_iter(self.copy_objects().into_keys())).await.unwrap();
+        for (key, content) in objects {
+            self.objects.put(key, content.clone()).await.unwrap();
+        }
+    }
+
+    /// Returns the store of a process that is killed instead of its write number `write_index`.
+    pub(crate) fn connect_until_write(&self, write_index: i64) -> Store {
+        let remaining_write_count = AtomicI64::new(write_index);
+        let connection = Connection { store: self.clone(), remaining_write_count };
+        Store::new(Arc::new(connection), self.runtime.clone())
+    }
+
+    pub(crate) fn connect(&self) -> Store {
+        self.connect_until_write(i64::MAX)
+    }
+
+    pub(crate) fn start_process(&self) -> Database {
+        open_database(&self.connect(), Arc::new(PayloadEvaluator), NodeOptions::default())
+    }
+}
+
+impl Connection {
+    async fn admit_request(&self, write_count: i64) -> &MemoryBackend {
+        sleep(Duration::from_millis(1 + self.store.draw_below(20))).await;
+        if self.remaining_write_count.fetch_sub(write_count, Relaxed) < write_count {
+            std::future::pending::<()>().await;
+        }
+        &self.store.objects
+    }
+}
+
+#[async_trait]
+impl Backend for Connection {
+    async fn get(&self, key: &str) -> Result<Object> {
+        self.admit_request(0).await.get(key).await
+    }
+
+    async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Bytes> {
+        self.admit_request(0).await.get_range(key, range).await
+    }
+
+    async fn put(&self, key: &str, bytes: Bytes) -> Result<()> {
+        self.admit_request((!key.starts_with("probes/")).into()).await.put(key, bytes).await
+    }
+
+    async fn put_if(&self, key: &str, bytes: Bytes, expected: Option<&ETag>) -> SwapOutcome {
+        let objects = self.admit_request((!key.starts_with("probes/")).into()).await;
+        objects.put_if(key, bytes, expected).await
+    }
+
+    async fn list_page(&self, prefix: &str, after: Option<&str>, limit: usize) -> Result<ListPage> {
+        let replacement =
+            self.store.pending_replacement.lock().take_if(|_| prefix.starts_with("data/"));
+        if let Some(objects) = replacement {
+            self.store.replace_objects(&objects).await;
+        }
+        self.admit_request(0).await.list_page(prefix, after, limit).await
+    }
+
+    async fn delete(&self, keys: &[String]) -> Result<()> {
+        self.admit_request(0).await.delete(keys).await
+    }
+
+    fn benefits_from_hedging(&self) -> bool {
+        false
+    }
+
+    fn is_directory(&self) -> bool {
+        self.store.is_directory
+    }
+}

@@ -38,7 +38,12 @@ at most every 10 s.
 | One registry object with every name | A second key with the swap limit, and a size that grows with the branches |
 | **An immutable marker for each name** | One put when a name is first used, and one get when a head is missing |
 
-The marker is written after the head. The other order turns a crash between the two into a false loss. There is no
+The marker is written after the head. The other order turns a crash between the two into a false loss. Waiting for it
+before starting the committer, and checking the missing head twice, raised the median fork on the `s3` profile from 262 to
+394 ms (40 forks each, alternating, on a busy machine, an optimized debug build against the released one). With the put
+beside the first intent, and one check, it is 282 against 278 ms.
+
+There is no
 separate object for the database: the head of `main` has the ID, and every process reads it at start anyway.
 
 ## Copies

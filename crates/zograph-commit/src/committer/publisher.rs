@@ -233,6 +233,7 @@ impl Publisher {
         let (committer, current, head) =
             (self.committer.clone(), self.current.clone(), self.next.clone());
         self.requests.push(self.committer.scope.runtime().spawn(async move {
+            committer.heads.ensure_marker(&current.head).await.ok()?;
             let bytes = encode_object(&head);
             let key = committer.scope.name().head_key();
             let outcome =

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::sync::{OnceCell, watch};
 use tokio::time::Instant;
 use zograph_store::{ETag, Object, StoreError, read_format_version};
 
@@ -20,10 +20,10 @@ pub(crate) use recovery::Recovery;
 pub use upgrade::UpgradeReport;
 pub(crate) use upgrade::upgrade_database;
 
-use crate::Result;
 use crate::context::BranchScope;
-use crate::format::{Epoch, StoredHead};
+use crate::format::{Epoch, Head, StoredHead};
 use crate::identity::HeadGuard;
+use crate::{Result, register_branch};
 
 /// The time between the head reads of a process that waits for a committer. Hundreds of processes
 /// poll one key, and a successor needs about this long to load the branch.
@@ -40,13 +40,14 @@ pub(crate) struct HeadTracker {
     store_reads: Coalescer,
     polls: Coalescer,
     last_read_latency: Mutex<Duration>,
+    marker_put: OnceCell<()>,
 }
 
 impl HeadTracker {
     pub(crate) fn new(scope: BranchScope) -> Arc<Self> {
         let guard = scope.context.identity.get_guard(scope.name());
-        let (latest, store_reads, polls, last_read_latency) = Default::default();
-        Arc::new(Self { scope, guard, latest, store_reads, polls, last_read_latency })
+        let (latest, store_reads, polls, last_read_latency, marker_put) = Default::default();
+        Arc::new(Self { scope, guard, latest, store_reads, polls, last_read_latency, marker_put })
     }
 
     /// How long the latest read of the head from the store took.
@@ -227,6 +228,17 @@ impl HeadTracker {
             Err(StoreError::NotFound { .. }) => Ok(None),
             Err(error) => Err(error.into()),
         }
+    }
+
+    /// Makes the marker of the name durable, if `stored` is a head without a record. A swap that
+    /// publishes a record must wait for this.
+    pub(crate) async fn ensure_marker(&self, stored: &Head) -> Result<()> {
+        if stored.state.position > 0 {
+            return Ok(());
+        }
+        self.check_head_integrity()?;
+        let put = || register_branch(self.scope.store(), self.scope.name(), stored.database_id);
+        Box::pin(self.marker_put.get_or_try_init(put)).await.copied()
     }
 
     pub(crate) fn has_advanced(&self, sequence: u64) -> bool {

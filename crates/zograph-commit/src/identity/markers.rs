@@ -1,6 +1,6 @@
 //! Branch markers: one immutable object for each name that has had a head.
 //!
-//! A marker is written after its head and before the first record, so a marker without a head
+//! A marker is written after its head and before a record is published, so a marker without a head
 //! proves that the head is lost. It holds the database's ID.
 
 use tokio::time::sleep;

@@ -176,9 +176,10 @@ impl Router {
         known: Option<Arc<StoredHead>>,
         creates_head: bool,
     ) -> Result<Option<Arc<StoredHead>>> {
-        let mut latest = match known {
-            Some(_) => self.heads.read_recent_head(VACANCY_MAX_AGE).await?,
-            None => self.heads.read_head().await?,
+        // A swap checks a stale head, but nothing checks a stale `not_found`.
+        let mut latest = match known.is_some() || creates_head {
+            true => self.heads.read_recent_head(VACANCY_MAX_AGE).await?,
+            false => self.heads.read_head().await?,
         };
         if let Some(stored) = &latest
             && stored.head.role == (Role::Vacant { is_contended: true })

@@ -13,7 +13,7 @@ use crate::context::REQUEST_TIMEOUT;
 use crate::format::{Epoch, Head, Role, StoredHead};
 use crate::heads::Recovery;
 use crate::peer::PeerRequest;
-use crate::{Counter, Error, ErrorCode, Result, register_branch};
+use crate::{Counter, Error, ErrorCode, Result};
 
 const MAX_SWAP_TRIES: u32 = 12;
 
@@ -72,6 +72,7 @@ impl Router {
         };
         let mut recovery = None;
         if matches!(head.role, Role::Held { .. }) {
+            self.heads.ensure_marker(&head).await?;
             recovery = Some(self.heads.finish_intents(&mut head).await);
             // Checking last keeps the window in which two processes both swap short.
             self.heads.read_head().await?;
@@ -93,7 +94,10 @@ impl Router {
             return Ok(None);
         };
         if stored.head.state.position == 0 {
-            register_branch(self.scope.store(), self.scope.name(), stored.head.database_id).await?;
+            // Overlaps the first intent. The publisher waits for it, and repeats a failed put.
+            let (heads, stored) = (self.heads.clone(), stored.clone());
+            let put = async move { drop(heads.ensure_marker(&stored.head).await) };
+            self.scope.runtime().spawn(put).detach();
         }
         let committer = Committer::start(self.heads.clone(), self.view.clone(), stored.clone());
         self.role.install_committer(committer.clone());

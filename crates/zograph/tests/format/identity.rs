@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde_json::{Value as Json, from_value, json};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use zograph::{Database, ErrorCode, Result};
 
 use crate::calls::Call;
@@ -226,6 +226,22 @@ async fn a_lost_head_is_damage_for_every_process_until_it_is_put_back() {
         damaged.insert(key.clone(), objects[&key].clone());
         store.replace_objects(&damaged).await;
         assert_eq!(scan_names(&cold, lost, Json::Null).await.unwrap().len(), 2);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fork_that_is_killed_at_any_write_is_no_loss_and_has_a_marker_once_it_exists() {
+    for seed in 0..40 {
+        let store = SharedStore::create(seed, &Objects::new()).await;
+        create_database(&store, "old").await.close().await;
+        let killed = Database::new(store.connect_until_write(seed as i64 % 10), Default::default());
+        let fork = json!({"branch": "late", "write_id": "fork"});
+        let _ = timeout(IDLE_DELAY, send_call(&killed, "create_branch", fork.clone())).await;
+        let database = store.start_process();
+        if send_call(&database, "list_tables", json!({"branch": "late"})).await.is_err() {
+            send_call(&database, "create_branch", fork).await.unwrap();
+        }
+        assert!(store.copy_objects().contains_key("branch-names/late"), "seed {seed}");
     }
 }
 

@@ -2,7 +2,7 @@
 
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
-use zograph_store::{StoreError, decode_object, encode_object};
+use zograph_store::{StoreError, decode_object, encode_object, read_format_version};
 
 type Record = (u64, String, Vec<u8>);
 
@@ -35,11 +35,18 @@ proptest! {
 
 #[test]
 fn keeps_the_stored_layout() {
-    assert_eq!(encode_object(&(300u64, "a")), append_checksum(b"ZOGR\x01\x00\xac\x02\x01a"));
+    assert_eq!(encode_object(&(300u64, "a")), append_checksum(b"ZOGR\x02\x00\xac\x02\x01a"));
+}
+
+#[test]
+fn decodes_an_object_of_format_1() {
+    let bytes = append_checksum(b"ZOGR\x01\x00\xac\x02\x01a");
+    assert_eq!(decode_object("key", &bytes), Ok((300u64, "a".to_owned())));
+    assert_eq!(read_format_version("key", &bytes), Ok(1));
 }
 
 #[test]
 fn reports_a_newer_format_version() {
-    let expected = StoreError::UnsupportedFormat { key: "key".into(), format_version: 2 };
-    assert_eq!(decode_object::<u8>("key", &append_checksum(b"ZOGR\x02\x00\x07")), Err(expected));
+    let expected = StoreError::UnsupportedFormat { key: "key".into(), format_version: 3 };
+    assert_eq!(decode_object::<u8>("key", &append_checksum(b"ZOGR\x03\x00\x07")), Err(expected));
 }

@@ -7,7 +7,7 @@ use zograph_commit::{Error, ErrorCode, Result};
 
 use crate::{
     Graph, Mutation, MutationBatch, Record, Schema, TableSchema, Value, create_row_error,
-    errors::add_context,
+    errors::add_context, errors::create_limit_exceeded_error, limits::MAX_INLINE_INDEX_ROWS,
 };
 
 impl Graph<'_> {
@@ -67,6 +67,9 @@ impl Graph<'_> {
                 Box::pin(self.set_owner(&table, owner.as_deref())).await
             }
             Mutation::CreateTable(definition) => self.create_table(&definition).map(drop),
+            Mutation::CreateIndex { table, name, columns } => {
+                Box::pin(self.create_index(&table, &name, &columns)).await
+            }
             Mutation::DropTable { table } => self.drop_table(&table),
             Mutation::RenameTable { table, new_name } => self.rename_table(&table, &new_name),
             Mutation::AddColumn { table, column } => {
@@ -77,6 +80,17 @@ impl Graph<'_> {
                 self.rename_column(&table, &column, &new_name)
             }
         }
+    }
+
+    async fn create_index(&mut self, table: &str, name: &str, columns: &[String]) -> Result<()> {
+        self.add_index(table, name, columns)?;
+        if self.backfill_index(table, name, MAX_INLINE_INDEX_ROWS).await? {
+            return Ok(());
+        }
+        Err(create_limit_exceeded_error(format!(
+            "table {table:?} has more than {MAX_INLINE_INDEX_ROWS} rows, so a job must build \
+             index {name:?}; use the statement CREATE INDEX"
+        )))
     }
 
     async fn update_row(

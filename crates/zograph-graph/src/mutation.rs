@@ -66,6 +66,8 @@ pub enum Mutation {
         #[schema(required)]
         owner: Option<Box<OwnerDefinition>>,
     },
+    /// Creates a secondary index on a table of at most 10,000 rows.
+    CreateIndex { table: String, name: String, columns: Vec<String> },
 }
 
 /// The form of [`Mutation`] in payloads. Stored digests depend on the variant and field order.
@@ -86,6 +88,7 @@ enum BinaryMutation {
     RenameColumn { table: String, column: String, new_name: String },
     ReplaceRows { table: String, filter: Record, rows: Vec<Record> },
     SetOwner { table: String, owner: Option<Box<OwnerDefinition>> },
+    CreateIndex { table: String, name: String, columns: Vec<String> },
 }
 
 /// The form of [`TableDefinition`] in payloads. Its `owner` is in the [`Extension`].

@@ -107,6 +107,7 @@ fn generate_workload_options(random: &Random) -> WorkloadOptions {
     if retention_s.is_some() {
         actions.extend([(Collect, 4), (RaiseRetention, 1), (Pin, random.choose_item(&[0, 3]))]);
     }
+    actions.push((Backup, random.choose_item(&[0, 0, 6])));
     let has_forks = random.sample_bool(0.5);
     if has_forks {
         actions.push((Fork, 8));

@@ -89,6 +89,11 @@ def rename_column(table: str, column: str, new_name: str) -> Mutation:
     return {"op": "rename_column", "table": table, "column": column, "new_name": new_name}
 
 
+def create_index(table: str, name: str, columns: list[str]) -> Mutation:
+    """Creates a secondary index on a table of at most 10,000 rows."""
+    return {"op": "create_index", "table": table, "name": name, "columns": columns}
+
+
 def upsert_row(table: str, row: Record) -> Mutation:
     """Writes the whole row; omitted columns become null or their default."""
     return {"op": "upsert", "table": table, "row": row}

@@ -70,6 +70,36 @@ async fn an_export_in_any_format_loads_into_an_empty_database() {
 }
 
 #[tokio::test]
+async fn export_and_load_restore_indexes_with_their_entries() {
+    let directory = tempfile::tempdir().unwrap();
+    let run = async |store: &str, arguments: &str, input: &str| {
+        run_in(directory.path(), ["--store", store], arguments, input).await.into_text()
+    };
+    let script = "CREATE NODE TABLE File(path STRING PRIMARY KEY, size INT64);
+        CREATE NODE TABLE Symbol(id INT64 PRIMARY KEY, path STRING, name STRING);
+        CREATE INDEX by_size ON File(size); CREATE INDEX by_path ON Symbol(path);
+        CREATE INDEX by_name ON Symbol(name, path);
+        CREATE (:File {path: 'a', size: 1}), (:Symbol {id: 1, path: 'a', name: 'f'})";
+    run("source", "query", script).await;
+    let owner =
+        r#"[{"op": "set_owner", "table": "Symbol", "owner": {"table": "File", "column": "path"}}]"#;
+    run("source", "commit", owner).await;
+    run("source", "export files", "").await;
+    run("copy", "commit files/schema.json", "").await;
+    run("copy", "load files", "").await;
+    let list_definitions = async |store| {
+        let tables: serde_json::Value =
+            serde_json::from_str(&run(store, "tables --json", "").await).unwrap();
+        let tables = tables["tables"].as_array().unwrap().iter();
+        Vec::from_iter(tables.map(|table| (table["indexes"].clone(), table["owner"].clone())))
+    };
+    let expected = list_definitions("source").await;
+    assert_eq!(expected[1].0.as_array().unwrap().len(), 2);
+    assert_eq!(list_definitions("copy").await, expected);
+    assert!(run("copy", "verify", "").await.ends_with("problems: 0\n"));
+}
+
+#[tokio::test]
 async fn tables_with_long_or_similar_names_get_files_of_their_own() {
     let directory = tempfile::tempdir().unwrap();
     let run = async |store: &str, arguments: &str, input: &str| {

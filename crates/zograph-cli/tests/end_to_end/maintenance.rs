@@ -64,3 +64,34 @@ async fn maintenance_commands_work_on_a_directory_and_verify_fails_on_damage() {
     let outcome = run(&["verify"], "").await;
     assert!(outcome.exit_code != Some(0) && outcome.stdout.contains("data/"), "{outcome:?}");
 }
+
+#[tokio::test]
+async fn backup_reaches_another_endpoint_with_its_tokens_and_can_be_restored() {
+    let (directory, cluster) = (tempfile::tempdir().unwrap(), start_cluster(1).await);
+    let location = cluster.get_store();
+    let bucket_url = format!("{}-backup", location.url);
+    let run = async |store: &str, arguments: &[&str], input: &str| {
+        let mut command = create_command(arguments);
+        let prefix = if store == bucket_url { "" } else { "ZOGRAPH_DESTINATION_" };
+        for (name, value) in &location.variables {
+            command.env(format!("{prefix}{name}"), value);
+        }
+        run_command(command.current_dir(directory.path()).args(["--store", store]), input).await
+    };
+    run("source", &["backup", &bucket_url], "").await.assert_failure(4, "no database");
+    run("source", &["commit"], &build_counter_table().to_string()).await.into_text();
+    run("source", &["token", "create", "reader", "--read", "*"], "").await.into_text();
+    run("source", &["backup", &bucket_url], "").await.into_text();
+    run("source", &["commit"], &build_increment().to_string()).await.into_text();
+    let report = run("source", &["backup", &bucket_url, "--json"], "").await.into_json();
+    assert_eq!(report["main_version"], 3);
+    run("source", &["backup", "./source"], "").await.assert_failure(3, "source itself");
+
+    run(&bucket_url, &["backup", "restored"], "").await.into_text();
+    assert!(run("restored", &["verify"], "").await.into_text().ends_with("problems: 0\n"));
+    assert!(run("restored", &["token", "list"], "").await.into_text().contains("reader"));
+    let scan = r#"[{"op": "scan", "table": "Counter"}]"#;
+    assert_eq!(run("restored", &["read"], scan).await.into_text(), "name  value\na     1\n");
+    let mut remote = create_command(&["backup", "unused", "--server", &cluster.get_url()]);
+    run_command(&mut remote, "").await.assert_failure(2, "--store");
+}

@@ -17,6 +17,8 @@ pub(super) struct Audit {
     /// The hash of every immutable object, including deleted ones.
     content_hashes: BTreeMap<String, u64>,
     deleted_keys: BTreeSet<String>,
+    /// Whether backups write the heads, which then skip sequences.
+    pub(super) is_backup: bool,
 }
 
 impl Audit {
@@ -64,7 +66,9 @@ impl Audit {
             return Err(format!("{key} has {} bytes", bytes.len()));
         }
         // Equal bodies would have equal tags, and let a delayed swap succeed twice.
-        if head.sequence != previous.sequence + 1 {
+        if head.sequence <= previous.sequence
+            || (head.sequence > previous.sequence + 1 && !self.is_backup)
+        {
             return Err(format!(
                 "{key} has sequence {} after {}",
                 head.sequence, previous.sequence

@@ -41,6 +41,8 @@ pub struct Server {
 pub struct Cluster {
     pub simulator: Simulator,
     pub store: Arc<SimulatedStore>,
+    /// The destination of backups.
+    pub backup_store: Arc<SimulatedStore>,
     pub network: Arc<Network>,
     pub options: ClusterOptions,
     servers: Mutex<Vec<Server>>,
@@ -64,6 +66,7 @@ impl Cluster {
     pub fn start(simulator: Simulator, options: ClusterOptions) -> Arc<Self> {
         let cluster = Self {
             store: SimulatedStore::new(simulator.clone(), options.profile),
+            backup_store: SimulatedStore::for_backups(simulator.clone(), options.profile),
             network: Network::new(simulator.clone()),
             simulator,
             options,
@@ -121,6 +124,19 @@ impl Cluster {
         self.start_process(None)
     }
 
+    /// Returns the connection of `server` to the destination of backups.
+    pub fn connect_backup_store(&self, server: &Server) -> zograph::Store {
+        self.backup_store.connect(server.process, server.database.store().runtime().clone(), false)
+    }
+
+    /// Starts a process on the destination of backups.
+    pub fn start_backup_reader(&self) -> Server {
+        let (process, runtime) = self.simulator.create_process();
+        let store = self.backup_store.connect(process, runtime, false);
+        let database = Database::new(store, self.options.node.clone());
+        Server { process, database, simulator: self.simulator.clone() }
+    }
+
     /// Returns the sum of `counter` over all processes, including crashed ones.
     pub fn sum_counter(&self, counter: Counter) -> u64 {
         let servers = self.all_servers.lock();
@@ -161,5 +177,6 @@ impl Drop for Cluster {
     fn drop(&mut self) {
         self.network.remove_listeners();
         self.store.clear_interceptor();
+        self.backup_store.clear_interceptor();
     }
 }

@@ -133,6 +133,12 @@ impl SimulatedStore {
         Arc::new(Self { simulator, profile, memory, state, releases })
     }
 
+    pub(super) fn for_backups(simulator: Simulator, profile: Profile) -> Arc<Self> {
+        let store = Self::new(simulator, profile);
+        store.state.lock().audit.is_backup = true;
+        store
+    }
+
     /// Returns the store handle of a new process. `samples_clock` stands for `Store::open`.
     pub(super) fn connect(
         self: &Arc<Self>,

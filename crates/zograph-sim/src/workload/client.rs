@@ -70,9 +70,12 @@ impl Client {
             }
             Action::RaiseRetention => session.raise_retention().await,
             Action::Pin => session.create_pin().await,
-            Action::Compact | Action::Collect => {
+            Action::Compact | Action::Collect | Action::Backup => {
                 let job = async move {
-                    session.run_maintenance_job(action).await;
+                    match action {
+                        Action::Backup => session.run_backup().await,
+                        _ => session.run_maintenance_job(action).await,
+                    }
                     None
                 };
                 self.abandoned_calls

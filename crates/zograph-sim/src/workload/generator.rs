@@ -35,6 +35,7 @@ pub enum Action {
     Pin,
     Compact,
     Collect,
+    Backup,
     /// Raises the retention for some seconds, once in a run.
     RaiseRetention,
 }

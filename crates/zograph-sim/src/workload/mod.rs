@@ -1,5 +1,6 @@
 //! Clients, and the history of their calls.
 
+mod backup;
 mod change;
 mod client;
 mod generator;

@@ -29,6 +29,8 @@ pub struct Session {
     calls: Mutex<Vec<Call>>,
     next_number: AtomicU64,
     pub(super) has_raised_retention: AtomicBool,
+    /// Locked while a backup runs or is checked.
+    pub(super) copied_versions: tokio::sync::Mutex<super::backup::CopiedVersions>,
 }
 
 impl Session {
@@ -40,6 +42,7 @@ impl Session {
             calls: Mutex::default(),
             next_number: AtomicU64::new(1),
             has_raised_retention: AtomicBool::new(false),
+            copied_versions: Default::default(),
         };
         let cluster = &session.cluster;
         let creations: Vec<_> = (0..cluster.count_servers())

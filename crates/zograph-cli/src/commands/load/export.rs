@@ -13,8 +13,8 @@ use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::{Deserialize, Serialize};
 use zograph::load::{ExportRequest, ExportSummary, Format, TableExporter, WriteOptions};
 use zograph::{
-    Error, ErrorCode, Mutation, ReadOperation, ReadRequest, ReadResponse, TableDefinition,
-    TableKind, TablesRequest, TablesResponse,
+    Error, ErrorCode, IndexInfo, Mutation, ReadOperation, ReadRequest, ReadResponse,
+    TableDefinition, TableKind, TablesRequest, TablesResponse,
 };
 use zograph_graph::{Schema, TableSchema};
 use zograph_store::Runtime;
@@ -27,13 +27,15 @@ use crate::output::{Output, escape_controls, format_table};
 
 /// Lists the files. It is written last, so an interrupted export cannot be loaded by mistake.
 const MANIFEST_NAME: &str = "manifest.json";
-/// The mutations that create the tables, for `zograph commit`.
+/// The mutations that create the tables and their indexes, for `zograph commit`.
 const SCHEMA_NAME: &str = "schema.json";
 const ESCAPED_IN_FILE_NAMES: &AsciiSet = &NON_ALPHANUMERIC.remove(b'_');
 /// With its suffix and extension, a file name stays within the usual limit of 255 bytes.
 const MAX_FILE_STEM_BYTES: usize = 240;
 const TABLE_CONCURRENCY: usize = 8;
 const PAGE_ROW_COUNT: usize = 10_000;
+
+type IndexesByTable = std::collections::BTreeMap<String, Vec<IndexInfo>>;
 
 #[derive(Args)]
 pub(in crate::commands) struct ExportArguments {
@@ -104,11 +106,11 @@ pub(super) fn list_exported_files(
     Ok((files, WriteOptions { format, escape_formulas, exact_text }))
 }
 
-/// Returns the definitions of all tables, nodes first, and the version that has them.
+/// Returns the definitions of all tables, nodes first, their indexes, and the version that has them.
 async fn read_definitions(
     client: &Client,
     arguments: &ExportArguments,
-) -> Result<(Vec<TableDefinition>, u64)> {
+) -> Result<(Vec<TableDefinition>, IndexesByTable, u64)> {
     let branch = arguments.branch.branch.clone();
     let SnapshotArguments { mut version, tag, time } = arguments.snapshot.clone();
     if tag.is_some() || time.is_some() {
@@ -125,6 +127,7 @@ async fn read_definitions(
             .take_if(|it| !matches!(&*it.column, "from" | "to") && !is_indexed(it.column.clone()));
     }
     tables.sort_by_key(|table| (table.kind == TableKind::Edge, table.owner.is_some()));
+    let indexes = tables.iter().map(|table| (table.name.clone(), table.indexes.clone())).collect();
     let definitions = tables.into_iter().map(|table| TableDefinition {
         table: table.name,
         kind: table.kind,
@@ -135,7 +138,19 @@ async fn read_definitions(
         columns: table.columns,
         owner: table.owner,
     });
-    Ok((definitions.collect(), version))
+    Ok((definitions.collect(), indexes, version))
+}
+
+/// Declares an owner after the indexes, or it would add an index of its own.
+fn list_creations(mut definition: TableDefinition, indexes: &[IndexInfo]) -> Vec<Mutation> {
+    let (table, owner) =
+        (definition.table.clone(), definition.owner.take_if(|_| !indexes.is_empty()));
+    let mut mutations = vec![Mutation::CreateTable(definition.into())];
+    for IndexInfo { name, columns, .. } in indexes.iter().cloned() {
+        mutations.push(Mutation::CreateIndex { table: table.clone(), name, columns });
+    }
+    mutations.extend(owner.map(|owner| Mutation::SetOwner { table, owner: Some(owner.into()) }));
+    mutations
 }
 
 pub(super) async fn run_export(
@@ -143,7 +158,7 @@ pub(super) async fn run_export(
     client: &Client,
     output: Output,
 ) -> Result<()> {
-    let (mut definitions, version) = read_definitions(client, &arguments).await?;
+    let (mut definitions, indexes, version) = read_definitions(client, &arguments).await?;
     let ExportArguments {
         output_directory: directory,
         tables: names,
@@ -198,7 +213,10 @@ pub(super) async fn run_export(
     let files = exports.buffered(TABLE_CONCURRENCY).try_collect().await?;
     let mutations: Vec<_> = definitions
         .into_iter()
-        .map(|definition| Mutation::CreateTable(definition.into()))
+        .flat_map(|definition| {
+            let indexes = &indexes[&definition.table];
+            list_creations(definition, indexes)
+        })
         .collect();
     create_file(SCHEMA_NAME)?.write_all(&serde_json::to_vec_pretty(&mutations)?)?;
     let manifest = Manifest { branch, version, format, escape_formulas, exact_text, files };

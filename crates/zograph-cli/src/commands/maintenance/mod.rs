@@ -1,5 +1,6 @@
-//! `zograph compact`, `gc`, `verify`, `retention`, `version-at`, `pin` and `job`.
+//! `zograph compact`, `gc`, `verify`, `backup`, `retention`, `version-at`, `pin` and `job`.
 
+mod backup;
 pub(super) mod jobs;
 mod pins;
 
@@ -66,6 +67,8 @@ pub(super) enum Command {
         #[command(flatten)]
         wait: WaitArgument,
     },
+    /// Copy the whole database to another store, or bring such a copy up to date
+    Backup(backup::BackupArguments),
     /// Show or set how long superseded versions stay readable
     Retention {
         /// The new retention, such as 90s, 12h or 30d. That of main is every branch's default
@@ -139,6 +142,7 @@ pub(super) async fn run_command(command: Command, client: &Client, output: Outpu
             let response: VersionAtResponse = client.get_json("/v1/version", &request).await?;
             output.print_value(&response, |response| response.version.to_string())
         }
+        Command::Backup(arguments) => backup::run_backup(arguments, client, output).await,
         Command::Pin(command) => pins::run_command(command, client, output).await,
         Command::Job(command) => jobs::run_command(command, client, output).await,
     }
@@ -181,9 +185,13 @@ fn format_compaction(result: &CompactResponse) -> String {
 }
 
 fn format_collection(result: &CollectResponse) -> String {
+    let deferral = match result.deferred_branch_count {
+        0 => String::new(),
+        count => format!("\na backup is running; collect {count} branches again after it"),
+    };
     format!(
         "{}branches: {}\nexpired versions: {}\nreleased pins: {}\n\
-         deleted: {} files, {} intents, {} temporary objects ({} bytes)",
+         deleted: {} files, {} intents, {} temporary objects ({} bytes){deferral}",
         if result.dry_run { "dry run: nothing was changed\n" } else { "" },
         result.branch_count,
         result.expired_version_count,

@@ -62,15 +62,15 @@ async fn dump_database(cluster: &Cluster) -> BTreeMap<String, Json> {
     dump
 }
 
-/// Requires that each fork or merge in the latest version of a branch has its pin on its source.
+/// Requires that the last fork or merge of each branch has its pin on its source.
 async fn assert_sources_are_pinned(cluster: &Cluster) {
     let process = cluster.start_process();
     for branch in process.database.node().list_branches(None, 100).await.unwrap() {
         let log = process.database.get_log(parse(json!({"branch": branch.name}))).await.unwrap();
         let log = to_json(log);
         let commits = log["commits"].as_array().unwrap();
-        let Some(commit) = commits.iter().find(|it| it["source"].is_object()) else { continue };
-        let source = process.get_branch(commit["source"]["branch"].as_str().unwrap());
+        let commit = commits.iter().find(|commit| commit["source"].is_string()).unwrap();
+        let source = process.get_branch(commit["source"].as_str().unwrap());
         let pins = source.read_state().await.unwrap().1.list_pins("", None, 1000).await.unwrap();
         let write_id = commit["write_id"].as_str().unwrap().to_owned();
         let holder = PinHolder::Branch { name: branch.name, write_id };

@@ -19,7 +19,7 @@ impl Session {
         let (cluster, random) = (&self.cluster, self.random());
         let (simulator, server) = (&cluster.simulator, cluster.start_batch_process());
         let (process, fault_source) = (server.process, simulator.clone());
-        let fault_probability = random.choose_item(&[0.0, 0.02, 0.1]);
+        let fault_probability = random.choose_item(&[0.0, 0.0, 0.005, 0.03]);
         cluster.backup_store.set_interceptor(move |request| {
             let random = fault_source.random();
             (request.process == process && random.sample_bool(fault_probability))

@@ -60,7 +60,9 @@ fn every_promise_holds_and_every_rare_path_runs() {
         "drop_index/Ok",
     ];
     let events = counters.chain(outcomes.map(|outcome| format!("call/{outcome}")));
-    let events = events.chain(["job/Compact/Ok", "job/Collect/deleted_files"].map(String::from));
+    let jobs =
+        ["Compact/Ok", "Collect/deleted_files", "Backup/Ok", "Backup/Killed", "raised_retention"];
+    let events = events.chain(jobs.map(|job| format!("job/{job}")));
     let cases = [
         "index_read/Account",
         "index_read/Link",

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use zograph_commit::{CATALOG_TREE, Result, Snapshot, Transaction};
 use zograph_table::{KeyRange, ScanOptions};
 
-use crate::{Schema, TableId, TableSchema};
+use crate::{Schema, TableId, TableSchema, catalog::encode_definition_key};
 
 fn encode_table_key(name: &str) -> Bytes {
     [b"released-table/", name.as_bytes()].concat().into()
@@ -55,7 +55,11 @@ impl TableSchema {
         if snapshot.get_tree_version(CATALOG_TREE) <= version {
             return Ok(None);
         }
-        if self.read_release_version(snapshot).await? > version {
+        // Format 1 recorded no releases, so each of its changes to the definition may have been one.
+        let definition = snapshot.get(CATALOG_TREE, &encode_definition_key(self.id)).await?;
+        let is_unrecorded = definition
+            .is_some_and(|cell| cell.version > version && cell.value == Some(Bytes::new()));
+        if is_unrecorded || self.read_release_version(snapshot).await? > version {
             return Ok(Some(format!("table {:?}", self.name)));
         }
         let prefix = encode_column_key(self.id, "");

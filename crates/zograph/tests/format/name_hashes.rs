@@ -81,3 +81,15 @@ async fn columns_with_colliding_ids_stay_separate_in_later_merges() {
         assert_eq!(rows, json!([[round, round.to_string()], [null, "b"]]));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn unchanged_since_fails_across_a_table_swap() {
+    let database = open_fixture().await;
+    // Version 3 wrote the row into `Staging`, and version 5 renamed that table to `Author`.
+    for (version, expected) in [(3, Some(ErrorCode::Conflict)), (5, None)] {
+        let guard = json!({"table": "Author", "key": {"id": 1}, "unchanged_since": version});
+        let request = json!({"branch": "rebuilt", "preconditions": [guard], "mutations": []});
+        let result = database.commit(from_value(request).unwrap()).await;
+        assert_eq!(result.err().map(|error| error.code), expected);
+    }
+}

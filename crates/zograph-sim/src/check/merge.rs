@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use zograph::ErrorCode::{self, Conflict};
 use zograph::branches::OnConflict;
 
+use super::tables::identity::{group_tables, unite_identities};
 use super::tables::{ColumnId, Key, Row, TableSchema, TableState, Tables};
 use crate::workload::{ADDED_COLUMN_DEFAULT, Table};
 
@@ -58,12 +59,20 @@ impl Merged {
         let mut merged = Self { tables: Tables::default(), ..left.clone() };
         for table in Table::ALL {
             let states = [&base.tables, right, &left.tables].map(|side| side.get(table).ok());
+            // A table whose name another has taken is absent from every merge of these bases.
+            let Some(states) = group_tables(states, true).pop() else { continue };
+            let (empty, no_items) = (Self::default(), ModifiedItems::new());
+            let (base, modified_items) = if states[0].is_some() || !base.unknown_rows.is_empty() {
+                (&base, modified_items)
+            } else {
+                (&empty, &no_items)
+            };
             let [first, second] = [OnConflict::Target, OnConflict::Source].map(|on_conflict| {
                 Merger { on_conflict, modified_items, has_unresolved_conflict: false }
                     .merge_schema(table, states.map(|state| Some(&state?.schema)))
             });
             let Some(schema) = merged.unite_schemas(table, first, second) else { continue };
-            let mut state = TableState { schema, ..TableState::default() };
+            let mut state = TableState { schema, ..unite_identities(states) };
             for key in list_keys(&states[1..]) {
                 let [(row, mut ambiguity), (other_row, _)] =
                     [OnConflict::Target, OnConflict::Source].map(|on_conflict| {
@@ -122,29 +131,37 @@ impl Merged {
         self.ambiguous_rows.get(&row).cloned().unwrap_or_default()
     }
 
-    /// Merges the source and the target in `sides`, with this as their base.
+    /// Merges the source and the target in `sides`, with this as their base. A revert does not
+    /// set `unifies_added`.
     pub(super) fn merge_sides(
         &self,
         [source, target]: [&Tables; 2],
         on_conflict: OnConflict,
         modified_items: &ModifiedItems,
+        unifies_added: bool,
     ) -> Result<Tables, ErrorCode> {
         let mut merger = Merger { on_conflict, modified_items, has_unresolved_conflict: false };
         let mut merged = Tables::default();
-        for table in Table::ALL {
+        let (empty, no_items) = (Self::default(), ModifiedItems::new());
+        let groups = Table::ALL.into_iter().flat_map(|table| {
             let states = [&self.tables, source, target].map(|side| side.get(table).ok());
+            group_tables(states, unifies_added).into_iter().map(move |states| (table, states))
+        });
+        for (table, states) in groups {
+            let base = if states[0].is_some() { self } else { &empty };
+            merger.modified_items = if states[0].is_some() { modified_items } else { &no_items };
             let schema = merger.merge_schema(table, states.map(|state| Some(&state?.schema)));
             let Some(schema) = schema else { continue };
-            let mut state = TableState { schema, ..TableState::default() };
+            let mut state = TableState { schema, ..unite_identities(states) };
             for key in list_keys(&states[1..]) {
                 let (row, conflicts) =
-                    self.merge_row(&state.schema, (table, key), states, on_conflict);
+                    base.merge_row(&state.schema, (table, key), states, on_conflict);
                 let is_resolved =
-                    on_conflict != OnConflict::Fail && !self.unknown_rows.contains(&(table, key));
+                    on_conflict != OnConflict::Fail && !base.unknown_rows.contains(&(table, key));
                 merger.has_unresolved_conflict |= !conflicts.is_empty() && !is_resolved;
                 state.rows.extend(row.map(|row| (key, state.schema.complete_row(&row))));
             }
-            merged.0.insert(table, state);
+            merger.has_unresolved_conflict |= merged.0.insert(table, state).is_some();
         }
         if merger.has_unresolved_conflict {
             return Err(Conflict);
@@ -228,7 +245,8 @@ impl Merged {
         let mut items = ModifiedItems::new();
         for (&table, base) in &self.tables.0 {
             for (dropping, keeping) in [(source, target), (target, source)] {
-                let Ok(kept) = keeping.tables.get(table) else { continue };
+                let states = [self, keeping, dropping].map(|side| side.tables.get(table).ok());
+                let [_, Some(kept), dropping] = group_tables(states, true)[0] else { continue };
                 let is_ambiguous = |column: Option<ColumnId>| {
                     let is_item = |other: &Option<ColumnId>| column.is_none() || *other == column;
                     [self, keeping].into_iter().any(|side| {
@@ -240,7 +258,7 @@ impl Merged {
                             || rows.any(|(_, ambiguity)| ambiguity.iter().any(is_item))
                     })
                 };
-                let Ok(dropping) = dropping.tables.get(table) else {
+                let Some(dropping) = dropping else {
                     let is_changed = is_ambiguous(None) || kept.rows != base.rows;
                     items.extend(is_changed.then_some((table, None)));
                     continue;

@@ -1,6 +1,7 @@
 //! One version of a branch: its tables, its ancestors, and what guards need.
 
 use std::collections::BTreeMap;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use zograph::ErrorCode::{self, Conflict};
 
@@ -50,6 +51,9 @@ impl State {
 
     /// Returns the state of `version`, which follows this one and has `tables`.
     pub(super) fn create_successor(&self, version: u64, tables: Tables) -> Self {
+        let creation =
+            BuildHasherDefault::<DefaultHasher>::new().hash_one((self.incarnation, version));
+        let tables = tables.assign_identities(creation);
         let (mut ancestry, mut change_versions) =
             (self.ancestry.clone(), self.change_versions.clone());
         ancestry.insert(self.incarnation, version);

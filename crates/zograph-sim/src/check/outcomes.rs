@@ -11,6 +11,7 @@ use zograph::branches::OnConflict;
 use super::merge::Merged;
 use super::model::{Ancestry, State, extend_ancestry, intersect_ancestries};
 use super::tables::Tables;
+use super::tables::identity::{Renames, match_columns, unify_added_columns};
 use super::timeline::Timelines;
 use crate::workload::{Change, Statement};
 
@@ -22,6 +23,15 @@ const MAX_BASE_DEPTH: usize = 8;
 
 /// A job builds the index of a table with more rows.
 pub(super) const MAX_INLINE_INDEX_ROWS: i64 = 10_000;
+
+/// The source and the target of a merge, and the common IDs of their columns.
+#[derive(Clone)]
+struct Sides<'a> {
+    source: &'a State,
+    target: &'a State,
+    renames: Renames,
+    unifies_added: bool,
+}
 
 impl Timelines {
     /// Lists the possible outcomes of `change` at the last of `versions`, which were the latest
@@ -81,12 +91,16 @@ impl Timelines {
                     return Err(InvalidRequest);
                 }
                 let source = get_state(branch, reverted - 1)?;
-                let base = base.tables.clone().into();
-                return Ok(self.list_merges(&base, source, current?, versions, on_conflict));
+                let renames = match_columns([&source.tables, &current?.tables]).ok_or(Conflict)?;
+                let base = base.tables.clone().rename_ids(&renames).into();
+                let sides = Sides { source, target: current?, renames, unifies_added: false };
+                return Ok(self.list_merges(&base, sides, versions, on_conflict));
             }
             Change::Merge { source, version: source_version, on_conflict } => {
                 let (source, target) = (get_state(source, source_version)?, current?);
-                return Ok(self.merge_branch(source, target, versions, on_conflict));
+                let renames = match_columns([&source.tables, &target.tables]).ok_or(Conflict)?;
+                let sides = Sides { source, target, renames, unifies_added: true };
+                return Ok(self.merge_branch(&sides, versions, on_conflict));
             }
         };
         Ok(vec![Ok(Some(state))])
@@ -94,27 +108,28 @@ impl Timelines {
 
     fn merge_branch(
         &self,
-        source: &State,
-        target: &State,
+        sides @ Sides { source, target, renames, .. }: &Sides<'_>,
         versions: RangeInclusive<u64>,
         on_conflict: OnConflict,
     ) -> Vec<Outcome> {
         let common = intersect_ancestries(&source.ancestry, &target.ancestry);
         let base_count = self.find_merge_bases(&common).len();
         let list_merges =
-            |base: &Merged| self.list_merges(base, source, target, versions.clone(), on_conflict);
-        let mut outcomes = self.compute_base(&common).as_ref().map_or(Vec::new(), list_merges);
+            |base: &Merged| self.list_merges(base, sides.clone(), versions.clone(), on_conflict);
+        let mut outcomes =
+            self.compute_base(&common, renames).as_ref().map_or(Vec::new(), list_merges);
         for state in outcomes.iter_mut().flatten().flatten() {
             state.events.extend((base_count > 1).then_some("criss_cross_merge"));
             state.events.extend((base_count > 2).then_some("merge_with_three_bases"));
         }
         // An unavailable base can cause a refusal, but never another result.
-        for base in self.list_partial_bases(&common, MAX_BASE_DEPTH) {
+        for base in self.list_partial_bases(&common, MAX_BASE_DEPTH, renames) {
             match base {
                 Some(base) if base.unknown_rows.is_empty() => {}
                 Some(base) => {
                     outcomes.extend(list_merges(&base).into_iter().filter(Result::is_err));
-                    let sides = [source, target].map(|side| Merged::from(side.tables.clone()));
+                    let sides = [source, target]
+                        .map(|side| Merged::from(side.tables.clone().rename_ids(renames)));
                     let has_unknown_drop = base.has_unknown_drop(sides.each_ref());
                     outcomes.extend(has_unknown_drop.then_some(Err(VersionExpired)));
                 }
@@ -129,14 +144,17 @@ impl Timelines {
     fn list_merges(
         &self,
         base: &Merged,
-        source: &State,
-        target: &State,
+        Sides { source, target, mut renames, unifies_added }: Sides<'_>,
         versions: RangeInclusive<u64>,
         on_conflict: OnConflict,
     ) -> Vec<Outcome> {
-        let sides = [&source.tables, &target.tables];
+        if unifies_added {
+            unify_added_columns([&base.tables, &source.tables, &target.tables], &mut renames);
+        }
+        let source_tables = source.tables.clone().rename_ids(&renames);
+        let sides = [&source_tables, &target.tables];
         let list_modified_items = |target: &State| {
-            base.list_modified_items([&source.tables.clone().into(), &target.tables.clone().into()])
+            base.list_modified_items([&source_tables.clone().into(), &target.tables.clone().into()])
         };
         let modified_items = list_modified_items(target);
         let mut alternatives = BTreeSet::new();
@@ -148,7 +166,13 @@ impl Timelines {
         }
         alternatives.remove(&modified_items);
         let merge = |modified_items| {
-            let tables = base.merge_sides(sides, on_conflict, modified_items)?;
+            let mut tables = base.merge_sides(sides, on_conflict, modified_items, unifies_added)?;
+            for state in tables.0.values_mut() {
+                state.aliases = renames.clone();
+                state
+                    .aliases
+                    .retain(|alias, id| alias != id && state.schema.columns.contains_key(id));
+            }
             let events = [
                 (!tables.has_equal_schema(&target.tables), "merge_with_schema_change"),
                 (!modified_items.is_empty(), "merge_with_overruled_drop"),
@@ -178,13 +202,14 @@ impl Timelines {
     }
 
     /// Merges the merge bases from the whole history, whatever has expired.
-    fn compute_base(&self, common: &Ancestry) -> Option<Merged> {
+    fn compute_base(&self, common: &Ancestry, renames: &Renames) -> Option<Merged> {
         let mut bases = self.find_merge_bases(common).into_iter();
         let first = bases.next()?;
-        let (mut merged, mut ancestry) = (first.tables.clone().into(), first.ancestry.clone());
+        let (mut merged, mut ancestry) =
+            (first.tables.clone().rename_ids(renames).into(), first.ancestry.clone());
         for next in bases {
-            let base = self.compute_base(&intersect_ancestries(&ancestry, &next.ancestry));
-            merged = Merged::combine_bases(base, merged, &next.tables);
+            let base = self.compute_base(&intersect_ancestries(&ancestry, &next.ancestry), renames);
+            merged = Merged::combine_bases(base, merged, &next.tables.clone().rename_ids(renames));
             extend_ancestry(&mut ancestry, &next.ancestry);
         }
         Some(merged)
@@ -192,19 +217,24 @@ impl Timelines {
 
     /// Lists what the product may know of the base from `max_depth` levels of the merge bases' own
     /// bases, none of which may expire. `None` is a base whose schema is unknown.
-    fn list_partial_bases(&self, common: &Ancestry, max_depth: usize) -> Vec<Option<Merged>> {
+    fn list_partial_bases(
+        &self,
+        common: &Ancestry,
+        max_depth: usize,
+        renames: &Renames,
+    ) -> Vec<Option<Merged>> {
         let mut bases = self.find_merge_bases(common).into_iter();
         let Some(first) = bases.next() else { return Vec::new() };
-        let mut results = vec![Some(Merged::from(first.tables.clone()))];
+        let mut results = vec![Some(Merged::from(first.tables.clone().rename_ids(renames)))];
         let mut ancestry = first.ancestry.clone();
         for next in bases {
             let common = intersect_ancestries(&ancestry, &next.ancestry);
             let mut inner_bases = (max_depth.checked_sub(1))
-                .map_or(Vec::new(), |depth| self.list_partial_bases(&common, depth));
+                .map_or(Vec::new(), |depth| self.list_partial_bases(&common, depth, renames));
             if self.has_released_bases || inner_bases.is_empty() {
                 inner_bases.push(None);
             }
-            let mut candidates = Vec::new();
+            let (mut candidates, right) = (Vec::new(), next.tables.clone().rename_ids(renames));
             for left in std::mem::take(&mut results) {
                 let Some(left) = left else {
                     candidates.push(None);
@@ -212,15 +242,14 @@ impl Timelines {
                 };
                 for base in &inner_bases {
                     let is_refused = match base {
-                        Some(base) => base.has_unknown_drop([&left, &next.tables.clone().into()]),
-                        None => can_schemas_differ([&left.tables, &next.tables]),
+                        Some(base) => base.has_unknown_drop([&left, &right.clone().into()]),
+                        None => can_schemas_differ([&left.tables, &right]),
                     };
                     if is_refused {
                         candidates.push(None);
                     }
-                    if base.is_some() || left.tables.has_equal_schema(&next.tables) {
-                        let merged =
-                            Merged::combine_bases(base.clone(), left.clone(), &next.tables);
+                    if base.is_some() || left.tables.has_equal_schema(&right) {
+                        let merged = Merged::combine_bases(base.clone(), left.clone(), &right);
                         candidates.push(Some(merged));
                     }
                 }

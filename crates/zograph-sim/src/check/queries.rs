@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde_json::{Value as Json, json};
 use zograph::ErrorCode::{self, Conflict, ConstraintViolation, InvalidRequest, NotFound};
 
-use super::tables::{BALANCE, LABEL, TableSchema, TableState, Tables};
+use super::tables::{BALANCE, LABEL, NEW_COLUMN, TableSchema, TableState, Tables};
 use crate::workload::Table::{self, Account, Filler, Link};
 use crate::workload::{LINK_KEY_FACTOR, Query, QueryRows, Statement, Step};
 
@@ -46,7 +46,7 @@ impl Tables {
     }
 
     fn select_rows(&self, table: Table, column: &str, min: i64) -> Result<QueryRows, ErrorCode> {
-        let TableState { schema, rows } = self.get(table).or(Err(InvalidRequest))?;
+        let TableState { schema, rows, .. } = self.get(table).or(Err(InvalidRequest))?;
         let column = schema.get_column(column)?;
         let mut groups = BTreeMap::<i64, (i64, i64)>::new();
         for (&(first, second), row) in rows.iter().filter(|(_, row)| row[&column] >= min) {
@@ -138,10 +138,7 @@ impl Tables {
             }
             Statement::AddColumn { table, column } => self.alter_columns(table, |schema| {
                 schema.get_column(column).err().ok_or(Conflict)?;
-                let is_used =
-                    |id: &_| schema.columns.contains_key(id) || schema.dropped_columns.contains(id);
-                let used_count = (0..).map(|index| (column, index)).take_while(is_used).count();
-                schema.columns.insert((column, used_count), column);
+                schema.columns.insert((column, NEW_COLUMN), column);
                 Ok(())
             })?,
             Statement::DropColumn { table, column } => self.alter_columns(table, |schema| {
@@ -184,7 +181,7 @@ impl Tables {
         table: Table,
         alter: impl FnOnce(&mut TableSchema) -> Result<(), ErrorCode>,
     ) -> Result<QueryRows, ErrorCode> {
-        let TableState { schema, rows } = self.get_mut(table)?;
+        let TableState { schema, rows, .. } = self.get_mut(table)?;
         alter(schema)?;
         rows.values_mut().for_each(|row| *row = schema.complete_row(row));
         Ok(vec![vec![format!("altered table {table:?}").into()]])

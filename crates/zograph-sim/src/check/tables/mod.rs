@@ -1,5 +1,7 @@
 //! The tables of one version on plain maps, and what mutations and loads do to them.
 
+pub(super) mod identity;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use zograph::ErrorCode::{self, Conflict, ConstraintViolation, InvalidRequest, NotFound};
@@ -7,9 +9,12 @@ use zograph::load::LoadMode;
 
 use crate::workload::{ADDED_COLUMN_DEFAULT, Rows, Step, Table, Values};
 
-/// The name that a column was added under, and how many columns had that name before it. A rename
-/// keeps it, and two branches that add the same column get the same one.
-pub(super) type ColumnId = (&'static str, usize);
+/// The name that a column was added under, and the number of the commit that added it, or 0 if it
+/// was created with its table.
+pub(super) type ColumnId = (&'static str, u64);
+
+/// Stands for the number of the commit that is being evaluated.
+pub(super) const NEW_COLUMN: u64 = u64::MAX;
 
 /// The source and the target of a link, or the ID of a node and 0. A positive ID in
 /// [`Table::Filler`] stands for that many equal rows, with the IDs from 0 on.
@@ -34,6 +39,10 @@ pub(super) struct TableSchema {
 pub(super) struct TableState {
     pub(super) schema: TableSchema,
     pub(super) rows: BTreeMap<Key, Row>,
+    /// The numbers of the commits that created this table, or one that a merge unified with it.
+    pub(super) identities: BTreeSet<u64>,
+    /// The ID here of each column that a merge has unified with another.
+    pub(super) aliases: BTreeMap<ColumnId, ColumnId>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -55,7 +64,7 @@ impl TableSchema {
 impl TableState {
     fn new(table: Table) -> Self {
         let columns = table.list_columns().iter().map(|&name| ((name, 0), name)).collect();
-        Self { schema: TableSchema { columns, ..TableSchema::default() }, rows: BTreeMap::new() }
+        Self { schema: TableSchema { columns, ..TableSchema::default() }, ..Self::default() }
     }
 
     /// Returns a row with `label`, a balance of 0 and the defaults of the other columns.
@@ -183,8 +192,15 @@ impl Tables {
             }
             _ => {}
         }
-        let [first, second] = ids.map(|id| Step::UpsertAccount { id, label });
-        self.apply_steps(&[first, second, Step::UpsertLink { from, to, label }])
+        let accounts = ids.map(|id| (Table::Account, (id, 0)));
+        for (table, key) in accounts.into_iter().chain([(Table::Link, (from, to))]) {
+            let state = self.get_mut(table)?;
+            let new_row = state.create_row(label);
+            // The files omit the added columns, which keep their values in an existing row.
+            let loaded_values = [BALANCE, LABEL].map(|id| Some((id, *new_row.get(&id)?)));
+            state.rows.entry(key).or_insert(new_row).extend(loaded_values.into_iter().flatten());
+        }
+        self.check_endpoints()
     }
 
     pub(super) fn check_endpoints(self) -> Result<Self, ErrorCode> {

@@ -1,0 +1,114 @@
+//! Which tables and columns of the model's versions are one object.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::{ColumnId, NEW_COLUMN, TableState, Tables};
+
+/// The ID that replaces each listed column ID.
+pub(in crate::check) type Renames = BTreeMap<ColumnId, ColumnId>;
+
+impl TableState {
+    /// Lists `id` and the columns that merges have unified with it.
+    fn list_identities(&self, id: ColumnId) -> Vec<ColumnId> {
+        let aliases = self.aliases.iter().filter(|alias| *alias.1 == id);
+        aliases.map(|alias| *alias.0).chain([id]).collect()
+    }
+}
+
+impl Tables {
+    /// Gives the tables and columns that a commit has just created the number `creation`.
+    pub(in crate::check) fn assign_identities(mut self, creation: u64) -> Self {
+        let mut renames = Renames::new();
+        for state in self.0.values_mut() {
+            if state.identities.is_empty() {
+                state.identities.insert(creation);
+            }
+            let new_ids = state.schema.columns.keys().filter(|id| id.1 == NEW_COLUMN);
+            renames.extend(new_ids.map(|&id| (id, (id.0, creation))));
+        }
+        self.rename_ids(&renames)
+    }
+
+    pub(in crate::check) fn rename_ids(mut self, renames: &Renames) -> Self {
+        fn rename_keys<T>(map: &mut BTreeMap<ColumnId, T>, renames: &Renames) {
+            let entries = std::mem::take(map).into_iter();
+            map.extend(entries.map(|(id, value)| (*renames.get(&id).unwrap_or(&id), value)));
+        }
+        for state in self.0.values_mut() {
+            rename_keys(&mut state.schema.columns, renames);
+            rename_keys(&mut state.schema.indexes, renames);
+            state.rows.values_mut().for_each(|row| rename_keys(row, renames));
+        }
+        self
+    }
+}
+
+/// Maps every identity of a column of either side to its ID in the target, or else in the source.
+/// Returns `None` if one side has unified two columns that the other has both.
+pub(in crate::check) fn match_columns([source, target]: [&Tables; 2]) -> Option<Renames> {
+    let mut renames = Renames::new();
+    for state in target.0.values().chain(source.0.values()) {
+        let mut taken_ids = BTreeSet::new();
+        for &id in state.schema.columns.keys() {
+            let identities = state.list_identities(id);
+            let mut matches =
+                BTreeSet::from_iter(identities.iter().filter_map(|it| renames.get(it)));
+            let common_id = matches.pop_first().copied().unwrap_or(id);
+            (matches.is_empty() && taken_ids.insert(common_id)).then_some(())?;
+            renames.extend(identities.into_iter().map(|identity| (identity, common_id)));
+        }
+    }
+    Some(renames)
+}
+
+/// Adds to `renames` the columns that both sides have added under one name since `base`.
+pub(in crate::check) fn unify_added_columns(
+    [base, source, target]: [&Tables; 3],
+    renames: &mut Renames,
+) {
+    let source = source.clone().rename_ids(renames);
+    for (table, state) in &source.0 {
+        let has_column = |side: &Tables, id| {
+            side.0.get(table).is_some_and(|state| state.schema.columns.contains_key(&id))
+        };
+        for (&id, name) in &state.schema.columns {
+            if let Ok(other) = target.get(*table).and_then(|it| it.schema.get_column(name))
+                && ![(base, id), (target, id), (base, other), (&source, other)]
+                    .into_iter()
+                    .any(|(side, id)| has_column(side, id))
+            {
+                renames.values_mut().filter(|it| **it == id).for_each(|it| *it = other);
+            }
+        }
+    }
+}
+
+/// Splits the base, source and target of one table name into distinct tables: first that of the
+/// base, then the added ones, which are one if `unifies_added`.
+pub(in crate::check) fn group_tables(
+    [base, source, target]: [Option<&TableState>; 3],
+    unifies_added: bool,
+) -> Vec<[Option<&TableState>; 3]> {
+    let is_same = |left: Option<&TableState>, right: Option<&TableState>| {
+        left.zip(right).is_some_and(|(left, right)| !left.identities.is_disjoint(&right.identities))
+    };
+    let is_in_base =
+        |side, other| is_same(base, side) || is_same(base, other) && is_same(side, other);
+    let [has_source, has_target] = [is_in_base(source, target), is_in_base(target, source)];
+    let mut groups = vec![[base, source.filter(|_| has_source), target.filter(|_| has_target)]];
+    let [source, target] = [source.filter(|_| !has_source), target.filter(|_| !has_target)];
+    match unifies_added || is_same(source, target) {
+        true => groups.push([None, source, target]),
+        false => groups.extend([[None, source, None], [None, None, target]]),
+    }
+    groups.retain(|group| group.iter().any(Option::is_some));
+    groups
+}
+
+/// Returns a table without columns or rows that has the identities of the source and the target.
+pub(in crate::check) fn unite_identities(
+    [_, source, target]: [Option<&TableState>; 3],
+) -> TableState {
+    let identities = source.iter().chain(&target).flat_map(|state| state.identities.clone());
+    TableState { identities: identities.collect(), ..TableState::default() }
+}

@@ -2,6 +2,8 @@
 //!
 //! An absent `branch` means [`MAIN_BRANCH`].
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use smart_default::SmartDefault;
 use utoipa::{IntoParams, ToSchema};
@@ -27,6 +29,10 @@ pub struct CommitRequest {
     pub write_id: Option<String>,
     /// Shown in the log.
     pub message: Option<String>,
+    /// Strings that the log and the change feed return. Not part of the payload.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<BTreeMap<String, String>>)]
+    pub metadata: Option<Metadata>,
     /// Refuses the commit unless the branch is at this version.
     pub expected_version: Option<u64>,
     /// Guards on rows, checked before any mutation.
@@ -45,6 +51,38 @@ pub struct WriteResponse {
     pub write_id: String,
     /// Whether an earlier request with this write ID had committed.
     pub replayed: bool,
+    /// The rows that changed. Absent for a write that installs or discards large files.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub counts: Option<RowCounts>,
+}
+
+/// The rows that a write changed, each counted once.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RowCounts {
+    /// The rows that did not exist before.
+    pub inserted: u64,
+    /// The existing rows that were written, even with the values that they had.
+    pub updated: u64,
+    /// The rows that no longer exist.
+    pub deleted: u64,
+}
+
+/// A small map of strings that a writer attaches to its commit.
+pub type Metadata = BTreeMap<String, String>;
+
+/// Asks for the receipt of a write, without deciding its status.
+#[derive(
+    Clone, Debug, SmartDefault, PartialEq, Eq, Serialize, Deserialize, ToSchema, IntoParams,
+)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct WriteReceiptRequest {
+    /// The branch of the write; `main` by default.
+    #[serde(default = "get_main_branch")]
+    #[default(get_main_branch())]
+    pub branch: String,
+    /// The ID of the write.
+    pub write_id: String,
 }
 
 /// Reads of one snapshot: the latest, `version`, `tag` or `time`.
@@ -195,6 +233,10 @@ pub struct CommitInfo {
     pub tables: Vec<String>,
     /// The operation.
     pub kind: CommitKind,
+    /// The `metadata` of the write; empty if it had none.
+    #[serde(default)]
+    #[schema(value_type = BTreeMap<String, String>)]
+    pub metadata: Metadata,
     /// The branch that was forked, merged, reverted or restored.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub source: Option<String>,

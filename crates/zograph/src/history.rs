@@ -9,7 +9,7 @@ use zograph_commit::{
 use zograph_store::deserialize_counter;
 
 use crate::{
-    CommitInfo, CommitKind, Database, LogRequest, LogResponse,
+    CommitInfo, CommitKind, Database, LogRequest, LogResponse, Metadata,
     cursor::{decode_cursor, encode_cursor},
     forwarding::{MAX_FORWARDED_ROW_COUNT, ReadKind},
     limits::{DEFAULT_LIST_PAGE_LENGTH, resolve_page_length},
@@ -49,12 +49,13 @@ impl CommitDetails {
         transaction.set_log_details(encode_row(self));
     }
 
-    fn decode(entry: &LogEntry) -> Result<Self> {
-        Ok(if entry.details.is_empty() {
-            Self::default()
-        } else {
-            decode_row("log entry", &entry.details)?
-        })
+    /// Also returns the metadata, which follows the details if there is any.
+    fn decode(entry: &LogEntry) -> Result<(Self, Metadata)> {
+        match postcard::take_from_bytes(&entry.details) {
+            _ if entry.details.is_empty() => Ok(Default::default()),
+            Ok((details, [])) => Ok((details, Metadata::new())),
+            _ => Ok(decode_row("log entry", &entry.details)?),
+        }
     }
 }
 
@@ -66,7 +67,7 @@ pub(crate) fn format_time(time_ms: u64) -> String {
 }
 
 pub(crate) fn describe_commit(branch: &str, entry: LogEntry) -> Result<CommitInfo> {
-    let CommitDetails { kind, tables, source } = CommitDetails::decode(&entry)?;
+    let (CommitDetails { kind, tables, source }, metadata) = CommitDetails::decode(&entry)?;
     let (source, source_version) = source.map(|source| (source.branch, source.version)).unzip();
     Ok(CommitInfo {
         branch: branch.to_owned(),
@@ -77,6 +78,7 @@ pub(crate) fn describe_commit(branch: &str, entry: LogEntry) -> Result<CommitInf
         time: format_time(entry.time_ms),
         tables,
         kind,
+        metadata,
         source,
         source_version,
     })

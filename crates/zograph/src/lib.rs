@@ -26,6 +26,7 @@
 
 mod api;
 pub mod branches;
+mod counts;
 mod cursor;
 mod database;
 mod forwarding;

@@ -27,3 +27,12 @@ pub(crate) fn resolve_page_length(limit: Option<usize>, default: usize) -> Resul
         length => Ok(length),
     }
 }
+
+/// The most entries in the `metadata` of a write.
+pub const MAX_METADATA_COUNT: usize = 64;
+/// The most bytes in the keys and values of the `metadata` of a write.
+pub const MAX_METADATA_BYTES: usize = 8 << 10;
+/// A write that installs or discards files has counts only if those hold at most this many entries.
+pub const MAX_COUNTED_ROW_COUNT: u64 = 10_000;
+/// The same limit, for the bytes of those entries.
+pub const MAX_COUNTED_BYTES: usize = 16 << 20;

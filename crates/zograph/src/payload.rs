@@ -4,10 +4,14 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zograph_commit::{
-    Error, ErrorCode, Evaluator, Result, Snapshot, Transaction, format::encode_row,
+    Error, ErrorCode, Evaluator, Result, Snapshot, Transaction,
+    format::{decode_row, encode_row},
 };
 
-use crate::{CommitKind, branches, forwarding, history::CommitDetails, load, query};
+use crate::{
+    CommitKind, Metadata, branches, counts::attach_counts, forwarding, history::CommitDetails,
+    load, query,
+};
 
 /// The first byte of a payload, which selects the module that evaluates the rest.
 #[derive(Clone, Copy)]
@@ -16,10 +20,17 @@ pub(crate) enum PayloadKind {
     Query = 2,
     Load = 3,
     Branches = 4,
+    /// The length and the encoding of metadata, then a payload of another kind.
+    WithMetadata = 5,
 }
 
 impl PayloadKind {
-    const ALL: [Self; 4] = [Self::Mutations, Self::Query, Self::Load, Self::Branches];
+    const ALL: [Self; 5] =
+        [Self::Mutations, Self::Query, Self::Load, Self::Branches, Self::WithMetadata];
+
+    fn find(payload: &[u8]) -> Option<Self> {
+        Self::ALL.into_iter().find(|kind| payload.first() == Some(&(*kind as u8)))
+    }
 
     /// Encodes `body` as a payload of this kind.
     pub(crate) fn encode_payload(self, body: &impl Serialize) -> Bytes {
@@ -27,11 +38,18 @@ impl PayloadKind {
     }
 }
 
+/// Returns `payload` with `metadata` for its log entry.
+pub(crate) fn attach_metadata(payload: &[u8], metadata: &Metadata) -> Bytes {
+    [&PayloadKind::WithMetadata.encode_payload(&encode_row(metadata)), payload].concat().into()
+}
+
 /// Decodes the body of a payload from [`PayloadKind::encode_payload`].
 pub(crate) fn decode_payload<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<T> {
-    postcard::from_bytes(body).map_err(|error| {
-        Error::new(ErrorCode::InvalidRequest, format!("cannot decode the request: {error}"))
-    })
+    postcard::from_bytes(body).map_err(reject_payload)
+}
+
+fn reject_payload(error: impl std::fmt::Display) -> Error {
+    Error::new(ErrorCode::InvalidRequest, format!("cannot decode the request: {error}"))
 }
 
 /// Evaluates the writes of a [`Database`](crate::Database) in the committer of their branch.
@@ -41,29 +59,43 @@ pub struct PayloadEvaluator;
 #[async_trait]
 impl Evaluator for PayloadEvaluator {
     async fn evaluate(&self, payload: &Bytes, transaction: &mut Transaction) -> Result<Bytes> {
-        let kind =
-            PayloadKind::ALL.into_iter().find(|kind| payload.first() == Some(&(*kind as u8)));
+        let (metadata, payload) = match PayloadKind::find(payload) {
+            Some(PayloadKind::WithMetadata) => {
+                let (metadata, remainder): (&[u8], _) =
+                    postcard::take_from_bytes(&payload[1..]).map_err(reject_payload)?;
+                // The log could not be read if this did not decode.
+                decode_row::<Metadata>("metadata", metadata).map_err(reject_payload)?;
+                (Some(metadata), &payload.slice_ref(remainder))
+            }
+            _ => (None, payload),
+        };
         // The rarer kinds are boxed to keep the future of a small commit small.
-        match kind {
+        let result = match PayloadKind::find(payload) {
             Some(PayloadKind::Mutations) => {
                 let tables = zograph_graph::evaluate_batch(&payload[1..], transaction).await?;
                 CommitDetails::new(CommitKind::Commit, tables).attach(transaction);
-                Ok(Bytes::new())
+                attach_counts(Bytes::new(), transaction).await?
             }
             Some(PayloadKind::Query) => {
-                Box::pin(query::evaluate(payload.slice(1..), transaction)).await
+                let result = Box::pin(query::evaluate(payload.slice(1..), transaction)).await?;
+                attach_counts(result, transaction).await?
             }
             Some(PayloadKind::Load) => {
-                Box::pin(load::evaluate(payload.slice(1..), transaction)).await
+                let result = Box::pin(load::evaluate(payload.slice(1..), transaction)).await?;
+                attach_counts(result, transaction).await?
             }
             Some(PayloadKind::Branches) => {
-                Box::pin(branches::evaluate(payload.slice(1..), transaction)).await
+                Box::pin(branches::evaluate(payload.slice(1..), transaction)).await?
             }
-            None => Err(Error::new(
-                ErrorCode::InvalidRequest,
-                "the committer runs a release that does not know this kind of write",
-            )),
+            Some(PayloadKind::WithMetadata) | None => {
+                let message = "the committer runs a release that does not know this kind of write";
+                return Err(Error::new(ErrorCode::InvalidRequest, message));
+            }
+        };
+        if let Some(metadata) = metadata {
+            transaction.extend_log_details(metadata);
         }
+        Ok(result)
     }
 
     async fn answer_read(&self, payload: Bytes, snapshot: Snapshot) -> Result<Option<Bytes>> {

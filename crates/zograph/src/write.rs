@@ -4,13 +4,16 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use zograph_commit::{
     BranchName, Error, ErrorCode, JobId, Result, Write, WriteError, compute_digest,
-    generate_write_id, validate_write_id,
+    format::WriteRecord, generate_write_id, validate_write_id,
 };
 use zograph_graph::{Mutation, MutationBatch};
 
 use crate::{
-    CommitRequest, Database, WriteResponse, WriteStatus, WriteStatusRequest,
-    limits::MAX_PAYLOAD_BYTES, payload::PayloadKind,
+    CommitRequest, Database, Metadata, WriteReceiptRequest, WriteResponse, WriteStatus,
+    WriteStatusRequest,
+    counts::split_result,
+    limits::{MAX_METADATA_BYTES, MAX_METADATA_COUNT, MAX_PAYLOAD_BYTES},
+    payload::{PayloadKind, attach_metadata},
 };
 
 /// A commit with more rows is encoded on a blocking thread, so that it delays no other request.
@@ -23,7 +26,8 @@ pub(crate) struct WriteOptions {
     /// Generated if absent.
     pub(crate) write_id: Option<String>,
     pub(crate) message: Option<String>,
-    /// The digest of the client's request, `message` aside, starting with its [`PayloadKind`].
+    pub(crate) metadata: Option<Metadata>,
+    /// The digest of the client's request, `message` and `metadata` aside, starting with its [`PayloadKind`].
     pub(crate) digest: [u8; 16],
     pub(crate) job: Option<JobId>,
     pub(crate) creates_branch: bool,
@@ -35,11 +39,25 @@ impl WriteOptions {
         self.write_id.as_deref().unwrap_or_default()
     }
 
-    /// Refuses a malformed branch name or write ID before a write's preparation has any effect.
+    /// Refuses a malformed branch name, write ID or metadata before a write's preparation has any effect.
     pub(crate) fn validate(&self) -> Result<()> {
         BranchName::new(&self.branch)?;
+        self.metadata.iter().try_for_each(check_metadata)?;
         validate_write_id(self.get_write_id())
     }
+}
+
+fn check_metadata(metadata: &Metadata) -> Result<()> {
+    let byte_count: usize = metadata.iter().map(|(key, value)| key.len() + value.len()).sum();
+    if metadata.len() <= MAX_METADATA_COUNT && byte_count <= MAX_METADATA_BYTES {
+        return Ok(());
+    }
+    let message = format!(
+        "`metadata` has {} entries and {byte_count} bytes; the limits are {MAX_METADATA_COUNT} and \
+         {MAX_METADATA_BYTES}",
+        metadata.len()
+    );
+    Err(Error::new(ErrorCode::LimitExceeded, message))
 }
 
 /// Decodes the JSON `result` of the commit that `receipt` describes. A failure is no refusal.
@@ -83,6 +101,7 @@ impl Database {
     pub async fn commit(&self, mut request: CommitRequest) -> Result<WriteResponse> {
         let branch = std::mem::take(&mut request.branch);
         let (write_id, message) = (request.write_id.take(), request.message.take());
+        let metadata = request.metadata.take();
         let is_large = request.count_rows() > MAX_INLINE_ROW_COUNT;
         let encode =
             move || request.into_payload().map(|payload| (compute_digest(&payload), payload));
@@ -90,7 +109,8 @@ impl Database {
             true => self.store().runtime().run_blocking(encode).await?,
             false => encode()?,
         };
-        let options = WriteOptions { branch, write_id, message, digest, ..WriteOptions::default() };
+        let options =
+            WriteOptions { branch, write_id, message, metadata, digest, ..WriteOptions::default() };
         Ok(self.submit_write(options, payload).await?.0)
     }
 
@@ -99,6 +119,25 @@ impl Database {
         let branch = self.get_branch(&request.branch)?;
         let version = branch.resolve_write(&request.write_id, request.cancel).await?;
         Ok(version.map_or(WriteStatus::NotCommitted, |version| WriteStatus::Committed { version }))
+    }
+
+    /// Returns the receipt of a committed write, or `NotFound`. Unlike [`Self::get_write_status`]
+    /// it writes nothing, so a write that it does not find may still commit.
+    pub async fn get_write_receipt(&self, request: WriteReceiptRequest) -> Result<WriteResponse> {
+        let WriteReceiptRequest { branch, write_id } = request;
+        validate_write_id(&write_id)?;
+        match self.get_branch(&branch)?.find_write(&write_id).await? {
+            Some(WriteRecord::Committed { version, result, .. }) => Ok(WriteResponse {
+                version,
+                write_id,
+                replayed: true,
+                counts: split_result(&result).0,
+            }),
+            Some(WriteRecord::Fenced) | None => {
+                let message = format!("branch {branch:?} has no commit with write_id {write_id:?}");
+                Err(Error::new(ErrorCode::NotFound, message))
+            }
+        }
     }
 
     /// Returns a random write ID of 128 bits.
@@ -119,7 +158,15 @@ impl Database {
             );
             return Err(WriteError::Refused(Error::new(ErrorCode::LimitExceeded, message)));
         }
-        let WriteOptions { branch, write_id, message, digest, job, creates_branch } = options;
+        let WriteOptions { branch, write_id, message, metadata, digest, job, creates_branch } =
+            options;
+        let payload = match metadata.filter(|metadata| !metadata.is_empty()) {
+            Some(metadata) => {
+                check_metadata(&metadata).map_err(WriteError::Refused)?;
+                attach_metadata(&payload, &metadata)
+            }
+            None => payload,
+        };
         let write_id = write_id.unwrap_or_else(|| self.generate_write_id());
         let author = self.author().map(str::to_owned);
         let write = Write {
@@ -133,8 +180,8 @@ impl Database {
         };
         let receipt =
             self.get_branch(&branch).map_err(WriteError::Refused)?.send_write(write).await?;
-        let response =
-            WriteResponse { version: receipt.version, write_id, replayed: receipt.replayed };
-        Ok((response, receipt.result))
+        let (counts, result) = split_result(&receipt.result);
+        let (version, replayed) = (receipt.version, receipt.replayed);
+        Ok((WriteResponse { version, write_id, replayed, counts }, result))
     }
 }

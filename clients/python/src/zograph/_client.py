@@ -151,6 +151,7 @@ class Client:
 
     commit = _wrap_call(AsyncClient.commit)
     get_write_status = _wrap_call(AsyncClient.get_write_status)
+    get_write = _wrap_call(AsyncClient.get_write)
     query = _wrap_call(AsyncClient.query)
     execute = _wrap_call(AsyncClient.execute)
     read = _wrap_call(AsyncClient.read)

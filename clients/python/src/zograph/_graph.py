@@ -82,6 +82,10 @@ class GraphOperations(Operations):
         fields = self._build_fields(options, write_id=write_id, cancel=cancel)
         return await self._session.fetch_json("POST", "/v1/write-status", fields, WriteStatus)
 
+    async def get_write(self, write_id: str, **options: Unpack[BranchOptions]) -> Receipt | None:
+        """Returns the receipt of a committed write. After None, the write may still commit."""
+        return await self._fetch_receipt(self._build_fields(options, write_id=write_id))
+
     async def query(
         self,
         query: str,

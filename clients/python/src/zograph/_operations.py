@@ -8,9 +8,7 @@ from msgspec import Struct
 from . import errors
 from ._column_types import TypeChecker
 from ._session import Session
-from .models import TableInfo
-
-_UNREACHABLE_VERSION = 2**63 - 1
+from .models import Receipt, TableInfo
 
 
 class _TableList(Struct):
@@ -43,17 +41,12 @@ class Operations:
             check(checker)
         except errors.InvalidRequestError:
             # The server only replays a committed write, whose schema may have changed since.
-            if write_id is None or not await self._is_write_id_committed(branch, write_id):
+            identity = {"branch": branch, "write_id": write_id}
+            if write_id is None or await self._fetch_receipt(identity) is None:
                 raise
 
-    async def _is_write_id_committed(self, branch: str, write_id: str) -> bool:
-        """Sends a commit that must fail, because a write-status call would fence `write_id`."""
-        identity = {"branch": branch, "write_id": write_id}
-        fields = {**identity, "mutations": [], "expected_version": _UNREACHABLE_VERSION}
+    async def _fetch_receipt(self, fields: Mapping[str, Any]) -> Receipt | None:
         try:
-            await self._session.fetch_json("POST", "/v1/commit", fields, bytes)
-        except errors.ConflictError:
-            return False
-        except errors.WriteIdReusedError:
-            pass
-        return True
+            return await self._session.fetch_json("GET", "/v1/writes", fields, Receipt)
+        except errors.NotFoundError:
+            return None

@@ -37,7 +37,7 @@ def build_request(method: str, path: str, fields: Mapping[str, Any]) -> Request:
     if method == "POST":
         return Request(method, path, encode_json(fields))
     texts = {
-        name: str(value).lower() if isinstance(value, bool) else value
+        name: encode_json(value) if isinstance(value, bool | dict) else value
         for name, value in fields.items()
     }
     return Request(method, f"{path}?{urlencode(texts, quote_via=quote)}" if texts else path)

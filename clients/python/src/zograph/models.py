@@ -12,12 +12,21 @@ if TYPE_CHECKING:
 Row = dict[str, Any]
 
 
+class RowCounts(Struct, frozen=True):
+    """The rows that a write changed. `updated` includes rows written with equal values."""
+
+    inserted: int
+    updated: int
+    deleted: int
+
+
 class Receipt(Struct, frozen=True):
     """A committed write. `replayed` is also true if the client's own earlier attempt committed."""
 
     version: int
     write_id: str
     replayed: bool
+    counts: RowCounts | None = None
 
 
 class WriteStatus(Struct, frozen=True):
@@ -48,6 +57,7 @@ class QueryResult(Struct, frozen=True):
     write_id: str | None = None
     replayed: bool = False
     column_types: list[Any] | None = None
+    counts: RowCounts | None = None
 
     def to_dicts(self) -> list[Row]:
         """Returns each row by column name."""
@@ -112,6 +122,7 @@ class CommitInfo(Struct, frozen=True, kw_only=True):
     time: datetime
     tables: list[str]
     kind: str
+    metadata: dict[str, str] = {}
     source: str | None = None
     source_version: int | None = None
 
@@ -139,7 +150,7 @@ class MergeConflict(Struct, frozen=True):
     message: str
 
 
-class MergeResult(Receipt, frozen=True):
+class MergeResult(Receipt, frozen=True, kw_only=True):
     """After a dry run, `version` is the target's version that was tried."""
 
     dry_run: bool
@@ -230,7 +241,7 @@ class LoadedTable(Struct, frozen=True):
     created_node_count: int
 
 
-class LoadResult(Receipt, frozen=True):
+class LoadResult(Receipt, frozen=True, kw_only=True):
     """`kept_files` are those that a SCIP import left to the commits that changed them meanwhile."""
 
     tables: list[LoadedTable]

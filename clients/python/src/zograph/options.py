@@ -25,6 +25,7 @@ class LogOptions(TypedDict, total=False):
 
     write_id: str | None
     message: str | None
+    metadata: dict[str, str] | None
 
 
 class WriteOptions(BranchOptions, LogOptions, total=False):

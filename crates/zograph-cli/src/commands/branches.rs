@@ -103,7 +103,7 @@ async fn run_branch_command(command: BranchCommand, client: &Client, output: Out
     const PATH: &str = "/v1/branches";
     match command {
         BranchCommand::Create { name: branch, source, source_version, source_tag, write } => {
-            let WriteArguments { write_id, message } = write;
+            let (write_id, message, metadata) = write.into_fields();
             let request = CreateBranchRequest {
                 branch,
                 source,
@@ -111,6 +111,7 @@ async fn run_branch_command(command: BranchCommand, client: &Client, output: Out
                 source_tag,
                 write_id,
                 message,
+                metadata,
             };
             if request.source == zograph::MAIN_BRANCH
                 && request.source_version.is_none()
@@ -121,9 +122,15 @@ async fn run_branch_command(command: BranchCommand, client: &Client, output: Out
             output.print_receipt(&client.send_write(Method::POST, PATH, &request).await?)
         }
         BranchCommand::Delete { name: branch, expected_version, force, write } => {
-            let WriteArguments { write_id, message } = write;
-            let request =
-                DeleteBranchRequest { branch, expected_version, force, write_id, message };
+            let (write_id, message, metadata) = write.into_fields();
+            let request = DeleteBranchRequest {
+                branch,
+                expected_version,
+                force,
+                write_id,
+                message,
+                metadata,
+            };
             output.print_receipt(&client.send_write(Method::DELETE, PATH, &request).await?)
         }
         BranchCommand::List => {

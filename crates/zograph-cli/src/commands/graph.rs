@@ -1,13 +1,13 @@
-//! `zograph commit`, `status`, `read`, `log` and `tables`.
+//! `zograph commit`, `status`, `receipt`, `read`, `log` and `tables`.
 
 use std::path::{Path, PathBuf};
 
 use axum::http::Method;
 use serde::de::DeserializeOwned;
 use zograph::{
-    CommitRequest, Error, ErrorCode, LogRequest, LogResponse, MAIN_BRANCH, Mutation, ReadRequest,
-    ReadResponse, ReadResult, TableInfo, TableKind, TablesRequest, TablesResponse, WriteStatus,
-    WriteStatusRequest,
+    CommitInfo, CommitRequest, Error, ErrorCode, LogRequest, LogResponse, MAIN_BRANCH, Mutation,
+    ReadRequest, ReadResponse, ReadResult, RowCounts, TableInfo, TableKind, TablesRequest,
+    TablesResponse, WriteReceiptRequest, WriteResponse, WriteStatus, WriteStatusRequest,
 };
 
 use super::{
@@ -46,6 +46,13 @@ pub(super) enum Command {
         /// Abort a job that holds the ID instead of waiting for it
         #[arg(long)]
         cancel: bool,
+    },
+    /// Show the receipt of a committed write; unlike `status`, this does not fence its ID
+    Receipt {
+        /// The write's ID
+        write_id: String,
+        #[command(flatten)]
+        branch: BranchArgument,
     },
     /// Read rows by key, edges by endpoint, or a page of a table
     #[command(
@@ -91,8 +98,12 @@ pub(super) async fn run_command(command: Command, client: &Client, output: Outpu
             let mut request =
                 read_request(&file, |mutations| CommitRequest { mutations, ..Default::default() })?;
             request.branch = choose_branch(request.branch, branch)?;
-            request.write_id = write.write_id.or(request.write_id);
-            request.message = write.message.or(request.message);
+            let (write_id, message, metadata) = write.into_fields();
+            request.write_id = write_id.or(request.write_id);
+            request.message = message.or(request.message);
+            if let Some(metadata) = metadata {
+                request.metadata.get_or_insert_default().extend(metadata);
+            }
             request.expected_version = expected_version.or(request.expected_version);
             if request.branch == MAIN_BRANCH
                 && matches!(request.mutations.first(), Some(Mutation::CreateTable(table)) if table.kind == TableKind::Node)
@@ -107,6 +118,16 @@ pub(super) async fn run_command(command: Command, client: &Client, output: Outpu
             output.print_value(&status, |status| match status {
                 WriteStatus::Committed { version } => format!("committed as version {version}"),
                 WriteStatus::NotCommitted => "not committed".to_owned(),
+            })
+        }
+        Command::Receipt { write_id, branch } => {
+            let request = WriteReceiptRequest { branch: branch.branch, write_id };
+            let receipt: WriteResponse = client.get_json("/v1/writes", &request).await?;
+            output.print_value(&receipt, |WriteResponse { version, counts, .. }| {
+                let counts = counts.map(|RowCounts { inserted, updated, deleted }| {
+                    format!(": {inserted} inserted, {updated} updated, {deleted} deleted")
+                });
+                format!("committed as version {version}{}", counts.unwrap_or_default())
             })
         }
         Command::Read { file, branch, snapshot: SnapshotArguments { version, tag, time } } => {
@@ -179,6 +200,12 @@ pub(crate) async fn read_log(
     }
 }
 
+/// Returns the message of `commit`, then each entry of its metadata as `KEY=VALUE`.
+pub(super) fn list_annotations(commit: &CommitInfo) -> impl Iterator<Item = String> {
+    let entries = commit.metadata.iter().map(|(key, value)| format!("{key}={value}"));
+    commit.message.clone().into_iter().chain(entries)
+}
+
 fn format_log(log: &LogResponse) -> String {
     let rows = log.commits.iter().map(|commit| {
         vec![
@@ -187,7 +214,7 @@ fn format_log(log: &LogResponse) -> String {
             commit.author.clone().unwrap_or_default(),
             commit.write_id.clone(),
             commit.tables.join(","),
-            commit.message.clone().unwrap_or_default(),
+            list_annotations(commit).collect::<Vec<_>>().join(" "),
         ]
     });
     format_table(&["VERSION", "TIME", "AUTHOR", "WRITE_ID", "TABLES", "MESSAGE"], rows)

@@ -118,6 +118,23 @@ struct WriteArguments {
     /// Shown in the log
     #[arg(long, short)]
     message: Option<String>,
+    /// A string that the log and the change feed return; may be repeated
+    #[arg(long = "metadata", value_name = "KEY=VALUE", value_parser = parse_metadata_entry)]
+    metadata_entries: Vec<(String, String)>,
+}
+
+fn parse_metadata_entry(text: &str) -> Result<(String, String), &'static str> {
+    let (key, value) = text.split_once('=').ok_or("expected KEY=VALUE")?;
+    Ok((key.to_owned(), value.to_owned()))
+}
+
+impl WriteArguments {
+    /// Returns the write ID, the message and the metadata.
+    fn into_fields(self) -> (Option<String>, Option<String>, Option<zograph::Metadata>) {
+        let has_metadata = !self.metadata_entries.is_empty();
+        let metadata = has_metadata.then(|| self.metadata_entries.into_iter().collect());
+        (self.write_id, self.message, metadata)
+    }
 }
 
 fn build_parser() -> clap::Command {

@@ -80,7 +80,7 @@ pub(super) async fn run_command(command: Command, client: &Client, output: Outpu
         write,
         expected_version,
     } = command;
-    let WriteArguments { write_id, message } = write;
+    let (write_id, message, metadata) = write.into_fields();
     let is_guarded = write_id.is_some() || expected_version.is_some();
     let template = QueryRequest {
         branch: branch.branch,
@@ -90,6 +90,7 @@ pub(super) async fn run_command(command: Command, client: &Client, output: Outpu
         read_only,
         write_id,
         message,
+        metadata,
         expected_version,
         ..QueryRequest::default()
     };

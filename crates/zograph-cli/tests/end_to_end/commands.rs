@@ -14,7 +14,10 @@ async fn check_core_commands(run: impl AsyncFn(&[&str], &str) -> Outcome) {
         run(&["commit", "--write-id", "w1", "-m", "line 1\nline 2"], &table).await.into_text();
     assert_eq!(text, "committed version 2 (write ID w1)\n");
     let receipt = run(&["commit", "--write-id", "w1", "--json"], &table).await.into_json();
-    assert_eq!(receipt, json!({"version": 2, "write_id": "w1", "replayed": true}));
+    assert_eq!(
+        receipt,
+        json!({"version": 2, "write_id": "w1", "replayed": true, "counts": {"inserted": 1, "updated": 0, "deleted": 0}})
+    );
     assert_eq!(run(&["commit", "--json"], &increment).await.into_json()["version"], 3);
 
     assert_eq!(run(&["status", "w1"], "").await.into_text(), "committed as version 2\n");

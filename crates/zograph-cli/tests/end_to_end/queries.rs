@@ -98,7 +98,8 @@ async fn a_write_through_servers_takes_effect_once() {
         let response = run_command(&mut create_command(&arguments), "").await.into_json();
         assert_eq!(
             response,
-            json!({"version": 4, "columns": ["f.size"], "rows": [[2]], "write_id": "w1", "replayed": replayed})
+            json!({"version": 4, "columns": ["f.size"], "rows": [[2]], "write_id": "w1", "replayed": replayed,
+                "counts": {"inserted": 0, "updated": 1, "deleted": 0}})
         );
     }
 }

@@ -18,7 +18,8 @@ use crate::ErrorCode;
 /// The limits on trees, jobs, replies and intents together keep a head below this size.
 pub const MAX_HEAD_BYTES: usize = 64 * 1024;
 
-/// Replies and table versions share the head's space: an entry of either takes up to 20 bytes.
+/// Replies and table versions share the head's space: a version takes up to 20 bytes, and a reply
+/// half as much again.
 const MAX_REPLY_AND_TREE_COUNT: usize = MAX_TREE_COUNT + 200;
 
 /// A reply stays in the head for this many swaps. A submitter that misses it submits again.
@@ -60,12 +61,23 @@ pub enum Role {
 /// The reply to a request that was submitted through the store.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum ShortReply {
-    /// A new commit without a result: the usual case needs no further request.
+    /// A new commit without a result. Like one with a short result, it needs no further request.
     Committed { version: u64 },
     /// The reply is in the record at this position.
     InRecord { position: u64 },
     /// Common under overload, when a get per reply would add to it.
     Throttled,
+    /// A new commit whose result has at most 7 bytes: those, big-endian, after a byte 1.
+    CommittedWithResult { version: u64, packed_result: u64 },
+}
+
+fn pack_result(result: &[u8]) -> u64 {
+    result.iter().fold(1, |packed, &byte| packed << 8 | u64::from(byte))
+}
+
+/// Returns the result in [`ShortReply::CommittedWithResult`].
+pub(crate) fn unpack_result(packed_result: u64) -> Bytes {
+    packed_result.to_be_bytes().into_iter().skip_while(|&byte| byte == 0).skip(1).collect()
 }
 
 /// The contents of a head object. No two are equal, because `sequence` and `epoch` never repeat.
@@ -237,7 +249,8 @@ impl Head {
         if self.state.control.checkpoint != checkpoint {
             self.trim_intents();
         }
-        while self.replies.len() > MAX_REPLY_AND_TREE_COUNT.saturating_sub(self.tree_versions.len())
+        let free_count = MAX_REPLY_AND_TREE_COUNT.saturating_sub(self.tree_versions.len());
+        while self.replies.len() > free_count * 2 / 3
             || self.replies.front().is_some_and(|old| old.0 + REPLY_RETENTION_SWAPS < self.sequence)
         {
             self.replies.pop_front();
@@ -268,6 +281,12 @@ impl Head {
                     if result.is_empty() =>
                 {
                     ShortReply::Committed { version: *version }
+                }
+                Reply::Decided(Ok(Receipt { version, replayed: false, result }))
+                    if result.len() < size_of::<u64>() =>
+                {
+                    let (version, packed_result) = (*version, pack_result(result));
+                    ShortReply::CommittedWithResult { version, packed_result }
                 }
                 Reply::Declined(error) if error.code == ErrorCode::Throttled => {
                     ShortReply::Throttled

@@ -14,7 +14,7 @@ use zograph_store::encode_object;
 
 use super::Router;
 use crate::format::Reply;
-use crate::format::{Epoch, Head, ShortReply, StoredHead};
+use crate::format::{Epoch, Head, ShortReply, StoredHead, unpack_result};
 use crate::operations::Attempt;
 use crate::{Counter, Error, ErrorCode, Receipt, Result};
 
@@ -202,6 +202,10 @@ async fn expand_reply(
     Ok(match reply {
         ShortReply::Committed { version } => {
             Some(Reply::Decided(Ok(Receipt { version, ..Receipt::default() })))
+        }
+        ShortReply::CommittedWithResult { version, packed_result } => {
+            let result = unpack_result(packed_result);
+            Some(Reply::Decided(Ok(Receipt { version, replayed: false, result })))
         }
         ShortReply::Throttled => Some(Reply::Declined(Error::new(
             ErrorCode::Throttled,

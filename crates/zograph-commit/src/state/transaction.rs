@@ -137,6 +137,14 @@ impl Transaction {
         Ok(exists)
     }
 
+    /// Like [`Self::contains`], for the state before this transaction.
+    pub async fn contained_before(&self, tree: TreeId, key: &[u8]) -> Result<bool> {
+        self.begin_read().await?;
+        let existed = self.snapshot.get(tree, key).await?.is_some_and(|cell| cell.value.is_some());
+        self.record_read(|reads| reads.add_key(tree, key, Some(existed)));
+        Ok(existed)
+    }
+
     /// The version of the last change to `key` before this transaction. For a key without a row
     /// or a tombstone it is an upper bound.
     pub async fn get_change_version(&self, tree: TreeId, key: &[u8]) -> Result<u64> {
@@ -341,6 +349,23 @@ impl Transaction {
         self.log_details = details;
     }
 
+    /// Appends to the details of [`Self::set_log_details`].
+    pub fn extend_log_details(&mut self, suffix: &[u8]) {
+        self.log_details = [&self.log_details, suffix].concat().into();
+    }
+
+    /// The keys of `tree` that this transaction writes, in order, each with whether it has a value.
+    pub fn list_written_keys(&self, tree: TreeId) -> impl Iterator<Item = (&Bytes, bool)> {
+        self.writes.get(&tree).into_iter().flatten().map(|(key, value)| (key, value.is_some()))
+    }
+
+    /// The effects of [`Self::add_run`] and [`Self::replace_tree`], in order.
+    pub fn list_bulk_edits(&self) -> impl Iterator<Item = &BulkEdit> {
+        self.edits
+            .iter()
+            .filter_map(|edit| if let Edit::Bulk(bulk) = edit { Some(bulk) } else { None })
+    }
+
     /// A random number that is the same in every evaluation of one request.
     pub fn get_seed(&self) -> u64 {
         self.seed
@@ -381,7 +406,7 @@ impl Transaction {
     }
 
     /// The trees that the transaction writes rows to.
-    pub(crate) fn list_written_trees(&self) -> impl Iterator<Item = TreeId> {
+    pub fn list_written_trees(&self) -> impl Iterator<Item = TreeId> {
         self.writes.keys().copied()
     }
 

@@ -2,7 +2,7 @@
 
 use zograph::{
     CommitRequest, LogRequest, LogResponse, ReadRequest, ReadResponse, TablesRequest,
-    TablesResponse, WriteResponse, WriteStatus, WriteStatusRequest,
+    TablesResponse, WriteReceiptRequest, WriteResponse, WriteStatus, WriteStatusRequest,
 };
 use zograph_commit::MAIN_BRANCH;
 
@@ -23,6 +23,7 @@ pub(super) fn build_router() -> OpenApiRouter {
         .routes(routes!(commit_mutations))
         .routes(routes!(read_rows))
         .routes(routes!(get_write_status))
+        .routes(routes!(get_write_receipt))
         .routes(routes!(get_log))
         .routes(routes!(list_tables))
 }
@@ -70,6 +71,19 @@ async fn get_write_status(
 ) -> JsonResult<WriteStatus> {
     let database = caller.authorize_write(&request.branch, &mut Some(request.write_id.clone()))?;
     Ok(Json(database.get_write_status(request).await?))
+}
+
+/// Return the receipt of a committed write, or 404.
+///
+/// It does not fence the ID, so a write that it does not find may still commit.
+#[utoipa::path(get, path = "/v1/writes", params(WriteReceiptRequest),
+    responses((status = 200, description = "The write is committed", body = WriteResponse)))]
+async fn get_write_receipt(
+    caller: Caller,
+    Query(request): Query<WriteReceiptRequest>,
+) -> JsonResult<WriteResponse> {
+    let database = caller.authorize_branch(Right::Read, &request.branch)?;
+    Ok(Json(database.get_write_receipt(request).await?))
 }
 
 /// List the commits of a branch, newest first.

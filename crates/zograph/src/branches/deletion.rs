@@ -32,11 +32,17 @@ pub(super) fn delete_branch(
 impl Database {
     /// Deletes a branch other than `main`. Its name can be used again, and its versions continue.
     pub async fn delete_branch(&self, request: DeleteBranchRequest) -> Result<WriteResponse> {
-        let DeleteBranchRequest { branch, expected_version, force, write_id, message } = request;
+        let DeleteBranchRequest { branch, expected_version, force, write_id, message, metadata } =
+            request;
         if branch == MAIN_BRANCH {
             return Err(Error::new(ErrorCode::InvalidRequest, "branch \"main\" cannot be deleted"));
         }
-        let options = self.prepare_write(&branch, write_id, message, &("delete", expected_version));
+        let options = self.prepare_write(
+            &branch,
+            write_id,
+            (message, metadata),
+            &("delete", expected_version),
+        );
         if force {
             return Ok(self
                 .submit_payload(&options, &Payload::Delete { expected_version })

@@ -116,8 +116,12 @@ impl Database {
         if self.has_main().await? {
             return Ok(());
         }
-        let options =
-            self.prepare_write(MAIN_BRANCH, Some(MAIN_WRITE_ID.to_owned()), None, &"create main");
+        let options = self.prepare_write(
+            MAIN_BRANCH,
+            Some(MAIN_WRITE_ID.to_owned()),
+            (None, None),
+            &"create main",
+        );
         let options = WriteOptions { creates_branch: true, ..options };
         let payload = Payload::Create { branch: MAIN_BRANCH.to_owned(), fork: None };
         self.submit_payload(&options, &payload).await.map(drop)
@@ -126,12 +130,19 @@ impl Database {
     /// Creates a branch that shares the files of its source. The number of store requests depends
     /// on neither the data nor the number of tables or branches.
     pub async fn create_branch(&self, request: CreateBranchRequest) -> Result<WriteResponse> {
-        let CreateBranchRequest { branch, source, source_version, source_tag, write_id, message } =
-            request;
+        let CreateBranchRequest {
+            branch,
+            source,
+            source_version,
+            source_tag,
+            write_id,
+            message,
+            metadata,
+        } = request;
         let identity = ("create", &source, source_version, &source_tag);
         let options = WriteOptions {
             creates_branch: true,
-            ..self.prepare_write(&branch, write_id, message, &identity)
+            ..self.prepare_write(&branch, write_id, (message, metadata), &identity)
         };
         options.validate()?;
         let (handle, source) = (&self.get_branch(&branch)?, &source);
@@ -194,11 +205,12 @@ impl Database {
 
     /// Commits the tables and rows of an earlier version of a branch as its next version.
     pub async fn restore_version(&self, request: RestoreRequest) -> Result<WriteResponse> {
-        let RestoreRequest { branch, version, tag, expected_version, write_id, message } = request;
+        let RestoreRequest { branch, version, tag, expected_version, write_id, message, metadata } =
+            request;
         let options = self.prepare_write(
             &branch,
             write_id,
-            message,
+            (message, metadata),
             &("restore", version, &tag, expected_version),
         );
         options.validate()?;

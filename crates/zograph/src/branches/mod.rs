@@ -30,7 +30,8 @@ use zograph_commit::{
 };
 
 use crate::{
-    Database, WriteResponse,
+    Database, Metadata, WriteResponse,
+    counts::attach_counts,
     payload::{PayloadKind, decode_payload},
     write::WriteOptions,
 };
@@ -67,8 +68,11 @@ pub(crate) async fn evaluate(payload: Bytes, transaction: &mut Transaction) -> R
         }
         Payload::Restore { adoption, expected_version } => {
             lifecycle::restore_version(adoption, expected_version, transaction).await?;
+            return attach_counts(Bytes::new(), transaction).await;
         }
-        Payload::Merge(plan) => return plan.evaluate(transaction).await,
+        Payload::Merge(plan) => {
+            return attach_counts(plan.evaluate(transaction).await?, transaction).await;
+        }
         Payload::Refuse(error) => return Err(error),
     }
     Ok(Bytes::new())
@@ -79,18 +83,19 @@ fn decode_stored<T: DeserializeOwned>(subject: &str, bytes: &[u8]) -> Result<T> 
 }
 
 impl Database {
-    /// Returns the options of a write. `request` is its name and every field but the other three.
+    /// Returns the options of a write. `request` is its name and every field but the other arguments.
     fn prepare_write(
         &self,
         branch: &str,
         write_id: Option<String>,
-        message: Option<String>,
+        (message, metadata): (Option<String>, Option<Metadata>),
         request: &impl Serialize,
     ) -> WriteOptions {
         WriteOptions {
             branch: branch.to_owned(),
             write_id: write_id.or_else(|| Some(self.generate_write_id())),
             message,
+            metadata,
             digest: compute_digest(PayloadKind::Branches.encode_payload(request)),
             ..WriteOptions::default()
         }

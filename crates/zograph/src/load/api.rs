@@ -11,7 +11,7 @@ use zograph_formats::Input;
 use zograph_graph::{Precondition, Value};
 
 use super::LoadProgress;
-use crate::get_main_branch;
+use crate::{Metadata, RowCounts, get_main_branch};
 
 /// What a load does with the rows that its tables already have.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -114,6 +114,8 @@ pub struct LoadRequest {
     pub write_id: Option<String>,
     /// Shown in the log.
     pub message: Option<String>,
+    /// Strings that the log and the change feed return. Not part of the payload.
+    pub metadata: Option<Metadata>,
     /// Refuses the load unless the branch is at this version when the load commits.
     pub expected_version: Option<u64>,
     /// Guards on rows, checked when the load commits.
@@ -158,6 +160,9 @@ pub struct LoadResponse {
     pub write_id: String,
     /// Whether an earlier load with this write ID had committed.
     pub replayed: bool,
+    /// The rows that changed. Absent for a write that installs or discards large files.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub counts: Option<RowCounts>,
     /// The tables that the load wrote.
     pub tables: Vec<TableSummary>,
     /// The files that a SCIP import left to concurrent commits.

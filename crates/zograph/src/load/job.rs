@@ -66,13 +66,15 @@ impl Database {
             branch,
             write_id,
             message,
+            metadata,
             expected_version,
             preconditions,
             content,
             resources,
             progress,
         } = request;
-        let options = WriteOptions { branch, write_id, message, ..WriteOptions::default() };
+        let options =
+            WriteOptions { branch, write_id, message, metadata, ..WriteOptions::default() };
         let guards = MutationBatch { expected_version, preconditions, mutations: Vec::new() };
         let mut write =
             LoadWrite::new(self, options, LoadIdentity::from_content(&content), guards)?;

@@ -26,8 +26,9 @@ use super::{
     DuplicatePolicy, LoadContent, LoadMode, LoadOptions, LoadProgress, LoadResources, LoadResponse,
     ScipOptions,
 };
+use crate::counts::split_result;
 use crate::write::WriteOptions;
-use crate::{Database, get_main_branch};
+use crate::{Database, Metadata, get_main_branch};
 
 const UPLOAD_PREFIX: &str = "uploads/";
 /// Parts that no load has consumed are collected at this age.
@@ -96,6 +97,10 @@ pub struct UploadedLoadRequest {
     pub write_id: String,
     /// Shown in the log.
     pub message: Option<String>,
+    /// Strings that the log and the change feed return. Not part of the payload.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<std::collections::BTreeMap<String, String>>)]
+    pub metadata: Option<Metadata>,
     /// Refuses the load unless the branch is at this version when the load commits.
     pub expected_version: Option<u64>,
     /// Guards on rows, checked when the load commits.
@@ -155,6 +160,7 @@ impl UploadedLoadRequest {
             branch: self.branch.clone(),
             write_id: Some(self.write_id.clone()),
             message: self.message.clone(),
+            metadata: self.metadata.clone(),
             ..WriteOptions::default()
         };
         let (expected_version, preconditions) = (self.expected_version, self.preconditions.clone());
@@ -305,7 +311,7 @@ impl LoadWrite {
             .find_write(self.options.get_write_id())
             .await?;
         if let Some(WriteRecord::Committed { digest, result, .. }) = record {
-            let result = serde_json::from_slice::<LoadResult>(&result).ok();
+            let result = serde_json::from_slice::<LoadResult>(&split_result(&result).1).ok();
             let committed_upload = result.and_then(|result| result.upload_digest);
             if digest == upload_digest || committed_upload == Some(format_digest(upload_digest)) {
                 return Ok(digest);

@@ -11,9 +11,9 @@ use zograph_graph::MutationBatch;
 
 use super::publish::{LoadPayload, LoadResult};
 use super::{LoadContent, LoadOptions, LoadResponse, ScipOptions};
-use crate::Database;
 use crate::payload::PayloadKind;
 use crate::write::{WriteOptions, decode_result};
+use crate::{Database, WriteResponse};
 
 /// The most inputs of one load.
 const MAX_INPUT_COUNT: usize = 100_000;
@@ -86,6 +86,7 @@ impl LoadWrite {
     ) -> Result<Self> {
         identity.check_input_count()?;
         options.write_id.get_or_insert_with(|| database.generate_write_id());
+        options.validate()?;
         let has_guards = guards != MutationBatch::default();
         let requested_guards = if has_guards { encode_guards(&guards)? } else { Bytes::new() };
         let (database, identity) = (database.clone(), Arc::new(identity));
@@ -110,8 +111,8 @@ impl LoadWrite {
         let (receipt, result) = self.database.submit_write(options, payload).await?;
         let LoadResult { tables, kept, .. } =
             decode_result(&receipt, &result).map_err(WriteError::Undecided)?;
-        let (version, write_id, replayed) = (receipt.version, receipt.write_id, receipt.replayed);
-        Ok(LoadResponse { version, write_id, replayed, tables, kept })
+        let WriteResponse { version, write_id, replayed, counts } = receipt;
+        Ok(LoadResponse { version, write_id, replayed, counts, tables, kept })
     }
 
     /// Sends `payload` once, without a job.

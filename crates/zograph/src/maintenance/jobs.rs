@@ -77,7 +77,13 @@ async fn describe_job(branch: &Branch, id: JobId, status: JobStatus) -> Result<J
                 info.version = Some(version);
             }
             (info.state, info.write_id) = (JobState::Succeeded, write_id);
+            let (counts, result) = crate::counts::split_result(&result);
             info.result = serde_json::from_slice(&result).ok();
+            if let (Some(serde_json::Value::Object(fields)), Some(counts)) =
+                (&mut info.result, counts)
+            {
+                fields.insert("counts".to_owned(), serde_json::json!(counts));
+            }
         }
         zograph_commit::JobState::Failed(error) => {
             let details = error.get_details();

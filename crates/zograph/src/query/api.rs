@@ -6,7 +6,7 @@ use smart_default::SmartDefault;
 use utoipa::ToSchema;
 
 use super::Parameter;
-use crate::get_main_branch;
+use crate::{Metadata, RowCounts, get_main_branch};
 
 /// Reads null as no parameters, as for every other optional field of a query.
 fn deserialize_parameters<'de, D: Deserializer<'de>>(
@@ -53,6 +53,10 @@ pub struct QueryRequest {
     pub write_id: Option<String>,
     /// Shown in the log; ignored by a read.
     pub message: Option<String>,
+    /// Strings that the log and the change feed return. Not part of the payload.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<std::collections::BTreeMap<String, String>>)]
+    pub metadata: Option<Metadata>,
     /// Writes only: refuses the write unless the branch is at this version.
     pub expected_version: Option<u64>,
 }
@@ -95,4 +99,7 @@ pub struct QueryResponse {
     /// Writes only: whether an earlier request with this write ID had committed.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub replayed: Option<bool>,
+    /// Writes only: the rows that changed. Absent for a write that installs or discards large files.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub counts: Option<RowCounts>,
 }

@@ -82,7 +82,15 @@ async fn run_read_query(
         ..=MAX_INLINE_RESULT_ROWS => convert_output(output, typed_results),
         _ => runtime.run_blocking(move || convert_output(output, typed_results)).await,
     };
-    Ok(QueryResponse { version, columns, rows, column_types, write_id: None, replayed: None })
+    Ok(QueryResponse {
+        version,
+        columns,
+        rows,
+        column_types,
+        write_id: None,
+        replayed: None,
+        counts: None,
+    })
 }
 
 /// Answers a read that [`Database::query`] has forwarded, if it is cheap. Every error is left to the
@@ -171,6 +179,7 @@ impl Database {
             read_only,
             write_id,
             message,
+            metadata,
             expected_version,
         } = request;
         if read_only {
@@ -191,6 +200,7 @@ impl Database {
             branch,
             write_id,
             message,
+            metadata,
             digest: compute_digest(&payload),
             ..WriteOptions::default()
         };
@@ -204,7 +214,7 @@ impl Database {
             (outcome, _) => outcome?,
         };
         let StoredResult(columns, rows, column_types) = decode_result(&receipt, &result)?;
-        let WriteResponse { version, write_id, replayed } = receipt;
+        let WriteResponse { version, write_id, replayed, counts } = receipt;
         let column_types =
             column_types.or_else(|| typed_results.then(|| vec![Json::Null; columns.len()]));
         Ok(QueryResponse {
@@ -214,6 +224,7 @@ impl Database {
             column_types,
             write_id: Some(write_id),
             replayed: Some(replayed),
+            counts,
         })
     }
 }

@@ -165,13 +165,14 @@ async fn replays_equal_payloads_and_fences_unknown_ids() {
     let commit = |text: &str| harness.database.commit(serde_json::from_str(text).unwrap());
     let first = r#"{"write_id":"w","mutations":[{"op":"insert","table":"File","row":{"path":"a","size":1}}]}"#;
     let reordered = r#"{"message":"m","mutations":[{"row":{"size":1,"path":"a"},"table":"File","op":"insert"}],"write_id":"w"}"#;
+    let counts = json!({"inserted": 1, "updated": 0, "deleted": 0});
     assert_eq!(
         to_json(commit(first).await.unwrap()),
-        json!({"version": 3, "write_id": "w", "replayed": false})
+        json!({"version": 3, "write_id": "w", "replayed": false, "counts": counts})
     );
     assert_eq!(
         to_json(commit(reordered).await.unwrap()),
-        json!({"version": 3, "write_id": "w", "replayed": true})
+        json!({"version": 3, "write_id": "w", "replayed": true, "counts": counts})
     );
     assert_error(commit(&first.replace('1', "2")).await, WriteIdReused, "\"w\"");
     let get_status =

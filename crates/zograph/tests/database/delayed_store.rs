@@ -59,7 +59,7 @@ pub(crate) fn create_delayed_store(seed: u64) -> Store {
 }
 
 #[tokio::test(start_paused = true)]
-async fn cold_keys_of_one_commit_load_concurrently_and_blind_upserts_load_none() {
+async fn cold_keys_of_one_commit_load_concurrently() {
     let harness = Harness::create_in(create_delayed_store(1)).await;
     let tables: Vec<_> = (0..40).map(|index| format!("T{index}")).collect();
     for table in &tables {
@@ -85,7 +85,8 @@ async fn cold_keys_of_one_commit_load_concurrently_and_blind_upserts_load_none()
         PayloadEvaluator.evaluate(&payload, &mut Transaction::new(snapshot)).await.unwrap();
         start.elapsed().as_millis() / READ_LATENCY.as_millis()
     };
-    assert_eq!(count_round_trips("upsert").await, 0);
     let round_trip_count = count_round_trips("insert_if_absent").await;
     assert!((1..=3).contains(&round_trip_count), "{round_trip_count} round trips for 40 files");
+    // An upsert reads its key only for the counts.
+    assert!(count_round_trips("upsert").await <= round_trip_count);
 }

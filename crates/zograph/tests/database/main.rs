@@ -16,4 +16,5 @@ mod merges;
 mod owned_merges;
 mod queries;
 mod reads;
+mod receipts;
 mod schema_merges;

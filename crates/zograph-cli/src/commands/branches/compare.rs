@@ -8,6 +8,7 @@ use zograph::branches::{
 use zograph::{CommitInfo, Error, ErrorCode, MAIN_BRANCH, Record};
 
 use super::{BranchArgument, Client, Output, Result, Subcommand};
+use crate::commands::graph::list_annotations;
 use crate::output::{escape_controls, format_table, print_line};
 
 /// The wait of each long poll with `--follow`.
@@ -209,8 +210,9 @@ fn print_page(
 }
 
 fn format_commit(commit: &CommitInfo) -> String {
-    let CommitInfo { branch, version, time, write_id, author, message, .. } = commit;
-    let details = [author, message].into_iter().flatten().map(|text| format!(" {text}"));
+    let CommitInfo { branch, version, time, write_id, author, .. } = commit;
+    let details =
+        author.clone().into_iter().chain(list_annotations(commit)).map(|text| format!(" {text}"));
     format!("commit {branch}@{version} {time} {write_id}{}", details.collect::<String>())
 }
 

@@ -93,7 +93,7 @@ pub(super) async fn run_command(command: Command, client: &Client, output: Outpu
             ("/v1/revert", json!({"version": version}), arguments)
         }
         Command::Restore { version, tag, expected_version, branch, write } => {
-            let WriteArguments { write_id, message } = write;
+            let (write_id, message, metadata) = write.into_fields();
             let request = RestoreRequest {
                 branch: branch.branch,
                 version,
@@ -101,6 +101,7 @@ pub(super) async fn run_command(command: Command, client: &Client, output: Outpu
                 expected_version,
                 write_id,
                 message,
+                metadata,
             };
             return output
                 .print_receipt(&client.send_write(Method::POST, "/v1/restore", &request).await?);
@@ -115,6 +116,7 @@ pub(super) async fn run_command(command: Command, client: &Client, output: Outpu
         dry_run,
         write,
     } = arguments;
+    let (write_id, message, metadata) = write.into_fields();
     if let Some(path) = resolutions {
         let (name, text) = read_text(&path)?;
         let given: Vec<Resolution> = serde_json::from_str(&text)
@@ -122,13 +124,14 @@ pub(super) async fn run_command(command: Command, client: &Client, output: Outpu
         take.extend(given);
     }
     let write_id =
-        write.write_id.unwrap_or_else(|| zograph::generate_write_id(&zograph::Runtime::system()));
+        write_id.unwrap_or_else(|| zograph::generate_write_id(&zograph::Runtime::system()));
     request["branch"] = branch.branch.into();
     request["on_conflict"] = json!(on_conflict);
     request["resolutions"] = json!(take);
     request["dry_run"] = (dry_run || list_conflicts).into();
     request["write_id"] = write_id.into();
-    request["message"] = write.message.into();
+    request["message"] = message.into();
+    request["metadata"] = json!(metadata);
     if list_conflicts {
         return print_all_conflicts(client, path, request).await;
     }

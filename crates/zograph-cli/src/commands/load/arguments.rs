@@ -254,11 +254,12 @@ impl LoadArguments {
             decode_memory_bytes: ((given.memory_mib as usize) << 20) / 4 * 3,
             temporary_directory: given.temporary_directory.unwrap_or(default.temporary_directory),
         };
-        let WriteArguments { write_id, message } = self.write;
+        let (write_id, message, metadata) = self.write.into_fields();
         Ok(LoadRequest {
             branch: self.branch.branch,
             write_id,
             message,
+            metadata,
             expected_version: self.expected_version,
             preconditions: self.preconditions,
             content,

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use smart_default::SmartDefault;
 use utoipa::{IntoParams, ToSchema};
 
-use crate::get_main_branch;
+use crate::{Metadata, get_main_branch};
 
 fn get_default_force() -> bool {
     true
@@ -28,6 +28,10 @@ pub struct CreateBranchRequest {
     pub write_id: Option<String>,
     /// Shown in the log.
     pub message: Option<String>,
+    /// Strings that the log and the change feed return. Not part of the payload.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<std::collections::BTreeMap<String, String>>)]
+    pub metadata: Option<Metadata>,
 }
 
 /// Deletes a branch. Its retained versions, its tags and its forks stay readable.
@@ -50,6 +54,31 @@ pub struct DeleteBranchRequest {
     pub write_id: Option<String>,
     /// Shown in the log.
     pub message: Option<String>,
+    /// Strings that the log returns, as the JSON text of an object.
+    #[serde(default, skip_serializing_if = "Option::is_none", with = "json_text")]
+    #[schema(value_type = Option<String>)]
+    #[param(value_type = Option<String>)]
+    pub metadata: Option<Metadata>,
+}
+
+/// A query string has no objects, so it holds one as JSON text.
+mod json_text {
+    use serde::{Deserialize, Deserializer, Serializer, de::Error};
+
+    use crate::Metadata;
+
+    pub(super) fn serialize<S: Serializer>(
+        value: &Option<Metadata>,
+        serializer: S,
+    ) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(&serde_json::json!(value))
+    }
+
+    pub(super) fn deserialize<'de, D: Deserializer<'de>>(
+        source: D,
+    ) -> Result<Option<Metadata>, D::Error> {
+        serde_json::from_str(&String::deserialize(source)?).map_err(D::Error::custom)
+    }
 }
 
 /// A page of the branches.

@@ -5,7 +5,7 @@ use smart_default::SmartDefault;
 use utoipa::ToSchema;
 use zograph_graph::Record;
 
-use crate::{WriteResponse, get_main_branch};
+use crate::{Metadata, WriteResponse, get_main_branch};
 
 /// What a merge does where both sides changed one thing differently.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -62,6 +62,10 @@ pub struct MergeRequest {
     pub write_id: Option<String>,
     /// Shown in the log.
     pub message: Option<String>,
+    /// Strings that the log and the change feed return. Not part of the payload.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<std::collections::BTreeMap<String, String>>)]
+    pub metadata: Option<Metadata>,
 }
 
 /// Undoes one commit as a new commit: a merge whose base is that commit and whose source is the
@@ -92,6 +96,10 @@ pub struct RevertRequest {
     pub write_id: Option<String>,
     /// Shown in the log.
     pub message: Option<String>,
+    /// Strings that the log and the change feed return. Not part of the payload.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<std::collections::BTreeMap<String, String>>)]
+    pub metadata: Option<Metadata>,
 }
 
 /// Returns a branch to the tables and rows of an earlier version, as a new commit.
@@ -112,6 +120,10 @@ pub struct RestoreRequest {
     pub write_id: Option<String>,
     /// Shown in the log.
     pub message: Option<String>,
+    /// Strings that the log and the change feed return. Not part of the payload.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<std::collections::BTreeMap<String, String>>)]
+    pub metadata: Option<Metadata>,
 }
 
 /// The outcome of a merge or a revert without unresolved conflicts.

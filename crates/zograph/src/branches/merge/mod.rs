@@ -89,6 +89,7 @@ impl Database {
             conflict_cursor,
             write_id,
             message,
+            metadata,
         } = request;
         if branch == source {
             let message = format!("branch {branch:?} cannot be merged into itself");
@@ -97,7 +98,7 @@ impl Database {
         let options = self.prepare_write(
             &branch,
             write_id,
-            message,
+            (message, metadata),
             &("merge", &source, source_version, on_conflict),
         );
         let source = MergeSource::Branch { name: source, version: source_version };
@@ -118,9 +119,14 @@ impl Database {
             conflict_cursor,
             write_id,
             message,
+            metadata,
         } = request;
-        let options =
-            self.prepare_write(&branch, write_id, message, &("revert", version, on_conflict));
+        let options = self.prepare_write(
+            &branch,
+            write_id,
+            (message, metadata),
+            &("revert", version, on_conflict),
+        );
         let merge = Merge::new(
             self,
             MergeSource::Revert(version),
@@ -246,7 +252,12 @@ impl Merge {
                     plan.apply_changes(&mut Transaction::read_only(kept), &Vec::new()).await?;
                 let write_id = self.options.get_write_id().to_owned();
                 return Ok((
-                    WriteResponse { version: plan.checked_version, write_id, replayed: false },
+                    WriteResponse {
+                        version: plan.checked_version,
+                        write_id,
+                        replayed: false,
+                        counts: None,
+                    },
                     outcome,
                 ));
             }

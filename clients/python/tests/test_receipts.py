@@ -1,0 +1,35 @@
+"""Counts, metadata and receipts, through a proxy that drops replies."""
+
+from support import upsert_file
+from zograph.models import RowCounts
+
+
+def test_every_write_has_its_metadata_counts_and_receipt(client):
+    def name_write(name):
+        return {"write_id": name, "metadata": {"name": name, "=&é": ""}}
+
+    fork = f"{client.branch}/fork"
+    assert client.get_write("commit") is None
+    first = client.commit([upsert_file("a"), upsert_file("b")], **name_write("commit"))
+    receipts = [
+        (first, (2, 0, 0)),
+        (client.execute("MATCH (f:File {path: 'a'}) DELETE f", **name_write("query")), (0, 0, 1)),
+        (client.load({"File": [{"path": "b"}, {"path": "c"}]}, **name_write("load")), (1, 1, 0)),
+        (client.restore_version(first.version, **name_write("restore")), (1, 0, 1)),
+    ]
+    client.create_branch(fork, **name_write("fork"))
+    assert next(client.iterate_log(branch=fork)).metadata["name"] == "fork"
+    client.commit([upsert_file("a", 1)], branch=fork)
+    merge = client.merge_branch(fork, **name_write("merge"))
+    revert = client.revert_commit(merge.version, **name_write("revert"))
+    receipts += [(merge, (0, 1, 0)), (revert, (0, 1, 0))]
+    client.delete_branch(fork, **name_write("delete"))
+
+    logged = {commit.version: commit.metadata for commit in client.iterate_log()}
+    page = client.get_changes(after_version=first.version - 1)
+    assert [commit.metadata for commit in page.commits] == [logged[r.version] for r, _ in receipts]
+    for receipt, counts in receipts:
+        stored = client.get_write(receipt.write_id)
+        assert (stored.version, stored.counts) == (receipt.version, receipt.counts)
+        assert receipt.counts == RowCounts(*counts), receipt.write_id
+        assert logged[receipt.version] == name_write(receipt.write_id)["metadata"]

@@ -152,6 +152,7 @@ impl From<StoreError> for Error {
             | StoreError::Damaged { .. }
             | StoreError::UnsupportedFormat { .. } => ErrorCode::Damaged,
             StoreError::Unavailable { .. } => ErrorCode::Unavailable,
+            StoreError::Internal { .. } => ErrorCode::Internal,
             StoreError::Denied { .. } | StoreError::Configuration { .. } => ErrorCode::StoreDenied,
         };
         Self::new(code, error.to_string())

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -31,6 +32,27 @@ pub struct Object {
     pub etag: ETag,
     /// The store's time of the put, in Unix milliseconds. S3 truncates it to a second.
     pub modified_ms: u64,
+}
+
+/// The bytes that a request transfers, from which its timeout follows. A get learns them late.
+#[derive(Debug, Default)]
+pub struct TransferSize(AtomicU64);
+
+impl TransferSize {
+    /// Records the size of a response whose body is still to come.
+    pub fn record_bytes(&self, byte_count: u64) {
+        self.0.fetch_max(byte_count, Ordering::Relaxed);
+    }
+
+    pub(crate) fn get_bytes(&self) -> u64 {
+        self.0.load(Ordering::Relaxed)
+    }
+}
+
+impl From<u64> for TransferSize {
+    fn from(byte_count: u64) -> Self {
+        Self(byte_count.into())
+    }
 }
 
 /// One entry of a listing.
@@ -85,6 +107,12 @@ pub trait Backend: Send + Sync + 'static {
     /// Reads a whole object.
     async fn get(&self, key: &str) -> Result<Object>;
 
+    /// Like `get`. It records the object's size before it transfers the content, so that a large
+    /// object gets as much time as its put had.
+    async fn get_with_size(&self, key: &str, _size: &TransferSize) -> Result<Object> {
+        self.get(key).await
+    }
+
     /// Reads exactly the non-empty `range`. An object that ends before `range.end` is `Damaged`.
     async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Bytes>;
 
@@ -112,6 +140,17 @@ pub trait Backend: Send + Sync + 'static {
 
     /// Returns whether the objects are files of this host, so that no other host uses them.
     fn is_directory(&self) -> bool {
+        false
+    }
+
+    /// Returns whether a response has shown that the store keeps overwritten objects.
+    fn is_versioned(&self) -> bool {
+        false
+    }
+
+    /// Makes later puts send `If-Match` in another syntax, because the store has rejected a true
+    /// condition. Returns `false` if none is left to try.
+    fn switch_etag_syntax(&self) -> bool {
         false
     }
 

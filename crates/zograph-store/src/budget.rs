@@ -1,12 +1,21 @@
-//! A token bucket that limits redundant requests to a share of the recent successful ones.
+//! The one token bucket that limits all hedges and retries to a share of the successful requests.
 
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-const CAPACITY: f64 = 100.0;
-
+/// A success earns one token, and a retry costs one. So a successful retry pays for the next, and a
+/// backlog drains soon after an outage.
+const RETRY_COST: f64 = 1.0;
+/// A store that is slow but succeeds gets at most one hedge for this many successes.
+const HEDGE_COST: f64 = 5.0;
+/// Hedges leave this much, since a retry prevents an error and a hedge only a delay.
+const RETRY_FLOOR: f64 = 40.0;
+/// Up to this balance, `TOKENS_PER_SECOND` are earned even when nothing succeeds.
+const RESERVE: f64 = 90.0;
+const TOKENS_PER_SECOND: f64 = 10.0;
+const CAPACITY: f64 = 600.0;
 /// Tokens above the reserve decay with this time constant.
 const DECAY_TIME: Duration = Duration::from_secs(2);
 
@@ -14,12 +23,7 @@ const DECAY_TIME: Duration = Duration::from_secs(2);
 ///
 /// Only a reserve can be saved for long. Otherwise hundreds of mostly idle processes would spend
 /// full buckets at the same moment, on a store that is slow because of their requests.
-pub(crate) struct Budget {
-    tokens_per_success: f64,
-    tokens_per_second: f64,
-    reserve: f64,
-    balance: Mutex<Balance>,
-}
+pub(crate) struct Budget(Mutex<Balance>);
 
 struct Balance {
     tokens: f64,
@@ -27,34 +31,34 @@ struct Balance {
 }
 
 impl Budget {
-    /// Creates a bucket with `reserve` tokens. Up to that, `tokens_per_second` is earned even when
-    /// nothing succeeds.
-    pub(crate) fn new(tokens_per_success: f64, tokens_per_second: f64, reserve: f64) -> Self {
-        let balance = Mutex::new(Balance { tokens: reserve, updated_at: Instant::now() });
-        Self { tokens_per_success, tokens_per_second, reserve, balance }
+    pub(crate) fn new() -> Self {
+        Self(Mutex::new(Balance { tokens: RESERVE, updated_at: Instant::now() }))
     }
 
     pub(crate) fn record_success(&self) {
-        self.try_add(self.tokens_per_success);
+        self.try_add(RETRY_COST, 0.0);
     }
 
-    /// Takes one token if there is one.
-    pub(crate) fn try_withdraw(&self) -> bool {
-        self.try_add(-1.0)
+    pub(crate) fn try_acquire_retry(&self) -> bool {
+        self.try_add(-RETRY_COST, 0.0)
     }
 
-    /// Adds `token_count` unless the balance would become negative.
-    fn try_add(&self, token_count: f64) -> bool {
-        let mut balance = self.balance.lock();
+    pub(crate) fn try_acquire_hedge(&self) -> bool {
+        self.try_add(-HEDGE_COST, RETRY_FLOOR)
+    }
+
+    /// Adds `token_count` unless the balance would end below `floor`.
+    fn try_add(&self, token_count: f64, floor: f64) -> bool {
+        let mut balance = self.0.lock();
         let now = Instant::now();
         let elapsed = now - std::mem::replace(&mut balance.updated_at, now);
-        let surplus = balance.tokens - self.reserve;
+        let surplus = balance.tokens - RESERVE;
         balance.tokens = if surplus > 0.0 {
-            self.reserve + surplus / (1.0 + elapsed.div_duration_f64(DECAY_TIME))
+            RESERVE + surplus / (1.0 + elapsed.div_duration_f64(DECAY_TIME))
         } else {
-            self.reserve.min(balance.tokens + elapsed.as_secs_f64() * self.tokens_per_second)
+            RESERVE.min(balance.tokens + elapsed.as_secs_f64() * TOKENS_PER_SECOND)
         };
-        let is_covered = balance.tokens + token_count >= 0.0;
+        let is_covered = balance.tokens + token_count >= floor;
         if is_covered {
             balance.tokens = CAPACITY.min(balance.tokens + token_count);
         }
@@ -66,20 +70,22 @@ impl Budget {
 mod tests {
     use super::*;
 
-    fn count_tokens(budget: &Budget) -> usize {
-        std::iter::from_fn(|| budget.try_withdraw().then_some(())).count()
+    /// Returns the number of hedges that are granted, and then of retries.
+    fn drain_budget(budget: &Budget) -> [usize; 2] {
+        [Budget::try_acquire_hedge, Budget::try_acquire_retry]
+            .map(|acquire| std::iter::from_fn(|| acquire(budget).then_some(())).count())
     }
 
     #[tokio::test(start_paused = true)]
-    async fn only_the_reserve_outlasts_an_idle_period() {
-        let budget = Budget::new(0.5, 1.0, 4.0);
+    async fn hedges_leave_tokens_for_retries_and_only_the_reserve_outlasts_an_idle_period() {
+        let budget = Budget::new();
         (0..100).for_each(|_| budget.record_success());
-        assert_eq!(count_tokens(&budget), 54);
+        assert_eq!(drain_budget(&budget), [30, 40]);
 
         (0..100).for_each(|_| budget.record_success());
         tokio::time::advance(DECAY_TIME * 100).await;
-        assert_eq!(count_tokens(&budget), 4);
+        assert_eq!(drain_budget(&budget), [10, 40]);
         tokio::time::advance(Duration::from_secs(2)).await;
-        assert_eq!(count_tokens(&budget), 2);
+        assert_eq!(drain_budget(&budget), [0, 20]);
     }
 }

@@ -17,6 +17,11 @@ pub(crate) fn is_valid_key(key: &str) -> bool {
     key.len() <= MAX_KEY_BYTES && key.split('/').all(is_valid_segment)
 }
 
+/// Returns whether `text` consists of `length` lowercase hexadecimal digits.
+pub(crate) fn is_nonce(text: &str, length: usize) -> bool {
+    text.len() == length && text.bytes().all(|byte| matches!(byte, b'0'..=b'9' | b'a'..=b'f'))
+}
+
 pub(crate) fn check_key(key: &str) -> Result<()> {
     if is_valid_key(key) {
         return Ok(());

@@ -7,6 +7,7 @@ mod backend;
 mod budget;
 mod clock;
 mod codec;
+mod condition_check;
 mod directory;
 mod error;
 mod error_log;
@@ -22,7 +23,7 @@ mod s3;
 mod statistics;
 mod store;
 
-pub use backend::{Backend, ETag, ListPage, Object, ObjectInfo, SwapOutcome};
+pub use backend::{Backend, ETag, ListPage, Object, ObjectInfo, SwapOutcome, TransferSize};
 pub use clock::StoreClock;
 pub use codec::{
     FORMAT_VERSION, decode_object, deserialize_counter, encode_object, encode_object_in_format,

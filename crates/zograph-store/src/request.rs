@@ -4,28 +4,32 @@
 
 use std::future::Future;
 use std::pin::pin;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::budget::Budget;
 use crate::error_log::ErrorLog;
 use crate::latency::LatencyEstimator;
-use crate::{OperationStatistics, Result, Runtime, StoreError, compute_backoff, run_hedged};
+use crate::probe::PROBE_PREFIX;
+use crate::{
+    OperationStatistics, Result, Runtime, StoreError, TransferSize, compute_backoff, run_hedged,
+};
 
 /// The timeout of an empty request. Transfer time at `TIMEOUT_BYTES_PER_SECOND` is added.
-const BASE_TIMEOUT: Duration = Duration::from_secs(10);
+pub(crate) const BASE_TIMEOUT: Duration = Duration::from_secs(10);
 const TIMEOUT_BYTES_PER_SECOND: f64 = 1e6;
 /// Half the rate of one S3 connection. Transfer time at this rate is added to the hedge delay.
 const HEDGE_BYTES_PER_SECOND: f64 = 45e6;
 /// Retries start for this much longer than one timeout, so that a timed-out request gets one.
 const RETRY_MARGIN: Duration = Duration::from_secs(2);
-const BASE_BACKOFF: Duration = Duration::from_millis(10);
-const MAX_BACKOFF: Duration = Duration::from_secs(1);
+pub(crate) const BASE_BACKOFF: Duration = Duration::from_millis(10);
+pub(crate) const MAX_BACKOFF: Duration = Duration::from_secs(1);
 /// Larger requests are left out of the latency estimate.
 const MAX_SAMPLED_BYTES: u64 = 256 << 10;
 /// Larger requests are bulk transfers. They are not hedged, and they have their own concurrency
@@ -42,8 +46,7 @@ pub(crate) struct RequestSender {
     bulk_permits: Semaphore,
     success_count: AtomicU64,
     is_hedged: bool,
-    hedge_budget: Budget,
-    retry_budget: Budget,
+    budget: Arc<Budget>,
     runtime: Runtime,
 }
 
@@ -51,6 +54,7 @@ impl RequestSender {
     pub(crate) fn new(
         operation: &'static str,
         runtime: Runtime,
+        budget: Arc<Budget>,
         initial_median: Duration,
         max_in_flight: usize,
         is_hedged: bool,
@@ -63,24 +67,22 @@ impl RequestSender {
             bulk_permits: Semaphore::new(MAX_BULK_IN_FLIGHT),
             success_count: AtomicU64::new(0),
             is_hedged,
-            hedge_budget: Budget::new(0.2, 1.0, 5.0),
-            // A successful retry pays for the next one, so a backlog drains soon after an outage.
-            retry_budget: Budget::new(1.0, 10.0, 100.0),
+            budget,
             runtime,
         }
     }
 
-    /// Sends `request`, which transfers about `byte_count` bytes, with a timeout.
+    /// Sends `request`, which transfers about `size`, with a timeout.
     pub(crate) async fn send_once<T>(
         &self,
         key: &str,
-        byte_count: u64,
+        size: &TransferSize,
         request: impl Future<Output = Result<T>>,
     ) -> Result<T> {
-        let _permit = self.acquire_permit(key, byte_count).await?;
+        let _permit = self.acquire_permit(key, size.get_bytes()).await?;
         let start = Instant::now();
-        let result = self.send_attempt(key, byte_count, request).await?;
-        self.record_latency(byte_count, start);
+        let result = self.send_attempt(key, size, request).await?;
+        self.record_latency(size, start);
         result
     }
 
@@ -88,64 +90,82 @@ impl RequestSender {
     pub(crate) async fn send_reliably<T, F: Future<Output = Result<T>>>(
         &self,
         key: &str,
-        byte_count: u64,
+        size: &TransferSize,
         create_request: impl Fn() -> F,
     ) -> Result<T> {
         // The permit is held between retries, so that new calls queue instead of failing too.
-        let _permit = self.acquire_permit(key, byte_count).await?;
-        let deadline = Instant::now() + compute_timeout(byte_count) + RETRY_MARGIN;
+        let _permit = self.acquire_permit(key, size.get_bytes()).await?;
+        let start = Instant::now();
         let mut backoff_index = 0;
         loop {
-            let error = match self.send_hedged(key, byte_count, &create_request).await {
+            let error = match self.send_hedged(key, size, &create_request).await {
                 Ok(result) => return result,
                 Err(error) => error,
             };
             loop {
                 let delay =
                     compute_backoff(&self.runtime, backoff_index, BASE_BACKOFF, MAX_BACKOFF);
-                if Instant::now() + delay >= deadline {
+                if start.elapsed() + delay >= compute_timeout(size.get_bytes()) + RETRY_MARGIN {
                     return Err(error);
                 }
                 sleep(delay).await;
                 backoff_index += 1;
-                if self.retry_budget.try_withdraw() {
+                if self.try_acquire_retry() {
                     break;
                 }
             }
             tracing::debug!(key, %error, "retrying a store request");
-            self.statistics.lock().retry_count += 1;
         }
+    }
+
+    /// Takes a hedge from the budget and counts it, or returns `false`.
+    pub(crate) fn try_acquire_hedge(&self) -> bool {
+        let is_granted = self.budget.try_acquire_hedge();
+        self.statistics.lock().hedge_count += u64::from(is_granted);
+        is_granted
+    }
+
+    /// Takes a retry from the budget and counts it, or returns `false`.
+    pub(crate) fn try_acquire_retry(&self) -> bool {
+        let is_granted = self.budget.try_acquire_retry();
+        self.statistics.lock().retry_count += u64::from(is_granted);
+        is_granted
     }
 
     /// Like `send_attempt`, with hedges after 1, 2, 4, 8... times the hedge delay.
     async fn send_hedged<T, F: Future<Output = Result<T>>>(
         &self,
         key: &str,
-        byte_count: u64,
+        size: &TransferSize,
         create_request: &impl Fn() -> F,
     ) -> Result<Result<T>> {
         let start = Instant::now();
-        let start_attempt = || self.send_attempt(key, byte_count, create_request());
-        let result = if self.is_hedged && byte_count <= MAX_INTERACTIVE_BYTES {
-            let delay = self.latency.get_hedge_delay()
-                + Duration::from_secs_f64(byte_count as f64 / HEDGE_BYTES_PER_SECOND);
-            let mut interval_count = 0u32;
+        let start_attempt = || self.send_attempt(key, size, create_request());
+        let is_hedged = || self.is_hedged && size.get_bytes() <= MAX_INTERACTIVE_BYTES;
+        let result = if is_hedged() {
+            let base_delay = self.latency.get_hedge_delay();
+            let compute_delay = || {
+                base_delay
+                    + Duration::from_secs_f64(size.get_bytes() as f64 / HEDGE_BYTES_PER_SECOND)
+            };
+            let (delay, mut interval_count) = (compute_delay(), 0u32);
             let start_hedge = |_| {
+                // A get may have learned its size since it started.
+                if !is_hedged() || start.elapsed() < compute_delay() {
+                    return None;
+                }
                 interval_count += 1;
-                (interval_count.is_power_of_two() && self.hedge_budget.try_withdraw()).then(|| {
-                    self.statistics.lock().hedge_count += 1;
-                    start_attempt()
-                })
+                (interval_count.is_power_of_two() && self.try_acquire_hedge()).then(start_attempt)
             };
             // Without a common timeout, each late hedge would extend the call by its own.
             let attempts = run_hedged(start_attempt(), delay, start_hedge).map(Ok);
-            let result = run_with_timeout(key, byte_count, attempts).await;
+            let result = run_with_timeout(key, size, attempts).await;
             result.inspect_err(|error| self.errors.record_error(error))??
         } else {
             start_attempt().await?
         };
         // Timing the winner alone would drop the slow samples and pull the hedge delay down.
-        self.record_latency(byte_count, start);
+        self.record_latency(size, start);
         Ok(result)
     }
 
@@ -153,21 +173,24 @@ impl RequestSender {
     async fn send_attempt<T>(
         &self,
         key: &str,
-        byte_count: u64,
+        size: &TransferSize,
         request: impl Future<Output = Result<T>>,
     ) -> Result<Result<T>> {
         self.statistics.lock().request_count += 1;
-        let result = run_with_timeout(key, byte_count, request).await;
+        let result = run_with_timeout(key, size, request).await;
         match &result {
             Ok(_) | Err(StoreError::NotFound { .. }) => {
                 self.success_count.fetch_add(1, Ordering::Relaxed);
-                self.hedge_budget.record_success();
-                self.retry_budget.record_success();
-                self.statistics.lock().byte_count += if result.is_ok() { byte_count } else { 0 };
+                self.budget.record_success();
+                self.statistics.lock().byte_count +=
+                    if result.is_ok() { size.get_bytes() } else { 0 };
             }
             Err(error) => {
                 self.statistics.lock().error_count += 1;
-                self.errors.record_error(error);
+                // Racing probes provoke such errors, and their caller reports a lasting one.
+                if !(error.is_transient() && key.starts_with(PROBE_PREFIX)) {
+                    self.errors.record_error(error);
+                }
             }
         }
         match result {
@@ -197,8 +220,8 @@ impl RequestSender {
         }
     }
 
-    fn record_latency(&self, byte_count: u64, start: Instant) {
-        if byte_count <= MAX_SAMPLED_BYTES {
+    fn record_latency(&self, size: &TransferSize, start: Instant) {
+        if size.get_bytes() <= MAX_SAMPLED_BYTES {
             self.latency.record_latency(start.elapsed());
         }
     }
@@ -210,11 +233,18 @@ fn compute_timeout(byte_count: u64) -> Duration {
 
 async fn run_with_timeout<T>(
     key: &str,
-    byte_count: u64,
+    size: &TransferSize,
     request: impl Future<Output = Result<T>>,
 ) -> Result<T> {
-    let limit = compute_timeout(byte_count);
-    timeout(limit, request).await.unwrap_or_else(|_| {
-        Err(StoreError::unavailable(format!("the request for {key} timed out after {limit:?}")))
-    })
+    let (start, mut request) = (Instant::now(), pin!(request));
+    loop {
+        let limit = compute_timeout(size.get_bytes());
+        if let Ok(result) = timeout_at(start + limit, &mut request).await {
+            return result;
+        }
+        if compute_timeout(size.get_bytes()) == limit {
+            let message = format!("the request for {key} timed out after {limit:?}");
+            return Err(StoreError::unavailable(message));
+        }
+    }
 }

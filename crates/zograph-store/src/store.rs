@@ -9,12 +9,13 @@ use tokio::sync::OnceCell;
 use tokio::time::Instant;
 
 use crate::backend::MAX_KEYS_PER_REQUEST;
+use crate::budget::Budget;
 use crate::clock::StoreClock;
 use crate::key::{check_key, check_prefix};
 use crate::request::RequestSender;
 use crate::{
     Backend, ETag, MemoryBackend, Object, ObjectInfo, Result, Runtime, StoreError, StoreStatistics,
-    SwapOutcome,
+    SwapOutcome, TransferSize,
 };
 
 /// Callers derive polling intervals and takeover delays from the medians. A pause or a stall
@@ -40,13 +41,27 @@ pub(crate) struct Shared {
     deletes: RequestSender,
 }
 
+async fn get_object(backend: &dyn Backend, key: &str, size: &TransferSize) -> Result<Object> {
+    let object = backend.get_with_size(key, size).await?;
+    size.record_bytes(object.bytes.len() as u64);
+    Ok(object)
+}
+
 impl Store {
     /// Wraps `backend` without sending a request.
     pub fn new(backend: Arc<dyn Backend>, runtime: Runtime) -> Self {
         let is_hedged = backend.benefits_from_hedging();
+        let budget = Arc::new(Budget::new());
         let create_sender = |operation, initial_median_ms, max_in_flight, is_hedged| {
             let initial_median = Duration::from_millis(initial_median_ms);
-            RequestSender::new(operation, runtime.clone(), initial_median, max_in_flight, is_hedged)
+            RequestSender::new(
+                operation,
+                runtime.clone(),
+                budget.clone(),
+                initial_median,
+                max_in_flight,
+                is_hedged,
+            )
         };
         let shared = Shared {
             clock: backend.get_clock(),
@@ -75,24 +90,19 @@ impl Store {
     }
 
     /// Reads a whole object, with hedging and retries.
-    ///
-    /// The size is not known in advance, so the hedge delay and the timeout are those of a small
-    /// object. Read objects above a few MiB with [`Store::get_range`].
     pub async fn get(&self, key: &str) -> Result<Object> {
         check_key(key)?;
         let Shared { backend, gets, .. } = &*self.shared;
-        let object = gets.send_reliably(key, 0, || backend.get(key)).await?;
-        gets.statistics.lock().byte_count += object.bytes.len() as u64;
-        Ok(object)
+        let size = TransferSize::default();
+        gets.send_reliably(key, &size, || get_object(&**backend, key, &size)).await
     }
 
     /// Reads a whole object with one request.
     pub async fn get_once(&self, key: &str) -> Result<Object> {
         check_key(key)?;
         let Shared { backend, gets, .. } = &*self.shared;
-        let object = gets.send_once(key, 0, backend.get(key)).await?;
-        gets.statistics.lock().byte_count += object.bytes.len() as u64;
-        Ok(object)
+        let size = TransferSize::default();
+        gets.send_once(key, &size, get_object(&**backend, key, &size)).await
     }
 
     /// Reads exactly `range`, with hedging and retries. A shorter object is `Damaged`.
@@ -102,8 +112,10 @@ impl Store {
             return Ok(Bytes::new());
         }
         let Shared { backend, gets, .. } = &*self.shared;
-        gets.send_reliably(key, range.end - range.start, || backend.get_range(key, range.clone()))
-            .await
+        gets.send_reliably(key, &(range.end - range.start).into(), || {
+            backend.get_range(key, range.clone())
+        })
+        .await
     }
 
     /// Writes an object whose `key` is never used for other bytes, with hedging and retries.
@@ -112,14 +124,15 @@ impl Store {
     pub async fn put_immutable(&self, key: &str, bytes: Bytes) -> Result<()> {
         check_key(key)?;
         let Shared { backend, puts, .. } = &*self.shared;
-        puts.send_reliably(key, bytes.len() as u64, || backend.put(key, bytes.clone())).await
+        puts.send_reliably(key, &(bytes.len() as u64).into(), || backend.put(key, bytes.clone()))
+            .await
     }
 
     /// Writes an object with one request. After an error the put may still take effect.
     pub async fn put_once(&self, key: &str, bytes: Bytes) -> Result<()> {
         check_key(key)?;
         let Shared { backend, puts, .. } = &*self.shared;
-        puts.send_once(key, bytes.len() as u64, backend.put(key, bytes)).await
+        puts.send_once(key, &(bytes.len() as u64).into(), backend.put(key, bytes)).await
     }
 
     /// Sends exactly one conditional put: `If-Match: expected`, or `If-None-Match: *` for `None`.
@@ -128,18 +141,30 @@ impl Store {
             return SwapOutcome::Unknown(error);
         }
         let Shared { backend, swaps, .. } = &*self.shared;
-        let byte_count = bytes.len() as u64;
+        let size = TransferSize::from(bytes.len() as u64);
         let mut is_throttled = false;
         let request = async {
             let outcome = backend.put_if(key, bytes, expected).await;
             is_throttled = matches!(outcome, SwapOutcome::Throttled(_));
             outcome.check_definite().map(|_| outcome)
         };
-        match swaps.send_once(key, byte_count, request).await {
+        match swaps.send_once(key, &size, request).await {
             Ok(outcome) => outcome,
             Err(error) if is_throttled => SwapOutcome::Throttled(error),
             Err(error) => SwapOutcome::Unknown(error),
         }
+    }
+
+    /// Asks to repeat a slow [`Store::swap`] while it is in flight. All hedges and retries of this
+    /// store draw on one budget that successes refill. On `false`, send nothing and ask later.
+    pub fn try_acquire_swap_hedge(&self) -> bool {
+        self.shared.swaps.try_acquire_hedge()
+    }
+
+    /// Like [`Store::try_acquire_swap_hedge`], for a swap that has failed or timed out. Hedges
+    /// cannot take the tokens that retries need.
+    pub fn try_acquire_swap_retry(&self) -> bool {
+        self.shared.swaps.try_acquire_retry()
     }
 
     /// Lists every key that starts with `prefix`, in ascending order. It is never partial.
@@ -163,7 +188,7 @@ impl Store {
             let cursor = objects.last().map(|object| object.key.as_str()).or(start_after);
             let page_limit = MAX_KEYS_PER_REQUEST.min(limit - objects.len());
             let page = lists
-                .send_reliably(prefix, 0, || backend.list_page(prefix, cursor, page_limit))
+                .send_reliably(prefix, &0.into(), || backend.list_page(prefix, cursor, page_limit))
                 .await?;
             objects.extend(page.objects);
             if !page.is_truncated {
@@ -178,7 +203,7 @@ impl Store {
         keys.iter().try_for_each(|key| check_key(key))?;
         let Shared { backend, deletes, .. } = &*self.shared;
         for batch in keys.chunks(MAX_KEYS_PER_REQUEST) {
-            deletes.send_reliably(&batch[0], 0, || backend.delete(batch)).await?;
+            deletes.send_reliably(&batch[0], &0.into(), || backend.delete(batch)).await?;
         }
         Ok(())
     }
@@ -202,6 +227,11 @@ impl Store {
     /// Returns the running median latency of small gets, 20 ms before any sample and at most 500 ms.
     pub fn get_median_get_latency(&self) -> Duration {
         self.shared.gets.latency.get_median().min(MAX_REPORTED_LATENCY)
+    }
+
+    /// See [`Backend::is_versioned`]. It is known after [`Store::check_put_conditions`].
+    pub fn is_versioned(&self) -> bool {
+        self.shared.backend.is_versioned()
     }
 
     /// See [`Backend::is_directory`].

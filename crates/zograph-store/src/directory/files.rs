@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read, Seek, SeekFrom, Write};
 use std::ops::Range;
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -11,12 +12,17 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 
 use super::claim::{Claim, remove_entry};
+use super::mounts::check_file_system;
+use crate::key::is_nonce;
 use crate::runtime::convert_to_unix_ms;
 use crate::{ETag, Object, Runtime, compute_backoff};
 
 /// `@` is not a key character, so these names cannot collide with an object or be listed.
 const STAGING_DIRECTORY: &str = "@staging";
 const CLAIMS_DIRECTORY: &str = "@claims";
+/// The objects in this directory are secrets, which only the owner of their files may read.
+const SECRET_PREFIX: &str = "access/";
+const SECRET_MODE: u32 = 0o600;
 /// Removing the file of a writer that is still alive only makes that write fail.
 const ABANDONED_AGE_MS: u64 = 3_600_000;
 const MAX_CLAIM_ATTEMPTS: u32 = 32;
@@ -41,6 +47,14 @@ pub(super) fn is_missing(error: &io::Error) -> bool {
     matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory)
 }
 
+/// Returns whether `name` is that of a staged file or a claim. Any other file is not zograph's.
+fn is_temporary_name(name: &str) -> bool {
+    match name.split_once('-') {
+        Some((key_hash, nonce)) => is_nonce(key_hash, 32) && is_nonce(nonce, 16),
+        None => is_nonce(name, 16),
+    }
+}
+
 fn sync_directory(path: &Path) -> io::Result<()> {
     File::open(path)?.sync_all()
 }
@@ -48,6 +62,7 @@ fn sync_directory(path: &Path) -> io::Result<()> {
 impl Files {
     pub(super) fn open(root: &Path, runtime: Runtime) -> io::Result<Self> {
         let root = std::path::absolute(root)?;
+        check_file_system(&root)?;
         let missing_count = root.ancestors().take_while(|path| !path.exists()).count();
         for name in [STAGING_DIRECTORY, CLAIMS_DIRECTORY] {
             fs::create_dir_all(root.join(name))?;
@@ -55,7 +70,20 @@ impl Files {
         root.ancestors().take(missing_count + 1).try_for_each(sync_directory)?;
         let files = Self { root, runtime, durable_directories: Mutex::default() };
         files.remove_abandoned_files()?;
+        files.restrict_secrets();
         Ok(files)
+    }
+
+    /// Format 1 wrote secrets with the default mode. Only their owner can change that.
+    fn restrict_secrets(&self) {
+        for entry in fs::read_dir(self.root.join(SECRET_PREFIX)).into_iter().flatten().flatten() {
+            if entry.metadata().is_ok_and(|it| it.is_file() && it.permissions().mode() & 0o077 != 0)
+                && let Err(error) =
+                    fs::set_permissions(entry.path(), fs::Permissions::from_mode(SECRET_MODE))
+            {
+                tracing::warn!(path = %entry.path().display(), %error, "other users can read a secret");
+            }
+        }
     }
 
     fn remove_abandoned_files(&self) -> io::Result<()> {
@@ -64,7 +92,8 @@ impl Files {
             for entry in fs::read_dir(self.root.join(name))? {
                 let entry = entry?;
                 // Its owner or another starting process may remove the entry first.
-                if let Ok(metadata) = entry.metadata()
+                if entry.file_name().to_str().is_some_and(is_temporary_name)
+                    && let Ok(metadata) = entry.metadata()
                     && convert_to_unix_ms(metadata.modified()?) + ABANDONED_AGE_MS < now_ms
                 {
                     let _ = remove_entry(&entry.path(), metadata.is_dir());
@@ -175,7 +204,8 @@ impl Files {
         nonce: u64,
         staged_path: &Path,
     ) -> io::Result<Claim> {
-        let mut file = File::create_new(staged_path)?;
+        let mode = if key.starts_with(SECRET_PREFIX) { SECRET_MODE } else { 0o666 };
+        let mut file = File::options().write(true).create_new(true).mode(mode).open(staged_path)?;
         file.write_all(content)?;
         file.sync_all()?;
         Claim::for_put(&self.root.join(CLAIMS_DIRECTORY), key, nonce, staged_path)

@@ -3,6 +3,7 @@
 mod claim;
 mod files;
 mod listing;
+mod mounts;
 
 use std::io::{self, ErrorKind};
 use std::ops::Range;

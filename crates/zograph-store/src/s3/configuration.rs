@@ -8,6 +8,7 @@ use object_store::RetryConfig;
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey as Key, S3ConditionalPut};
 use reqwest::Url;
 
+use super::credentials::{CachedCredentials, Lifetime};
 use super::http::{ConnectionSettings, SingleRequestClient};
 use crate::key::is_valid_key;
 use crate::{Result, StoreClock, StoreError, StoreOptions};
@@ -62,6 +63,19 @@ pub(super) fn build_client(
     let is_set = |key| builder.get_config_value(&key).is_some();
     let has_static_keys = is_set(Key::AccessKeyId) || is_set(Key::SecretAccessKey);
     let has_web_identity = is_set(Key::WebIdentityTokenFile) && is_set(Key::RoleArn);
+    if let Some(profile) = variables.get("AWS_PROFILE") {
+        let message = format!("AWS_PROFILE is {profile:?}, but zograph reads no AWS profile files");
+        if !has_static_keys && !has_web_identity {
+            return Err(StoreError::configuration(format!(
+                "{message}: run `eval \"$(aws configure export-credentials --format env)\"` and \
+                 set AWS_REGION, or unset AWS_PROFILE"
+            )));
+        }
+        // The AWS command line also prefers these credentials, but takes the profile's region.
+        tracing::warn!(
+            "{message}: the credentials, region and endpoint are those of the AWS_* variables"
+        );
+    }
     if !has_static_keys && !has_web_identity && !options.instance_credentials {
         return Err(StoreError::configuration(
             "no S3 credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or pass \
@@ -95,21 +109,48 @@ pub(super) fn build_client(
         // does not already protect the body.
         builder = builder.with_unsigned_payload(is_encrypted || is_loopback);
     }
-    let client = SingleRequestClient::new(
-        clock,
-        &ConnectionSettings {
-            needs_tls: is_encrypted || !has_static_keys,
-            bypasses_proxy: is_loopback,
-            ca_bundle_path: variables.get("AWS_CA_BUNDLE").map(String::as_str),
-        },
-    )?;
-    builder
+    let proxy_certificate = variables.get("AWS_PROXY_CA_CERTIFICATE").map(|pem| {
+        reqwest::Certificate::from_pem(pem.as_bytes()).map_err(|error| {
+            StoreError::configuration(format!("invalid AWS_PROXY_CA_CERTIFICATE: {error}"))
+        })
+    });
+    let proxy = parse_proxy(&variables)?;
+    let settings = ConnectionSettings {
+        needs_tls: is_encrypted || !has_static_keys || proxy.is_some(),
+        bypasses_system_proxy: is_loopback,
+        proxy,
+        proxy_certificate: proxy_certificate.transpose()?,
+        ca_bundle_path: variables.get("AWS_CA_BUNDLE").map(String::as_str),
+    };
+    builder = builder
         .with_bucket_name(bucket)
         .with_conditional_put(S3ConditionalPut::ETagMatch)
         .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
-        .with_http_connector(client)
-        .build()
-        .map_err(|error| StoreError::configuration(format!("invalid AWS_* variables: {error}")))
+        .with_http_connector(SingleRequestClient::new(clock, &settings)?);
+    let build = |builder: AmazonS3Builder| {
+        builder
+            .build()
+            .map_err(|error| StoreError::configuration(format!("invalid AWS_* variables: {error}")))
+    };
+    if !has_static_keys {
+        // Only `build` creates the provider that the variables select.
+        let source = build(builder.clone())?.credentials().clone();
+        builder =
+            builder.with_credentials(Arc::new(CachedCredentials::new(source, Lifetime::UNKNOWN)));
+    }
+    build(builder)
+}
+
+/// The variables are those of `object_store`. No error quotes the URL, which may have a password.
+fn parse_proxy(variables: &BTreeMap<String, String>) -> Result<Option<reqwest::Proxy>> {
+    let Some(url) = variables.get("AWS_PROXY_URL") else { return Ok(None) };
+    let proxy = reqwest::Proxy::all(url).map_err(|_| {
+        StoreError::configuration(
+            "invalid AWS_PROXY_URL: expected http://HOST:PORT or https://HOST:PORT",
+        )
+    })?;
+    let excludes = variables.get("AWS_PROXY_EXCLUDES");
+    Ok(Some(proxy.no_proxy(excludes.and_then(|list| reqwest::NoProxy::from_string(list)))))
 }
 
 /// Accepts the same spellings as `object_store`.

@@ -16,6 +16,7 @@ use object_store::client::{
 use tokio::runtime;
 use tokio::time::Instant;
 
+use super::resolver::ShufflingResolver;
 use super::xml::{
     SUCCESSFUL_DELETION, find_element, is_complete_deletion, is_complete_listing,
     remove_foreign_objects,
@@ -26,9 +27,9 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// A put on a connection that the server is closing has an unknown outcome, so the client closes
 /// idle connections early.
 const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(15);
-/// A connection runs on the runtime that opened it. A server has one for requests and one for
-/// commits, and a swap must not wait for the threads of the first.
-const POOL_COUNT: usize = 2;
+/// A connection runs on the runtime that opened it. A server has one for requests, one for
+/// commits and one for heavy evaluations, and a swap must not wait for the threads of the others.
+const POOL_COUNT: usize = 3;
 const MAX_MESSAGE_CHARACTERS: usize = 300;
 
 /// A response with a status other than 2xx, or a batch delete whose 200 response has an error.
@@ -57,7 +58,11 @@ pub(super) fn find_status(error: &object_store::Error) -> Option<&StatusError> {
 pub(super) struct ConnectionSettings<'a> {
     /// Without TLS the root certificates are not loaded, which shortens start-up.
     pub(super) needs_tls: bool,
-    pub(super) bypasses_proxy: bool,
+    /// Ignores `HTTP_PROXY` and its like, but not `proxy`.
+    pub(super) bypasses_system_proxy: bool,
+    pub(super) proxy: Option<reqwest::Proxy>,
+    /// Trusted in addition to the others.
+    pub(super) proxy_certificate: Option<reqwest::Certificate>,
     pub(super) ca_bundle_path: Option<&'a str>,
 }
 
@@ -70,7 +75,7 @@ pub(super) struct SingleRequestClient {
 impl SingleRequestClient {
     pub(super) fn new(clock: Arc<StoreClock>, settings: &ConnectionSettings) -> Result<Self> {
         let create_pool = || Ok((OnceLock::new(), Self::build_client(settings)?));
-        Ok(Self { clock, pools: Arc::new([create_pool()?, create_pool()?]) })
+        Ok(Self { clock, pools: Arc::new([create_pool()?, create_pool()?, create_pool()?]) })
     }
 
     /// The pool of the calling task's runtime. Any further runtime shares the first pool.
@@ -90,9 +95,12 @@ impl SingleRequestClient {
             .no_brotli()
             .no_zstd()
             .no_deflate()
+            .dns_resolver(ShufflingResolver)
             .connect_timeout(CONNECT_TIMEOUT)
             .pool_idle_timeout(POOL_IDLE_TIMEOUT);
-        if settings.bypasses_proxy {
+        if let Some(proxy) = &settings.proxy {
+            builder = builder.proxy(proxy.clone());
+        } else if settings.bypasses_system_proxy {
             builder = builder.no_proxy();
         }
         if !settings.needs_tls {
@@ -103,7 +111,7 @@ impl SingleRequestClient {
             })?;
             builder = builder.tls_certs_only(certificates);
         }
-        builder.build().map_err(|error| {
+        builder.tls_certs_merge(settings.proxy_certificate.clone()).build().map_err(|error| {
             StoreError::configuration(format!("cannot create the HTTP client: {error:?}"))
         })
     }

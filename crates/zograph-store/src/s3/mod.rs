@@ -1,11 +1,14 @@
 //! The backend for S3 and compatible stores.
 
 mod configuration;
+mod credentials;
 mod http;
+mod resolver;
 mod xml;
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -20,7 +23,7 @@ use crate::backend::{MAX_KEYS_PER_REQUEST, check_range};
 use crate::key::is_valid_key;
 use crate::{
     Backend, ETag, ListPage, Object, ObjectInfo, Result, StoreClock, StoreError, StoreOptions,
-    SwapOutcome,
+    SwapOutcome, TransferSize,
 };
 
 /// Limits the allocation that a `Content-Length` header alone can cause.
@@ -59,6 +62,9 @@ pub struct S3Backend {
     clock: Arc<StoreClock>,
     /// Empty, or ending with `/`.
     prefix: String,
+    is_versioned: AtomicBool,
+    /// Some versions of Ceph compare the quotes of `If-Match` too.
+    sends_unquoted_etags: AtomicBool,
 }
 
 impl S3Backend {
@@ -71,7 +77,15 @@ impl S3Backend {
         let (bucket, prefix) = configuration::parse_url(url)?;
         let clock = Arc::<StoreClock>::default();
         let client = configuration::build_client(bucket, variables, options, clock.clone())?;
-        Ok(Self { client, clock, bucket: bucket.to_owned(), prefix })
+        let (is_versioned, sends_unquoted_etags) = Default::default();
+        Ok(Self {
+            client,
+            clock,
+            bucket: bucket.to_owned(),
+            prefix,
+            is_versioned,
+            sends_unquoted_etags,
+        })
     }
 
     fn build_path(&self, key: &str) -> Result<Path> {
@@ -121,6 +135,7 @@ impl S3Backend {
         &self,
         key: &str,
         range: Option<Range<u64>>,
+        size: &TransferSize,
     ) -> Result<(ObjectMeta, Bytes)> {
         let convert_error = |error| self.convert_error("GET", key, &error);
         let options = GetOptions { range: range.clone().map(Into::into), ..GetOptions::default() };
@@ -131,6 +146,7 @@ impl S3Backend {
             check_range(key, range, metadata.size)?;
         }
         let expected_size = response.range.end - response.range.start;
+        size.record_bytes(expected_size);
         // A slice of the connection's read buffer would keep the whole buffer alive in a cache.
         let mut content = Vec::with_capacity(expected_size.min(MAX_RESERVED_BYTES) as usize);
         let mut chunks = response.into_stream();
@@ -167,8 +183,20 @@ impl Backend for S3Backend {
         self.clock.clone()
     }
 
+    fn is_versioned(&self) -> bool {
+        self.is_versioned.load(Ordering::Relaxed)
+    }
+
+    fn switch_etag_syntax(&self) -> bool {
+        !self.sends_unquoted_etags.swap(true, Ordering::Relaxed)
+    }
+
     async fn get(&self, key: &str) -> Result<Object> {
-        let (metadata, bytes) = self.fetch_object(key, None).await?;
+        self.get_with_size(key, &TransferSize::default()).await
+    }
+
+    async fn get_with_size(&self, key: &str, size: &TransferSize) -> Result<Object> {
+        let (metadata, bytes) = self.fetch_object(key, None, size).await?;
         let modified_ms = get_modified_ms(&metadata);
         let etag = metadata.e_tag.map(ETag).ok_or_else(|| {
             StoreError::configuration(format!("the response to GET {key} has no ETag header"))
@@ -177,7 +205,7 @@ impl Backend for S3Backend {
     }
 
     async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Bytes> {
-        Ok(self.fetch_object(key, Some(range)).await?.1)
+        Ok(self.fetch_object(key, Some(range), &TransferSize::default()).await?.1)
     }
 
     async fn put(&self, key: &str, bytes: Bytes) -> Result<()> {
@@ -192,10 +220,17 @@ impl Backend for S3Backend {
             Err(error) => return SwapOutcome::Unknown(error),
         };
         let mode = expected.map_or(PutMode::Create, |ETag(etag)| {
-            PutMode::Update(UpdateVersion { e_tag: Some(etag.clone()), version: None })
+            let is_unquoted = self.sends_unquoted_etags.load(Ordering::Relaxed);
+            let etag = if is_unquoted { etag.trim_matches('"') } else { etag };
+            PutMode::Update(UpdateVersion { e_tag: Some(etag.to_owned()), version: None })
         });
         let error = match self.client.put_opts(&path, bytes.into(), mode.into()).await {
-            Ok(PutResult { e_tag: Some(etag), .. }) => return SwapOutcome::Applied(ETag(etag)),
+            Ok(PutResult { e_tag: Some(etag), version, .. }) => {
+                // With versioning suspended, every object has the version "null".
+                let is_versioned = version.is_some_and(|id| !id.is_empty() && id != "null");
+                self.is_versioned.store(is_versioned, Ordering::Relaxed);
+                return SwapOutcome::Applied(ETag(etag));
+            }
             Ok(_) => {
                 let message = format!("the response to PUT {key} has no ETag header");
                 return SwapOutcome::Unknown(StoreError::configuration(message));

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::Write;
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant, SystemTime};
@@ -129,10 +130,12 @@ async fn opening_removes_only_old_staged_files() {
     let staging = directory.path().join("@staging");
     fs::create_dir(&staging).unwrap();
     let two_hours_ago = SystemTime::now() - Duration::from_secs(7200);
-    File::create(staging.join("old")).unwrap().set_modified(two_hours_ago).unwrap();
-    File::create(staging.join("new")).unwrap();
+    let paths = ["00000000000000aa", "00000000000000bb", "foreign"].map(|name| staging.join(name));
+    for (path, time) in paths.iter().zip([two_hours_ago, SystemTime::now(), two_hours_ago]) {
+        File::create(path).unwrap().set_modified(time).unwrap();
+    }
     let store = open_store(directory.path()).await;
-    assert!(!staging.join("old").exists() && staging.join("new").exists());
+    assert_eq!(paths.map(|path| path.exists()), [false, true, true]);
     assert!(store.list("").await.unwrap().iter().all(|object| object.key.starts_with("probes/")));
 }
 
@@ -142,5 +145,18 @@ async fn refuses_unusable_locations() {
     for url in ["", "gs://bucket", "s3:/bucket", "file://relative", file.path().to_str().unwrap()] {
         let error = Store::open(url, &StoreOptions::default(), Runtime::system()).await.err();
         assert!(matches!(error, Some(StoreError::Configuration { .. })), "{url:?}: {error:?}");
+    }
+}
+
+#[tokio::test]
+async fn only_their_owner_can_read_new_and_existing_secrets() {
+    let directory = tempfile::tempdir().unwrap();
+    let old_path = directory.path().join("access/old");
+    fs::create_dir(directory.path().join("access")).unwrap();
+    File::create(&old_path).unwrap().set_permissions(fs::Permissions::from_mode(0o644)).unwrap();
+    let store = open_store(directory.path()).await;
+    assert_eq!(store.swap("access/new", "secret".into(), None).await.check_definite(), Ok(true));
+    for path in [old_path, directory.path().join("access/new")] {
+        assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o600, "{path:?}");
     }
 }

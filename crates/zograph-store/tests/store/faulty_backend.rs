@@ -2,13 +2,14 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use zograph_store::{
-    Backend, ETag, ListPage, MemoryBackend, Object, Result, Runtime, Store, StoreError, SwapOutcome,
+    Backend, ETag, ListPage, MemoryBackend, Object, Result, Runtime, Store, StoreError,
+    SwapOutcome, TransferSize,
 };
 
 /// What happens to one request. The number is its latency in milliseconds.
@@ -16,12 +17,26 @@ use zograph_store::{
 pub(crate) enum Step {
     Succeed(u64),
     Fail(u64),
+    /// A conditional put takes effect, and then fails. Any other request only fails.
+    LoseResponse(u64),
+}
+
+/// A way in which a store gets one put condition wrong.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Defect {
+    IgnoresCondition,
+    /// It tests the condition before its latency, and writes after it.
+    IsNotAtomic,
+    RejectsTrueCondition,
+    /// It rejects every put until `switch_etag_syntax`.
+    NeedsOtherSyntax,
 }
 
 pub(crate) struct FaultyBackend {
     pub(crate) memory: MemoryBackend,
-    /// Whether a put with `If-Match` (`true`) or `If-None-Match` (`false`) is unconditional.
-    pub(crate) ignored_condition: Option<bool>,
+    /// Applies to puts with `If-Match` (`true`) or `If-None-Match` (`false`).
+    pub(crate) defect: Option<(bool, Defect)>,
+    has_switched_syntax: AtomicBool,
     script: Box<dyn Fn(u64) -> Step + Send + Sync>,
     request_count: AtomicU64,
 }
@@ -34,19 +49,25 @@ impl FaultyBackend {
     ) -> Self {
         Self {
             memory: MemoryBackend::new(move || clock.read_wall_clock_ms() / 1000 * 1000),
-            ignored_condition: None,
+            defect: None,
+            has_switched_syntax: AtomicBool::new(false),
             script: Box::new(script),
             request_count: AtomicU64::new(0),
         }
     }
 
-    async fn run_step(&self) -> Result<()> {
+    async fn wait_for_step(&self) -> Step {
         let step = (self.script)(self.request_count.fetch_add(1, Ordering::Relaxed));
-        let (Step::Succeed(latency_ms) | Step::Fail(latency_ms)) = step;
+        let (Step::Succeed(latency_ms) | Step::Fail(latency_ms) | Step::LoseResponse(latency_ms)) =
+            step;
         tokio::time::sleep(Duration::from_millis(latency_ms)).await;
-        match step {
+        step
+    }
+
+    async fn run_step(&self) -> Result<()> {
+        match self.wait_for_step().await {
             Step::Succeed(_) => Ok(()),
-            Step::Fail(_) => Err(StoreError::unavailable("injected failure")),
+            _ => Err(StoreError::unavailable("injected failure")),
         }
     }
 }
@@ -76,12 +97,37 @@ impl Backend for FaultyBackend {
     }
 
     async fn put_if(&self, key: &str, bytes: Bytes, expected: Option<&ETag>) -> SwapOutcome {
-        if let Err(error) = self.run_step().await {
-            return SwapOutcome::Unknown(error);
+        let get_etag = async || self.memory.get(key).await.ok().map(|object| object.etag);
+        let was_true = get_etag().await.as_ref() == expected;
+        let step = self.wait_for_step().await;
+        let failure = SwapOutcome::Unknown(StoreError::unavailable("injected failure"));
+        let defect = self.defect.filter(|(is_if_match, _)| *is_if_match == expected.is_some());
+        let condition = match defect.map(|(_, defect)| defect) {
+            _ if matches!(step, Step::Fail(_)) => return failure,
+            Some(Defect::IgnoresCondition) => get_etag().await,
+            Some(Defect::IsNotAtomic) if was_true => get_etag().await,
+            Some(Defect::RejectsTrueCondition) => return SwapOutcome::Rejected,
+            Some(Defect::NeedsOtherSyntax) if !self.has_switched_syntax.load(Ordering::Relaxed) => {
+                return SwapOutcome::Rejected;
+            }
+            _ => expected.cloned(),
+        };
+        let outcome = self.memory.put_if(key, bytes, condition.as_ref()).await;
+        if matches!(step, Step::LoseResponse(_)) { failure } else { outcome }
+    }
+
+    fn switch_etag_syntax(&self) -> bool {
+        !self.has_switched_syntax.swap(true, Ordering::Relaxed)
+    }
+
+    /// The content takes a second for each 2 MB.
+    async fn get_with_size(&self, key: &str, size: &TransferSize) -> Result<Object> {
+        let object = self.get(key).await?;
+        size.record_bytes(object.bytes.len() as u64);
+        if object.bytes.len() >= 2_000_000 {
+            tokio::time::sleep(Duration::from_secs(object.bytes.len() as u64 / 2_000_000)).await;
         }
-        let current = self.memory.get(key).await.ok().map(|object| object.etag);
-        let is_ignored = self.ignored_condition == Some(expected.is_some());
-        self.memory.put_if(key, bytes, if is_ignored { current.as_ref() } else { expected }).await
+        Ok(object)
     }
 
     /// Returns short pages, as S3 may.

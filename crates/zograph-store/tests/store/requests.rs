@@ -168,3 +168,29 @@ async fn a_long_queue_on_a_healthy_store_fails_no_call() {
     let results = join_all((0..5000).map(|_| store.get_once("key"))).await;
     assert!(results.iter().all(Result::is_ok));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_large_object_gets_as_much_time_as_its_put_and_no_hedge() {
+    let store = create_store(|_| Succeed(1)).await;
+    store.put_immutable("large", vec![0; 40_000_000].into()).await.unwrap();
+    let start = Instant::now();
+    assert_eq!(store.get("large").await.unwrap().bytes.len(), 40_000_000);
+    assert_eq!(start.elapsed().as_secs(), 20);
+    assert_eq!(store.get_statistics().get.request_count, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn hedges_of_all_operations_share_one_budget_that_successes_refill() {
+    let store = create_store(|index| Succeed(if index < 100 { 400 } else { 1 })).await;
+    let gets = join_all((0..50).map(|_| store.get("key")));
+    let puts = join_all((0..50).map(|_| store.put_immutable("key", "value".into())));
+    let ask_for_hedge = async {
+        sleep(Duration::from_millis(100)).await;
+        assert!(!store.try_acquire_swap_hedge());
+        assert!(store.try_acquire_swap_retry());
+    };
+    _ = futures::join!(gets, puts, ask_for_hedge);
+    let statistics = store.get_statistics();
+    assert!(statistics.get.hedge_count + statistics.put.hedge_count <= 13, "{statistics:?}");
+    assert!(store.try_acquire_swap_hedge());
+}

@@ -376,3 +376,89 @@ proptest! {
         runtime.block_on(check_damaged_documents(start, length, &replacement));
     }
 }
+
+#[tokio::test]
+async fn the_date_of_a_successful_response_sets_the_clock() {
+    let server = MockServer::start([
+        format_response(200, "etag: \"a\"\r\ndate: Sun, 09 Sep 2001 01:46:40 GMT\r\n", ""),
+        format_response(502, "date: Fri, 01 Jan 2100 00:00:00 GMT\r\n", ""),
+    ])
+    .await;
+    let store = Store::new(Arc::new(server.create_backend()), Runtime::system());
+    for is_success in [true, false] {
+        assert_eq!(store.put_once("key", "a".into()).await.is_ok(), is_success);
+        assert_eq!(store.estimate_commit_time_ms() / 10_000, 100_000_000);
+    }
+}
+
+#[tokio::test]
+async fn a_version_id_shows_a_versioned_bucket_and_the_other_etag_syntax_has_no_quotes() {
+    let versions = ["null", "3HL4kqtJ"];
+    let responses = versions
+        .map(|id| format_response(200, &format!("etag: \"b\"\r\nx-amz-version-id: {id}\r\n"), ""));
+    let server = MockServer::start(responses).await;
+    let backend = server.create_backend();
+    for (index, header) in ["if-match: \"a\"\r\n", "if-match: a\r\n"].into_iter().enumerate() {
+        let outcome = backend.put_if("head", "body".into(), Some(&ETag("\"a\"".into()))).await;
+        assert_eq!(outcome, SwapOutcome::Applied(ETag("\"b\"".into())));
+        assert!(server.requests.lock()[index].contains(header));
+        assert_eq!(
+            (backend.is_versioned(), backend.switch_etag_syntax()),
+            (index == 1, index == 0)
+        );
+    }
+}
+
+#[tokio::test]
+async fn requests_use_the_proxy_unless_their_host_is_excluded() {
+    let start_server = || MockServer::start([format_error(404, "NoSuchKey")]);
+    let (store, proxy) = (start_server().await, start_server().await);
+    for (excludes, receiver) in [("", &proxy), ("127.0.0.1", &store)] {
+        let mut variables = create_variables(&store.endpoint);
+        variables.push(("AWS_PROXY_URL".into(), proxy.endpoint.clone()));
+        variables.push(("AWS_PROXY_EXCLUDES".into(), excludes.into()));
+        let backend = S3Backend::new("s3://bucket", variables, &StoreOptions::default()).unwrap();
+        assert_eq!(backend.get("key").await.unwrap_err(), StoreError::not_found("key"));
+        assert_eq!(receiver.requests.lock().len(), 1);
+    }
+    assert!(proxy.requests.lock()[0].starts_with(&format!("get {}/bucket/key ", store.endpoint)));
+}
+
+#[test]
+fn a_profile_is_refused_unless_other_variables_take_precedence() {
+    let mut variables = create_variables("http://127.0.0.1:0");
+    variables.push(("AWS_PROFILE".into(), "production".into()));
+    assert!(S3Backend::new("s3://bucket", variables.clone(), &StoreOptions::default()).is_ok());
+    variables.retain(|(name, _)| !name.contains("KEY"));
+    for instance_credentials in [false, true] {
+        let backend = S3Backend::new(
+            "s3://bucket",
+            variables.clone(),
+            &StoreOptions { instance_credentials },
+        );
+        assert!(backend.err().unwrap().to_string().contains(r#"AWS_PROFILE is "production""#));
+    }
+}
+
+#[tokio::test]
+async fn a_failed_refresh_fails_no_request() {
+    // `object_store` refreshes credentials that expire within five minutes.
+    let credentials = r#"{"AccessKeyId": "instance", "SecretAccessKey": "secret",
+        "Token": "token", "Expiration": "2000-01-01T00:00:00Z"}"#;
+    let metadata = MockServer::start(
+        ["token", "role", credentials].map(|body| format_response(200, "", body)),
+    )
+    .await;
+    let store = MockServer::start(vec![format_error(404, "NoSuchKey"); 1000]).await;
+    let variables =
+        [("AWS_ENDPOINT_URL", &store.endpoint), ("AWS_METADATA_ENDPOINT", &metadata.endpoint)];
+    let variables = variables.map(|(name, value)| (name.to_owned(), value.clone()));
+    let backend =
+        S3Backend::new("s3://bucket", variables, &StoreOptions { instance_credentials: true })
+            .unwrap();
+    // The fifth request of the metadata service follows a failed fourth.
+    while metadata.requests.lock().len() < 5 {
+        assert_eq!(backend.get("key").await.unwrap_err(), StoreError::not_found("key"));
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+    }
+}

@@ -90,5 +90,5 @@ pub(crate) fn create_damage_error(file: FileId, reason: impl Into<String>) -> St
 
 /// The error for input that a writer cannot store, or a failure of an encoding library.
 pub(crate) fn create_write_error(reason: impl std::fmt::Display) -> StoreError {
-    StoreError::Configuration { message: format!("cannot write a run: {reason}") }
+    StoreError::Internal { message: format!("cannot write a run: {reason}") }
 }

@@ -305,6 +305,7 @@ async fn decide_conflicts(
     let survey = side.run_survey(&mut conflicts).await?;
     conflicts.check()?;
     side.decisions.units.list_entries().for_each(|(table, key, _)| plan.units.insert(table, key));
+    survey.guarded_units.iter().for_each(|(table, key)| plan.units.insert(*table, key));
     if is_dry_run {
         plan.outcome.tables.extend(survey.changed_tables);
         plan.outcome.resolved_count += conflicts.resolved_count;

@@ -48,6 +48,7 @@ struct Pass<'a> {
     row_conflicts: Conflicts,
     reference_conflicts: Conflicts,
     decisions: Decisions,
+    guarded_units: Vec<(TableId, Bytes)>,
     changed_tables: Vec<String>,
 }
 
@@ -57,6 +58,7 @@ impl SideChanges<'_> {
     /// how those are resolved.
     pub(super) async fn run_survey(&mut self, conflicts: &mut Conflicts) -> Result<Survey> {
         let (mut fixed_units, mut resolved_count) = (BTreeSet::new(), 0);
+        let mut guarded_units = Vec::new();
         loop {
             let mut pass = Pass {
                 side: self,
@@ -64,11 +66,13 @@ impl SideChanges<'_> {
                 row_conflicts: conflicts.clone(),
                 reference_conflicts: conflicts.create_empty(),
                 decisions: Decisions::default(),
+                guarded_units: Vec::new(),
                 changed_tables: Vec::new(),
             };
             for plan in &pass.side.tables {
                 pass.examine_table(plan).await?;
             }
+            guarded_units.append(&mut pass.guarded_units);
             let Pass { row_conflicts, reference_conflicts, decisions, changed_tables, .. } = pass;
             resolved_count += reference_conflicts.resolved_count;
             if row_conflicts.has_unresolved() || decisions.is_empty() {
@@ -79,7 +83,11 @@ impl SideChanges<'_> {
                     reference_conflicts
                 };
                 conflicts.resolved_count = row_resolved_count + resolved_count;
-                return Ok(Survey { changed_tables, resolved_reference_count: resolved_count });
+                return Ok(Survey {
+                    changed_tables,
+                    resolved_reference_count: resolved_count,
+                    guarded_units,
+                });
             }
             for (table, key, winner) in decisions.units.list_entries() {
                 fixed_units.insert((table, key.clone()));
@@ -117,6 +125,9 @@ impl SideChanges<'_> {
 pub(super) struct Survey {
     pub(super) changed_tables: Vec<String>,
     pub(super) resolved_reference_count: u64,
+    /// Both ends of each dangling reference, or their owners. A commit that changes one of them may
+    /// make its resolution wrong.
+    pub(super) guarded_units: Vec<(TableId, Bytes)>,
 }
 
 impl<'a> Pass<'a> {
@@ -335,6 +346,10 @@ impl<'a> Pass<'a> {
     ) -> Result<()> {
         let Reference { plan, key, column, node_plan, node_key } = reference;
         let (table, node_table) = (plan.get_table(), node_plan.get_table());
+        for (plan, key, state) in [(node_plan, node_key, node), (plan, key, row)] {
+            let unit = self.find_unit(plan, key, state, Winner::Target);
+            self.guarded_units.push(unit.unwrap_or_else(|| (plan.get_table().id, key.clone())));
+        }
         if reference.is_ownership() && node.exists.base {
             // The owner was deleted on a side that did not declare the ownership.
             self.decisions.rows.insert(table.id, key.clone(), Winner::Neither);

@@ -6,5 +6,6 @@ mod compaction;
 mod fixture;
 mod forks;
 mod merge_bases;
+mod paused_merges;
 mod retention;
 mod verification;

@@ -15,7 +15,7 @@ async fn write_is_replayed_read_and_logged_with_exact_integers() {
         let receipt = server.post_json("/v1/commit", commit.clone()).await.into_success();
         assert_eq!(
             receipt,
-            json!({"version": 2, "write_id": "w1", "replayed": is_replayed, "counts": {"inserted": 0, "updated": 0, "deleted": 0}})
+            json!({"version": 2, "write_id": "w1", "replayed": is_replayed, "counts": {"inserted": 1, "updated": 0, "deleted": 0}})
         );
     }
     let read = json!({"requests": [{"op": "get", "table": "File", "key": {"path": "a b&c.py"}}]});

@@ -1,6 +1,6 @@
 //! The public operations on one branch.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -15,7 +15,7 @@ use crate::format::{
 use crate::heads::HeadTracker;
 use crate::log::{LogReader, View};
 use crate::operations::{MaintenanceOperation, Request, validate_write_id};
-use crate::peer::PeerClient;
+use crate::peer::{EpochWatch, PeerClient};
 use crate::reader::Reader;
 use crate::routing::Router;
 use crate::{BranchName, Commit, Error, ErrorCode, Receipt, Result, Snapshot, Write, WriteError};
@@ -50,6 +50,7 @@ impl Branch {
         let log = LogReader::new(heads.clone(), peers.clone());
         let view = View::new(heads.clone(), peers.clone(), log.clone());
         let router = Router::new(heads.clone(), peers.clone(), log.clone(), view.clone());
+        peers.epoch_watch.get_or_init(|| Arc::downgrade(&router) as Weak<dyn EpochWatch>);
         let reader = Reader::new(heads.clone(), peers.clone(), log.clone(), view.clone());
         Self(Arc::new(Components { scope, heads, peers, log, view, router, reader }))
     }
@@ -166,7 +167,7 @@ impl Branch {
 
     /// Names the files of a write without a job; see [`Transaction::require_files`](crate::Transaction).
     pub async fn create_namer(&self) -> Result<FileNamer> {
-        let sequence = self.read_head().await?.map_or(0, |stored| stored.head.sequence);
+        let sequence = self.0.heads.read_head().await?.map_or(0, |stored| stored.head.sequence);
         Ok(FileNamer { owner: self.name().owner(), sequence })
     }
 
@@ -245,10 +246,16 @@ impl Branch {
         self.0.router.check_write_capacity(author, payload_bytes)
     }
 
-    /// Returns a head at least as new as the store's at the time of this call, or `None` if the
-    /// name has never been used.
+    /// Returns a head whose state has every commit acknowledged before this call, or `None` if the
+    /// name has never been used. It is at least as new as the store's at the time of this call.
     pub async fn read_head(&self) -> Result<Option<Arc<StoredHead>>> {
-        self.0.heads.read_head().await
+        self.0.peers.read_published_head().await
+    }
+
+    /// Like [`read_head`](Self::read_head), but the store has held the head as it is.
+    pub(crate) async fn read_confirmed_head(&self) -> Result<Arc<StoredHead>> {
+        let published = self.read_head().await?.ok_or_else(|| self.create_not_found_error())?;
+        self.0.peers.confirm_head(published).await
     }
 
     /// Fails once this process has stopped answering for the branch. It makes no request.

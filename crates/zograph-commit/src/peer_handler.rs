@@ -56,10 +56,19 @@ async fn answer_request(
             }
         }
         PeerRequest::Ping => PeerResponse::Acknowledged,
-        PeerRequest::ReadHead { known_sequence } => {
-            let stored = Box::pin(branch.read_head()).await?;
-            let newer = stored.filter(|stored| stored.head.sequence > known_sequence);
-            PeerResponse::Head(newer.map(|stored| (stored.bytes.clone(), stored.etag.clone())))
+        PeerRequest::ReadHead { known_sequence, known_position, reads_store } => {
+            let published = match reads_store {
+                true => Box::pin(branch.read_head()).await?,
+                false => branch.0.heads.get_published_head()?,
+            };
+            let acknowledged =
+                published.filter(|it| !it.is_stored() && it.head.state.position > known_position);
+            let stored =
+                branch.0.heads.get_known_head()?.filter(|it| it.head.sequence > known_sequence);
+            PeerResponse::Head {
+                stored: stored.map(|stored| (stored.bytes.clone(), stored.etag.clone())),
+                acknowledged: acknowledged.map(|published| Box::new(published.head.clone())),
+            }
         }
         PeerRequest::ReadBatches { after_position, last_position } => {
             let batches =

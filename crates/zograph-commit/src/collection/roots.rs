@@ -82,7 +82,12 @@ impl Roots {
     }
 
     pub(super) async fn read_without_pins(branch: &Branch) -> Result<Self> {
-        let (stored, snapshot) = branch.read_state().await?;
+        let (published, snapshot) = branch.read_state().await?;
+        // Bounds and checkpoints justify deletions only once they are confirmed. If the log has
+        // advanced since, `published` still counts every intent that it stages as undecided.
+        let confirmed = branch.0.peers.confirm_head(published.clone()).await?;
+        let is_same_state = confirmed.head.state.position == snapshot.position();
+        let stored = if is_same_state { confirmed } else { published };
         let bounds = snapshot.control().bounds;
         Ok(Self { branch: branch.clone(), stored, snapshot, bounds, pins: Vec::new() })
     }

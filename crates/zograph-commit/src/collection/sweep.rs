@@ -9,7 +9,7 @@ use super::intent_set::{IntentOrder, IntentSet, get_intent_order};
 use super::listing::scan_pages;
 use super::roots::{Roots, get_base_position, select_segments_after};
 use super::{CollectionReport, Collector, format_file_prefix};
-use crate::format::{Epoch, Head, Role, Segment};
+use crate::format::{Epoch, Head, Role, Segment, encode_void_marker};
 use crate::{Branch, Result};
 
 const MAX_SEGMENTS_PER_REQUEST: usize = 1000;
@@ -70,15 +70,17 @@ impl Marks {
     }
 
     /// Unpublished intents beyond the first pages wait until the log around them expires, which
-    /// saves listing the millions that are retained.
+    /// saves listing the millions that are retained. Void markers stay forever: the delayed put of a
+    /// replaced committer would otherwise succeed, and it would acknowledge a commit that is undone.
     fn scan_unreachable_intents<'a>(&'a self, roots: &'a Roots) -> Pages<'a> {
         let parse = move |object: &ObjectInfo| parse_intent_key(&roots.branch, &object.key);
         let is_recent = move |page: &[ObjectInfo]| {
             let last = page.last().and_then(parse);
             last.zip(self.first_retained_intent).is_some_and(|(last, first)| last >= first)
         };
+        let void_marker_size = encode_void_marker().len() as u64;
         let is_unreachable = move |object: &ObjectInfo| {
-            parse(object).is_some_and(|intent| {
+            parse(object).filter(|_| object.size != void_marker_size).is_some_and(|intent| {
                 is_intent_decided(&roots.stored.head, intent) && !self.intents.contains(intent)
             })
         };
@@ -103,7 +105,7 @@ pub(crate) async fn delete_unreachable_objects(roots: &Roots) -> Result<u64> {
 /// Reads the head first, which fails if the database was replaced while this process was paused.
 async fn delete_from_same_history(branch: &Branch, objects: Vec<ObjectInfo>) -> Result<()> {
     if !objects.is_empty() {
-        branch.read_head().await?;
+        branch.0.heads.read_head().await?;
         branch.store().delete(objects.into_iter().map(|object| object.key).collect()).await?;
     }
     Ok(())

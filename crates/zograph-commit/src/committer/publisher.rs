@@ -95,6 +95,7 @@ pub(super) async fn run_publisher(
     stored: Arc<StoredHead>,
     mut groups: mpsc::UnboundedReceiver<Group>,
 ) -> EndReason {
+    committer.heads.set_local_epoch(committer.epoch);
     let mut heads = committer.heads.subscribe();
     heads.mark_changed();
     let mut next = stored.head.clone();

@@ -10,13 +10,16 @@ use zograph_table::TreeId;
 
 use super::{
     Batch, DatabaseId, Edit, IntentIndex, IntentRef, LogState, MAX_TREE_COUNT, Record,
-    is_system_tree,
+    StagedIntent, is_system_tree,
 };
 use super::{Receipt, Reply};
 use crate::ErrorCode;
 
 /// The limits on trees, jobs, replies and intents together keep a head below this size.
 pub const MAX_HEAD_BYTES: usize = 64 * 1024;
+
+/// A head stages at most this many intents. Later ones wait until they are durable.
+pub const MAX_STAGED_INTENTS: usize = 16;
 
 /// Replies and table versions share the head's space: a version takes up to 20 bytes, and a reply
 /// half as much again.
@@ -93,19 +96,25 @@ pub struct Head {
     /// The epochs just before `epoch`, oldest first. They identify the history of this head.
     pub(super) earlier_epochs: VecDeque<Epoch>,
     pub role: Role,
+    /// The confirmed state. Every other field but `staged` describes it too.
     pub state: LogState,
     /// The version of the last change of every user tree.
     pub tree_versions: BTreeMap<TreeId, u64>,
     /// The published intents since the checkpoint.
     pub intents: IntentIndex,
-    /// No intent of `epoch` with a lower number holds an unpublished record.
+    /// The intents beyond `state` that this head names without knowing that they are durable. One is
+    /// published as soon as it is durable and continues `state` or another that is published.
+    /// Every later head of `epoch` keeps it until its `state` includes the intent's last position.
+    pub staged: Vec<StagedIntent>,
+    /// No intent of `epoch` with a lower number holds a record beyond the confirmed state.
     #[serde(deserialize_with = "deserialize_counter")]
     pub next_intent_number: u64,
     /// The swap sequence, the attempt's tag and the reply, oldest first.
     pub(super) replies: VecDeque<(u64, u64, ShortReply)>,
 }
 
-/// A head as it was read from, or written to, the store.
+/// A head as it was read from, or written to, the store, or an
+/// [acknowledged head](Self::from_acknowledged).
 #[derive(Debug)]
 pub struct StoredHead {
     pub head: Head,
@@ -121,6 +130,18 @@ impl fmt::Display for Epoch {
 }
 
 impl StoredHead {
+    /// Wraps a stored head to which its committer has appended durable staged intents. Its state is
+    /// published and final, but no object holds it, and the head that confirms it may name other
+    /// intents for the same positions.
+    pub(crate) fn from_acknowledged(head: Head) -> Self {
+        Self { head, etag: ETag(String::new()), bytes: Bytes::new() }
+    }
+
+    /// False for an acknowledged head.
+    pub(crate) fn is_stored(&self) -> bool {
+        !self.bytes.is_empty()
+    }
+
     /// Decodes the object at `key`.
     pub fn decode(key: &str, bytes: Bytes, etag: ETag) -> Result<Self, StoreError> {
         if read_format_version(key, &bytes)? == 1 {
@@ -144,6 +165,7 @@ impl Default for Head {
             state: LogState::default(),
             tree_versions: BTreeMap::new(),
             intents: IntentIndex::default(),
+            staged: Vec::new(),
             next_intent_number: 0,
             replies: VecDeque::new(),
         }
@@ -156,20 +178,22 @@ impl Head {
         Self { database_id, ..Self::default() }
     }
 
-    /// This head for a copy of the database, which has its own ID and no committer.
+    /// This head for a copy of the database, which has its own ID and no committer. The copy has
+    /// only the confirmed state.
     #[must_use]
     pub fn to_copy(&self, database_id: DatabaseId) -> Self {
         let role = Role::Vacant { is_contended: false };
-        Self { database_id, role, replies: VecDeque::new(), ..self.clone() }
+        Self { database_id, role, staged: Vec::new(), replies: VecDeque::new(), ..self.clone() }
     }
 
-    /// Makes this the first head of `epoch`.
+    /// Makes this the first head of `epoch`. Every staged intent must be finished or undone.
     pub(crate) fn start_epoch(&mut self, epoch: Epoch, role: Role) {
         self.earlier_epochs.extend((self.sequence > 0).then_some(self.epoch));
         self.earlier_epochs
             .drain(..self.earlier_epochs.len().saturating_sub(MAX_EARLIER_EPOCH_COUNT));
         (self.sequence, self.epoch, self.role) = (epoch.sequence, epoch, role);
         self.next_intent_number = 0;
+        self.staged.clear();
     }
 
     /// Whether the head that had `sequence` and `epoch` is this one or precedes it; `None` if too
@@ -200,6 +224,9 @@ impl Head {
         let checkpoint_version = control.checkpoint.map_or(0, |checkpoint| checkpoint.version);
         last_position == Some(position)
             && self.epoch.sequence <= self.sequence
+            && self.staged.len() <= MAX_STAGED_INTENTS
+            && (self.staged.is_empty() || matches!(self.role, Role::Held { .. }))
+            && (self.staged.iter()).all(|it| it.last_position > position.max(it.previous_position))
             && (checkpoint_version..=position).contains(&version)
             && (control.get_checkpoint_position()..=position).contains(&control.sealed_position)
             && control.requested_position.max(control.revision) <= position
@@ -208,6 +235,11 @@ impl Head {
     /// Whether the committer of `epoch` still holds the role.
     pub(crate) fn is_held_by(&self, epoch: Epoch) -> bool {
         self.epoch == epoch && matches!(self.role, Role::Held { .. })
+    }
+
+    /// The last position of the staged intents, if there are any.
+    pub(crate) fn get_staged_position(&self) -> Option<u64> {
+        self.staged.iter().map(|intent| intent.last_position).max()
     }
 
     /// The number of intents that a new reader must fetch.
@@ -231,7 +263,7 @@ impl Head {
         self.replies.clear();
     }
 
-    /// Publishes `intent`, whose `batches` must include the record after this head's position.
+    /// Confirms `intent`, whose `batches` must include the record after this head's position.
     pub(crate) fn append_intent<'a>(
         &mut self,
         intent: IntentRef,
@@ -246,6 +278,7 @@ impl Head {
             }
         }
         assert_eq!(self.state.position, intent.last_position, "the intent ends elsewhere");
+        self.staged.retain(|staged| staged.last_position > intent.last_position);
         if self.state.control.checkpoint != checkpoint {
             self.trim_intents();
         }

@@ -4,7 +4,7 @@ use std::io::Read;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use zograph_store::{Runtime, StoreError, deserialize_counter};
+use zograph_store::{Runtime, StoreError, decode_object, deserialize_counter, encode_object};
 
 use super::{Epoch, Record, decode_row, encode_row};
 use crate::Result;
@@ -45,6 +45,15 @@ pub struct Intent {
 pub struct IntentRef {
     pub epoch: Epoch,
     pub number: u64,
+    pub last_position: u64,
+}
+
+/// An intent of a head's own epoch, whose put has started. It holds the positions after
+/// `previous_position` up to `last_position`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StagedIntent {
+    pub number: u64,
+    pub previous_position: u64,
     pub last_position: u64,
 }
 
@@ -113,7 +122,29 @@ pub(crate) async fn decode_batches(
     if byte_count > BLOCKING_BATCH_BYTES { runtime.run_blocking(decode).await } else { decode() }
 }
 
+/// The object that a takeover creates under the name of a missing staged intent, so that the intent
+/// can never become durable. Every intent is larger, so a listing tells them apart.
+pub fn encode_void_marker() -> Bytes {
+    encode_object(&())
+}
+
+impl StagedIntent {
+    /// Whether the intent holds the record after `position`.
+    pub fn extends(&self, position: u64) -> bool {
+        (self.previous_position..self.last_position).contains(&position)
+    }
+}
+
 impl Intent {
+    /// Decodes the object at `key`, which must be the intent `number` of `epoch`.
+    pub(crate) fn decode(key: &str, bytes: &[u8], epoch: Epoch, number: u64) -> Result<Self> {
+        let intent: Self = decode_object(key, bytes)?;
+        if (intent.epoch, intent.number) != (epoch, number) {
+            return Err(StoreError::damaged(key, "it holds another intent").into());
+        }
+        Ok(intent)
+    }
+
     /// The position of the last record, if the intent holds the record after `position`.
     pub(crate) fn find_extension(&self, position: u64) -> Option<u64> {
         let (first, last) = (self.batches.first()?, self.batches.last()?);

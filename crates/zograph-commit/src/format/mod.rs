@@ -13,10 +13,12 @@ mod system;
 pub use checkpoint::{Checkpoint, CheckpointRef, CheckpointTree, OrderedRun};
 pub use control::{Bounds, Claim, Control, JobId, JobProgress, LogState, OpenJob};
 pub use database_id::DatabaseId;
-pub use head::{Epoch, Head, MAX_HEAD_BYTES, Role, StoredHead};
+pub use head::{Epoch, Head, MAX_HEAD_BYTES, MAX_STAGED_INTENTS, Role, StoredHead};
 pub(crate) use head::{ShortReply, unpack_result};
 pub(crate) use intent::{BLOCKING_BATCH_BYTES, decode_batches};
-pub use intent::{Batch, EncodedBatch, Intent, IntentIndex, IntentRef};
+pub use intent::{
+    Batch, EncodedBatch, Intent, IntentIndex, IntentRef, StagedIntent, encode_void_marker,
+};
 pub use record::{BulkEdit, Changes, CommitInfo, Edit, Record, Rewrite};
 pub use reply::Receipt;
 pub(crate) use reply::{AttemptId, Reply};

@@ -151,7 +151,7 @@ impl HeadTracker {
             }
             if is_held && !is_committer_running {
                 // The time that this takes would lose every race against a running committer.
-                self.finish_intents(&mut head).await;
+                self.finish_intents(&mut head).await?;
             } else if head.role == (Role::Vacant { is_contended: true }) {
                 sleep(VACANCY_DURATION).await;
             }

@@ -133,10 +133,8 @@ impl LogReader {
 
     async fn fetch_intent(&self, reference: IntentRef, after_position: u64) -> Result<Vec<Batch>> {
         let key = self.scope.name().format_intent_key(reference.epoch, reference.number);
-        let intent: Intent = decode_object(&key, &self.scope.store().get(&key).await?.bytes)?;
-        if (intent.epoch, intent.number) != (reference.epoch, reference.number) {
-            return Err(StoreError::damaged(key, "it holds another intent").into());
-        }
+        let bytes = self.scope.store().get(&key).await?.bytes;
+        let intent = Intent::decode(&key, &bytes, reference.epoch, reference.number)?;
         decode_batches(self.scope.runtime(), key, intent.batches, after_position).await
     }
 }

@@ -24,7 +24,7 @@ const MAX_REPLACED_BYTES: u64 = 48 << 20;
 /// An estimate of the memory of a branch without rows.
 const BRANCH_BYTES: u64 = 16 * 1024;
 
-/// A head and the snapshot at its position.
+/// A stored or acknowledged head, and the snapshot at its position.
 #[derive(Clone)]
 pub(crate) struct Published {
     pub(crate) head: Arc<StoredHead>,
@@ -146,12 +146,19 @@ impl View {
         });
     }
 
-    /// Stops referring to files that checkpoints and rewrites have replaced.
+    /// Stops referring to files that checkpoints and rewrites have replaced, and to intents that an
+    /// acknowledged head has named and the stored one does not.
     pub(crate) async fn apply_deferred_edits(&self) {
         let _guard = self.update_lock.lock().await;
         self.current.send_if_modified(|current| {
             if let Some(published) = &mut current.published {
                 Layout::apply_deferred_edits(&mut published.snapshot.layout);
+                if let Some(latest) = self.heads.get_latest()
+                    && !published.head.is_stored()
+                    && latest.head.state == published.head.head.state
+                {
+                    published.head = latest;
+                }
             }
             // The position is unchanged, so no waiter can proceed.
             false
@@ -181,7 +188,6 @@ impl View {
     pub(crate) async fn catch_up(&self, head: Arc<StoredHead>) -> Result<Published> {
         let head_guard = &self.heads.guard;
         let position = head.head.state.position;
-        let get_newest_head = || self.heads.get_latest().unwrap_or_else(|| head.clone());
         loop {
             // The local committer adopts each head of its epoch as soon as this process sees it,
             // and releases the view as soon as this process sees another epoch.
@@ -201,7 +207,8 @@ impl View {
             };
             if is_needed {
                 // The newest head serves the readers queued behind this one too.
-                let published = Box::pin(self.build_state(get_newest_head())).await?;
+                let newest = self.heads.get_published_head()?.unwrap_or_else(|| head.clone());
+                let published = Box::pin(self.build_state(newest)).await?;
                 self.replace(published.clone(), Appender::Follower);
                 return Ok(published);
             }

@@ -1,13 +1,13 @@
 //! Calls the committer of one branch, and tracks whether it answers.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use tokio::time::timeout;
 use zograph_store::{decode_object, encode_object};
 
 use super::link::Link;
-use super::{Envelope, PeerRequest, PeerResponse};
+use super::{Envelope, EpochWatch, PeerRequest, PeerResponse};
 use crate::context::BranchScope;
 use crate::format::{Head, Role, StoredHead};
 use crate::heads::{Coalescer, HeadTracker};
@@ -20,16 +20,18 @@ const MIN_PEER_READ_TIMEOUT: Duration = Duration::from_millis(100);
 const MAX_PEER_READ_TIMEOUT: Duration = Duration::from_millis(300);
 
 pub(crate) struct PeerClient {
-    scope: BranchScope,
-    heads: Arc<HeadTracker>,
+    pub(super) scope: BranchScope,
+    pub(super) heads: Arc<HeadTracker>,
     pub(crate) link: Link,
+    /// Set when the branch is opened.
+    pub(crate) epoch_watch: OnceLock<Weak<dyn EpochWatch>>,
     head_reads: Coalescer,
 }
 
 impl PeerClient {
     pub(crate) fn new(heads: Arc<HeadTracker>) -> Arc<Self> {
-        let (scope, (link, head_reads)) = (heads.scope.clone(), Default::default());
-        Arc::new(Self { scope, heads, link, head_reads })
+        let (scope, (link, epoch_watch, head_reads)) = (heads.scope.clone(), Default::default());
+        Arc::new(Self { scope, heads, link, epoch_watch, head_reads })
     }
 
     /// Calls the committer that `head` names; `None` if this process has no route to it.
@@ -88,16 +90,16 @@ impl PeerClient {
         }
     }
 
-    /// Like [`read_head`](HeadTracker::read_head), but through the committer if there is one, because
-    /// hundreds of servers reading one key would exceed the store's request limit.
+    /// Like [`read_published_head`](Self::read_published_head), but through the committer if there is
+    /// one, because hundreds of servers reading one key would exceed the store's request limit.
     pub(crate) async fn read_shared_head(self: &Arc<Self>) -> Result<Option<Arc<StoredHead>>> {
         let known = self.heads.get_latest().filter(|stored| self.can_reach_committer(&stored.head));
-        let Some(known) = known else { return self.heads.read_head().await };
+        let Some(known) = known else { return self.read_published_head().await };
         let create_read = || self.clone().fetch_head_from_committer(known);
         self.head_reads
             .refresh(self.scope.runtime(), self.heads.get_read_spacing(), create_read)
             .await?;
-        self.heads.get_known_head()
+        self.heads.get_published_head()
     }
 
     /// Reads the head in the background if that is due, for a read that needs no request itself.
@@ -112,15 +114,28 @@ impl PeerClient {
     }
 
     async fn fetch_head_from_committer(self: Arc<Self>, known: Arc<StoredHead>) -> Result<()> {
-        let request = PeerRequest::ReadHead { known_sequence: known.head.sequence };
-        let call = timeout(self.get_peer_read_timeout(), self.call_committer(&known.head, request));
-        match call.await {
-            Ok(Some(Ok(PeerResponse::Head(None)))) => Ok(()),
-            Ok(Some(Ok(PeerResponse::Head(Some((bytes, etag)))))) => {
-                self.heads.observe_head_object(bytes, etag, known.head.sequence)
-            }
-            _ => self.heads.read_head().await.map(drop),
+        match timeout(self.get_peer_read_timeout(), self.request_head(&known.head, true)).await {
+            Ok(Some(result)) => result,
+            _ => self.read_published_head().await.map(drop),
         }
+    }
+
+    /// Records the heads that the committer of `known` reports; `None` if it reports none.
+    pub(super) async fn request_head(&self, known: &Head, reads_store: bool) -> Option<Result<()>> {
+        let published = self.heads.get_published_head().ok()??;
+        let (known_sequence, known_position) = (known.sequence, published.head.state.position);
+        let request = PeerRequest::ReadHead { known_sequence, known_position, reads_store };
+        let response = self.call_committer(known, request).await?.ok()?;
+        let PeerResponse::Head { stored, acknowledged } = response else { return None };
+        if let Some((bytes, etag)) = stored
+            && let Err(error) = self.heads.observe_head_object(bytes, etag, known_sequence)
+        {
+            return Some(Err(error));
+        }
+        if let Some(head) = acknowledged {
+            self.heads.observe_acknowledged(Arc::new(StoredHead::from_acknowledged(*head)));
+        }
+        Some(Ok(()))
     }
 
     /// After this time a reader turns from the committer to the store.

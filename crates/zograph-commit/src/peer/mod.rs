@@ -2,16 +2,18 @@
 
 mod client;
 mod link;
+mod publication;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zograph_store::ETag;
 
 pub(crate) use client::PeerClient;
+pub(crate) use publication::EpochWatch;
 
 use crate::Result;
 use crate::flow::{Credit, Demand, SenderId, SizeClass};
-use crate::format::{EncodedBatch, Epoch, Reply};
+use crate::format::{EncodedBatch, Epoch, Head, Reply};
 use crate::operations::Attempt;
 
 /// Only the committer of `epoch` answers, so a process of another database that has taken over
@@ -33,9 +35,13 @@ pub(crate) enum PeerRequest {
         demand: Demand,
     },
     Ping,
-    /// Asks for a head read that starts after this request arrives.
+    /// Asks for every commit that the committer has acknowledged.
     ReadHead {
         known_sequence: u64,
+        known_position: u64,
+        /// Whether the committer first reads the stored head. If not, the answer is fresh only
+        /// together with the caller's own read of a head of the same epoch.
+        reads_store: bool,
     },
     /// Asks for published batches that the committer still has in memory.
     ReadBatches {
@@ -64,8 +70,12 @@ pub(crate) enum PeerResponse {
     },
     Credit(Credit),
     Acknowledged,
-    /// `None` if the head still has the known sequence.
-    Head(Option<(Bytes, ETag)>),
+    Head {
+        /// `None` if the head still has the known sequence.
+        stored: Option<(Bytes, ETag)>,
+        /// `None` unless it is beyond both the stored head and the known position.
+        acknowledged: Option<Box<Head>>,
+    },
     Batches(Vec<EncodedBatch>),
     NotCommitter,
     Failed,

@@ -4,6 +4,8 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use futures::FutureExt;
+use futures::future::BoxFuture;
 use tokio::time::{Instant, sleep, timeout};
 use zograph_store::{SwapOutcome, compute_backoff, encode_object};
 
@@ -12,10 +14,22 @@ use crate::committer::Committer;
 use crate::context::REQUEST_TIMEOUT;
 use crate::format::{Epoch, Head, Role, StoredHead};
 use crate::heads::Recovery;
-use crate::peer::PeerRequest;
+use crate::peer::{EpochWatch, PeerRequest};
 use crate::{Counter, Error, ErrorCode, Result};
 
 const MAX_SWAP_TRIES: u32 = 12;
+
+impl EpochWatch for Router {
+    fn watch_epoch(self: Arc<Self>, head: &Head) -> BoxFuture<'static, ()> {
+        let watcher = self.join_watcher(head);
+        async move {
+            if let Some(watcher) = watcher {
+                watcher.wait_for_epoch_end().await;
+            }
+        }
+        .boxed()
+    }
+}
 
 impl Router {
     /// Tries to replace `observed`, or to create the head. On success the role has an owner or the
@@ -73,7 +87,7 @@ impl Router {
         let mut recovery = None;
         if matches!(head.role, Role::Held { .. }) {
             self.heads.ensure_marker(&head).await?;
-            recovery = Some(self.heads.finish_intents(&mut head).await);
+            recovery = Some(self.heads.finish_intents(&mut head).await?);
             // Checking last keeps the window in which two processes both swap short.
             self.heads.read_head().await?;
             if self.heads.has_advanced(head.sequence) {

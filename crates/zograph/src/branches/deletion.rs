@@ -1,6 +1,6 @@
 //! Deleting a branch, and the check that this abandons no commit.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use zograph_commit::{Error, ErrorCode, PinHolder, Result, Transaction};
 use zograph_graph::check_expected_version;
@@ -75,35 +75,40 @@ impl Database {
         let (own, _) = state.lineage.to_ancestor(&state.revision);
         let (ancestry, mut merged) = (state.read_ancestry().await?, Ancestry::default());
         self.add_merged_commits(MAIN_BRANCH, &own, &mut merged).await?;
-        let mut examined_branches = BTreeSet::from([MAIN_BRANCH.to_owned(), branch.to_owned()]);
+        // Whether each examined branch exists.
+        let mut existence =
+            BTreeMap::from([MAIN_BRANCH, branch].map(|name| (name.to_owned(), true)));
         for range in merged.list_updates(&ancestry) {
             let Some(required) = self.find_last_change(&range).await? else { continue };
             let name = &range.incarnation.branch;
-            if merged.contains(name, required) {
-                continue;
-            }
-            for other in self.list_possible_descendants(name, required).await? {
-                if !merged.contains(name, required) && examined_branches.insert(other.clone()) {
-                    self.add_merged_commits(&other, &own, &mut merged).await?;
+            let mut candidates = VecDeque::from([name.clone()]);
+            let mut listed_branches = BTreeSet::new();
+            while !merged.contains(name, required) {
+                let other = candidates.pop_front().ok_or_else(|| create_unmerged_error(&state))?;
+                if !existence.contains_key(&other) {
+                    let exists = self.add_merged_commits(&other, &own, &mut merged).await?;
+                    existence.insert(other.clone(), exists);
                 }
-            }
-            if !merged.contains(name, required) {
-                return Err(create_unmerged_error(&state));
+                // A branch that has merged the commit may have been merged and deleted itself.
+                if (other == *name || !existence[&other]) && listed_branches.insert(other.clone()) {
+                    let min_version = if other == *name { required } else { 0 };
+                    candidates.extend(self.list_pin_holders(&other, min_version).await?);
+                }
             }
         }
         Ok(version)
     }
 
-    /// Adds the ancestors of `branch`, if it exists, to `merged`. Forking `deleted` merges none of
-    /// its commits.
+    /// Adds the ancestors of `branch` to `merged`, and returns whether it exists. Forking `deleted`
+    /// merges none of its commits.
     async fn add_merged_commits(
         &self,
         branch: &str,
         deleted: &Incarnation,
         merged: &mut Ancestry,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         let state = match self.open_state(branch, None).await {
-            Err(error) if error.code == ErrorCode::NotFound => return Ok(()),
+            Err(error) if error.code == ErrorCode::NotFound => return Ok(false),
             state => state?,
         };
         let (incarnation, ancestor) = state.lineage.to_ancestor(&state.revision);
@@ -114,7 +119,7 @@ impl Database {
                 merged.insert(incarnation, ancestor);
             }
         }
-        Ok(())
+        Ok(true)
     }
 
     /// Returns the last version that `range` adds whose commit is neither a fork nor a merge. Those
@@ -136,16 +141,20 @@ impl Database {
         Ok(None)
     }
 
-    /// Lists `branch`, and the branches that have forked or merged `version` of it or a later one.
-    async fn list_possible_descendants(&self, branch: &str, version: u64) -> Result<Vec<String>> {
+    /// Lists the branches that have forked or merged `min_version` of `branch` or a later one.
+    async fn list_pin_holders(&self, branch: &str, min_version: u64) -> Result<Vec<String>> {
         let list_pins =
             |snapshot: zograph_commit::Snapshot| async move { snapshot.list_all_pins().await };
-        let pins = self.get_branch(branch)?.read_system_trees(list_pins).await?;
+        let pins = match self.get_branch(branch)?.read_system_trees(list_pins).await {
+            // A fork takes its pin before its branch exists.
+            Err(error) if error.code == ErrorCode::NotFound => Vec::new(),
+            pins => pins?,
+        };
         let holders = pins.into_iter().filter_map(|pin| match pin.holder {
-            PinHolder::Branch { name, .. } if pin.version >= version => Some(name),
+            PinHolder::Branch { name, .. } if pin.version >= min_version => Some(name),
             _ => None,
         });
-        Ok([branch.to_owned()].into_iter().chain(holders).collect())
+        Ok(holders.collect())
     }
 }
 

@@ -65,6 +65,21 @@ async fn commits_of_a_deleted_branch_count_for_its_last_descendant() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn merge_through_a_deleted_branch_counts() {
+    let harness = Harness::create(1).await;
+    for [branch, source] in [["release", "main"], ["a", "release"], ["b", "a"]] {
+        fork_and_commit(&harness, branch, source).await;
+    }
+    for [source, target] in [["b", "a"], ["a", "release"]] {
+        harness.merge(source, target, "fail").await.unwrap();
+    }
+    for branch in ["a", "b"] {
+        delete_if_merged(&harness, branch).await.unwrap();
+    }
+    assert_unmerged(&harness, "release").await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn checked_deletion_is_guarded_and_replayed_like_any_other() {
     let harness = Harness::create(1).await;
     let version = harness.fork("a", "main").await;

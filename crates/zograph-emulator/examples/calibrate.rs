@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use clap::Parser;
 use futures::{StreamExt, TryStreamExt, stream};
-use zograph_emulator::{DEFAULT_BUCKET, EmulatorClient, Operation, Profile};
+use zograph_emulator::{DEFAULT_BUCKET, EmulatorClient, Operation, Profile, ReadHistory};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -42,6 +42,9 @@ struct Arguments {
     object_count: u64,
     #[arg(long, default_value_t = 1_024)]
     object_bytes: usize,
+    /// Give every get a range that no earlier one had, instead of reading objects again
+    #[arg(long)]
+    first_reads: bool,
 }
 
 struct Workload {
@@ -51,13 +54,23 @@ struct Workload {
 
 impl Workload {
     /// Sends one request and verifies its response.
-    async fn send_request(&self, operation: Operation, object_index: u64) -> Result<()> {
+    async fn send_request(
+        &self,
+        operation: Operation,
+        object_index: u64,
+        suffix: &str,
+    ) -> Result<()> {
         let bucket_url = format!("{}/{DEFAULT_BUCKET}", self.arguments.endpoint);
         let prefix = format!("calibration/{}/", object_index % PREFIX_COUNT);
-        let object_url = format!("{bucket_url}/{prefix}{object_index}");
+        let object_url = format!("{bucket_url}/{prefix}{object_index}{suffix}");
         let content = object_index.to_le_bytes().repeat(self.arguments.object_bytes / 8);
         let request = match operation {
             Operation::Put => self.client.put(object_url).body(content.clone()),
+            // A range may end beyond the object.
+            Operation::Get if self.arguments.first_reads => {
+                let last_byte = content.len() as u64 + u64::from(rand::random::<u32>());
+                self.client.get(object_url).header("range", format!("bytes=0-{last_byte}"))
+            }
             Operation::Get => self.client.get(object_url),
             _ => self
                 .client
@@ -94,7 +107,11 @@ impl Workload {
             };
             let workload = self.clone();
             tasks.push(tokio::spawn(async move {
-                workload.send_request(operation, rand::random_range(0..object_count)).await?;
+                // Overwriting an object would make its next read a first one.
+                let suffix = if operation == Operation::Put { "-written" } else { "" };
+                workload
+                    .send_request(operation, rand::random_range(0..object_count), suffix)
+                    .await?;
                 Ok((operation, send_time.elapsed()))
             }));
         }
@@ -111,8 +128,9 @@ fn report_operation(
     let mut latencies: Vec<_> =
         samples.iter().filter(|sample| sample.0 == operation).map(|sample| sample.1).collect();
     latencies.sort();
-    let expected = arguments.profile.get_latency(operation);
     let body_bytes = if operation == Operation::List { 0 } else { arguments.object_bytes as u64 };
+    let history = if arguments.first_reads { ReadHistory::First } else { ReadHistory::Repeated };
+    let expected = arguments.profile.select_latency(operation, body_bytes, history);
     let transfer_ms = arguments.profile.compute_transfer_time(body_bytes).as_secs_f64() * 1000.0;
     let mut is_within_tolerance = true;
     print!("{operation:?}: {} requests", latencies.len());
@@ -142,7 +160,7 @@ async fn main() -> Result<()> {
     stream::iter(0..object_count)
         .map(|index| {
             let workload = workload.clone();
-            tokio::spawn(async move { workload.send_request(Operation::Put, index).await })
+            tokio::spawn(async move { workload.send_request(Operation::Put, index, "").await })
         })
         .buffer_unordered(PRELOAD_CONCURRENCY)
         .map(|result| result?)
@@ -152,6 +170,12 @@ async fn main() -> Result<()> {
     println!("preloaded {object_count} objects without latency at {rate:.0} PUT/s");
 
     emulator.set_profile(profile).await?;
+    // This reads every object once, and opens connections.
+    stream::iter(0..object_count)
+        .map(|index| workload.send_request(Operation::Get, index, ""))
+        .buffer_unordered(PRELOAD_CONCURRENCY)
+        .try_collect::<()>()
+        .await?;
     emulator.reset_statistics().await?;
     let samples = workload.clone().measure_latencies().await?;
     let total = emulator.get_statistics().await?.total;

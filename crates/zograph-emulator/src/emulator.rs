@@ -19,6 +19,8 @@ use crate::{Faults, Profile, Statistics, admin, s3};
 
 /// The bucket that exists at start.
 pub const DEFAULT_BUCKET: &str = "zograph";
+/// The directory bucket that exists at start. It has the rules of S3 Express One Zone.
+pub const DEFAULT_DIRECTORY_BUCKET: &str = "zograph--use1-az4--x-s3";
 
 /// Options of `zograph emulator`.
 #[derive(Clone, Debug, clap::Args)]
@@ -100,7 +102,9 @@ impl Emulator {
             Scheduler::new(arguments.profile, arguments.seed.unwrap_or_else(rand::random));
         scheduler.set_faults(arguments.faults.clone().unwrap_or_default())?;
         let directory = arguments.data_directory.clone();
-        let storage = tokio::task::spawn_blocking(|| Storage::open(directory, DEFAULT_BUCKET));
+        let storage = tokio::task::spawn_blocking(|| {
+            Storage::open(directory, &[DEFAULT_BUCKET, DEFAULT_DIRECTORY_BUCKET])
+        });
         let (storage, limiter) = (Arc::new(storage.await??), Arc::<RateLimiter>::default());
         let state = Arc::new(State {
             service: s3::build_service(storage.clone(), limiter.clone()),

@@ -17,11 +17,12 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use crate::emulator::State;
-use crate::listener::{Disconnect, Reply, spawn_until_shutdown, wait_for_deadline};
-use crate::operation::RequestSummary;
+use crate::listener::{Disconnect, NewConnection, Reply, spawn_until_shutdown, wait_for_deadline};
+use crate::operation::{RequestSummary, copy_range_header};
+use crate::s3::directory_bucket::{check_session, create_session};
 use crate::s3::{self, Execution};
 use crate::statistics::RequestRecord;
-use crate::{Fault, Faults, Operation, Outage, Profile};
+use crate::{Fault, Faults, Operation, Outage, Profile, ReadHistory, Timing};
 
 /// Larger response bodies are paced chunk by chunk; smaller ones are delayed as a whole.
 const MAX_UNPACED_BYTES: u64 = s3::CHUNK_BYTES;
@@ -38,9 +39,9 @@ pub(crate) struct Scheduler {
 /// The random decisions for one request.
 struct Plan {
     profile: Profile,
-    latency: Duration,
-    /// The part of `latency` that passes before the operation takes effect.
-    effect_fraction: f64,
+    timing: Timing,
+    /// Whether the status is 409, not 412, if a conditional put loses to one that overlaps it.
+    has_conflict_status: bool,
     fault: Option<Fault>,
 }
 
@@ -68,7 +69,13 @@ impl Scheduler {
         Ok(())
     }
 
-    fn draw_plan(&mut self, summary: &RequestSummary, now: Instant) -> Plan {
+    fn draw_plan(
+        &mut self,
+        summary: &RequestSummary,
+        request_bytes: u64,
+        history: ReadHistory,
+        now: Instant,
+    ) -> Plan {
         let RequestSummary { operation, ref path, is_conditional_put, .. } = *summary;
         let mut fault =
             self.faults.draw_fault(operation, path, is_conditional_put, &mut self.fault_random);
@@ -77,17 +84,15 @@ impl Scheduler {
         } else if fault == Some(Fault::SlowDownBurst) {
             self.burst_end = Some(now + Duration::from_millis(self.faults.burst_duration_ms));
         }
-        let mut latency =
-            self.profile.get_latency(operation).sample_duration(&mut self.latency_random);
+        let (profile, random) = (self.profile, &mut self.latency_random);
+        let mut timing = profile.sample_timing(operation, request_bytes, history, random);
         if let Some(Fault::Stall(duration)) = fault {
-            latency += duration;
+            timing.latency += duration;
         }
-        Plan {
-            profile: self.profile,
-            latency,
-            effect_fraction: self.latency_random.random(),
-            fault,
-        }
+        let probability = profile.get_parameters().overlap_conflict_probability;
+        let has_conflict_status =
+            is_conditional_put && probability > 0.0 && random.random_bool(probability);
+        Plan { profile, timing, has_conflict_status, fault }
     }
 }
 
@@ -118,20 +123,36 @@ async fn process_request(
 ) -> Option<Reply> {
     let (head, body) = request.into_parts();
     let summary = RequestSummary::parse(&head);
-    let mut plan = state.scheduler.lock().draw_plan(&summary, arrival_time);
+    let object = state.storage.find_object(&summary.path);
+    let history = object.as_ref().map(|it| it.get_read_history(&copy_range_header(&head.headers)));
+    let (declared_bytes, history) = (body.size_hint().lower(), history.unwrap_or_default());
+    let mut plan =
+        state.scheduler.lock().draw_plan(&summary, declared_bytes, history, arrival_time);
+    let connection_time = match head.extensions.get() {
+        Some(NewConnection) => plan.profile.get_parameters().connection_time,
+        None => Duration::ZERO,
+    };
     let body = s3::read_body(body, summary.operation).await;
     let request_bytes = body.as_ref().map_or(0, |body| body.len() as u64);
     // The latency starts when the upload ends, at the profile's rate or the client's if it is lower.
-    let start_time =
-        Instant::now().max(arrival_time + plan.profile.compute_transfer_time(request_bytes));
+    let start_time = Instant::now()
+        .max(arrival_time + connection_time + plan.profile.compute_transfer_time(request_bytes));
     let response = match body {
         Ok(body) => execute_plan(state, &summary, &mut plan, start_time, head, body).await,
         Err(error) => Err(error),
     };
-    let response = response.unwrap_or_else(s3::build_error_response);
+    let mut response = response.unwrap_or_else(s3::build_error_response);
+    if plan.has_conflict_status
+        && response.status() == StatusCode::PRECONDITION_FAILED
+        && state.storage.find_object(&summary.path).as_ref().map(Arc::as_ptr)
+            != object.as_ref().map(Arc::as_ptr)
+    {
+        response = s3::build_error_response(build_conflict_error());
+    }
+    drop(object);
 
     let response_bytes = get_body_length(&response, summary.operation);
-    let mut response_time = start_time + plan.latency;
+    let mut response_time = start_time + plan.timing.latency;
     let response = if response_bytes <= MAX_UNPACED_BYTES {
         response_time += plan.profile.compute_transfer_time(response_bytes);
         response
@@ -181,24 +202,26 @@ async fn execute_plan(
         Some(Fault::SlowDownBurst) => return Err(s3_error!(SlowDown, "injected 503 burst")),
         _ => {}
     }
+    if summary.creates_session {
+        return create_session(&state.storage, summary.get_bucket());
+    }
+    check_session(summary, &head)?;
     let admission = state.limiter.admit_request(plan.profile, summary.operation, &summary.path);
     admission.inspect_err(|_| plan.fault = None)?;
     let mut execution = Execution {
         operation: summary.operation,
         profile: plan.profile,
-        effect_time: start_time + plan.latency.mul_f64(plan.effect_fraction),
+        effect_time: start_time + plan.timing.get_effect_delay(),
         is_partial_delete: plan.fault == Some(Fault::PartialDelete),
     };
     let service = state.service.clone();
     match plan.fault {
-        Some(Fault::Conflict) => {
-            Err(build_error(StatusCode::CONFLICT, "ConditionalRequestConflict"))
-        }
+        Some(Fault::Conflict) => Err(build_conflict_error()),
         Some(Fault::ListFailure) if summary.is_list_continuation => {
             Err(s3_error!(InternalError, "injected listing failure"))
         }
         Some(Fault::ApplyLate(delay)) => {
-            execution.effect_time = start_time + plan.latency + delay;
+            execution.effect_time = start_time + plan.timing.latency + delay;
             spawn_until_shutdown(&state.shutdown, s3::call_service(service, head, body, execution));
             Err(build_error(StatusCode::GATEWAY_TIMEOUT, "GatewayTimeout"))
         }
@@ -212,6 +235,10 @@ async fn execute_plan(
         }
         _ => s3::call_service(service, head, body, execution).await,
     }
+}
+
+fn build_conflict_error() -> S3Error {
+    build_error(StatusCode::CONFLICT, "ConditionalRequestConflict")
 }
 
 fn build_error(status: StatusCode, code: &'static str) -> S3Error {

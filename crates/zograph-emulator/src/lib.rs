@@ -31,10 +31,10 @@ mod storage;
 mod timing_tests;
 
 pub use admin::EmulatorClient;
-pub use emulator::{DEFAULT_BUCKET, Emulator, EmulatorArguments, run};
+pub use emulator::{DEFAULT_BUCKET, DEFAULT_DIRECTORY_BUCKET, Emulator, EmulatorArguments, run};
 pub use faults::{Fault, Faults, Outage};
 pub use listener::reserve_file_descriptors;
 pub use operation::Operation;
-pub use profile::{Latency, Profile, ProfileParameters};
+pub use profile::{Latency, Profile, ProfileParameters, ReadHistory, Timing};
 pub use proxy::{Proxy, ProxyFaults, ProxyOptions, ProxyStatistics};
 pub use statistics::{Counters, Statistics};

@@ -2,6 +2,7 @@
 
 use std::error::Error;
 use std::net::SocketAddr;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 use std::{fmt, io};
 
@@ -38,6 +39,10 @@ impl fmt::Display for Disconnect {
 }
 
 impl Error for Disconnect {}
+
+/// An extension of the first request of a connection.
+#[derive(Clone, Copy)]
+pub(crate) struct NewConnection;
 
 pub(crate) type Reply = Result<Response<Body>, Disconnect>;
 
@@ -101,8 +106,14 @@ async fn serve_connection<F: Future<Output = Reply>>(
     handler: impl Fn(Request<Incoming>) -> F,
 ) -> io::Result<()> {
     stream.set_nodelay(true)?;
-    let connection =
-        http1::Builder::new().serve_connection(TokioIo::new(&mut stream), service_fn(handler));
+    let is_new = AtomicBool::new(true);
+    let service = service_fn(move |mut request: Request<Incoming>| {
+        if is_new.swap(false, Ordering::Relaxed) {
+            request.extensions_mut().insert(NewConnection);
+        }
+        handler(request)
+    });
+    let connection = http1::Builder::new().serve_connection(TokioIo::new(&mut stream), service);
     if let Err(error) = connection.await
         && error.source().and_then(|source| source.downcast_ref()) == Some(&Disconnect::Reset)
     {

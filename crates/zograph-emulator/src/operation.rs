@@ -1,7 +1,8 @@
 //! Classification of S3 requests for latencies, limits, faults and statistics.
 
+use hyper::header::HeaderValue;
 use hyper::http::request::Parts;
-use hyper::{Method, header};
+use hyper::{HeaderMap, Method, header};
 use percent_encoding::percent_decode_str;
 use serde::{Deserialize, Serialize};
 
@@ -44,6 +45,7 @@ pub(crate) struct RequestSummary {
     pub(crate) path: String,
     pub(crate) is_conditional_put: bool,
     pub(crate) is_list_continuation: bool,
+    pub(crate) creates_session: bool,
 }
 
 impl RequestSummary {
@@ -56,8 +58,10 @@ impl RequestSummary {
         let path = percent_decode_str(request.uri.path()).decode_utf8_lossy();
         let path = path.strip_prefix('/').unwrap_or(&path);
         let (bucket, key) = path.split_once('/').unwrap_or((path, ""));
+        let creates_session =
+            request.method == Method::GET && key.is_empty() && has_parameter("session");
         let operation = match request.method {
-            _ if bucket.is_empty() => Operation::Other,
+            _ if bucket.is_empty() || creates_session => Operation::Other,
             Method::GET if key.is_empty() && !has_parameter("location") => Operation::List,
             Method::POST if key.is_empty() && has_parameter("delete") => Operation::BatchDelete,
             _ if key.is_empty() => Operation::Other,
@@ -83,8 +87,18 @@ impl RequestSummary {
                     .any(|name| request.headers.contains_key(name)),
             is_list_continuation: is_list
                 && (has_parameter("continuation-token") || has_parameter("marker")),
+            creates_session,
         }
     }
+
+    pub(crate) fn get_bucket(&self) -> &str {
+        self.path.split('/').next().unwrap_or_default()
+    }
+}
+
+/// Returns the `Range` header. A clone would keep the connection's read buffer alive.
+pub(crate) fn copy_range_header(headers: &HeaderMap) -> Option<HeaderValue> {
+    HeaderValue::from_bytes(headers.get(header::RANGE)?.as_bytes()).ok()
 }
 
 /// Returns `path` up to and including its last slash.

@@ -8,10 +8,12 @@ use hyper::http::Extensions;
 use s3s::dto::*;
 use s3s::{Body, S3, S3Request, S3Response, S3Result, s3_error};
 
+use super::directory_bucket::{choose_etag, is_directory_bucket};
 use super::payload::Payload;
 use super::{CHUNK_BYTES, Execution, listing, run_work};
 use crate::limits::RateLimiter;
 use crate::listener::wait_for_deadline;
+use crate::operation::copy_range_header;
 use crate::storage::{Attributes, Conditions, Description, Reader, Storage, matches_etag};
 
 const MAX_DELETE_KEYS: usize = 1_000;
@@ -130,7 +132,8 @@ impl S3 for Backend {
 
     async fn list_buckets(&self, request: S3Request<ListBucketsInput>) -> Reply<ListBucketsOutput> {
         self.apply_effect(&request.extensions, |storage| {
-            let names = storage.list_buckets().into_iter();
+            let names =
+                storage.list_buckets().into_iter().filter(|name| !is_directory_bucket(name));
             let buckets = names.map(|name| Bucket { name: Some(name), ..Bucket::default() });
             Ok(ListBucketsOutput { buckets: Some(buckets.collect()), ..Default::default() })
         })
@@ -146,7 +149,7 @@ impl S3 for Backend {
         let conditions = Conditions::for_write(input.if_match, input.if_none_match)?;
         let description = Description {
             size: bytes.len() as u64,
-            etag: hex::encode(md5),
+            etag: choose_etag(&input.bucket, hex::encode(md5)),
             attributes: Attributes::new(input.content_type, input.metadata),
         };
         let e_tag = Some(ETag::Strong(description.etag.clone()));
@@ -163,8 +166,11 @@ impl S3 for Backend {
 
     async fn get_object(
         &self,
-        S3Request { input, extensions, .. }: S3Request<GetObjectInput>,
+        S3Request { input, extensions, headers, .. }: S3Request<GetObjectInput>,
     ) -> Reply<GetObjectOutput> {
+        let profile = get_extension::<Execution>(&extensions)?.profile;
+        let is_first_read_slower = profile.get_parameters().first_reads.is_some();
+        let range_header = copy_range_header(&headers);
         self.apply_effect(&extensions, move |storage| {
             let (object, reader) = storage.get_bucket(&input.bucket)?.open_object(&input.key)?;
             let mut output = describe_object!(GetObjectOutput, input, &object.description);
@@ -175,6 +181,9 @@ impl S3 for Backend {
                 .map(|range| format!("bytes {}-{}/{size}", range.start, range.end - 1));
             let range = range.unwrap_or(0..size);
             output.content_length = Some((range.end - range.start) as i64);
+            if is_first_read_slower {
+                object.record_read(range_header);
+            }
             output.body = Some(Self::build_body(reader, range)?);
             Ok(output)
         })
@@ -221,6 +230,7 @@ impl S3 for Backend {
             )
             .map_err(|_| s3_error!(PreconditionFailed))?;
             let mut description = source.description.clone();
+            description.etag = choose_etag(&input.bucket, description.etag);
             let attributes = Attributes::new(input.content_type, input.metadata);
             description.attributes = match input.metadata_directive {
                 Some(directive) if directive.as_str() == MetadataDirective::REPLACE => attributes,

@@ -9,6 +9,7 @@ use s3s::dto::{
 };
 use s3s::{S3Result, s3_error};
 
+use super::directory_bucket::{check_listing, is_directory_bucket, select_unordered_page};
 use crate::storage::{ListEntry, Storage};
 
 const MAX_PAGE_KEYS: i32 = 1_000;
@@ -19,6 +20,9 @@ pub(super) fn list_objects_v2(
     storage: &Storage,
     input: ListObjectsV2Input,
 ) -> S3Result<ListObjectsV2Output> {
+    if is_directory_bucket(&input.bucket) {
+        check_listing(&input)?;
+    }
     let token = input.continuation_token.as_deref().map(decode_token).transpose()?;
     let marker = token.or(input.start_after.clone());
     let start_after = input.start_after.map(|key| encode_key(key, &input.encoding_type));
@@ -56,6 +60,9 @@ pub(super) fn list_objects(
     storage: &Storage,
     input: ListObjectsInput,
 ) -> S3Result<ListObjectsOutput> {
+    if is_directory_bucket(&input.bucket) {
+        return Err(s3_error!(NotImplemented, "a directory bucket supports only ListObjectsV2"));
+    }
     let (mut page, last_name) = list_page(storage, input)?;
     page.next_marker = last_name.map(|name| encode_key(name, &page.encoding_type));
     Ok(page)
@@ -70,12 +77,17 @@ fn list_page(
     let limit = usize::try_from(max_keys.min(MAX_PAGE_KEYS))
         .map_err(|_| s3_error!(InvalidArgument, "max-keys must not be negative, got {max_keys}"))?;
     let prefix = input.prefix.unwrap_or_default();
-    let mut entries = storage.get_bucket(&input.bucket)?.list_entries(
-        &prefix,
-        input.delimiter.as_deref().filter(|delimiter| !delimiter.is_empty()),
-        input.marker.as_deref().unwrap_or_default(),
-        limit + 1,
-    );
+    let (bucket, marker) = (storage.get_bucket(&input.bucket)?, input.marker.as_deref());
+    let delimiter = input.delimiter.as_deref().filter(|delimiter| !delimiter.is_empty());
+    let mut entries = if is_directory_bucket(&input.bucket) {
+        select_unordered_page(
+            bucket.list_entries(&prefix, delimiter, "", usize::MAX),
+            marker,
+            limit + 1,
+        )
+    } else {
+        bucket.list_entries(&prefix, delimiter, marker.unwrap_or_default(), limit + 1)
+    };
     let has_more = entries.len() > limit;
     entries.truncate(limit);
     let last_name = entries.last().filter(|_| has_more).map(|entry| entry.name.clone());

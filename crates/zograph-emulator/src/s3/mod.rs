@@ -1,6 +1,7 @@
 //! The S3 protocol: `s3s` parses requests and encodes responses, and [`Storage`] holds the objects.
 
 mod backend;
+pub(crate) mod directory_bucket;
 mod listing;
 mod payload;
 

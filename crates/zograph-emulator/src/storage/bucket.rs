@@ -67,7 +67,7 @@ impl Bucket {
         let mut index = Index::default();
         if let Some(directory) = &directory {
             for (key, description) in directory.load_descriptions()? {
-                index.replace_object(&key, Some(StoredObject { description, bytes: Bytes::new() }));
+                index.replace_object(&key, Some(StoredObject::new(description, Bytes::new())));
             }
         }
         Ok(Self {
@@ -88,7 +88,7 @@ impl Bucket {
         &self.key_locks[self.key_hasher.hash_one(key) as usize % KEY_LOCK_COUNT]
     }
 
-    fn find_object(&self, key: &str) -> Option<Arc<StoredObject>> {
+    pub(super) fn find_object(&self, key: &str) -> Option<Arc<StoredObject>> {
         self.index.read().objects.get(key).cloned()
     }
 
@@ -126,7 +126,7 @@ impl Bucket {
                 (parts.collect::<S3Result<Vec<_>>>()?.concat().into(), None)
             }
         };
-        Ok(StagedObject { bucket: self, key, object: StoredObject { description, bytes }, path })
+        Ok(StagedObject { bucket: self, key, object: StoredObject::new(description, bytes), path })
     }
 
     /// Deletes `key`. The deletion is durable after [`Self::sync_keys`].

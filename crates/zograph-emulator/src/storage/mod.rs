@@ -17,6 +17,7 @@ use s3s::{S3Error, S3Result, s3_error};
 use self::bucket::Bucket;
 pub(crate) use self::bucket::ListEntry;
 use self::disk::DataDirectory;
+use self::object::StoredObject;
 pub(crate) use self::object::{Attributes, Conditions, Description, Reader, matches_etag};
 
 /// On disk, the methods of this module block.
@@ -26,15 +27,17 @@ pub(crate) struct Storage {
 }
 
 impl Storage {
-    /// Loads the buckets under `path`, if given, and creates `initial_bucket` if it is missing.
-    pub(crate) fn open(path: Option<PathBuf>, initial_bucket: &str) -> Result<Self> {
+    /// Loads the buckets under `path`, if given, and creates those of `initial_buckets` that are missing.
+    pub(crate) fn open(path: Option<PathBuf>, initial_buckets: &[&str]) -> Result<Self> {
         let directory = path.map(|path| {
             DataDirectory::open(&path)
                 .with_context(|| format!("cannot open the data directory {}", path.display()))
         });
         let storage = Self { directory: directory.transpose()?, buckets: RwLock::default() };
         let names = storage.directory.as_ref().map(DataDirectory::list_buckets).transpose()?;
-        for name in names.iter().flatten().map(String::as_str).chain([initial_bucket]) {
+        for name in
+            names.iter().flatten().map(String::as_str).chain(initial_buckets.iter().copied())
+        {
             storage.open_bucket(name).with_context(|| format!("cannot load bucket {name:?}"))?;
         }
         Ok(storage)
@@ -61,6 +64,12 @@ impl Storage {
     pub(crate) fn get_bucket(&self, name: &str) -> S3Result<Arc<Bucket>> {
         let bucket = self.buckets.read().get(name).cloned();
         bucket.ok_or_else(|| s3_error!(NoSuchBucket, "bucket {name:?} does not exist"))
+    }
+
+    /// Returns the current version of the object at `bucket/key`.
+    pub(crate) fn find_object(&self, path: &str) -> Option<Arc<StoredObject>> {
+        let (bucket, key) = path.split_once('/')?;
+        self.buckets.read().get(bucket)?.find_object(key)
     }
 
     pub(crate) fn list_buckets(&self) -> Vec<String> {

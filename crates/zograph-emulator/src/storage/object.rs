@@ -1,5 +1,6 @@
 //! The description and content of one object, and write conditions.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
@@ -7,11 +8,17 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
+use hyper::header::HeaderValue;
+use parking_lot::Mutex;
 use s3s::dto::{ETagCondition, Metadata, Timestamp};
 use s3s::{S3Result, s3_error};
 use serde::{Deserialize, Serialize};
 
 use super::convert_io_error;
+use crate::ReadHistory;
+
+/// No source gives the age from which S3 reads an object more slowly.
+const OLD_OBJECT_AGE: Duration = Duration::from_secs(3600);
 
 /// The properties of an object that do not depend on its content.
 #[derive(Clone, Serialize, Deserialize)]
@@ -44,6 +51,30 @@ pub(crate) struct StoredObject {
     pub(crate) description: Description,
     /// Empty if the content is on disk.
     pub(super) bytes: Bytes,
+    /// The `Range` headers with which this version has been read, if the profile depends on that.
+    read_ranges: Mutex<BTreeSet<Option<HeaderValue>>>,
+}
+
+impl StoredObject {
+    pub(super) fn new(description: Description, bytes: Bytes) -> Self {
+        Self { description, bytes, read_ranges: Mutex::default() }
+    }
+
+    pub(crate) fn get_read_history(&self, range: &Option<HeaderValue>) -> ReadHistory {
+        let modified_time =
+            UNIX_EPOCH + Duration::from_secs(self.description.attributes.modified_s);
+        match self.read_ranges.lock().contains(range) {
+            true => ReadHistory::Repeated,
+            false if modified_time.elapsed().is_ok_and(|age| age >= OLD_OBJECT_AGE) => {
+                ReadHistory::FirstOfOldObject
+            }
+            false => ReadHistory::First,
+        }
+    }
+
+    pub(crate) fn record_read(&self, range: Option<HeaderValue>) {
+        self.read_ranges.lock().insert(range);
+    }
 }
 
 /// The content of one version of an object. It stays readable after an overwrite or a delete.

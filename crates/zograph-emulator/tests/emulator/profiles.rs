@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use futures::future::join_all;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
-use zograph_emulator::{Operation, Profile};
+use zograph_emulator::{Operation, Profile, ReadHistory};
 
 use crate::fixture::{Fixture, get_status};
 
@@ -14,6 +14,7 @@ fn sampled_percentiles_match_the_documented_values() {
     let mut random = StdRng::seed_from_u64(1);
     for (profile, percentiles) in [
         (Profile::S3, [(50.0, 200.0), (20.0, 100.0), (40.0, 200.0)]),
+        (Profile::S3Measured, [(49.0, 100.0), (23.0, 100.0), (40.0, 200.0)]),
         (Profile::S3Express, [(10.0, 25.0), (3.0, 9.0), (10.0, 40.0)]),
         (Profile::OneWritePerSecond, [(150.0, 500.0), (50.0, 200.0), (80.0, 300.0)]),
         (Profile::None, [(0.0, 0.0); 3]),
@@ -29,6 +30,31 @@ fn sampled_percentiles_match_the_documented_values() {
                 assert!(is_close, "{profile:?} {operation:?}: {actual_ms} ms, not {expected_ms}");
             }
         }
+    }
+}
+
+#[test]
+fn measured_puts_follow_the_published_sizes_and_take_effect_late() {
+    let (profile, mut random) = (Profile::S3Measured, StdRng::seed_from_u64(1));
+    // The first two means follow from the published percentiles.
+    for (byte_count, expected_mean_ms) in
+        [(8 << 10, 51.4), (128 << 10, 68.7), (1_000_000, 161.0), (10_000_000, 261.0)]
+    {
+        let sample_ms = |_| {
+            let timing = profile.sample_timing(
+                Operation::Put,
+                byte_count,
+                ReadHistory::Repeated,
+                &mut random,
+            );
+            assert!((0.9..=1.0).contains(&timing.effect_fraction));
+            (timing.latency + profile.compute_transfer_time(byte_count)).as_secs_f64() * 1000.0
+        };
+        let mean_ms = (0..20_000).map(sample_ms).sum::<f64>() / 20_000.0;
+        assert!(
+            (mean_ms / expected_mean_ms - 1.0).abs() < 0.02,
+            "{byte_count} bytes: {mean_ms} ms"
+        );
     }
 }
 

@@ -1,4 +1,5 @@
-//! Checks that the trees of one table agree with each other, and that its edges have endpoints.
+//! Checks that the trees of one table agree with each other, that its edges have endpoints, and
+//! that its rows have their owners.
 //!
 //! The incoming tree and the indexes are derived from the primary tree. Comparing sums of hashes
 //! takes one scan of each; single lookups follow only to name a row that differs.
@@ -51,6 +52,7 @@ pub(super) async fn check_table(snapshot: &Snapshot, table: &TableSchema) -> Res
     while let Some(page) = read_page(&mut scanner).await? {
         row_count += page.len() as u64;
         check.check_endpoints(&mut nodes, &page).await?;
+        check.check_owners(&page).await?;
         for Entry { key, value, .. } in page {
             table.decode_row(Direction::Outgoing, &key, value.as_deref().unwrap_or_default())?;
             table.visit_tree_writes(key, None, value, |tree, key, value| {
@@ -132,6 +134,22 @@ impl TableCheck<'_> {
             }
         }
         Ok(())
+    }
+
+    /// A code graph of format 1 may have rows without their owners until it has their index.
+    async fn check_owners(&self, page: &[Entry]) -> Result<()> {
+        let table = self.table;
+        let is_checked = table.needs_owner_check() && table.find_owner_order().is_some();
+        let Some(ownership) = table.owner.filter(|_| is_checked) else { return Ok(()) };
+        let mut rows = BTreeMap::new();
+        for Entry { key, value, .. } in page {
+            let owner = table.extract_owner_key(key, value.as_deref().unwrap_or_default())?;
+            rows.extend(owner.map(|owner| (owner, key)));
+        }
+        let (rows, tree) = (Vec::from_iter(rows), ownership.table.get_tree(Direction::Outgoing));
+        let lookups = (0..rows.len()).map(|index| self.get_value(tree, &rows[index].0));
+        let missing = run_concurrently(lookups).await?.iter().position(Option::is_none);
+        missing.map_or(Ok(()), |index| Err(self.create_violation(rows[index].1, "has no owner")))
     }
 
     /// Fails for the first row whose entry in `tree` is missing or different.

@@ -58,10 +58,10 @@ impl Graph<'_> {
             Mutation::ReplaceEdges { table, from, to, rows } => {
                 let table = schema.get_table(&table)?;
                 let filter = table.convert_endpoints(from, to)?;
-                Box::pin(self.replace_rows(table, filter, rows)).await.map(drop)
+                Box::pin(self.replace_rows(table, filter, rows)).await
             }
             Mutation::ReplaceRows { table, filter, rows } => {
-                Box::pin(self.replace_rows(schema.get_table(&table)?, filter, rows)).await.map(drop)
+                Box::pin(self.replace_rows(schema.get_table(&table)?, filter, rows)).await
             }
             Mutation::SetOwner { table, owner } => {
                 Box::pin(self.set_owner(&table, owner.as_deref())).await

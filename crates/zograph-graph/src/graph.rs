@@ -203,11 +203,36 @@ impl<'a> Graph<'a> {
         previous: Option<&[u8]>,
         value: Option<Bytes>,
     ) -> Result<()> {
+        self.recheck_change(table, &key, value.is_some());
+        self.write_trees(table, key, previous, value)
+    }
+
+    /// Overwrites a row that this transaction has read as `previous`. The nodes in its key exist
+    /// already, and deleting one of them checks the row, so they need no lookup.
+    pub(crate) fn update_entry(
+        &mut self,
+        table: &TableSchema,
+        key: Bytes,
+        previous: &[u8],
+        value: Bytes,
+    ) -> Result<()> {
+        if table.owner.is_some() && !table.has_owner_in_key() {
+            self.recheck_change(table, &key, true);
+        }
+        self.write_trees(table, key, Some(previous), Some(value))
+    }
+
+    fn write_trees(
+        &mut self,
+        table: &TableSchema,
+        key: Bytes,
+        previous: Option<&[u8]>,
+        value: Option<Bytes>,
+    ) -> Result<()> {
         self.transaction.check_size()?;
         self.check_change_count(table, 1)?;
         self.changed_row_count += 1;
         self.record_table_change(&table.name);
-        self.recheck_change(table, &key, value.is_some());
         table.visit_tree_writes(key, previous, value, |tree, key, value| match value {
             Some(value) => self.transaction.put(tree, key, value),
             None => self.transaction.delete(tree, key),

@@ -13,49 +13,69 @@ use crate::{
 };
 
 /// The rows that a replacement changed.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ReplacedRows {
-    /// The rows that were inserted or overwritten.
-    pub written_count: u64,
+    /// The primary keys of the rows that are new in the selection.
+    pub added_keys: Vec<Bytes>,
+    /// The rows that got other values.
+    pub updated_count: u64,
     /// The rows that were deleted.
     pub deleted_count: u64,
 }
 
 impl Graph<'_> {
     /// Makes `rows` the only rows of `table` whose columns equal the fields of `filter`.
-    pub async fn replace_rows(
+    pub(crate) async fn replace_rows(
         &mut self,
         table: &TableSchema,
         filter: Record,
         rows: Vec<Record>,
-    ) -> Result<ReplacedRows> {
+    ) -> Result<()> {
         let Selection { order, range, values } = table.select_rows(filter)?;
-        let mut new_rows = table.encode_replacements(&values, rows)?;
-        let (mut replaced, mut deleted_keys) = (ReplacedRows::default(), Vec::new());
-        for (key, previous) in self.list_rows(table, order, range).await? {
-            match new_rows.remove(&key) {
-                Some(value) if table.are_values_equal(&key, &previous, &value)? => {}
-                Some(value) => {
-                    self.replace_entry(table, key, Some(&previous), Some(value))?;
-                    replaced.written_count += 1;
+        let rows = table.encode_replacements(&values, rows)?;
+        let is_selected_by_key =
+            values.iter().all(|(position, _)| *position < table.key_column_count);
+        self.replace_range(table, (order, range), rows, is_selected_by_key).await.map(drop)
+    }
+
+    /// Makes the encoded `rows`, which are in key order, the only rows in `range` of `order`. Unless
+    /// `is_selected_by_key`, the key of one may exist outside that range, and is overwritten.
+    pub async fn replace_range(
+        &mut self,
+        table: &TableSchema,
+        (order, range): (SortOrder<'_>, KeyRange),
+        rows: impl IntoIterator<Item = (Bytes, Bytes)>,
+        is_selected_by_key: bool,
+    ) -> Result<ReplacedRows> {
+        let mut old_rows = self.list_rows(table, order, range).await?;
+        if !matches!(order, SortOrder::Key(Direction::Outgoing)) {
+            old_rows.sort_by(|left, right| left.0.cmp(&right.0));
+        }
+        let (mut old_rows, mut removed_rows) = (old_rows.into_iter().peekable(), Vec::new());
+        let mut replaced = ReplacedRows::default();
+        for (key, value) in rows {
+            removed_rows
+                .extend(std::iter::from_fn(|| old_rows.next_if(|(old_key, _)| *old_key < key)));
+            if let Some((_, previous)) = old_rows.next_if(|(old_key, _)| *old_key == key) {
+                if !table.are_values_equal(&key, &previous, &value)? {
+                    self.update_entry(table, key, &previous, value)?;
+                    replaced.updated_count += 1;
                 }
-                None => {
-                    self.replace_entry(table, key.clone(), Some(&previous), None)?;
-                    deleted_keys.push(key);
-                }
+                continue;
             }
+            replaced.added_keys.push(key.clone());
+            match is_selected_by_key {
+                true => self.replace_entry(table, key, None, Some(value))?,
+                false => self.write_entry(table, key, Some(value)).await?,
+            }
+        }
+        let mut deleted_keys = Vec::new();
+        for (key, previous) in removed_rows.into_iter().chain(old_rows) {
+            self.replace_entry(table, key.clone(), Some(&previous), None)?;
+            deleted_keys.push(key);
         }
         replaced.deleted_count = deleted_keys.len() as u64;
-        replaced.written_count += new_rows.len() as u64;
         self.delete_owned_rows(table, deleted_keys, false).await?;
-        // Unless the key has every selecting column, a new row can overwrite an unselected one.
-        let can_overwrite = values.iter().any(|(position, _)| *position >= table.key_column_count);
-        for (key, value) in new_rows {
-            match can_overwrite {
-                true => self.write_entry(table, key, Some(value)).await?,
-                false => self.replace_entry(table, key, None, Some(value))?,
-            }
-        }
         Ok(replaced)
     }
 
@@ -120,12 +140,5 @@ impl TableSchema {
             add_row(record).map_err(|error| add_context(error, format_args!("rows[{index}]")))?;
         }
         Ok(encoded)
-    }
-
-    /// Returns whether two encodings of the row `key` have the same values. Their bytes differ if a
-    /// column was added or dropped between the two writes.
-    pub fn are_values_equal(&self, key: &[u8], left: &[u8], right: &[u8]) -> Result<bool> {
-        let decode = |value| self.decode_row(Direction::Outgoing, key, value);
-        Ok(left == right || decode(left)? == decode(right)?)
     }
 }

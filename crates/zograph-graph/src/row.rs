@@ -176,7 +176,7 @@ impl TableSchema {
 
     /// Returns the encoded row `value` with each column ID replaced by its entry in `new_ids`. Omits
     /// the fields without an entry.
-    pub(crate) fn replace_column_ids(
+    pub fn replace_column_ids(
         &self,
         mut value: &[u8],
         new_ids: &BTreeMap<ColumnId, ColumnId>,
@@ -191,6 +191,34 @@ impl TableSchema {
             }
         }
         Ok(output.into())
+    }
+
+    /// Returns whether two encodings of the row `key` have the same values. Their bytes differ if a
+    /// column was added or dropped between the two writes.
+    pub fn are_values_equal(&self, key: &[u8], left: &[u8], right: &[u8]) -> Result<bool> {
+        if left == right {
+            return Ok(true);
+        }
+        // Most rows that differ have the same fields in the same order, and need no decoding.
+        let (mut left_fields, mut right_fields) = (left, right);
+        while let Some(((id, body), (other_id, other_body))) =
+            read_field(&mut left_fields).zip(read_field(&mut right_fields))
+        {
+            let is_text_or_integer = |position: usize| {
+                matches!(
+                    self.columns[position].column_type,
+                    ColumnType::Scalar(ScalarType::String | ScalarType::Int64)
+                )
+            };
+            if id == other_id
+                && body != other_body
+                && self.find_column_by_id(id).is_some_and(is_text_or_integer)
+            {
+                return Ok(false);
+            }
+        }
+        let decode = |value| self.decode_row(Direction::Outgoing, key, value);
+        Ok(decode(left)? == decode(right)?)
     }
 
     /// Decodes an entry of the tree with the sort order `direction` into `visitor`.

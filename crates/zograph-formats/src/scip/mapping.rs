@@ -9,7 +9,6 @@ use scip::types::symbol_information::Kind;
 use scip::types::{
     Document, MultiLineRange, Occurrence, SingleLineRange, SymbolInformation, SymbolRole,
 };
-use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 use zograph_graph::limits::MAX_ROW_BYTES;
 use zograph_graph::{Record, Value};
@@ -23,7 +22,7 @@ const MAX_TEXT_BYTES: usize = MAX_ROW_BYTES / 4;
 /// One file, the edges that it owns, and their endpoints.
 ///
 /// A file owns the edges that start at it, and the edges between symbols whose `file` is its path.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Debug)]
 pub struct FileGraph {
     /// The `File` row. Its `content_hash` covers every other row.
     pub file: Record,

@@ -40,7 +40,7 @@ impl ScipTable {
     }
 
     /// Returns the column that holds the path of the file that owns a row, if files own the rows.
-    pub fn get_owner_column(self) -> Option<&'static str> {
+    fn get_owner_column(self) -> Option<&'static str> {
         match self {
             Self::File | Self::Symbol => None,
             Self::Defines | Self::References => Some("from"),

@@ -7,9 +7,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zograph_commit::{Error, ErrorCode, Result};
-use zograph_formats::scip::{FileGraph, ScipTable};
-use zograph_graph::{Graph, Record, TableSchema, Value, run_concurrently, run_sorted_lookups};
+use zograph_formats::scip::ScipTable;
+use zograph_graph::{Direction, Graph, run_concurrently, run_sorted_lookups};
 
+use super::rows::{PackedFile, PackedRows, Tables, ValueTranslator, create_templates};
 use super::tables::find_preparation;
 use super::{ScipImport, encode_changed_file, is_in_repository};
 use crate::load::publish::{LoadPayload, LoadResult};
@@ -29,7 +30,7 @@ pub(in crate::load) struct FileCommit {
     table_prefix: String,
     /// The repository whose other files are deleted.
     pruned_repository: Option<String>,
-    files: Vec<FileGraph>,
+    files: Vec<PackedFile>,
 }
 
 impl LoadWrite {
@@ -47,12 +48,19 @@ impl LoadWrite {
         let task_import = Arc::clone(import);
         let read_files = move || {
             let positions = 0..task_import.index.documents.len();
-            positions.map(|position| task_import.read_file_graph(position)).collect::<Result<_>>()
+            let templates = create_templates()?;
+            let pack_file =
+                |position| PackedFile::pack(&templates, task_import.read_file_graph(position)?);
+            positions.map(pack_file).collect::<Result<_>>()
+        };
+        let files = match self.database.store().runtime().run_blocking(read_files).await {
+            Err(Error { code: ErrorCode::LimitExceeded, .. }) => return Ok(None),
+            files => files?,
         };
         let payload = LoadPayload::Files(FileCommit {
             table_prefix: options.table_prefix.clone(),
             pruned_repository: options.prune.then(|| index.repository.clone()),
-            files: self.database.store().runtime().run_blocking(read_files).await?,
+            files,
         });
         let digest = self.compute_digest(&[index.digest]);
         let mut result = self.submit_commit(&payload, digest).await;
@@ -74,7 +82,8 @@ impl LoadWrite {
 
 struct FileWriter<'a, 'g> {
     graph: &'a mut Graph<'g>,
-    tables: BTreeMap<ScipTable, Arc<TableSchema>>,
+    tables: Tables,
+    templates: Tables,
     /// The numbers of written and of deleted rows.
     counts: BTreeMap<ScipTable, [u64; 2]>,
 }
@@ -95,28 +104,32 @@ impl FileCommit {
             let name = table.format_name(&self.table_prefix);
             tables.insert(table, Arc::clone(graph.schema().get_table(&name)?));
         }
-        let mut writer = FileWriter { graph, tables, counts: BTreeMap::new() };
-        let get_path = |graph: &FileGraph| graph.file.get("path").cloned().unwrap_or_default();
-        let paths: Vec<_> = self.files.iter().map(get_path).collect();
-        let encode_key =
-            |path| writer.tables[&ScipTable::File].encode_key(std::slice::from_ref(path));
-        let keys = paths.iter().map(encode_key).collect::<Result<Vec<_>>>()?;
-        let (mut files, mut symbols) = (self.files, Vec::new());
-        files.iter_mut().for_each(|file| symbols.append(&mut file.symbols));
-        let (stored_files, new_symbols) =
-            futures::try_join!(writer.read_files(&keys), writer.list_new_symbols(symbols))?;
-        for (key, value) in new_symbols {
-            writer.write_row(ScipTable::Symbol, key, None, value)?;
-        }
-        for (position, (FileGraph { file, edges, .. }, stored)) in
-            files.into_iter().zip(stored_files).enumerate()
+        let mut writer =
+            FileWriter { graph, tables, templates: create_templates()?, counts: BTreeMap::new() };
+        let files = Arc::clone(&writer.tables[&ScipTable::File]);
+        let encode_key = |packed: &PackedFile| {
+            files.encode_key(&[
+                files.convert_value(0, packed.file.get("path").cloned().unwrap_or_default())?
+            ])
+        };
+        let keys = self.files.iter().map(encode_key).collect::<Result<Vec<_>>>()?;
+        let stored_files = writer.read_files(&keys).await?;
+        let mut symbols = BTreeMap::new();
+        for ((PackedFile { file, rows }, key), stored) in
+            self.files.into_iter().zip(&keys).zip(stored_files)
         {
-            let (key, files) = (&keys[position], &writer.tables[&ScipTable::File]);
-            if let Some(value) = encode_changed_file(files, key, file, stored.as_deref())? {
+            if let Some(value) = encode_changed_file(&files, key, file, stored.as_deref())? {
                 writer.write_row(ScipTable::File, key.clone(), stored.as_deref(), value)?;
             }
-            writer.replace_edges(&paths[position], edges).await?;
+            // The endpoints of the other edges exist.
+            let endpoints = writer.replace_edges(key, &rows).await?;
+            if let Some(packed) = rows.get(&ScipTable::Symbol).filter(|_| !endpoints.is_empty()) {
+                symbols.extend(
+                    packed.unpack()?.into_iter().filter(|(key, _)| endpoints.contains(key)),
+                );
+            }
         }
+        writer.add_missing_symbols(symbols.into_iter().collect()).await?;
         if let Some(repository) = &self.pruned_repository {
             writer.prune_files(repository, &keys.into_iter().collect()).await?;
         }
@@ -165,35 +178,41 @@ impl FileWriter<'_, '_> {
         Ok(futures::try_join!(run_concurrently(reads), run_concurrently(probes))?.0)
     }
 
-    /// Encodes those of `symbols` that the branch lacks.
-    async fn list_new_symbols(&self, symbols: Vec<Record>) -> Result<Vec<(Bytes, Bytes)>> {
-        let table = &self.tables[&ScipTable::Symbol];
-        let mut records = BTreeMap::new();
-        for symbol in symbols {
-            let id = symbol.get("id").unwrap_or(&Value::Null);
-            records.insert(table.encode_key(std::slice::from_ref(id))?, symbol);
-        }
-        let records = Vec::from_iter(records);
-        let probe = |index: usize| self.graph.contains_row(table, &records[index].0);
-        let exists = run_sorted_lookups(records.len(), probe).await?;
-        let missing = records.into_iter().zip(exists).filter(|(_, exists)| !exists);
-        let encode =
-            |((key, symbol), _)| Ok((key, table.encode_value(&table.convert_row(symbol)?)?));
-        missing.map(encode).collect()
-    }
-
-    /// Makes `edges` the only edges of the file `path`.
-    async fn replace_edges(&mut self, path: &Value, edges: Vec<(ScipTable, Record)>) -> Result<()> {
-        let mut rows = BTreeMap::<_, Vec<_>>::new();
-        edges.into_iter().for_each(|(table, edge)| rows.entry(table).or_default().push(edge));
-        for table in ScipTable::ALL {
-            let Some(column) = table.get_owner_column() else { continue };
-            let filter = Record::from_iter([(column, path.clone())]);
-            let rows = rows.remove(&table).unwrap_or_default();
-            let replaced = self.graph.replace_rows(&self.tables[&table], filter, rows).await?;
-            self.add_counts(table, replaced.written_count, replaced.deleted_count);
+    async fn add_missing_symbols(&mut self, symbols: Vec<(Bytes, Bytes)>) -> Result<()> {
+        let table = Arc::clone(&self.tables[&ScipTable::Symbol]);
+        let translator = ValueTranslator::new(&self.templates[&ScipTable::Symbol], &table);
+        let probe = |index: usize| self.graph.contains_row(&table, &symbols[index].0);
+        let exists = run_sorted_lookups(symbols.len(), probe).await?;
+        for ((key, value), _) in symbols.into_iter().zip(exists).filter(|(_, exists)| !exists) {
+            self.write_row(ScipTable::Symbol, key, None, translator.translate_value(&value)?)?;
         }
         Ok(())
+    }
+
+    /// Makes `rows` the only edges of the file `key`, and returns the endpoints of the new ones.
+    async fn replace_edges(
+        &mut self,
+        key: &[u8],
+        rows: &BTreeMap<ScipTable, PackedRows>,
+    ) -> Result<BTreeSet<Bytes>> {
+        let mut endpoints = BTreeSet::new();
+        for (name, table) in self.tables.clone() {
+            let Some(order) = table.find_owner_order() else { continue };
+            let translator = ValueTranslator::new(&self.templates[&name], &table);
+            let mut rows = rows.get(&name).map_or(Ok(Vec::new()), PackedRows::unpack)?;
+            for (_, value) in &mut rows {
+                *value = translator.translate_value(value)?;
+            }
+            let replaced =
+                self.graph.replace_range(&table, (order, order.get_range(key)), rows, true).await?;
+            for key in &replaced.added_keys {
+                let [from, to, _] = table.split_edge_key(Direction::Outgoing, key)?;
+                endpoints.extend([from, to].map(|node| key.slice_ref(node)));
+            }
+            let written_count = replaced.added_keys.len() as u64 + replaced.updated_count;
+            self.add_counts(name, written_count, replaced.deleted_count);
+        }
+        Ok(endpoints)
     }
 
     /// Deletes the files of `repository` other than `kept_keys`.
@@ -216,7 +235,7 @@ impl FileWriter<'_, '_> {
         }
         self.read_files(&keys).await?;
         for key in keys {
-            self.replace_edges(&files.decode_key(&key)?[0], Vec::new()).await?;
+            self.replace_edges(&key, &BTreeMap::new()).await?;
             self.graph.delete_row(&files, &key, false).await?;
             self.add_counts(ScipTable::File, 0, 1);
         }

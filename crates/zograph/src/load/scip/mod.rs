@@ -4,10 +4,12 @@
 //! |---|---|
 //! | `tables` | Creates or upgrades the tables of the code graph |
 //! | `commit` | Imports a few files as an ordinary commit |
+//! | `rows` | Encodes the rows of such a commit |
 //! | `job` | Builds the runs of a larger import |
 
 mod commit;
 mod job;
+mod rows;
 mod tables;
 
 use std::sync::Arc;

@@ -35,6 +35,19 @@ impl Evaluator for BreakingEvaluator {
     }
 }
 
+async fn list_problems_after_write(
+    cluster: &Cluster,
+    writer: &Process,
+    payload: &'static str,
+) -> Vec<String> {
+    writer.database.close().await;
+    let store = writer.database.store().clone();
+    let node = Node::new(store, Arc::new(BreakingEvaluator), NodeOptions::default());
+    let write = Write { write_id: "w".to_owned(), payload: payload.into(), ..Write::default() };
+    node.get_branch("main").unwrap().write(write).await.unwrap();
+    cluster.start_process().verify_all().await.problems
+}
+
 async fn create_graph() -> (Cluster, Process) {
     let (cluster, writer) = Cluster::create(1).await;
     writer.commit_fragment("main", json!([upsert_file("a", 1), upsert_file("b", 2)])).await;
@@ -76,12 +89,22 @@ async fn broken_directions_endpoints_and_indexes_are_named() {
         ("index", "is missing from, or differs in, index \"size\""),
     ] {
         let (cluster, writer) = create_graph().await;
-        writer.database.close().await;
-        let store = writer.database.store().clone();
-        let node = Node::new(store, Arc::new(BreakingEvaluator), NodeOptions::default());
-        let write = Write { write_id: "w".to_owned(), payload: payload.into(), ..Write::default() };
-        node.get_branch("main").unwrap().write(write).await.unwrap();
-        let problems = cluster.start_process().verify_all().await.problems;
+        let problems = list_problems_after_write(&cluster, &writer, payload).await;
         assert!(problems.len() == 1 && problems[0].contains(expected), "{payload}: {problems:?}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_row_without_its_owner_is_named() {
+    let (cluster, writer) = Cluster::create(2).await;
+    let note = json!({"op": "create_table", "table": "Note", "kind": "node", "primary_key": "file",
+        "columns": [{"name": "file", "type": "string"}], "owner": {"table": "File", "column": "file"}});
+    writer
+        .commit_fragment(
+            "main",
+            json!([note, upsert_file("a", 1), upsert("Note", json!({"file": "a"}))]),
+        )
+        .await;
+    let problems = list_problems_after_write(&cluster, &writer, "from").await;
+    assert!(problems.len() == 1 && problems[0].contains("has no owner"), "{problems:?}");
 }

@@ -1,6 +1,6 @@
 //! Evaluation of the guards of a write.
 
-use zograph_commit::{ErrorCode, Result, Transaction};
+use zograph_commit::{CATALOG_TREE, ErrorCode, Result, Transaction};
 
 use crate::{
     Graph, Precondition, Record, TableSchema, Value, create_row_error, encode_key_value,
@@ -13,7 +13,10 @@ pub fn check_expected_version(
     transaction: &Transaction,
 ) -> Result<()> {
     let Some(expected) = expected_version else { return Ok(()) };
-    match transaction.read_version() {
+    let version = transaction.read_version();
+    // The empty key of the catalog stands for the whole branch.
+    transaction.record_guard(CATALOG_TREE, &[], version == expected);
+    match version {
         version if version == expected => Ok(()),
         version => {
             let message =
@@ -44,6 +47,7 @@ impl Graph<'_> {
         let Precondition { table, key, unchanged_since, equals, exists, less_than } = precondition;
         let table = self.schema.get_table(&table)?;
         let key = table.convert_key(key)?;
+        let is_from_read = unchanged_since.is_some() || equals.is_some();
         let failure = match (unchanged_since, equals, exists, less_than) {
             // Forks number their versions from 1, so a version of another branch would always pass.
             (Some(limit), None, None, None) if limit > self.transaction.snapshot().version() => {
@@ -73,6 +77,9 @@ impl Graph<'_> {
                 return Err(create_invalid_request_error(message));
             }
         };
+        if is_from_read {
+            self.transaction.record_guard(table.get_primary_tree(), &key, failure.is_none());
+        }
         match failure {
             Some(reason) => Err(create_row_error(ErrorCode::Conflict, table, &key, &reason)),
             None => Ok(()),

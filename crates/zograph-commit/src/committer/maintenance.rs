@@ -73,6 +73,7 @@ pub(super) async fn run_maintenance(committer: Arc<Committer>) {
             () = committer.maintenance_wakeup.notified() => {}
             () = sleep(TICK_INTERVAL) => {}
         }
+        committer.end_unused_turns();
         let is_loaded = committer.speculative.borrow().is_some();
         if let Some(published) = committer.view.get_published().filter(|_| is_loaded)
             && maintenance.schedule(&published)

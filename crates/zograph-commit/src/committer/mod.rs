@@ -12,6 +12,7 @@ mod checkpointer;
 mod credits;
 mod decisions;
 mod evaluation;
+mod fairness;
 mod inbox;
 mod intents;
 mod maintenance;
@@ -25,6 +26,7 @@ mod scheduler;
 mod sequencer;
 mod spill;
 mod tombstones;
+mod turns;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
@@ -47,6 +49,7 @@ use crate::operations::{Attempt, Request};
 use crate::{Counter, Error, ErrorCode, PublishOptions, Receipt, Result, Snapshot};
 use admission::{Admission, Answer, AttemptTable};
 use evaluation::{Evaluation, QueuedRequest};
+use fairness::Fairness;
 use publisher::EndReason;
 use recent_batches::RecentBatches;
 use reservations::Ticket;
@@ -63,6 +66,7 @@ pub(crate) struct Committer {
     view: Arc<View>,
     epoch: Epoch,
     attempts: Mutex<AttemptTable>,
+    fairness: Mutex<Fairness>,
     next_ticket: AtomicU64,
     evaluation_queue: Mutex<EvaluationQueue>,
     light_inputs: mpsc::Sender<Input>,
@@ -100,6 +104,7 @@ impl Committer {
                 thread_count,
                 Instant::now(),
             )),
+            fairness: Mutex::default(),
             next_ticket: AtomicU64::new(0),
             evaluation_queue: Mutex::default(),
             light_inputs,
@@ -194,6 +199,8 @@ impl Committer {
 
     /// Returns the published outcome of `attempt`, or `None` if the epoch has ended.
     pub(crate) async fn submit(self: &Arc<Self>, attempt: Attempt) -> Option<Answer> {
+        let (id, write_id) =
+            (attempt.id, attempt.request.get_write().map(|write| write.write_id.clone()));
         let answer = match self.admit_attempt(attempt, false) {
             Admission::New(receiver, _) | Admission::Duplicate(receiver) => receiver.await.ok(),
             Admission::Settled(answer) => Some(answer),
@@ -202,6 +209,8 @@ impl Committer {
         if answer.is_none() {
             // The sender reads the head next, and should find the role vacant.
             self.wait_for_end().await;
+        } else if let Some(write_id) = write_id {
+            self.wait_for_turn(id, &write_id).await;
         }
         answer
     }

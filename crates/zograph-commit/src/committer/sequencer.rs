@@ -255,10 +255,25 @@ impl Sequencer {
                 }
             }
         }
+        self.committer.record_guards(queued.id, &reads.guards, record.commit.is_some());
         let (reply, cost) = (Reply::from_outcome(outcome), queued.request.get_cost());
+        self.released.extend(self.reservations.release_reads(queued.ticket));
+        if matches!(&reply, Reply::Declined(error) if error.code == ErrorCode::Throttled)
+            && !queued.came_through_store
+        {
+            // It rests on no state, so it need not wait for the store, which may be its cause.
+            self.committer.scope.increment_counter(Counter::Throttled);
+            let mut units = PerClass::default();
+            units[cost.class] = cost.units;
+            let mut attempts = self.committer.attempts.lock();
+            attempts.record_sequenced(&units);
+            if let Some((answer, waiters)) = attempts.settle_attempt(queued.id, reply) {
+                waiters.into_iter().for_each(|waiter| drop(waiter.send(answer.clone())));
+            }
+            return;
+        }
         record.reply = queued.came_through_store.then(|| (queued.id, reply.clone()));
         self.group_units[cost.class] += cost.units;
-        self.released.extend(self.reservations.release_reads(queued.ticket));
         match meter.is_heavy() {
             true => self.drop_elsewhere((queued.request, reads)),
             false => self.finished.push((queued.request, reads)),

@@ -13,7 +13,7 @@ pub(crate) use append::PreparedRows;
 pub(crate) use history_cache::HistoryCache;
 pub(crate) use layout::{Layout, compute_order};
 pub(crate) use meter::{MemoryBudget, Meter};
-pub(crate) use read_set::{ReadSet, Validity};
+pub(crate) use read_set::{GuardCheck, ReadSet, Validity};
 pub use snapshot::Snapshot;
 pub(crate) use snapshot_list::SnapshotList;
 pub use transaction::{MAX_COMMIT_BYTES, ScanPage, Transaction};

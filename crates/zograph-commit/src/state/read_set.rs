@@ -27,10 +27,19 @@ pub(crate) struct ReadSet {
     /// All keys in one buffer, which saves an allocation per read.
     key_bytes: Vec<u8>,
     ranges: Vec<(TreeId, KeyRange)>,
+    pub(crate) guards: Vec<GuardCheck>,
     /// Any later commit invalidates the evaluation.
     pub(crate) depends_on_version: bool,
     /// Any later record invalidates the evaluation.
     pub(crate) depends_on_position: bool,
+}
+
+/// The result of a guard that its client computed from an earlier read of one row.
+#[derive(Clone, Copy)]
+pub(crate) struct GuardCheck {
+    /// A hash of the tree and the key.
+    pub(crate) row: u64,
+    pub(crate) holds: bool,
 }
 
 /// Whether reads hold at a later state.

@@ -7,9 +7,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 use zograph_table::{Cell, Entry, KeyRange, Layer, Run, ScanOptions, Scanner, TreeId};
 
-use super::{Meter, ReadSet, Snapshot};
+use super::{GuardCheck, Meter, ReadSet, Snapshot};
 use crate::format::{BulkEdit, Changes, CommitInfo, Edit, Record, decode_row};
 use crate::{Error, ErrorCode, Result};
 
@@ -258,6 +259,13 @@ impl Transaction {
     pub fn read_version(&self) -> u64 {
         self.update_read_set(|reads| reads.depends_on_version = true);
         self.snapshot.version()
+    }
+
+    /// Records whether a guard `holds` that the client has computed from an earlier read of `key`.
+    /// Clients that contend for one key then get their turns in order.
+    pub fn record_guard(&self, tree: TreeId, key: &[u8], holds: bool) {
+        let row = xxh3_64_with_seed(key, tree.0);
+        self.update_read_set(|reads| reads.guards.push(GuardCheck { row, holds }));
     }
 
     /// Makes the transaction depend on every key of `tree`.

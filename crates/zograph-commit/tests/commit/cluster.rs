@@ -19,11 +19,12 @@ use zograph_emulator::{Operation, Profile};
 use zograph_store::{
     Backend, ETag, ListPage, MemoryBackend, Object, Runtime, Store, StoreError, SwapOutcome,
 };
-use zograph_table::TreeId;
+use zograph_table::{KeyRange, TreeId};
 
 pub(crate) const COUNTER_TREE: TreeId = TreeId(100);
 
-/// Payloads are `create`, `add KEY` and `insert KEY`. A read of the key `stalled` never ends.
+/// Payloads are `create`, `add KEY`, `insert KEY`, `guard KEY EXPECTED_COUNT`, `fill PREFIX ROW_COUNT
+/// VALUE_BYTES`, and `sum PREFIX`, which takes 3 s. A read of the key `stalled` never ends.
 struct CounterEvaluator;
 
 struct Shared {
@@ -105,7 +106,30 @@ impl Evaluator for CounterEvaluator {
             transaction.set_live(true);
             return Ok(Bytes::new());
         };
+        let (key, arguments) = key.split_once(' ').unwrap_or((key, ""));
+        let numbers = Vec::from_iter(arguments.split(' ').flat_map(str::parse::<usize>));
+        if operation == "sum" {
+            let range = KeyRange::with_prefix(key.as_bytes());
+            let rows = transaction.scan(COUNTER_TREE, range, usize::MAX).await?;
+            transaction.yield_if_due(100_000).await;
+            sleep(Duration::from_secs(3)).await;
+            let sum: u64 = rows.into_iter().map(|(_, value)| decode_count(Some(value))).sum();
+            transaction.put(COUNTER_TREE, "sum".into(), sum.to_le_bytes().to_vec().into());
+            return Ok(Bytes::new());
+        } else if operation == "fill" {
+            let value = Bytes::from(vec![1; numbers[1]]);
+            for index in 0..numbers[0] {
+                transaction.put(COUNTER_TREE, format!("{key}{index}").into(), value.clone());
+            }
+            return Ok(Bytes::new());
+        }
         let count = decode_count(transaction.get(COUNTER_TREE, key.as_bytes()).await?);
+        if let [expected_count] = numbers[..] {
+            transaction.record_guard(COUNTER_TREE, key.as_bytes(), count == expected_count as u64);
+            if count != expected_count as u64 {
+                return Err(Error::new(ErrorCode::Conflict, format!("{key} is {count}")));
+            }
+        }
         if operation == "insert" && count > 0 {
             return Err(Error::new(ErrorCode::Conflict, format!("{key} exists")));
         }

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod forwarding;
+mod isolation;
 mod layers;
 mod names;
 mod overload;

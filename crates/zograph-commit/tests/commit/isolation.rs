@@ -1,0 +1,169 @@
+//! A request delays only the requests that it conflicts with, and none starves.
+
+use std::time::Duration;
+
+use futures::future::{join_all, try_join_all};
+use tokio::time::{Instant, sleep};
+use zograph_commit::{Branch, Counter, ErrorCode, NodeOptions, Result};
+use zograph_emulator::Profile;
+
+use crate::cluster::{COUNTER_TREE, Cluster, create_write, decode_count, run_increments};
+
+/// Well above the slowest commit of an undisturbed branch, and below every neighbour's duration.
+const MAX_UNRELATED_LATENCY: Duration = Duration::from_millis(450);
+
+async fn start_cluster(options: NodeOptions) -> Result<Cluster> {
+    Cluster::start(11, Profile::S3, 4, true, options).await
+}
+
+async fn read_count(branch: &Branch, key: &str) -> Result<u64> {
+    let snapshot = branch.get_snapshot(None).await?;
+    Ok(decode_count(snapshot.get(COUNTER_TREE, key.as_bytes()).await?.and_then(|cell| cell.value)))
+}
+
+/// Runs `neighbour` beside 100 increments a second of keys that start with `k`.
+async fn check_isolation<T>(
+    cluster: &Cluster,
+    duration_s: usize,
+    neighbour: impl Future<Output = Result<T>>,
+) -> Result<T> {
+    let (samples, output) =
+        tokio::try_join!(run_increments(cluster, 0..4, 100.0, duration_s * 100, 50), neighbour)?;
+    let max_latency = samples.iter().map(|sample| sample.1).max().unwrap_or_default();
+    assert!(max_latency < MAX_UNRELATED_LATENCY, "{max_latency:?}");
+    assert_eq!(
+        cluster.sum_counter(Counter::Takeovers) + cluster.sum_counter(Counter::Throttled),
+        0
+    );
+    Ok(output)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_scan_of_a_busy_range_commits_and_delays_only_that_range() -> Result<()> {
+    let cluster = start_cluster(NodeOptions::default()).await?;
+    let branch = cluster.get_main(1)?;
+    let increments = (0..100).map(|index| {
+        let write = create_write(&format!("busy-{index}"), &format!("add s{}", index % 7));
+        let branch = &branch;
+        async move {
+            sleep(Duration::from_millis(100) * index).await;
+            branch.write(write).await
+        }
+    });
+    let scan = branch.write(create_write("scan", "sum s"));
+    let (receipts, scan) =
+        check_isolation(&cluster, 10, async { tokio::try_join!(try_join_all(increments), scan) })
+            .await?;
+    let earlier_count = receipts.iter().filter(|receipt| receipt.version < scan.version).count();
+    assert_eq!(read_count(&branch, "sum").await?, earlier_count as u64);
+    assert_eq!(cluster.sum_counter(Counter::Reservations), 1);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn checkpoints_do_not_invalidate_a_slow_evaluation() -> Result<()> {
+    let options = NodeOptions { checkpoint_intent_count: 8, ..NodeOptions::default() };
+    let cluster = start_cluster(options).await?;
+    let branch = cluster.get_main(2)?;
+    branch.write(create_write("quiet", "add s")).await?;
+    check_isolation(&cluster, 4, branch.write(create_write("scan", "sum s"))).await?;
+    assert!(cluster.sum_counter(Counter::Checkpoints) > 3);
+    assert_eq!(cluster.sum_counter(Counter::HeavyEvaluations), 1);
+    assert_eq!(read_count(&branch, "sum").await?, 1);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flushed_change_invalidates_a_slow_evaluation() -> Result<()> {
+    let options = NodeOptions { checkpoint_intent_count: 8, ..NodeOptions::default() };
+    let cluster = start_cluster(options).await?;
+    let branch = cluster.get_main(2)?;
+    let change = async {
+        sleep(Duration::from_millis(200)).await;
+        branch.write(create_write("change", "add s")).await
+    };
+    check_isolation(&cluster, 4, async {
+        tokio::try_join!(branch.write(create_write("scan", "sum s")), change)
+    })
+    .await?;
+    assert_eq!(read_count(&branch, "sum").await?, 1);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn large_commits_are_stored_as_runs_and_survive_a_takeover() -> Result<()> {
+    let options = NodeOptions { max_logged_commit_bytes: 1 << 16, ..NodeOptions::default() };
+    let cluster = start_cluster(options).await?;
+    let branch = cluster.get_main(3)?;
+    let fills = (0..4).map(|index| {
+        branch.write(create_write(&index.to_string(), &format!("fill {index}/ 5000 8")))
+    });
+    check_isolation(&cluster, 2, try_join_all(fills)).await?;
+    assert_eq!(cluster.sum_counter(Counter::SpilledCommits), 4);
+    cluster.disconnect(0, true, true);
+    branch.write(create_write("after", "add 3/4999")).await?;
+    assert_eq!(
+        [read_count(&branch, "0/0").await?, read_count(&branch, "3/4999").await?],
+        [0x0101_0101_0101_0101, 0x0101_0101_0101_0102]
+    );
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn unpublished_rows_are_bounded_while_the_store_is_down() -> Result<()> {
+    let cluster = Cluster::start(11, Profile::S3, 1, true, NodeOptions::default()).await?;
+    let branch = cluster.get_main(0)?;
+    let oversized = branch.write(create_write("oversized", "fill row 300 1000000")).await;
+    assert_eq!(oversized.map_err(|error| error.code), Err(ErrorCode::LimitExceeded));
+    cluster.disconnect(0, true, false);
+    let fills =
+        (0..700).map(|index| branch.write(create_write(&index.to_string(), "fill row 1 1000000")));
+    let codes =
+        Vec::from_iter(join_all(fills).await.into_iter().filter_map(|it| Some(it.err()?.code)));
+    let count_code = |expected| codes.iter().filter(|&&code| code == expected).count();
+    assert!(
+        count_code(ErrorCode::OutcomeUnknown) < 470,
+        "{}",
+        count_code(ErrorCode::OutcomeUnknown)
+    );
+    assert_eq!(count_code(ErrorCode::OutcomeUnknown) + count_code(ErrorCode::Throttled), 700);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_client_of_a_guarded_row_wins_in_turn() -> Result<()> {
+    let cluster = start_cluster(NodeOptions::default()).await?;
+    let deadline = Instant::now() + Duration::from_secs(15);
+    let run_client = async |index: usize| {
+        let (branch, mut win_count) = (cluster.get_main(index % 4)?, 0);
+        while Instant::now() < deadline {
+            let payload = format!("guard row {}", read_count(&branch, "row").await?);
+            // Some clients are always faster than the others.
+            sleep(Duration::from_millis(index as u64)).await;
+            match branch
+                .write(create_write(&cluster.runtime().generate_u64().to_string(), &payload))
+                .await
+            {
+                Err(error) if error.code == ErrorCode::Conflict => {}
+                outcome => win_count += outcome.map(|_| 1)?,
+            }
+        }
+        Ok(win_count)
+    };
+    let win_counts: Vec<u64> =
+        check_isolation(&cluster, 15, try_join_all((0..64).map(run_client))).await?;
+    assert!(win_counts.iter().all(|count| (1..=4).contains(count)), "{win_counts:?}");
+    assert_eq!(read_count(&cluster.get_main(1)?, "row").await?, win_counts.iter().sum::<u64>());
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn losers_that_never_retry_all_hear_of_their_conflict_soon() -> Result<()> {
+    let cluster = start_cluster(NodeOptions::default()).await?;
+    let (branch, start) = (cluster.get_main(1)?, Instant::now());
+    let writes =
+        (0..500).map(|index| branch.write(create_write(&index.to_string(), "guard row 0")));
+    assert_eq!(join_all(writes).await.iter().flatten().count(), 1);
+    assert!(start.elapsed() < Duration::from_secs(2), "{:?}", start.elapsed());
+    Ok(())
+}

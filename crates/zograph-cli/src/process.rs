@@ -2,15 +2,20 @@
 
 use std::io::{self, IsTerminal};
 use std::num::NonZeroUsize;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, Result};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
+use tracing_subscriber::fmt::writer::MakeWriterExt;
 
 use crate::commands::Invocation;
 
 /// Starting a thread for each of 32 cores takes longer than a request to a server.
 const REMOTE_CLIENT_THREAD_COUNT: usize = 2;
+
+/// Ends the log. The shutdown of the runtime fails the store requests of background tasks.
+static IS_EXITING: AtomicBool = AtomicBool::new(false);
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 enum LogFormat {
@@ -41,7 +46,8 @@ pub(crate) fn run_until_complete(
     let filter =
         EnvFilter::try_new(filter).with_context(|| format!("invalid --log-level {filter}"))?;
     let logger = tracing_subscriber::fmt().with_env_filter(filter).log_internal_errors(false);
-    let logger = logger.with_ansi(io::stderr().is_terminal()).with_writer(io::stderr);
+    let writer = io::stderr.with_filter(|_| !IS_EXITING.load(Ordering::Relaxed));
+    let logger = logger.with_ansi(io::stderr().is_terminal()).with_writer(writer);
     match arguments.log_format {
         LogFormat::Text => logger.init(),
         LogFormat::Json => logger.json().flatten_event(true).init(),
@@ -62,6 +68,7 @@ pub(crate) fn run_until_complete(
         .enable_all()
         .build()?;
     let result = runtime.block_on(invocation.run_command());
+    IS_EXITING.store(true, Ordering::Relaxed);
     // Nothing durable depends on background work, and a blocked read of stdin must not delay exit.
     runtime.shutdown_background();
     result

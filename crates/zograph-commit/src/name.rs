@@ -139,7 +139,7 @@ pub(crate) async fn list_names(
     let mut start_after = after.map(|name| BranchName::format_key(prefix, name));
     let mut names = Vec::new();
     while names.len() < limit {
-        let page_size = (limit - names.len()).min(LIST_PAGE_SIZE);
+        let page_size = limit - names.len();
         let mut page = store.list_page(prefix, start_after.as_deref(), page_size).await?;
         names.extend(page.iter().filter_map(|object| BranchName::parse_key(prefix, &object.key)));
         if page.len() < page_size {

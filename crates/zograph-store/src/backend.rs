@@ -130,6 +130,11 @@ pub trait Backend: Send + Sync + 'static {
         limit: usize,
     ) -> Result<ListPage>;
 
+    /// Returns what replaces `list_page` if the store cannot list keys in order.
+    fn get_unordered_lister(&self) -> Option<&dyn UnorderedLister> {
+        None
+    }
+
     /// Deletes 1 to 1,000 keys, not atomically. A missing key is not an error.
     async fn delete(&self, keys: &[String]) -> Result<()>;
 
@@ -158,6 +163,18 @@ pub trait Backend: Send + Sync + 'static {
     fn get_clock(&self) -> Arc<StoreClock> {
         Arc::default()
     }
+}
+
+/// The listings of a store that has no order of keys, and accepts only directories as prefixes.
+#[async_trait]
+pub trait UnorderedLister: Send + Sync {
+    /// Returns one page of the keys under `directory`, which is empty or ends with `/`, and the
+    /// `token` of the next page if there is one.
+    async fn list_directory(
+        &self,
+        directory: &str,
+        token: Option<&str>,
+    ) -> Result<(Vec<ObjectInfo>, Option<String>)>;
 }
 
 /// Fails unless an object of `object_size` bytes contains `range`.

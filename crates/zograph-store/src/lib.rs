@@ -14,6 +14,7 @@ mod error_log;
 mod hedge;
 mod key;
 mod latency;
+mod listing;
 mod memory;
 mod open;
 mod probe;
@@ -23,7 +24,9 @@ mod s3;
 mod statistics;
 mod store;
 
-pub use backend::{Backend, ETag, ListPage, Object, ObjectInfo, SwapOutcome, TransferSize};
+pub use backend::{
+    Backend, ETag, ListPage, Object, ObjectInfo, SwapOutcome, TransferSize, UnorderedLister,
+};
 pub use clock::StoreClock;
 pub use codec::{
     FORMAT_VERSION, decode_object, deserialize_counter, encode_object, encode_object_in_format,

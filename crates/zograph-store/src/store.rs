@@ -11,10 +11,10 @@ use tokio::time::Instant;
 use crate::backend::MAX_KEYS_PER_REQUEST;
 use crate::budget::Budget;
 use crate::clock::StoreClock;
-use crate::key::{check_key, check_prefix};
+use crate::key::check_key;
 use crate::request::RequestSender;
 use crate::{
-    Backend, ETag, MemoryBackend, Object, ObjectInfo, Result, Runtime, StoreError, StoreStatistics,
+    Backend, ETag, MemoryBackend, Object, Result, Runtime, StoreError, StoreStatistics,
     SwapOutcome, TransferSize,
 };
 
@@ -37,7 +37,7 @@ pub(crate) struct Shared {
     gets: RequestSender,
     puts: RequestSender,
     pub(crate) swaps: RequestSender,
-    lists: RequestSender,
+    pub(crate) lists: RequestSender,
     deletes: RequestSender,
 }
 
@@ -184,37 +184,6 @@ impl Store {
     /// cannot take the tokens that retries need.
     pub fn try_acquire_swap_retry(&self) -> bool {
         self.shared.swaps.try_acquire_retry()
-    }
-
-    /// Lists every key that starts with `prefix`, in ascending order. It is never partial.
-    pub async fn list(&self, prefix: &str) -> Result<Vec<ObjectInfo>> {
-        self.list_page(prefix, None, usize::MAX).await
-    }
-
-    /// Lists the first `limit` keys above `start_after` that start with `prefix`.
-    ///
-    /// Fewer than `limit` keys means that no more follow.
-    pub async fn list_page(
-        &self,
-        prefix: &str,
-        start_after: Option<&str>,
-        limit: usize,
-    ) -> Result<Vec<ObjectInfo>> {
-        check_prefix(prefix)?;
-        let Shared { backend, lists, .. } = &*self.shared;
-        let mut objects: Vec<ObjectInfo> = Vec::new();
-        while objects.len() < limit {
-            let cursor = objects.last().map(|object| object.key.as_str()).or(start_after);
-            let page_limit = MAX_KEYS_PER_REQUEST.min(limit - objects.len());
-            let page = lists
-                .send_reliably(prefix, &0.into(), || backend.list_page(prefix, cursor, page_limit))
-                .await?;
-            objects.extend(page.objects);
-            if !page.is_truncated {
-                break;
-            }
-        }
-        Ok(objects)
     }
 
     /// Deletes `keys` in batches, not atomically. A missing key is not an error.

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::{Context, Result};
+use clap::ValueEnum;
 use tokio::process::Command;
+use zograph_emulator::Profile;
 use zograph_emulator::{EmulatorClient, Faults, Operation, Statistics};
 
 use super::ClusterOptions;
@@ -36,7 +38,9 @@ impl ObjectStore {
             endpoint = Some(format!("http://{}", emulator.address));
             process = Some(emulator);
         }
-        let create_url = || format!("s3://zograph/bench-{:016x}", rand::random::<u64>());
+        let profile = Profile::from_str(&options.profile, false).ok().filter(|_| process.is_some());
+        let bucket = profile.unwrap_or_default().get_bucket();
+        let create_url = || format!("s3://{bucket}/bench-{:016x}", rand::random::<u64>());
         let url = options.store_url.clone().unwrap_or_else(create_url);
         Ok(Self { url, endpoint, process })
     }

@@ -134,8 +134,12 @@ impl Cluster {
                 let mut arguments = EmulatorArguments::on_ephemeral_port(options.profile);
                 arguments.data_directory = options.data_directory.clone();
                 let emulator = Emulator::start(&arguments).await?;
-                let store =
+                let mut store =
                     StoreLocation::on_endpoint(&emulator.get_endpoint(), "graph", "local", "local");
+                // The database in a data directory stays in one bucket, whatever the profile.
+                if options.data_directory.is_none() {
+                    store.url = format!("s3://{}/graph", options.profile.get_bucket());
+                }
                 (Some(emulator), store)
             }
         };

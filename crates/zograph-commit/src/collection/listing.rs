@@ -27,6 +27,10 @@ pub(crate) fn scan_pages<'a>(
     min_name: Option<String>,
     is_recent: impl Fn(&[ObjectInfo]) -> bool + Copy + Send + Sync + 'a,
 ) -> BoxStream<'a, Result<Vec<ObjectInfo>>> {
+    // Such a store can neither start at a name nor stop at one, and has no limit per prefix.
+    if let Some(pages) = store.scan_unordered(&prefix) {
+        return pages.err_into().boxed();
+    }
     let pages = async move {
         // One request is enough for most branches.
         let first_page = store.list_page(&prefix, None, PAGE_LENGTH).await?;

@@ -9,6 +9,7 @@ use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey as Key, S3C
 use reqwest::Url;
 
 use super::credentials::{CachedCredentials, Lifetime};
+use super::express::{SessionClient, SessionSource, format_zonal_url, is_directory_bucket};
 use super::http::{ConnectionSettings, SingleRequestClient};
 use crate::key::is_valid_key;
 use crate::{Result, StoreClock, StoreError, StoreOptions};
@@ -25,9 +26,6 @@ pub(super) fn parse_url(url: &str) -> Result<(&str, String)> {
     let prefix = prefix.strip_suffix('/').unwrap_or(prefix);
     if !is_valid_key(bucket) || bucket.contains('=') {
         return Err(create_error("the bucket name must consist of [A-Za-z0-9._-]"));
-    }
-    if bucket.ends_with("--x-s3") {
-        return Err(create_error("S3 Express directory buckets do not list keys in order"));
     }
     if prefix.is_empty() {
         return Ok((bucket, String::new()));
@@ -122,23 +120,58 @@ pub(super) fn build_client(
         proxy_certificate: proxy_certificate.transpose()?,
         ca_bundle_path: variables.get("AWS_CA_BUNDLE").map(String::as_str),
     };
+    let client = SingleRequestClient::new(clock, &settings)?;
     builder = builder
         .with_bucket_name(bucket)
         .with_conditional_put(S3ConditionalPut::ETagMatch)
         .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
-        .with_http_connector(SingleRequestClient::new(clock, &settings)?);
-    let build = |builder: AmazonS3Builder| {
-        builder
-            .build()
-            .map_err(|error| StoreError::configuration(format!("invalid AWS_* variables: {error}")))
-    };
+        .with_http_connector(client.clone());
     if !has_static_keys {
         // Only `build` creates the provider that the variables select.
-        let source = build(builder.clone())?.credentials().clone();
+        let source = finish_client(builder.clone())?.credentials().clone();
         builder =
             builder.with_credentials(Arc::new(CachedCredentials::new(source, Lifetime::UNKNOWN)));
     }
-    build(builder)
+    if is_directory_bucket(bucket) {
+        builder = configure_sessions(builder, bucket, endpoint.as_ref(), client)?;
+    }
+    finish_client(builder)
+}
+
+fn finish_client(builder: AmazonS3Builder) -> Result<AmazonS3> {
+    let client = builder.build();
+    client.map_err(|error| StoreError::configuration(format!("invalid AWS_* variables: {error}")))
+}
+
+/// Makes `builder` address the directory bucket `bucket`, and leave signing to a `SessionClient`.
+fn configure_sessions(
+    builder: AmazonS3Builder,
+    bucket: &str,
+    endpoint: Option<&Url>,
+    client: SingleRequestClient,
+) -> Result<AmazonS3Builder> {
+    let is_enabled = |key| builder.get_config_value(&key).is_some_and(|value| is_true(&value));
+    let region = builder.get_config_value(&Key::Region);
+    let bucket_url = match endpoint.map(|url| url.as_str().trim_end_matches('/')) {
+        Some(endpoint) if is_enabled(Key::VirtualHostedStyleRequest) => endpoint.to_owned(),
+        Some(endpoint) => format!("{endpoint}/{bucket}"),
+        None => region.as_ref().and_then(|region| format_zonal_url(bucket, region)).ok_or_else(|| {
+            StoreError::configuration(format!(
+                "the directory bucket {bucket} needs AWS_REGION, and a name of the form NAME--ZONE--x-s3"
+            ))
+        })?,
+    };
+    let signs_payload = !is_enabled(Key::UnsignedPayload);
+    let builder = builder
+        .with_s3_express(false)
+        .with_config(Key::S3Endpoint, &bucket_url)
+        .with_virtual_hosted_style_request(true);
+    let credentials = finish_client(builder.clone())?.credentials().clone();
+    let region = region.unwrap_or_else(|| "us-east-1".to_owned());
+    let source = SessionSource { client, credentials, bucket_url, region };
+    Ok(builder
+        .with_skip_signature(true)
+        .with_http_connector(SessionClient::new(source, signs_payload)))
 }
 
 /// The variables are those of `object_store`. No error quotes the URL, which may have a password.

@@ -74,7 +74,7 @@ pub(super) struct CachedCredentials {
 #[error("cannot get credentials")]
 struct SharedError(#[source] Arc<object_store::Error>);
 
-fn create_error(
+pub(super) fn create_error(
     source: impl Into<Box<dyn std::error::Error + Send + Sync>>,
 ) -> object_store::Error {
     object_store::Error::Generic { store: "S3", source: source.into() }
@@ -84,6 +84,11 @@ impl CachedCredentials {
     pub(super) fn new(source: AwsCredentialProvider, lifetime: Lifetime) -> Self {
         let errors = Arc::new(ErrorLog::new("credentials"));
         Self { source, lifetime, state: Arc::default(), errors }
+    }
+
+    /// Makes the next request fetch new credentials, unless `credential` has been replaced already.
+    pub(super) fn discard_credential(&self, credential: &Arc<AwsCredential>) {
+        self.state.lock().credential.take_if(|(cached, _)| Arc::ptr_eq(cached, credential));
     }
 
     /// The refresh is a task of its own, so that it outlives the request that started it.

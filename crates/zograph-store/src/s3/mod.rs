@@ -2,6 +2,7 @@
 
 mod configuration;
 mod credentials;
+mod express;
 mod http;
 mod resolver;
 mod xml;
@@ -23,7 +24,7 @@ use crate::backend::{MAX_KEYS_PER_REQUEST, check_range};
 use crate::key::is_valid_key;
 use crate::{
     Backend, ETag, ListPage, Object, ObjectInfo, Result, StoreClock, StoreError, StoreOptions,
-    SwapOutcome, TransferSize,
+    SwapOutcome, TransferSize, UnorderedLister,
 };
 
 /// Limits the allocation that a `Content-Length` header alone can cause.
@@ -162,6 +163,21 @@ impl S3Backend {
         Ok((metadata, content.into()))
     }
 
+    /// Returns one page, and the token of the next.
+    async fn fetch_listing(
+        &self,
+        prefix: &str,
+        options: PaginatedListOptions,
+    ) -> Result<(Vec<ObjectInfo>, Option<String>)> {
+        let full_prefix = format!("{}{prefix}", self.prefix);
+        let full_prefix = Some(full_prefix.as_str()).filter(|prefix| !prefix.is_empty());
+        let response = self.client.list_paginated(full_prefix, options).await;
+        let response = response.map_err(|error| self.convert_error("LIST", prefix, &error))?;
+        let objects = response.result.objects.iter();
+        let objects = objects.filter_map(|metadata| self.convert_listed_object(metadata, prefix));
+        Ok((objects.collect(), response.page_token.filter(|token| !token.is_empty())))
+    }
+
     /// Converts a listed object, or skips one that this store cannot have written.
     fn convert_listed_object(&self, metadata: &ObjectMeta, prefix: &str) -> Option<ObjectInfo> {
         let key = metadata.location.as_ref().strip_prefix(&self.prefix)?;
@@ -175,6 +191,19 @@ impl S3Backend {
 
 fn get_modified_ms(metadata: &ObjectMeta) -> u64 {
     u64::try_from(metadata.last_modified.timestamp_millis()).unwrap_or(0)
+}
+
+#[async_trait]
+impl UnorderedLister for S3Backend {
+    async fn list_directory(
+        &self,
+        directory: &str,
+        token: Option<&str>,
+    ) -> Result<(Vec<ObjectInfo>, Option<String>)> {
+        let page_token = token.map(str::to_owned);
+        self.fetch_listing(directory, PaginatedListOptions { page_token, ..Default::default() })
+            .await
+    }
 }
 
 #[async_trait]
@@ -247,6 +276,10 @@ impl Backend for S3Backend {
         }
     }
 
+    fn get_unordered_lister(&self) -> Option<&dyn UnorderedLister> {
+        express::is_directory_bucket(&self.bucket).then_some(self)
+    }
+
     /// Sends a further request only when a truncated page is empty, which S3 allows.
     async fn list_page(
         &self,
@@ -254,18 +287,15 @@ impl Backend for S3Backend {
         start_after: Option<&str>,
         limit: usize,
     ) -> Result<ListPage> {
-        let full_prefix = format!("{}{prefix}", self.prefix);
         let mut options = PaginatedListOptions {
             offset: start_after.map(|key| format!("{}{key}", self.prefix)),
             max_keys: Some(limit),
             ..PaginatedListOptions::default()
         };
         loop {
-            let response = self.client.list_paginated(Some(&full_prefix), options.clone()).await;
-            let response = response.map_err(|error| self.convert_error("LIST", prefix, &error))?;
+            let (listed_objects, next_token) = self.fetch_listing(prefix, options.clone()).await?;
             let mut objects: Vec<ObjectInfo> = Vec::new();
-            for metadata in &response.result.objects {
-                let Some(object) = self.convert_listed_object(metadata, prefix) else { continue };
+            for object in listed_objects {
                 let previous_key = objects.last().map(|last| last.key.as_str()).or(start_after);
                 if previous_key >= Some(&object.key) {
                     return Err(StoreError::configuration(format!(
@@ -275,7 +305,7 @@ impl Backend for S3Backend {
                 }
                 objects.push(object);
             }
-            options.page_token = response.page_token.filter(|token| !token.is_empty());
+            options.page_token = next_token;
             let is_truncated = options.page_token.is_some() || objects.len() > limit;
             if !objects.is_empty() || !is_truncated {
                 objects.truncate(limit);

@@ -6,6 +6,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt};
+use zograph_emulator::{
+    DEFAULT_BUCKET, DEFAULT_DIRECTORY_BUCKET, Emulator, EmulatorArguments, Profile,
+};
 use zograph_store::{ETag, Runtime, S3Backend, Store, StoreError, StoreOptions, SwapOutcome};
 
 use crate::s3::create_variables;
@@ -159,6 +162,21 @@ async fn directory_backend_meets_the_contract() {
     let directory = tempfile::tempdir().unwrap();
     check_contract(crate::directory::open_store(&directory.path().join("new/store")).await, 1)
         .await;
+}
+
+#[tokio::test]
+async fn s3_backend_meets_the_contract_in_both_kinds_of_bucket() {
+    let emulator =
+        Emulator::start(&EmulatorArguments::on_ephemeral_port(Profile::None)).await.unwrap();
+    for location in
+        [DEFAULT_BUCKET, DEFAULT_DIRECTORY_BUCKET, &format!("{DEFAULT_DIRECTORY_BUCKET}/prefix")]
+    {
+        let variables = create_variables(&emulator.get_endpoint());
+        let backend =
+            S3Backend::new(&format!("s3://{location}"), variables, &StoreOptions::default());
+        let store = Store::open_backend(Arc::new(backend.unwrap()), Runtime::system()).await;
+        check_contract(store.unwrap(), 1).await;
+    }
 }
 
 /// Runs when `ZOGRAPH_TEST_S3_ENDPOINT` names a server with the bucket `zograph`, as in `.ci/run`.

@@ -333,8 +333,7 @@ fn refuses_invalid_urls_and_endpoints() {
         let backend = S3Backend::new(url, create_variables(endpoint), &StoreOptions::default());
         backend.err().unwrap().to_string()
     };
-    for url in ["s3://", "s3:///db", "s3://b?x", "s3://b/a//b", "s3://b/../a", "s3://b--az1--x-s3"]
-    {
+    for url in ["s3://", "s3:///db", "s3://b?x", "s3://b/a//b", "s3://b/../a"] {
         assert!(create_error(url, "http://127.0.0.1:0").contains("invalid store URL"), "{url}");
     }
     assert!(create_error("s3://bucket", "localhost:0").contains("AWS_ENDPOINT_URL"));
@@ -460,5 +459,54 @@ async fn a_failed_refresh_fails_no_request() {
     while metadata.requests.lock().len() < 5 {
         assert_eq!(backend.get("key").await.unwrap_err(), StoreError::not_found("key"));
         tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+    }
+}
+
+#[tokio::test]
+async fn a_directory_bucket_gets_one_session_and_another_after_its_end() {
+    let format_session = |id: u8| {
+        let fields = format!(
+            "<SessionToken>t{id}</SessionToken><SecretAccessKey>s</SecretAccessKey><AccessKeyId>k{id}</AccessKeyId>"
+        );
+        format_response(
+            200,
+            "",
+            &format!(
+                "<CreateSessionResult><Credentials>{fields}</Credentials></CreateSessionResult>"
+            ),
+        )
+    };
+    let missing = format_error(404, "NoSuchKey");
+    let server = MockServer::start([
+        format_error(403, "AccessDenied"),
+        format_session(1),
+        missing.clone(),
+        format_error(400, "ExpiredToken"),
+        format_session(2),
+        missing,
+    ])
+    .await;
+    let variables = create_variables(&server.endpoint);
+    let backend =
+        S3Backend::new("s3://b--az1--x-s3/db", variables, &StoreOptions::default()).unwrap();
+    assert!(matches!(backend.get("key").await, Err(StoreError::Denied { .. })));
+    assert_eq!(backend.get("key").await.unwrap_err(), StoreError::not_found("key"));
+    assert!(backend.get("key").await.unwrap_err().is_transient());
+    assert_eq!(backend.get("key").await.unwrap_err(), StoreError::not_found("key"));
+
+    for (index, request) in server.requests.lock().iter().enumerate() {
+        let session_id = [None, None, Some(1), Some(1), None, Some(2)][index];
+        let expected_parts = match session_id {
+            None => {
+                ["get /b--az1--x-s3?session ".to_owned(), "credential=zograph-test/".to_owned()]
+            }
+            Some(id) => [format!("x-amz-s3session-token: t{id}"), format!("credential=k{id}/")],
+        };
+        assert!(expected_parts.iter().all(|part| request.contains(part)), "{request}");
+        assert_eq!(request.contains(";x-amz-s3session-token"), session_id.is_some(), "{request}");
+        assert!(
+            request.contains("/us-east-1/s3express/") && !request.contains("security-token"),
+            "{request}"
+        );
     }
 }

@@ -1,0 +1,84 @@
+//! Listings in key order, also from a store that lists in no order.
+
+use std::collections::BTreeMap;
+
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt, stream};
+
+use crate::backend::MAX_KEYS_PER_REQUEST;
+use crate::key::check_prefix;
+use crate::store::Shared;
+use crate::{ObjectInfo, Result, Store};
+
+impl Store {
+    /// Lists every key that starts with `prefix`, in ascending order. It is never partial.
+    pub async fn list(&self, prefix: &str) -> Result<Vec<ObjectInfo>> {
+        self.list_page(prefix, None, usize::MAX).await
+    }
+
+    /// Lists the first `limit` keys above `start_after` that start with `prefix`.
+    ///
+    /// Fewer than `limit` keys means that no more follow. Where [`Store::scan_unordered`] is
+    /// available, every call reads the whole directory of `prefix`.
+    pub async fn list_page(
+        &self,
+        prefix: &str,
+        start_after: Option<&str>,
+        limit: usize,
+    ) -> Result<Vec<ObjectInfo>> {
+        check_prefix(prefix)?;
+        if let Some(pages) = self.scan_unordered(prefix) {
+            return select_first_objects(pages, start_after, limit).await;
+        }
+        let Shared { backend, lists, .. } = &*self.shared;
+        let mut objects: Vec<ObjectInfo> = Vec::new();
+        while objects.len() < limit {
+            let cursor = objects.last().map(|object| object.key.as_str()).or(start_after);
+            let page_limit = MAX_KEYS_PER_REQUEST.min(limit - objects.len());
+            let page = lists
+                .send_reliably(prefix, &0.into(), || backend.list_page(prefix, cursor, page_limit))
+                .await?;
+            objects.extend(page.objects);
+            if !page.is_truncated {
+                break;
+            }
+        }
+        Ok(objects)
+    }
+
+    /// Streams the keys that start with `prefix` in no order, or returns `None` if the store lists
+    /// in order. A page may be empty.
+    pub fn scan_unordered(&self, prefix: &str) -> Option<BoxStream<'_, Result<Vec<ObjectInfo>>>> {
+        let Shared { backend, lists, .. } = &*self.shared;
+        let lister = backend.get_unordered_lister()?;
+        let read_page = move |cursor: Option<(String, Option<String>)>| async move {
+            let Some((prefix, token)) = cursor else { return Ok(None) };
+            check_prefix(&prefix)?;
+            let directory = &prefix[..prefix.rfind('/').map_or(0, |index| index + 1)];
+            let create_request = || lister.list_directory(directory, token.as_deref());
+            let (mut objects, token) =
+                lists.send_reliably(&prefix, &0.into(), create_request).await?;
+            objects.retain(|object| object.key.starts_with(&prefix));
+            Ok(Some((objects, token.map(|token| (prefix, Some(token))))))
+        };
+        Some(stream::try_unfold(Some((prefix.to_owned(), None)), read_page).boxed())
+    }
+}
+
+/// Holds at most `limit` objects, however many `pages` has.
+async fn select_first_objects(
+    mut pages: BoxStream<'_, Result<Vec<ObjectInfo>>>,
+    start_after: Option<&str>,
+    limit: usize,
+) -> Result<Vec<ObjectInfo>> {
+    let mut objects = BTreeMap::new();
+    while let Some(page) = pages.try_next().await? {
+        for object in page.into_iter().filter(|object| Some(object.key.as_str()) > start_after) {
+            objects.insert(object.key.clone(), object);
+            if objects.len() > limit {
+                objects.pop_last();
+            }
+        }
+    }
+    Ok(objects.into_values().collect())
+}

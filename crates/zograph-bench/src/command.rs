@@ -4,7 +4,9 @@ use anyhow::Result;
 
 use crate::check::{CheckOptions, run_check};
 use crate::report::Report;
-use crate::scenarios::{branches, bulk, cold_start, commits, compaction, day, naive, reads};
+use crate::scenarios::{
+    branches, bulk, cold_start, commits, compaction, day, naive, neighbours, reads,
+};
 
 /// Benchmarks and a history checker for zograph. Exits with status 1 after any wrong answer.
 #[derive(Debug, clap::Parser)]
@@ -24,7 +26,9 @@ pub struct Arguments {
 enum Command {
     /// Open-loop commits on one branch, with optional reads, committer faults and overload.
     Commits(commits::CommitsOptions),
-    /// The same load on the naive design: one swap per commit, with jittered retries.
+    /// Small commits alone, and then beside each of several disturbing workloads.
+    Neighbours(neighbours::NeighboursOptions),
+    /// The load of `commits` on the naive design: one swap per commit, with jittered retries.
     Naive(naive::NaiveOptions),
     /// Open-loop reads with warm caches, of the latest version or a stated one.
     Reads(reads::ReadsOptions),
@@ -53,6 +57,7 @@ impl Arguments {
     pub async fn run(self) -> Result<Report> {
         match self.command {
             Command::Commits(options) => commits::run_commits(options).await,
+            Command::Neighbours(options) => neighbours::run_neighbours(options).await,
             Command::Naive(options) => naive::run_naive(options).await,
             Command::Reads(options) => reads::run_reads(options).await,
             Command::ColdStart(options) => cold_start::run_cold_start(options).await,

@@ -75,6 +75,11 @@ impl HttpClient {
         Self { pools: self.pools.clone(), next_pool: AtomicUsize::new(0), authorization }
     }
 
+    /// The value of the `Authorization` header of each request.
+    pub(crate) fn get_authorization(&self) -> Option<&str> {
+        self.authorization.as_deref()
+    }
+
     pub(crate) async fn send(
         &self,
         method: Method,

@@ -73,6 +73,11 @@ impl Outcome for WriteResult {
     }
 }
 
+/// Counts the writes of which an attempt was refused.
+pub(crate) fn count_refused(writes: &[Sample<WriteResult>]) -> usize {
+    writes.iter().filter(|write| write.result.attempts.refusal_count > 0).count()
+}
+
 pub(crate) struct ReadRecord {
     pub group: Group,
     pub version: u64,

@@ -1,5 +1,6 @@
 //! Latency statistics. A request that never succeeded has infinite latency.
 
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use crate::open_loop::Sample;
@@ -42,6 +43,17 @@ impl Distribution {
 
 pub(crate) fn to_ms(duration: Duration) -> f64 {
     duration.as_secs_f64() * 1000.0
+}
+
+/// `samples` must be sorted by scheduled time.
+pub(crate) fn count_scheduled_before<T>(samples: &[Sample<T>], time: Instant) -> usize {
+    samples.partition_point(|sample| sample.scheduled < time)
+}
+
+/// `samples` must be sorted by scheduled time.
+pub(crate) fn select_scheduled<T>(samples: &[Sample<T>], interval: Range<Instant>) -> &[Sample<T>] {
+    let count_before = |time| count_scheduled_before(samples, time);
+    &samples[count_before(interval.start)..count_before(interval.end)]
 }
 
 /// Splits `samples`, sorted by scheduled time, into windows that start at the first sample.

@@ -7,6 +7,7 @@ pub(crate) mod commits;
 pub(crate) mod compaction;
 pub(crate) mod day;
 pub(crate) mod naive;
+pub(crate) mod neighbours;
 mod overload;
 pub(crate) mod reads;
 mod takeovers;

@@ -11,8 +11,11 @@ use serde_json::{Value, json};
 use crate::api::{Api, RetryPolicy};
 use crate::open_loop::Sample;
 use crate::report::Report;
-use crate::session::{Session, WriteResult};
-use crate::statistics::{Distribution, Outcome, find_longest_stall, split_windows, to_ms};
+use crate::session::{Session, WriteResult, count_refused};
+use crate::statistics::{
+    Distribution, Outcome, count_scheduled_before, find_longest_stall, select_scheduled,
+    split_windows, to_ms,
+};
 use crate::workload::WriteKind;
 
 /// The clients that add the load. Each has a token of its own, and never resends a refused write.
@@ -110,19 +113,6 @@ impl Period {
         let longest_stall = find_longest_stall(concurrent_writes);
         report.add_number(format!("{name}_longest_stall_ms"), to_ms(longest_stall));
     }
-}
-
-fn count_scheduled_before<T>(samples: &[Sample<T>], time: Instant) -> usize {
-    samples.partition_point(|sample| sample.scheduled < time)
-}
-
-fn select_scheduled<T>(samples: &[Sample<T>], interval: Range<Instant>) -> &[Sample<T>] {
-    let count_before = |time| count_scheduled_before(samples, time);
-    &samples[count_before(interval.start)..count_before(interval.end)]
-}
-
-fn count_refused(writes: &[Sample<WriteResult>]) -> usize {
-    writes.iter().filter(|write| write.result.attempts.refusal_count > 0).count()
 }
 
 /// A second is normal if it has no refusal and at most 1.5 times the `normal_median` latency.

@@ -44,3 +44,19 @@ async fn acknowledged_commits_survive_the_loss_of_every_server() {
     .await;
     assert_occurred(&report, &["commits_per_s", "verified_reads", "verified_rows"]);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn answers_are_right_beside_every_neighbour() {
+    let report = run_benchmark(
+        "neighbours --duration 0.5 --size-percent 1 --file-rate 10 --scale 0.00002 --seed 4",
+    )
+    .await;
+    let figure_names = [
+        "large_commits_neighbour_successes_per_s",
+        "queue_neighbour_successes_per_s",
+        "scanning_write_committed_scans",
+        "guarded_row_max_wins",
+        "verified_rows",
+    ];
+    assert_occurred(&report, &figure_names);
+}

@@ -8,6 +8,7 @@ import os
 import re
 import shutil
 import subprocess
+import sys
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -25,7 +26,7 @@ def split_words(output):
     return (output if INDEX_DIRECTORY else re.sub(r"\b\d+\b", "N", output)).split()
 
 
-@pytest.mark.parametrize("name", ["tutorial.md", "python.md"])
+@pytest.mark.parametrize("name", ["tutorial.md", "indexer.md", "python.md"])
 def test_examples_give_what_the_manual_shows(name, tmp_path, monkeypatch):
     page = (REPOSITORY / "docs" / name).read_text()
     blocks = re.findall(r"^```(console|python)\n(.*?)^```", page, re.DOTALL | re.MULTILINE)
@@ -35,8 +36,12 @@ def test_examples_give_what_the_manual_shows(name, tmp_path, monkeypatch):
         shutil.copy(path, tmp_path)
     monkeypatch.chdir(tmp_path)
     monkeypatch.setenv("PATH", str(EXECUTABLE.parent), prepend=os.pathsep)
+    monkeypatch.setenv("PATH", str(Path(sys.executable).parent), prepend=os.pathsep)
     shell_environment, assignments, namespace = dict(os.environ), "", {}
     with ExitStack() as stack:
+        if name == "indexer.md":
+            shutil.copy(REPOSITORY / "clients/python/examples/indexer.py", tmp_path)
+            shell_environment["ZOGRAPH_SERVER"] = stack.enter_context(run_server())
         for language, block in blocks:
             if language == "python":
                 if not namespace:

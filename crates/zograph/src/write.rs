@@ -1,5 +1,7 @@
 //! Commits, and the path that every kind of write takes to the committer.
 
+mod job;
+
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use zograph_commit::{
@@ -8,6 +10,7 @@ use zograph_commit::{
 };
 use zograph_graph::{Mutation, MutationBatch};
 
+pub(crate) use self::job::{RETRY_INTERVAL, WriteJob};
 use crate::{
     CommitRequest, Database, Metadata, WriteReceiptRequest, WriteResponse, WriteStatus,
     WriteStatusRequest,

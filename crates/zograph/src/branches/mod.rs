@@ -33,7 +33,7 @@ use crate::{
     Database, Metadata, WriteResponse,
     counts::attach_counts,
     payload::{PayloadKind, decode_payload},
-    write::WriteOptions,
+    write::{WriteJob, WriteOptions},
 };
 
 /// The keys that a diff or a merge looks up concurrently.
@@ -106,7 +106,7 @@ impl Database {
         options: &WriteOptions,
         payload: &Payload,
     ) -> Result<(WriteResponse, Bytes)> {
-        self.submit_with_pin(options, payload, None).await
+        self.submit_with_pin(options, payload, None, None).await
     }
 
     /// Submits a write that refers to the files under `pin`. The pin is released only if the write
@@ -116,9 +116,13 @@ impl Database {
         options: &WriteOptions,
         payload: &Payload,
         pin: Option<adoption::SourcePin>,
+        job: Option<&WriteJob>,
     ) -> Result<(WriteResponse, Bytes)> {
         let payload = PayloadKind::Branches.encode_payload(payload);
-        let outcome = self.submit_write(options.clone(), payload).await;
+        let outcome = match job {
+            Some(job) => job.publish_write(options, payload).await,
+            None => self.submit_write(options.clone(), payload).await,
+        };
         let is_pin_unused = match &outcome {
             Ok((response, _)) => response.replayed,
             Err(WriteError::Refused(_)) => true,

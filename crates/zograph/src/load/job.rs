@@ -3,10 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep};
-use zograph_commit::{
-    Error, ErrorCode, Job, JobProgress, JobRequest, JobStart, Result, Transaction, WriteError,
-};
+use bytes::Bytes;
+use tokio::time::sleep;
+use zograph_commit::{Error, Job, JobProgress, JobRequest, Result, Transaction};
 use zograph_formats::Input;
 use zograph_graph::{Graph, MutationBatch, Schema};
 
@@ -19,18 +18,16 @@ use super::publish::LoadPayload;
 use super::reconcile::{Reconciler, Site};
 use super::scip::{ScipImport, build_import_plan};
 use super::write::{
-    LoadIdentity, LoadWrite, RETRY_INTERVAL, format_digest, repeat_while_in_progress,
+    LoadIdentity, LoadWrite, decode_response, format_digest, repeat_while_in_progress,
 };
 use super::{LoadContent, LoadOptions, LoadProgress, LoadRequest, LoadResources, LoadResponse};
-use crate::Database;
-use crate::write::WriteOptions;
+use crate::write::{WriteJob, WriteOptions};
+use crate::{Database, WriteResponse};
 
 /// A load is published once a round of catching up has read fewer changes than this.
 const CAUGHT_UP_CHANGE_COUNT: usize = 10_000;
 const MAX_CATCH_UP_ROUND_COUNT: usize = 8;
 const MAX_PUBLISH_ATTEMPT_COUNT: usize = 10;
-/// How long a finished load waits out an unavailable store or a slow committer.
-const PUBLISH_TIMEOUT: Duration = Duration::from_secs(120);
 /// A job that has sent no heartbeat for this long may be aborted, so that a retry can start.
 const JOB_TIMEOUT: Duration = Duration::from_secs(10);
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
@@ -104,19 +101,16 @@ impl Database {
 
 impl LoadWrite {
     /// Returns `None` if the write ID is committed.
-    pub(super) async fn open_job(&self) -> Result<Option<Job>> {
+    pub(super) async fn open_job(&self) -> Result<Option<WriteJob>> {
         let write_id = self.options.write_id.clone();
         let request = JobRequest { write_id, timeout: JOB_TIMEOUT, ..JobRequest::new("load") };
-        match self.database.get_branch(&self.options.branch)?.open_job(request).await? {
-            JobStart::Opened(job) => Ok(Some(job)),
-            JobStart::AlreadyCommitted { .. } => Ok(None),
-        }
+        self.database.open_write_job(&self.options.branch, request).await
     }
 
     /// Runs the load, and records a failure in the job.
     pub(super) async fn run_job(
         &mut self,
-        job: Job,
+        job: WriteJob,
         content: impl Future<Output = Result<OpenContent>>,
         resources: LoadResources,
         progress: Arc<LoadProgress>,
@@ -132,26 +126,19 @@ impl LoadWrite {
         };
         let built = tokio::select! {
             biased;
-            built = build => built,
-            error = job.wait_for_abort() => Err(error),
+            built = job.prepare_write(build) => built,
             never = report_progress => never,
         };
-        let (context, plan, digest) = match job.explain_failure(built).await {
-            Ok(built) => built,
-            Err(error) => {
-                // A job that cannot be closed now is aborted when its heartbeats stop.
-                job.fail(error.clone()).await.ok();
-                return Err(error);
-            }
+        let published = async {
+            let (context, plan, digest) = built?;
+            progress.start_phase("publishing", None);
+            job.set_progress("publishing", 0, None);
+            self.publish_plan(&job, &context, plan, digest).await
         };
-        progress.start_phase("publishing", None);
-        job.set_progress("publishing", 0, None);
-        let mut is_uncertain = false;
-        let published = self.publish_plan(&job, &context, plan, digest, &mut is_uncertain).await;
-        match job.explain_failure(published).await {
-            Ok(response) => Ok(response),
-            Err(error) => self.settle_failure(&job, digest, error, is_uncertain).await,
-        }
+        decode_response(match published.await {
+            Ok(receipt) => receipt,
+            Err(error) => job.settle_failure(error).await?,
+        })
     }
 
     async fn build_load(
@@ -198,12 +185,11 @@ impl LoadWrite {
 
     async fn publish_plan(
         &self,
-        job: &Job,
+        job: &WriteJob,
         context: &LoadContext,
         mut plan: LoadPlan,
         digest: [u8; 16],
-        is_uncertain: &mut bool,
-    ) -> Result<LoadResponse> {
+    ) -> Result<(WriteResponse, Bytes)> {
         let (mut checked, mut attempt_count) = (context.base.clone(), 0);
         loop {
             for _ in 0..MAX_CATCH_UP_ROUND_COUNT {
@@ -218,68 +204,12 @@ impl LoadWrite {
                 }
             }
             attempt_count += 1;
-            match self.submit_plan(Some(&plan), digest, job, is_uncertain).await {
+            let (options, payload) = self.encode_write(&LoadPayload::Plan(plan.clone()), digest)?;
+            match job.publish_write(&options, payload).await.map_err(Error::from) {
                 Err(error)
                     if error.needs_new_plan() && attempt_count < MAX_PUBLISH_ATTEMPT_COUNT => {}
                 result => return result,
             }
         }
     }
-
-    /// Closes the job. A refusal says nothing of an earlier attempt with an unknown outcome, but
-    /// once the job is closed, that attempt has either committed or never will.
-    async fn settle_failure(
-        &self,
-        job: &Job,
-        digest: [u8; 16],
-        error: Error,
-        is_uncertain: bool,
-    ) -> Result<LoadResponse> {
-        let mut refusal = error.clone();
-        if refusal.code == ErrorCode::OutcomeUnknown {
-            refusal.code = ErrorCode::Unavailable;
-        }
-        let is_closed = job.fail(refusal.clone()).await.is_ok();
-        if !is_uncertain {
-            return Err(error);
-        } else if is_closed {
-            match self.submit_plan(None, digest, job, &mut false).await {
-                Ok(response) => return Ok(response),
-                Err(cause) if cause.code.is_fault() || cause.code == ErrorCode::OutcomeUnknown => {}
-                Err(_) => return Err(refusal),
-            }
-        }
-        let message =
-            format!("the outcome of load {:?} is unknown: {error}", self.options.get_write_id());
-        let details =
-            serde_json::json!({"branch": self.options.branch, "write_id": self.options.write_id});
-        Err(Error::new(ErrorCode::OutcomeUnknown, message).with_details(details))
-    }
-
-    /// Sends the write until it is decided. Without a plan it can only be replayed.
-    async fn submit_plan(
-        &self,
-        plan: Option<&LoadPlan>,
-        digest: [u8; 16],
-        job: &Job,
-        is_uncertain: &mut bool,
-    ) -> Result<LoadResponse> {
-        let payload = plan.map_or(LoadPayload::Replay, |plan| LoadPayload::Plan(plan.clone()));
-        let deadline =
-            Instant::now() + if plan.is_some() { PUBLISH_TIMEOUT } else { Duration::ZERO };
-        loop {
-            let result = self.submit_payload(&payload, digest, Some(job)).await;
-            *is_uncertain |= matches!(result, Err(WriteError::Undecided(_)));
-            let result = result.map_err(Error::from);
-            if !result.as_ref().is_err_and(is_transient) || Instant::now() >= deadline {
-                return result;
-            }
-            sleep(RETRY_INTERVAL).await;
-        }
-    }
-}
-
-fn is_transient(error: &Error) -> bool {
-    use ErrorCode::{OutcomeUnknown, StoreDenied, Throttled, Unavailable};
-    matches!(error.code, OutcomeUnknown | Throttled | Unavailable | StoreDenied)
 }

@@ -13,7 +13,7 @@ use futures::{Stream, StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 use zograph_commit::format::WriteRecord;
-use zograph_commit::{Error, ErrorCode, Job, Result};
+use zograph_commit::{Error, ErrorCode, Result};
 use zograph_formats::{Input, InputDigest, PART_BYTES, PartId, ReadOptions, SharedHasher, Source};
 use zograph_graph::{MutationBatch, Precondition};
 use zograph_store::{ObjectInfo, Store, StoreError};
@@ -27,7 +27,7 @@ use super::{
     ScipOptions,
 };
 use crate::counts::split_result;
-use crate::write::WriteOptions;
+use crate::write::{WriteJob, WriteOptions};
 use crate::{Database, Metadata, get_main_branch};
 
 const UPLOAD_PREFIX: &str = "uploads/";
@@ -135,7 +135,7 @@ pub enum UploadedLoadStart {
 /// A load whose job is open. Dropping it abandons the job.
 pub struct UploadedLoad {
     write: LoadWrite,
-    job: Job,
+    job: WriteJob,
     inputs: Vec<UploadedInput>,
     byte_count: u64,
 }

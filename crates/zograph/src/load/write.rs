@@ -1,23 +1,21 @@
 //! The write that a load ends with: its identity, its guards and its submission.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use serde::Serialize;
-use zograph_commit::{Error, ErrorCode, Job, Result, WriteError, compute_digest};
+use zograph_commit::{Error, ErrorCode, Result, compute_digest};
 use zograph_formats::{InputDigest, ReadOptions};
 use zograph_graph::MutationBatch;
 
 use super::publish::{LoadPayload, LoadResult};
 use super::{LoadContent, LoadOptions, LoadResponse, ScipOptions};
 use crate::payload::PayloadKind;
-use crate::write::{WriteOptions, decode_result};
+use crate::write::{RETRY_INTERVAL, WriteOptions, decode_result};
 use crate::{Database, WriteResponse};
 
 /// The most inputs of one load.
 const MAX_INPUT_COUNT: usize = 100_000;
-pub(super) const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 /// What makes two loads the same write, besides the bytes of their inputs. Stored digests depend
 /// on the order of variants and fields.
@@ -98,21 +96,14 @@ impl LoadWrite {
         compute_digest([content, self.requested_guards.clone()].concat())
     }
 
-    /// Sends `payload` once.
-    pub(super) async fn submit_payload(
+    /// Returns the options and the encoded form of the write of `payload`.
+    pub(super) fn encode_write(
         &self,
         payload: &LoadPayload,
         digest: [u8; 16],
-        job: Option<&Job>,
-    ) -> Result<LoadResponse, WriteError> {
-        let guards = encode_guards(&self.guards).map_err(WriteError::Refused)?;
-        let payload = PayloadKind::Load.encode_payload(&(guards, payload));
-        let options = WriteOptions { digest, job: job.map(Job::id), ..self.options.clone() };
-        let (receipt, result) = self.database.submit_write(options, payload).await?;
-        let LoadResult { tables, kept, .. } =
-            decode_result(&receipt, &result).map_err(WriteError::Undecided)?;
-        let WriteResponse { version, write_id, replayed, counts } = receipt;
-        Ok(LoadResponse { version, write_id, replayed, counts, tables, kept })
+    ) -> Result<(WriteOptions, Bytes)> {
+        let payload = PayloadKind::Load.encode_payload(&(encode_guards(&self.guards)?, payload));
+        Ok((WriteOptions { digest, ..self.options.clone() }, payload))
     }
 
     /// Sends `payload` once, without a job.
@@ -121,13 +112,20 @@ impl LoadWrite {
         payload: &LoadPayload,
         digest: [u8; 16],
     ) -> Result<LoadResponse> {
-        Ok(self.submit_payload(payload, digest, None).await?)
+        let (options, payload) = self.encode_write(payload, digest)?;
+        decode_response(self.database.submit_write(options, payload).await?)
     }
 
     /// Returns the receipt of the committed write ID, unless it has another `digest`.
     pub(super) async fn replay_load(&self, digest: [u8; 16]) -> Result<LoadResponse> {
         self.submit_commit(&LoadPayload::Replay, digest).await
     }
+}
+
+pub(super) fn decode_response((receipt, result): (WriteResponse, Bytes)) -> Result<LoadResponse> {
+    let LoadResult { tables, kept, .. } = decode_result(&receipt, &result)?;
+    let WriteResponse { version, write_id, replayed, counts } = receipt;
+    Ok(LoadResponse { version, write_id, replayed, counts, tables, kept })
 }
 
 /// Repeats `attempt` while another job holds its write ID, and calls `report_wait` before each wait.

@@ -11,9 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::TryFutureExt;
 use serde::{Deserialize, Serialize};
-use zograph_commit::{
-    Error, ErrorCode, Job, JobRequest, JobStart, Result, Snapshot, Transaction, WriteError,
-};
+use zograph_commit::{Error, ErrorCode, Job, JobRequest, Result, Snapshot, Transaction};
 use zograph_graph::{
     Direction, Graph, IndexSchema, Schema, TableSchema, check_expected_version, run_concurrently,
 };
@@ -22,7 +20,7 @@ use zograph_table::{Entry, KeyRange, Layer, Run, ScanOptions, Scanner, Tombstone
 
 use super::QueryPayload;
 use crate::payload::PayloadKind;
-use crate::write::WriteOptions;
+use crate::write::{WriteJob, WriteOptions};
 use crate::{Database, WriteResponse};
 
 /// How long a request waits for the job before it answers `write_in_progress`.
@@ -256,26 +254,15 @@ impl Database {
         statement_payload: Bytes,
     ) -> Result<(WriteResponse, Bytes)> {
         let request = JobRequest { write_id: options.write_id.clone(), ..JobRequest::new("index") };
-        let job = match self.get_branch(&options.branch)?.open_job(request).await? {
-            JobStart::Opened(job) => job,
-            JobStart::AlreadyCommitted { .. } => {
-                return Ok(self.submit_write(options, statement_payload).await?);
-            }
+        let Some(job) = self.open_write_job(&options.branch, request).await? else {
+            return Ok(self.submit_write(options, statement_payload).await?);
         };
-        let (database, job_id) = (self.clone(), job.format_id());
+        let job_id = job.format_id();
         let build = async move {
-            let outcome = tokio::select! {
-                biased;
-                outcome = database.run_index_job(&job, definition, expected_version, options) => outcome,
-                // The job also ends when it publishes, so only the write ID tells which happened.
-                error = job.wait_for_abort() => Err(Error::new(ErrorCode::OutcomeUnknown, error.message)),
-            };
-            let outcome = job.explain_failure(outcome).await;
-            if let Err(error) = &outcome {
-                // If this fails too, the job ends by missing its heartbeats.
-                let _ = job.fail(error.clone()).await;
+            match run_index_job(&job, definition, expected_version, options).await {
+                Ok(receipt) => Ok(receipt),
+                Err(error) => job.settle_failure(error).await,
             }
-            outcome
         };
         match self.run_detached_job(RESPONSE_TIMEOUT, Box::pin(build)).await {
             Some(outcome) => outcome,
@@ -288,39 +275,36 @@ impl Database {
             }
         }
     }
+}
 
-    async fn run_index_job(
-        &self,
-        job: &Job,
-        definition: IndexDefinition,
-        expected_version: Option<u64>,
-        options: WriteOptions,
-    ) -> Result<(WriteResponse, Bytes)> {
-        let mut transaction = Transaction::read_only(job.base().clone());
-        let mut graph = Graph::open(&mut transaction).await?;
-        graph.add_index(&definition.table, &definition.name, &definition.columns)?;
-        let table = TableSchema::clone(graph.schema().get_table(&definition.table)?);
-        let mut index = BuiltIndex {
-            definition,
-            expected_version,
-            table,
-            version: None,
-            entry_runs: Vec::new(),
-            row_runs: Vec::new(),
-        };
-        let mut snapshot = job.base().clone();
-        let options = WriteOptions { job: Some(job.id()), ..options };
-        for _ in 0..MAX_CATCH_UP_ROUNDS {
-            index.update_entries(job, &snapshot).await?;
-            let payload =
-                PayloadKind::Query.encode_payload(&QueryPayload::Index(Box::new(index.clone())));
-            match self.submit_write(options.clone(), payload).await {
-                Err(WriteError::Refused(error))
-                    if error.needs_new_plan() || error.code == ErrorCode::Throttled => {}
-                outcome => return Ok(outcome?),
-            }
-            snapshot = job.branch().get_exact_snapshot(None).await?;
+async fn run_index_job(
+    job: &WriteJob,
+    definition: IndexDefinition,
+    expected_version: Option<u64>,
+    options: WriteOptions,
+) -> Result<(WriteResponse, Bytes)> {
+    let mut transaction = Transaction::read_only(job.base().clone());
+    let mut graph = Graph::open(&mut transaction).await?;
+    graph.add_index(&definition.table, &definition.name, &definition.columns)?;
+    let table = TableSchema::clone(graph.schema().get_table(&definition.table)?);
+    let mut index = BuiltIndex {
+        definition,
+        expected_version,
+        table,
+        version: None,
+        entry_runs: Vec::new(),
+        row_runs: Vec::new(),
+    };
+    let mut snapshot = job.base().clone();
+    for _ in 0..MAX_CATCH_UP_ROUNDS {
+        job.prepare_write(index.update_entries(job, &snapshot)).await?;
+        let payload =
+            PayloadKind::Query.encode_payload(&QueryPayload::Index(Box::new(index.clone())));
+        match job.publish_write(&options, payload).await.map_err(Error::from) {
+            Err(error) if error.needs_new_plan() => {}
+            outcome => return outcome,
         }
-        Err(create_conflict_error(&index.definition, "changes faster than the build catches up"))
+        snapshot = job.branch().get_exact_snapshot(None).await?;
     }
+    Err(create_conflict_error(&index.definition, "changes faster than the build catches up"))
 }

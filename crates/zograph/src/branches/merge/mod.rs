@@ -22,9 +22,9 @@ mod visibility;
 
 use std::sync::{Arc, OnceLock};
 
+use bytes::Bytes;
 use zograph_commit::{
-    Error, ErrorCode, Job, JobRequest, JobStart, Result, Transaction, compute_digest,
-    format::encode_row,
+    Error, ErrorCode, JobRequest, Result, Transaction, compute_digest, format::encode_row,
 };
 
 use self::{apply::MergeOutcome, conflicts::ConflictPage, visibility::MergedBranches};
@@ -35,7 +35,7 @@ use super::{
 };
 use crate::{
     Database, WriteResponse,
-    write::{WriteOptions, decode_result},
+    write::{WriteJob, WriteOptions, decode_result},
 };
 
 /// A plan becomes stale only by a concurrent merge or schema change, a commit to an owner's rows that
@@ -63,7 +63,7 @@ struct Merge {
     /// An earlier attempt has met a conflict.
     needs_survey: bool,
     options: WriteOptions,
-    job: Option<Job>,
+    job: Option<WriteJob>,
     /// The ID of `job`, for a caller that stops waiting.
     job_id: Arc<OnceLock<String>>,
     /// The pin of the current attempt, until its write is sent.
@@ -136,6 +136,13 @@ impl Database {
         );
         merge.start(conflict_limit, conflict_cursor).await
     }
+}
+
+fn decode_outcome(
+    (write, result): (WriteResponse, Bytes),
+) -> Result<(WriteResponse, MergeOutcome)> {
+    let outcome = decode_result(&write, &result)?;
+    Ok((write, outcome))
 }
 
 impl Merge {
@@ -220,33 +227,27 @@ impl Merge {
                 _ => break result,
             }
         };
-        let result = match &self.job {
-            Some(job) => job.explain_failure(result).await,
-            None => result,
-        };
-        let result = result.map_err(|error| self.branches.restrict_conflicts(error));
+        let result =
+            match (result.map_err(|error| self.branches.restrict_conflicts(error)), &self.job) {
+                (Err(error), Some(job)) => job.settle_failure(error).await.and_then(decode_outcome),
+                (result, _) => result,
+            };
         let result = result.map(|(write, MergeOutcome { tables, resolved_count })| MergeResponse {
             write,
             dry_run: self.is_dry_run,
             tables,
             resolved_conflict_count: resolved_count,
         });
-        // A job that cannot be closed here is aborted once it misses its heartbeats.
-        match (&self.job, &result) {
-            (Some(job), Err(error)) if error.code != ErrorCode::OutcomeUnknown => {
-                _ = job.fail(error.clone()).await
-            }
-            (Some(job), Ok(response)) if self.is_dry_run => {
-                _ = job.succeed(serde_json::to_vec(response).unwrap_or_default().into()).await;
-            }
-            _ => {}
+        if let (Some(job), Ok(response), true) = (&self.job, &result, self.is_dry_run) {
+            // A job that cannot be closed here is aborted once it misses its heartbeats.
+            _ = job.succeed(serde_json::to_vec(response).unwrap_or_default().into()).await;
         }
         result.map_err(|error| self.database.filter_conflicts(error))
     }
 
     async fn run_attempt(&mut self, may_adopt: bool) -> Result<(WriteResponse, MergeOutcome)> {
         let planned = self.create_plan(may_adopt).await;
-        let (write, result) = match planned {
+        let receipt = match planned {
             Ok((plan, kept)) if self.is_dry_run => {
                 let outcome =
                     plan.apply_changes(&mut Transaction::read_only(kept), &Vec::new()).await?;
@@ -262,32 +263,28 @@ impl Merge {
                 ));
             }
             Ok((plan, _)) => {
-                let options =
-                    WriteOptions { job: self.job.as_ref().map(Job::id), ..self.options.clone() };
-                let payload = Payload::Merge(Box::new(plan));
-                self.database.submit_with_pin(&options, &payload, self.pin.take()).await?
+                let (payload, pin) = (Payload::Merge(Box::new(plan)), self.pin.take());
+                self.database
+                    .submit_with_pin(&self.options, &payload, pin, self.job.as_ref())
+                    .await?
             }
             Err(error) if self.is_dry_run || self.job.is_some() => return Err(error),
             Err(error) => self.database.replay_or_refuse(&self.options, error).await?,
         };
-        let outcome = decode_result(&write, &result)?;
-        Ok((write, outcome))
+        decode_outcome(receipt)
     }
 
-    async fn open_job(&mut self) -> Result<&Job> {
+    async fn open_job(&mut self) -> Result<&WriteJob> {
         let job = match self.job.take() {
             Some(job) => job,
             None => {
                 let write_id = self.options.write_id.clone().filter(|_| !self.is_dry_run);
                 let request = JobRequest { write_id, ..JobRequest::new("merge") };
-                match self.database.get_branch(&self.options.branch)?.open_job(request).await? {
-                    JobStart::Opened(job) => job,
-                    // The caller turns this error into a replay.
-                    JobStart::AlreadyCommitted { version } => {
-                        let message = format!("the write ID is committed as version {version}");
-                        return Err(Error::new(ErrorCode::WriteIdReused, message));
-                    }
-                }
+                let job = self.database.open_write_job(&self.options.branch, request).await?;
+                // The caller turns this error into a replay.
+                job.ok_or_else(|| {
+                    Error::new(ErrorCode::WriteIdReused, "the write ID is committed")
+                })?
             }
         };
         self.job_id.get_or_init(|| job.format_id());

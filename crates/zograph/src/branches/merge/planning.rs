@@ -81,11 +81,7 @@ impl Merge {
             Some(tables) => plan.tables = tables,
             None => {
                 let job = self.open_job().await?;
-                tokio::select! {
-                    biased;
-                    error = job.wait_for_abort() => return Err(error),
-                    result = plan.write_runs(&side, job) => result?,
-                }
+                job.prepare_write(plan.write_runs(&side, job)).await?;
             }
         }
         if has_concurrent_commits && (plan.runs.is_some() || has_guarded_drops) {
@@ -152,11 +148,7 @@ impl Merge {
         }
         let job = self.open_job().await?;
         job.set_progress("find conflicts", 0, None);
-        tokio::select! {
-            biased;
-            error = job.wait_for_abort() => Err(error),
-            result = work => result,
-        }
+        job.prepare_write(work).await
     }
 
     /// Opens the target and `version` of the branch `source`, each with its ancestors.

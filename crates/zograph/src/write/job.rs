@@ -1,0 +1,131 @@
+//! Drives a job that ends in one commit: a load, an index build or a large merge.
+
+use std::convert::Infallible;
+use std::ops::Deref;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+use zograph_commit::{Error, ErrorCode, Job, JobRequest, JobStart, Result, WriteError};
+
+use super::WriteOptions;
+use crate::{Database, WriteResponse};
+
+/// How long a finished job waits out an unavailable store or an overloaded committer.
+const PUBLISH_TIMEOUT: Duration = Duration::from_secs(120);
+
+pub(crate) const RETRY_INTERVAL: Duration = Duration::from_millis(500);
+
+/// A write of the job that has left this process without a decision.
+struct UndecidedWrite {
+    options: WriteOptions,
+    payload: Bytes,
+    /// The code of the last error of [`WriteJob::publish_write`].
+    last_code: ErrorCode,
+}
+
+/// An open job, from its preparation to the decision on its write.
+pub(crate) struct WriteJob {
+    database: Database,
+    job: Job,
+    /// It can commit for as long as the job is open, whatever becomes of later writes.
+    undecided: Mutex<Option<UndecidedWrite>>,
+}
+
+impl Deref for WriteJob {
+    type Target = Job;
+
+    fn deref(&self) -> &Job {
+        &self.job
+    }
+}
+
+impl Database {
+    /// Returns `None` if the write ID of `request` is committed.
+    pub(crate) async fn open_write_job(
+        &self,
+        branch: &str,
+        request: JobRequest,
+    ) -> Result<Option<WriteJob>> {
+        Ok(match self.get_branch(branch)?.open_job(request).await? {
+            JobStart::Opened(job) => {
+                Some(WriteJob { database: self.clone(), job, undecided: Mutex::default() })
+            }
+            JobStart::AlreadyCommitted { .. } => None,
+        })
+    }
+}
+
+impl WriteJob {
+    /// Runs `work`, which must not publish, unless the job is aborted first.
+    pub(crate) async fn prepare_write<T>(
+        &self,
+        work: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        tokio::select! {
+            biased;
+            outcome = work => outcome,
+            error = self.job.wait_for_abort() => Err(error),
+        }
+    }
+
+    /// Sends the write that publishes the job, again and again while a transient fault lasts.
+    pub(crate) async fn publish_write(
+        &self,
+        options: &WriteOptions,
+        payload: Bytes,
+    ) -> Result<(WriteResponse, Bytes), WriteError> {
+        use ErrorCode::{StoreDenied, Throttled, Unavailable};
+        let options = WriteOptions { job: Some(self.job.id()), ..options.clone() };
+        let deadline = Instant::now() + PUBLISH_TIMEOUT;
+        loop {
+            let error = match self.database.submit_write(options.clone(), payload.clone()).await {
+                Ok(receipt) => return Ok(receipt),
+                Err(WriteError::Refused(error)) => error,
+                Err(WriteError::Undecided(error)) => {
+                    let (options, payload) = (options.clone(), payload.clone());
+                    *self.undecided.lock() =
+                        Some(UndecidedWrite { options, payload, last_code: error.code });
+                    error
+                }
+            };
+            if !matches!(error.code, Throttled | Unavailable | StoreDenied)
+                || Instant::now() >= deadline
+            {
+                let Some(undecided) = &mut *self.undecided.lock() else {
+                    return Err(WriteError::Refused(error));
+                };
+                undecided.last_code = error.code;
+                return Err(WriteError::Undecided(error));
+            }
+            sleep(RETRY_INTERVAL).await;
+        }
+    }
+
+    /// Closes the job after `error`. An undecided write has then either committed or never will, so
+    /// this returns its receipt, or else a refusal if the committer can be asked.
+    pub(crate) async fn settle_failure(&self, error: Error) -> Result<(WriteResponse, Bytes)> {
+        let Err(mut error) = self.job.explain_failure::<Infallible>(Err(error)).await;
+        let undecided = self.undecided.lock().take();
+        if let Some(undecided) =
+            undecided.as_ref().filter(|_| error.code == ErrorCode::OutcomeUnknown)
+        {
+            error.code = undecided.last_code;
+        }
+        // A job that cannot be closed now is aborted when its heartbeats stop.
+        let is_closed = self.job.fail(error.clone()).await.is_ok();
+        let Some(UndecidedWrite { options, payload, .. }) = undecided else { return Err(error) };
+        let details = serde_json::json!({"branch": options.branch, "write_id": options.write_id});
+        let message =
+            format!("the outcome of write {:?} is unknown: {error}", options.get_write_id());
+        if is_closed {
+            match self.database.submit_write(options, payload).await {
+                Ok(receipt) => return Ok(receipt),
+                Err(WriteError::Refused(refusal)) if !refusal.code.is_fault() => return Err(error),
+                Err(_) => {}
+            }
+        }
+        Err(Error::new(ErrorCode::OutcomeUnknown, message).with_details(details))
+    }
+}

@@ -5,12 +5,18 @@ it imports NEW, and checks that the graph equals a fresh import. The servers nee
 """
 
 import argparse
+import base64
 import io
 import itertools
 import time
+import urllib.request
+import uuid
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
+
+import msgspec
 
 import zograph
 from zograph import mutations
@@ -49,6 +55,13 @@ def split_index(path: Path) -> dict[bytes, bytes]:
     }
 
 
+def send_write(server_url: str, path: str, fields: dict[str, Any]) -> Any:
+    """Sends one attempt, so a refusal ends the run. One `zograph.Client` cannot keep the rate."""
+    body = msgspec.json.encode({**fields, "write_id": uuid.uuid4().hex})
+    with urllib.request.urlopen(server_url + path, body) as response:
+        return msgspec.json.decode(response.read())
+
+
 def run_at_rate(name: str, rate: float, duration_s: float, send: Callable[[int], int]) -> None:
     """Calls `send`, which returns its changed rows. A latency includes the wait for a thread."""
     start = time.monotonic()
@@ -81,8 +94,8 @@ def main() -> None:
     parser.add_argument("--copy-count", type=int, default=1, help="repositories of the index")
     parser.add_argument("--large-import", action="store_true", help="imports NEW meanwhile")
     arguments = parser.parse_args()
-    clients = [zograph.Client(url) for url in arguments.server]
-    client, versions = clients[0], [split_index(arguments.new), split_index(arguments.old)]
+    client = zograph.Client(arguments.server)
+    versions = [split_index(arguments.new), split_index(arguments.old)]
     paths = [path for path, index in versions[0].items() if len(index) >= arguments.min_bytes]
     paths = [path for path in paths if path in versions[1]]
     client.create_branch("fresh", source="main")
@@ -92,14 +105,18 @@ def main() -> None:
         client.load_scip(arguments.old, repository=repository)
     client.commit([mutations.create_node_table("Small", {"id": "int64"}, primary_key="id")])
 
+    contents = [{path: base64.b64encode(it[path]).decode() for path in paths} for it in versions]
+
     def import_file(index: int) -> int:
         repository, path = files[index % len(files)]
-        content = io.BytesIO(versions[index // len(files) % 2][path])
-        result = clients[index % len(clients)].load_scip(content, repository=repository)
-        return sum(table.row_count + table.deleted_row_count for table in result.tables)
+        inputs = [{"name": "index", "content": contents[index // len(files) % 2][path]}]
+        fields = {"scip": {"repository": repository}, "inputs": inputs}
+        receipt = send_write(arguments.server[index % len(arguments.server)], "/v1/loads", fields)
+        return sum(table["row_count"] + table["deleted_row_count"] for table in receipt["tables"])
 
     def commit_row(index: int) -> int:
-        clients[index % len(clients)].commit([mutations.upsert_row("Small", {"id": index})])
+        fields = {"mutations": [mutations.upsert_row("Small", {"id": index})]}
+        send_write(arguments.server[index % len(arguments.server)], "/v1/commit", fields)
         return 1
 
     def import_all() -> None:

@@ -40,6 +40,11 @@ async fn forks_compares_merges_and_restores() {
         refused.exit_code != Some(0) && refused.stdout.contains("column \"value\""),
         "{refused:?}"
     );
+    assert_eq!(run("merge pr/1 --list-conflicts").await.into_json()["key"], json!({"name": "a"}));
+    assert_eq!(run("merge pr/1 --list-conflicts --take Counter=target").await.into_text(), "");
+    let resolutions = json!([{"table": "Counter", "key": {"name": "a"}, "take": "target"}]);
+    let resolved = run_with_input("merge pr/1 --dry-run --resolutions -", resolutions.to_string());
+    assert!(resolved.await.into_text().contains("change [] and resolve 1"));
     assert!(
         run("merge pr/1 --on-conflict source --dry-run").await.into_text().contains("[Counter]")
     );

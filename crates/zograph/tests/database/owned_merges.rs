@@ -7,6 +7,7 @@ use serde_json::{Value as Json, json};
 use zograph::branches::MergeResponse;
 use zograph::{ErrorCode, Result, Runtime};
 
+use crate::branch_model::list_seeds;
 use crate::harness::{Harness, Rows, assert_error, delete_file, parse, update_file, upsert};
 use crate::load::fixture::Cluster;
 
@@ -141,7 +142,7 @@ fn select_fillers(seed: u64) -> [usize; 2] {
 #[tokio::test(start_paused = true)]
 async fn each_file_is_merged_as_a_unit() {
     let mut conflict_count = 0;
-    for seed in 0..100 {
+    for seed in list_seeds(100) {
         let harness = &Harness::create(seed).await;
         let editor = Editor { harness, runtime: Runtime::seeded(seed), has_references: false };
         let sides = editor.diverge(select_fillers(seed)).await;
@@ -183,7 +184,7 @@ async fn each_file_is_merged_as_a_unit() {
 #[tokio::test(start_paused = true)]
 async fn either_side_resolves_every_conflict_between_files() {
     let mut constraint_count = 0;
-    for seed in 0..160 {
+    for seed in list_seeds(160) {
         let harness = &Harness::create(seed).await;
         let editor = Editor { harness, runtime: Runtime::seeded(seed), has_references: true };
         editor.diverge(select_fillers(seed)).await;
@@ -209,6 +210,40 @@ async fn either_side_resolves_every_conflict_between_files() {
         harness.dump("target", None).await;
     }
     assert!(constraint_count > 5, "{constraint_count}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn criss_cross_merges_never_mix_a_file() {
+    for seed in list_seeds(40) {
+        let harness = &Harness::create(seed).await;
+        let editor =
+            Editor { harness, runtime: Runtime::seeded(seed), has_references: seed % 2 == 1 };
+        editor.diverge([0, 0]).await;
+        let branches = ["source", "target"];
+        for round in 0..5 {
+            let (mut versions, mut sides) = (Vec::new(), Vec::new());
+            for branch in branches {
+                editor.edit_branch(branch, 3).await;
+                // The stored rows then differ from their encoding in a merged base.
+                let column = json!({"name": format!("c{round}"), "type": "int64", "default": 0});
+                let addition = json!([{"op": "add_column", "table": "Symbol", "column": column}]);
+                versions.push(harness.commit(branch, addition).await);
+                sides.push(harness.dump(branch, None).await);
+            }
+            for (source, target) in [(0, 1), (1, 0)] {
+                let side = branches[editor.draw_below(2) as usize];
+                let request = json!({"branch": branches[target], "source": branches[source],
+                    "source_version": versions[source], "on_conflict": side});
+                merge(harness, request).await.unwrap();
+                let rows = harness.dump(branches[target], None).await;
+                for path in PATHS.into_iter().filter(|_| !editor.has_references) {
+                    let is_whole =
+                        sides.iter().any(|side| get_unit(side, path).1 == get_unit(&rows, path).1);
+                    assert!(is_whole, "seed {seed}, round {round}, file {path}");
+                }
+            }
+        }
+    }
 }
 
 async fn fork_files(harness: &Harness) {
@@ -292,4 +327,22 @@ async fn a_commit_during_a_merge_never_mixes_a_file() {
         outcomes.insert(is_merge_last);
     }
     assert_eq!(outcomes.len(), 2);
+}
+
+/// The merge of two bases encodes its rows anew, so their bytes differ from those of both sides.
+#[tokio::test(start_paused = true)]
+async fn a_file_is_taken_whole_after_a_criss_cross_merge() {
+    let harness = &Harness::create(4).await;
+    fork_files(harness).await;
+    let column = json!({"name": "column", "type": "int64", "default": 0});
+    harness
+        .commit("main", json!([{"op": "add_column", "table": "Symbol", "column": column}]))
+        .await;
+    let version = harness.commit("pr", write_symbols("c", &["m"])).await;
+    harness.merge("main", "pr", "fail").await.unwrap();
+    merge(harness, json!({"source": "pr", "source_version": version})).await.unwrap();
+    harness.commit("main", write_symbols("a", &["h"])).await;
+    harness.commit("pr", write_symbols("a", &["f", "k"])).await;
+    harness.merge("pr", "main", "source").await.unwrap();
+    assert_eq!(list_symbols(harness).await, "fgkm");
 }

@@ -1,9 +1,10 @@
 //! Rows that a merge takes whole from one side, in place of their three-way merge.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_128;
 use zograph_commit::Result;
 use zograph_graph::{TableId, run_sorted_lookups};
 
@@ -134,6 +135,7 @@ impl SideChanges<'_> {
             changed_keys: self.scan_keys(plan),
             decided_keys: KeyScanner::default(),
             unit_keys: None,
+            listed_hashes: BTreeSet::new(),
         };
         if !plan.is_rewrite {
             let list_keys = |winners: &Winners, id| winners.list_replaced_keys(id, plan.kept_side);
@@ -157,6 +159,8 @@ pub(super) struct ChangePages<'a> {
     changed_keys: KeyScanner,
     decided_keys: KeyScanner,
     unit_keys: Option<UnitKeys<'a>>,
+    /// The hashes of the keys that have been returned with a winner, so that none is returned twice.
+    listed_hashes: BTreeSet<u128>,
 }
 
 impl ChangePages<'_> {
@@ -167,17 +171,19 @@ impl ChangePages<'_> {
     ) -> Result<Option<Vec<(Bytes, Change)>>> {
         let (side, plan, id) = (self.side, self.plan, self.plan.get_table().id);
         if let Some(changes) = side.read_page(plan, &mut self.changed_keys, key_count).await? {
+            let decided = changes.iter().filter(|(_, change)| change.winner.is_some());
+            self.listed_hashes.extend(decided.map(|(key, _)| xxh3_128(key)));
             return Ok(Some(changes));
         }
-        let keys = match (self.decided_keys.read_page(key_count).await?, &mut self.unit_keys) {
+        let mut keys = match (self.decided_keys.read_page(key_count).await?, &mut self.unit_keys) {
             (Some(page), _) => page.keys,
             (None, Some(unit_keys)) => {
-                let Some(mut keys) = unit_keys.read_page().await? else { return Ok(None) };
-                keys.retain(|key| side.decisions.rows.get(id, key).is_none());
+                let Some(keys) = unit_keys.read_page().await? else { return Ok(None) };
                 keys
             }
             (None, None) => return Ok(None),
         };
+        keys.retain(|key| !self.listed_hashes.contains(&xxh3_128(key)));
         let keys = &keys;
         let read_replacement = |index: usize| async move {
             let key = &keys[index];
@@ -189,11 +195,12 @@ impl ChangePages<'_> {
                     winner.is_some_and(|it| !it.is_kept(plan.kept_side)) && kept != change.value
                 }
             };
-            // The other rows are among the changes of the applied side.
-            Ok((is_replaced && change.is_unchanged()).then(|| (key.clone(), change)))
+            Ok(is_replaced.then(|| (key.clone(), change)))
         };
         let changes = run_sorted_lookups(keys.len(), read_replacement).await?;
+        let changes = Vec::from_iter(changes.into_iter().flatten());
+        self.listed_hashes.extend(changes.iter().map(|(key, _)| xxh3_128(key)));
         tokio::task::yield_now().await;
-        Ok(Some(changes.into_iter().flatten().collect()))
+        Ok(Some(changes))
     }
 }

@@ -66,6 +66,11 @@ impl Object for Column {
     }
 }
 
+fn has_missing_value(table: &Table) -> bool {
+    let mut values = table.rows.values().flat_map(|row| table.columns.iter().zip(&row.values));
+    values.any(|(column, value)| value.is_null() && column.definition["nullable"] == false)
+}
+
 fn unite_identities<T: Object>(sides: Sides<'_, T>) -> Identities {
     sides.into_iter().flatten().flat_map(T::get_identities).copied().collect()
 }
@@ -114,12 +119,7 @@ impl Merger {
             return Some(ErrorCode::Conflict);
         }
         let is_invalid = |table: &Table| {
-            table.rows.iter().any(|(key, row)| {
-                let mut values = table.columns.iter().zip(&row.values);
-                values.any(|(column, value)| {
-                    value.is_null() && column.definition["nullable"] == false
-                }) || result.is_dangling(table, key)
-            })
+            has_missing_value(table) || table.rows.keys().any(|key| result.is_dangling(table, key))
         };
         result.tables.iter().any(is_invalid).then_some(ErrorCode::ConstraintViolation)
     }
@@ -204,7 +204,10 @@ impl Merger {
 
     pub(super) fn merge_states(&mut self, states: [&State; 3]) -> State {
         let result = self.merge_tables(states);
-        if !matches!(self.resolution, Resolution::Source | Resolution::Target) {
+        // Dangling edges are resolved only if no row lacks a required value.
+        if !matches!(self.resolution, Resolution::Source | Resolution::Target)
+            || result.tables.iter().any(has_missing_value)
+        {
             return result;
         }
         // A dangling edge gets its node back if the winning side has it, and is dropped otherwise.

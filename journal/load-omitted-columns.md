@@ -18,3 +18,12 @@ default, and for a value taken from an existing row; those keys go to a run that
 
 A column that is added during the load counts as omitted, so its concurrent values survive too. `replace` keeps nothing,
 since it means that the table becomes the file. An upsert with all columns reads no existing rows, as before.
+
+CPU seconds of a first import of 1 M rows, five alternating runs of one development build on a busy machine.
+`--reset-omitted-columns` takes the earlier path:
+
+| Input | Keeping | Resetting |
+|---|--:|--:|
+| CSV without one column | 1.30 to 1.56 | 1.26 to 1.46 |
+| Sparse JSON Lines, decoding every row to find exceptions | 2.08 to 2.42 | 1.86 to 1.98 |
+| The same, with a bit for "gives a default", set while parsing | 1.87 to 2.06 | 1.87 to 1.99 |

@@ -75,7 +75,7 @@ for one of 1,000, and 0.26 to 0.29 ms per 1,000 dictionaries of a load. The tabl
 
 A refusal by the client would be wrong for a repeated write whose column has changed type since it committed. A
 write-status call would tell, but would fence the caller's write ID. So before it refuses a write with such an ID, the
-client sends an empty commit under that ID at an unreachable `expected_version`: `write_id_reused` means committed.
+client asks `GET /v1/writes`, which fences nothing.
 
 ## Found by the tests
 

@@ -85,7 +85,6 @@ async fn prefetch_batch(encoded_batch: &[u8], transaction: &Transaction) -> Resu
 }
 
 fn list_reads(schema: &Schema, mutation: Mutation, reads: &mut Vec<Read>) -> Result<()> {
-    let is_upsert = matches!(mutation, Mutation::Upsert { .. });
     match mutation {
         Mutation::Upsert { table, row }
         | Mutation::Insert { table, row }
@@ -93,9 +92,8 @@ fn list_reads(schema: &Schema, mutation: Mutation, reads: &mut Vec<Read>) -> Res
             let table = schema.get_table(&table)?;
             let key = table.encode_key(&table.convert_row(row)?)?;
             list_endpoint_reads(table, &key, reads)?;
-            if !is_upsert || !table.indexes.is_empty() {
-                reads.push(Read::Key(table.get_primary_tree(), key));
-            }
+            // Even an upsert needs to know whether the row exists, for the counts of the commit.
+            reads.push(Read::Key(table.get_primary_tree(), key));
         }
         Mutation::Update { table, key, .. } => {
             let table = schema.get_table(&table)?;

@@ -13,7 +13,8 @@ from ._graph import GraphOperations
 from ._loads import LoadOperations
 from ._servers import ServerPool
 from ._session import Session
-from ._transport import BlockingTransport, Transport, run_coroutine
+from ._threads import run_coroutine
+from ._transport import BlockingTransport, Transport
 
 P = ParamSpec("P")
 T = TypeVar("T")

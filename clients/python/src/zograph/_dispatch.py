@@ -14,8 +14,8 @@ from .models import ErrorInfo
 
 _MAX_COPY_COUNT = 4
 _MAX_HEDGED_BYTES = 1 << 20
-# How often a slow call checks the health of its servers and the budget.
-_CHECK_INTERVAL_S = 0.025
+# How often a slow call checks its servers and the budget. Hundreds of threads may be doing so.
+_CHECK_INTERVAL_S = 0.1
 # Like GET requests, these may be sent twice at once: they read, or have a write ID.
 _HEDGED_ENDPOINTS = {"DELETE /v1/branches"} | {
     f"POST /v1/{name}"

@@ -1,5 +1,6 @@
 """What a client knows of its servers: their load, health and latency. It does no I/O."""
 
+import itertools
 import math
 import random
 import threading
@@ -59,6 +60,7 @@ class ServerPool:
             raise ValueError("at least one server URL is required")
         self.servers = [Server(url) for url in urls]
         self.has_connected = False
+        self._turns = itertools.count(RANDOM.randrange(len(urls)))
         self._lock = threading.Lock()
         self._latencies: dict[str, _Latency] = {}
         self._hedge_tokens = _MAX_HEDGE_TOKENS
@@ -72,7 +74,7 @@ class ServerPool:
             health = (server.is_unresponsive(now), failure_time, server.is_suspected())
             return (server in used, *health, server.pending_count)
 
-        start = RANDOM.randrange(len(self.servers))
+        start = next(self._turns) % len(self.servers)
         return min(self.servers[start:] + self.servers[:start], key=rank_server)
 
     def add_pending(self, server: Server, count: int) -> None:

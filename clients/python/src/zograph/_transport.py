@@ -5,23 +5,20 @@ All logic is written once, as coroutines that await nothing but a `Transport`. T
 without an event loop.
 """
 
-import concurrent.futures
-import queue
 import ssl
-import threading
 import time
 from collections.abc import Callable, Collection, Coroutine, Sequence
-from concurrent.futures import Future
 from typing import Any, NamedTuple, Protocol, TypeVar
 
 import urllib3
+
+from ._threads import DaemonThreads, wait_for_any
 
 T = TypeVar("T")
 T_co = TypeVar("T_co", covariant=True)
 
 CONNECT_TIMEOUT_S = 3.0
 _MAX_IDLE_CONNECTIONS = 256
-_THREAD_IDLE_TIMEOUT_S = 10.0
 
 
 class Response(NamedTuple):
@@ -75,63 +72,13 @@ class Transport(Protocol):
     async def close(self) -> None: ...
 
 
-def run_coroutine(coroutine: Coroutine[Any, Any, T]) -> T:
-    """Completes a coroutine that awaits only a `BlockingTransport`."""
-    try:
-        coroutine.send(None)
-    except StopIteration as completion:
-        result: T = completion.value
-        return result
-    coroutine.close()
-    raise RuntimeError("a coroutine of the blocking client was suspended")
-
-
-class _DaemonThreads:
-    """Unlike `ThreadPoolExecutor`, it lets the process exit while a request is pending."""
-
-    def __init__(self) -> None:
-        self._jobs: queue.SimpleQueue[tuple[Future[Any], Coroutine[Any, Any, Any]] | None]
-        self._jobs = queue.SimpleQueue()
-        # One permit for each waiting thread that no queued job is meant for.
-        self._idle_threads = threading.Semaphore(0)
-
-    def start_coroutine(self, coroutine: Coroutine[Any, Any, T]) -> Future[T]:
-        future: Future[T] = Future()
-        future.set_running_or_notify_cancel()
-        if not self._idle_threads.acquire(blocking=False):
-            threading.Thread(target=self._run_jobs, name="zograph", daemon=True).start()
-        self._jobs.put((future, coroutine))
-        return future
-
-    def stop_idle_threads(self) -> None:
-        while self._idle_threads.acquire(blocking=False):
-            self._jobs.put(None)
-
-    def _run_jobs(self) -> None:
-        while True:
-            try:
-                job = self._jobs.get(timeout=_THREAD_IDLE_TIMEOUT_S)
-            except queue.Empty:
-                if self._idle_threads.acquire(blocking=False):
-                    return
-                continue
-            if job is None:
-                return
-            try:
-                job[0].set_result(run_coroutine(job[1]))
-            except Exception as error:
-                job[0].set_exception(error)
-            del job
-            self._idle_threads.release()
-
-
 class BlockingTransport:
     """A thread-safe transport on urllib3."""
 
     def __init__(self, tls_context: ssl.SSLContext | None) -> None:
         self._tls_context = tls_context
         self._pools: dict[str, urllib3.HTTPConnectionPool] = {}
-        self._threads = _DaemonThreads()
+        self._threads = DaemonThreads()
 
     def _get_pool(self, origin: str) -> urllib3.HTTPConnectionPool:
         if origin not in self._pools:
@@ -169,10 +116,10 @@ class BlockingTransport:
         return Response(response.status, response.headers.get("retry-after"), response.data)
 
     def start_task(self, coroutine: Coroutine[Any, Any, T]) -> Task[T]:
-        return self._threads.start_coroutine(coroutine)
+        return self._threads.start_task(coroutine)
 
     async def wait_for_any(self, tasks: Collection[Any], timeout_s: float) -> Collection[Any]:
-        return concurrent.futures.wait(tasks, timeout_s, concurrent.futures.FIRST_COMPLETED).done
+        return wait_for_any(tasks, timeout_s)
 
     async def sleep(self, duration_s: float) -> None:
         time.sleep(duration_s)  # noqa: ASYNC251
@@ -181,9 +128,10 @@ class BlockingTransport:
         return function()
 
     async def run_concurrently(self, coroutines: Sequence[Coroutine[Any, Any, T]]) -> list[T]:
-        futures = [self._threads.start_coroutine(coroutine) for coroutine in coroutines]
-        concurrent.futures.wait(futures)
-        return [future.result() for future in futures]
+        tasks = [self._threads.start_task(coroutine) for coroutine in coroutines]
+        for task in tasks:
+            wait_for_any([task], None)
+        return [task.result() for task in tasks]
 
     async def close(self) -> None:
         self._threads.stop_idle_threads()

@@ -38,6 +38,8 @@ define_tools! {
         "Apply row and schema mutations in order, as one commit.",
     "log" GET "/v1/log" is_write: false
         "List a branch's commits, newest first.",
+    "get_write" GET "/v1/writes" is_write: false
+        "Return the receipt of the commit with `write_id`. After `not_found`, the write may still commit.",
     "list_branches" GET "/v1/branches" is_write: false
         "List the branches that the caller may read.",
     "create_branch" POST "/v1/branches" is_write: true

@@ -48,7 +48,14 @@ async fn agent_works_on_its_own_branches_and_cannot_change_main() {
     for branch in ["agent/a", "agent/b"] {
         call("create_branch", json!({"branch": branch})).await.unwrap();
     }
-    call("commit", json!({"branch": "agent/a", "mutations": build_increment()})).await.unwrap();
+    let write = json!({"branch": "agent/a", "write_id": "w"});
+    assert_eq!(call("get_write", write.clone()).await.unwrap_err(), "not_found");
+    let mut commit = write.clone();
+    (commit["mutations"], commit["metadata"]) = (build_increment(), json!({"task": "7"}));
+    assert_eq!(call("commit", commit).await.unwrap()["counts"]["updated"], 1);
+    assert_eq!(call("get_write", write).await.unwrap()["counts"]["updated"], 1);
+    let log = call("log", json!({"branch": "agent/a"})).await.unwrap();
+    assert_eq!(log["commits"][0]["metadata"], json!({"task": "7"}));
     let update = "MATCH (c:Counter) SET c.value = c.value + 10";
     call("write_query", json!({"branch": "agent/a", "query": update})).await.unwrap();
     let diff = call("diff", json!({"branch": "agent/a"})).await.unwrap();
@@ -81,7 +88,7 @@ async fn agent_works_on_its_own_branches_and_cannot_change_main() {
         assert_eq!(call("query", query).await.unwrap()["rows"], json!([[expected]]));
     }
     let tools = session.list_all_tools().await.unwrap();
-    assert_eq!(tools.len(), 10);
+    assert_eq!(tools.len(), 11);
     for tool in tools {
         let schema = tool.schema_as_json_value();
         assert!(

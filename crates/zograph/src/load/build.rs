@@ -305,6 +305,7 @@ impl RowWorker {
         &mut self,
         record: Record<'_>,
         omitted: ColumnMask<'_>,
+        has_explicit_default: bool,
         existing: Option<&[u8]>,
     ) -> Result<Option<Bytes>> {
         let TableOutput { table, omissions, exceptions, .. } = &*self.output;
@@ -314,7 +315,8 @@ impl RowWorker {
             check_new_row(table, key, is_omitted)?;
         }
         let is_merged = existing.is_some() && !omitted.is_empty();
-        let may_be_exception = is_primary && !omissions.is_uniform();
+        let may_be_exception =
+            is_primary && (is_merged || has_explicit_default) && !omissions.is_uniform();
         if !is_merged && !may_be_exception {
             return Ok(None);
         }
@@ -342,9 +344,9 @@ impl RangeWorker for RowWorker {
         let completed_value;
         let mut record: Record<'_> = record;
         if let Some(value) = record.value.filter(|_| self.output.mode == TableMode::Update) {
-            let (omitted, value) = ColumnMask::split_prefix(value);
+            let (omitted, has_explicit_default, value) = ColumnMask::split_prefix(value);
             record.value = Some(value);
-            completed_value = (self.complete_row(record, omitted, existing))
+            completed_value = (self.complete_row(record, omitted, has_explicit_default, existing))
                 .map_err(|error| self.output.context.locate_error(record.origin, error))?;
             record.value = completed_value.as_deref().or(record.value);
         }

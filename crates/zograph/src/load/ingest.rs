@@ -72,7 +72,7 @@ impl RowSorter {
         self.table.write_key(row, &mut encoded)?;
         let key_length = encoded.len();
         if let Some(positions) = omitted_positions {
-            ColumnMask::write_prefix(positions, &mut encoded);
+            ColumnMask::write_prefix(&self.table, row, positions, &mut encoded);
         }
         self.table.write_value(row, &mut encoded)?;
         let (key, value) = encoded.split_at(key_length);

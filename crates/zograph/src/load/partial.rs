@@ -6,27 +6,39 @@
 
 use serde::{Deserialize, Serialize};
 use zograph_commit::{ErrorCode, Result};
-use zograph_graph::{Direction, Row, TableSchema, create_row_error};
+use zograph_graph::{Direction, Row, TableSchema, Value, create_row_error};
 use zograph_table::Run;
+
+/// Set in the length of a mask if the row gives a column its default, as an omission would.
+const EXPLICIT_DEFAULT_FLAG: u8 = 0x80;
 
 /// A set of column positions, with one bit for each.
 #[derive(Clone, Copy)]
 pub(super) struct ColumnMask<'a>(pub(super) &'a [u8]);
 
 impl<'a> ColumnMask<'a> {
-    /// Appends the mask of the ascending `positions`, after a byte with its length. A table has at
-    /// most 1,000 columns.
-    pub(super) fn write_prefix(positions: &[usize], output: &mut Vec<u8>) {
+    /// Appends the mask of the ascending `positions` that `row` omits, after a byte with its length.
+    /// A table has at most 1,000 columns, so that length is below 128.
+    pub(super) fn write_prefix(
+        table: &TableSchema,
+        row: &[Value],
+        positions: &[usize],
+        output: &mut Vec<u8>,
+    ) {
+        let values = table.columns.iter().zip(row).skip(table.key_column_count);
+        let default_count = values.filter(|(column, value)| column.default == **value).count();
+        let flag = if default_count > positions.len() { EXPLICIT_DEFAULT_FLAG } else { 0 };
         let (length, start) = (positions.last().map_or(0, |last| last / 8 + 1), output.len() + 1);
-        output.push(length as u8);
+        output.push(length as u8 | flag);
         output.resize(start + length, 0);
         positions.iter().for_each(|position| output[start + position / 8] |= 1 << (position % 8));
     }
 
-    /// Returns the mask that [`Self::write_prefix`] wrote, and the bytes after it.
-    pub(super) fn split_prefix(bytes: &'a [u8]) -> (Self, &'a [u8]) {
-        let (mask, remainder) = bytes[1..].split_at(bytes[0].into());
-        (Self(mask), remainder)
+    /// Returns the mask that [`Self::write_prefix`] wrote, whether its row gives a column its
+    /// default, and the bytes after it.
+    pub(super) fn split_prefix(bytes: &'a [u8]) -> (Self, bool, &'a [u8]) {
+        let (mask, remainder) = bytes[1..].split_at((bytes[0] & !EXPLICIT_DEFAULT_FLAG).into());
+        (Self(mask), bytes[0] & EXPLICIT_DEFAULT_FLAG != 0, remainder)
     }
 
     pub(super) fn is_empty(self) -> bool {

@@ -88,3 +88,24 @@ The cost is up to 64 syncs for a batch delete.
 | Delta (deltalake 1.8), 64 processes | 6.3 | 8.4 s | 53% | 6.2 |
 | Lance (pylance 15), 64 processes | 5.0 | 28.7 s | 23% | 4.8 |
 | SlateDB 0.17, 64 tasks in one process | 445 | 305 ms | 0% | 450 |
+
+## The profile `s3-measured`
+
+`s3` flatters: its puts take effect at a uniformly random moment, a first read is as fast as a repeated
+one, and 1 MB adds 11 ms. It stays unchanged so that old figures remain comparable. The new profile's
+figures are second-hand, from the project's workload notes, which cite `sirupsen/napkin-math` and pull
+request 3446 of `smithy-lang/smithy-rs`. S3 itself was not available.
+
+| Choice | Reason |
+|---|---|
+| 64/154 ms at 128 KiB, although the other source has a mean of 76 ms at 64 KB | Percentiles were preferred to a mean. The profile gives about 59 ms there, so it may be too fast |
+| A read is "first" per version and `Range` header, until one such read has taken effect | Each new head is then read cold, as is each block. Tracking whole objects would have made all but one block of a fragment warm |
+| Read tails of 4.35 times the median | None is published. It keeps the 100 ms of `s3` for repeated reads |
+| The first put to take effect wins, and overlapping losers get 409 half of the time | AWS says that the first to finish wins. A mock in which the later put always fails is harsher on hedges, and was not built |
+| 15 ms for a new connection | A guess at DNS, TCP and TLS within a region |
+
+## Directory buckets
+
+The rules follow the bucket's name and not the profile, as at AWS. So `s3://zograph` keeps working under
+`s3-express`, and tests get the rules without latency. Listings are in the order of a hash: shuffling
+only within a page would let a client pass that takes the first page for the smallest keys.

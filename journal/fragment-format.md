@@ -59,3 +59,12 @@ parts, so the last runs alone.
 
 Not tried: copying blocks that no other input overlaps into a merge's output without decoding them,
 negative compression levels, and the `parquet` crate's Arrow reader and writer on the same data.
+
+## Bounds of the decoder
+
+Every bound of the decoder was compared with the encoder. One did not hold. A fragment ended at its stored size, but
+its index has one key per block, and decompression stopped at 1 GiB. Keys of 32 KiB that compress well, which an
+index of eight columns can have, add that much in 65,536 rows. A fragment now also ends at 8 MiB of index. The
+decoder accepts the 4 GiB that the old writer's offsets allowed, and the encoder checks the same constant.
+
+I also suspected a limit of 32,767 row groups per Parquet file. Their ordinal is optional, and the library omits it beyond that.

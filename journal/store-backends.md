@@ -49,7 +49,24 @@ that takes that connection first fails unread. Our contract test assumed that a 
 healthy server succeeds, and failed on this once; a raw socket confirmed the cause. Such a swap is
 correctly `Unknown`, so the test now resends it, and still fails if the first copy was applied.
 
-Directory buckets (S3 Express One Zone) are refused, because paging by key needs sorted listings.
+A 401 or 403 was a configuration error, which reached the client as `invalid_request`, even for a
+write that had committed. It is now `Denied`, and every error of a conditional put is an unknown
+outcome that carries its cause.
+
+`object_store` refreshes temporary credentials from five minutes before their expiry, under a lock, and
+fails the request if the refresh fails. It hides the expiry, so our wrapper keeps the last credentials
+and lets the store judge them. Requests wait at most 1 s for a refresh, once per outage of its source.
+
+### Directory buckets (S3 Express One Zone)
+
+| Problem | Options | Choice |
+|---|---|---|
+| Sessions | `object_store` has them, but sends CreateSession to AWS even with another endpoint, and every request waits for a renewal | Our HTTP client signs, and renews in the background |
+| Listings have no order and no `start-after` | Emulate every page by a full listing, which is quadratic for `gc`; or change every caller | `list_page` keeps its contract by a full listing. The collector, the only caller with many pages, streams one unordered listing |
+
+The history checker ran 45 s on the emulator's directory bucket with 44 faults and no violation. At 100
+commits/s through 16 servers, a commit took 29 ms at the median and 46 ms at the 99th percentile, with the
+intent and the swap in sequence (one run, dev build, loaded machine).
 
 ## Directory
 
@@ -73,22 +90,41 @@ rounds. No acknowledged swap is lost. With revocation disabled, the same test lo
 A rename is visible before its directory is synchronized, so a whole-object get synchronizes the
 directory too. Otherwise a reader could report a commit that a power failure then undoes. Power
 failure itself was not tested. On ext4 a put took 0.9 ms at the median and a get 0.2 ms; 32
-concurrent puts reached 1,700 a second. Network file systems were not tested.
+concurrent puts reached 1,700 a second. Network file systems cache directory listings, which would hide another
+host's claim, so they are refused by the mount's type. `statfs` was not used: it reports every FUSE
+file system alike. No network mount was available, so only the parser of the mount table is tested.
 
 ## Start-up probe and clock
 
-`Store::open` writes one object under `probes/`. It then reads it and sends two conditional puts
-that must be rejected, all at once. The read gives the first sample of the store's clock. The object
-is deleted in the background, and one start-up in 16 deletes probes older than an hour.
+The first probe sent only false conditions, one at a time. SeaweedFS 4.09 passed it, although it tests a
+condition and writes in two steps. So would a store that rejects every `If-Match`, as Ceph is reported
+to for quoted ETags; it would never commit.
 
-A shared probe key would save one round trip, but 400 processes would queue on it where a key
-accepts one write a second. The probe does not check that a true condition is accepted: a store
-with that fault stops commits but loses none.
+Now four creates race for one object, and then four updates. Each race needs exactly one winner and one
+rejected loser. A race ends shortly after those two responses, so the redundant puts act as hedges. If
+the losers get only errors, as where a key accepts one write a second, the old probes test the false
+conditions. If the true `If-Match` is rejected, the race is repeated with unquoted ETags.
 
-| Emulator profile | Time to open |
-|---|---|
-| `s3`, 400 processes launched together, three runs | p50 139 to 208 ms; slowest 375 ms |
-| `one-write-per-second`, one process, three runs | 2.2 to 2.8 s, since the three puts share a key |
+| Store, 100 starts | Two races | With up to three more within the first 50 ms |
+|---|---|---|
+| SeaweedFS 4.09 | 98 refused | 100 refused, all by the first race |
+| SeaweedFS 4.18 | None refused; one failed with 500 while the store started | None refused |
+| MinIO 2025-01-20 | None refused | None refused |
+
+The two columns are separate runs on a loaded machine, and the second never needed the further races, so their
+gain is unproven. A shared probe key or a stored verdict would be cheaper, but processes may reach the
+store through different gateways.
+
+Time until `serve` listens, one run each; the old probe in a release build and the new one in a dev build:
+
+| Emulator profile | Old p50, max in ms | Puts per start | New | Puts per start |
+|---|---|--:|---|--:|
+| `s3`, 400 at once | 332, 610 | 7.1 | 263, 698 | 10.1, and 0.8 responses of 503 |
+| `s3`, 40 in turn | 174, 274 | 5.2 | 140, 191 | 9.2 |
+| `s3-measured`, 20 in turn | 190, 265 | 5.4 | 195, 335 | 10.6 |
+| `one-write-per-second`, 5 in turn | 1,234, 1,523 | 20 | 1,686, 2,031 | 31 |
+
+One start in 32 deletes probes older than an hour. Only objects with a probe's name and size count.
 
 `Last-Modified` is truncated to a second, so a sample is a lower bound of the store's time. Expiry
 that is judged by it is late, never early. The running estimate keeps the highest bound that agrees

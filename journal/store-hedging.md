@@ -32,9 +32,15 @@ attempts; since slow ones are cancelled, that sample lacks the tail that the thr
 
 ## Budgets
 
-Each operation has two token buckets of 100. A success earns 0.2 hedges and one retry. With no
-success they refill at 1 hedge and 10 retries a second. Hedges above 5 decay within seconds, because
-400 full buckets are an overload ([takeover.md](takeover.md#the-collapse-of-400-waiters)). Retries use jittered backoff from 10 ms to
+A store has one token bucket for all hedges and retries, those of the commit protocol included. A success earns
+one token; a retry costs one and a hedge five. Hedges leave 40 tokens, so that a slow store cannot
+use up the retries. With no success it refills at 10 a second, up to 90. More than that decays within seconds, because
+400 full buckets are an overload ([takeover.md](takeover.md#the-collapse-of-400-waiters)).
+
+The first design had two buckets for each of five operations, and none for repeated swaps. Its reserves added up
+to 20 hedges and 500 retries per process; the table below was measured with it, on gets alone.
+
+Retries use jittered backoff from 10 ms to
 1 s, and start for up to 12 s. At most 512 gets and 512 puts are in flight; transfers above 4 MiB
 have their own limit of 64, so that a load cannot queue ahead of a commit.
 
@@ -53,3 +59,9 @@ A plain queue timeout was not used, because it would fail a large load on a heal
 
 Conditional puts are never hedged or retried here. Only the commit protocol can tell whether a
 second copy is safe.
+
+## Large objects
+
+A put's timeout grew with its size, but a whole-object get had 10 s, since its size is unknown at the
+start. At 90 MB/s an object above 900 MB could be written and never read, and smaller ones were hedged
+while they were arriving. A get now takes its timeout and hedge delay from `Content-Length`.

@@ -103,6 +103,11 @@ pub(crate) fn encode_metrics(state: &State) -> Result<String, fmt::Error> {
         ),
         ("pending_requests", "Requests queued in this committer", node.pending_request_count),
         ("compaction_backlog", "Runs that are due to be merged", node.compaction_backlog),
+        (
+            "store_versioned",
+            "1 if the bucket keeps overwritten objects",
+            state.database.store().is_versioned().into(),
+        ),
         ("cache_bytes", "Size of the cached blocks", cache.used_bytes),
     ] {
         registry.register(name, help, ConstGauge::new(value));

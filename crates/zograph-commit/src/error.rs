@@ -152,6 +152,7 @@ impl From<StoreError> for Error {
             | StoreError::Damaged { .. }
             | StoreError::UnsupportedFormat { .. } => ErrorCode::Damaged,
             StoreError::Unavailable { .. } => ErrorCode::Unavailable,
+            StoreError::Overloaded { .. } => ErrorCode::Throttled,
             StoreError::Internal { .. } => ErrorCode::Internal,
             StoreError::Denied { .. } | StoreError::Configuration { .. } => ErrorCode::StoreDenied,
         };

@@ -13,7 +13,7 @@ use tokio::time::Instant;
 use zograph_store::Store;
 use zograph_table::{TableOptions, TableStore};
 
-use crate::context::{Context, REQUEST_TIMEOUT, ReadQuota};
+use crate::context::{Context, LogBudget, REQUEST_TIMEOUT, ReadQuota};
 use crate::heads::{read_database_id, upgrade_database};
 use crate::identity::{Identity, create_missing_database_error};
 use crate::log::retry_after_missing_file;
@@ -63,10 +63,16 @@ impl Node {
             let thread_count = Handle::try_current().map_or(1, |it| it.metrics().num_workers());
             ThreadPools { commits, reads, evaluations, thread_count }
         };
+        let branches = OpenBranches { by_name: BTreeMap::new(), next_eviction: Instant::now() };
+        let branches = Arc::new(Mutex::new(branches));
+        let weak_branches = Arc::downgrade(&branches);
+        let evict_branches =
+            move || weak_branches.upgrade().iter().for_each(|it| it.lock().evict_idle_branches());
         let context = Context {
             pools: options.thread_pools.clone().unwrap_or_else(shared_pools),
             read_quota: ReadQuota::default(),
             evaluation_memory: Arc::default(),
+            log_budget: LogBudget::new(Box::new(evict_branches)),
             nonce: store.runtime().generate_u64(),
             store,
             tables,
@@ -78,8 +84,7 @@ impl Node {
             is_shut_down: AtomicBool::new(false),
             last_shed_write: Mutex::default(),
         };
-        let branches = OpenBranches { by_name: BTreeMap::new(), next_eviction: Instant::now() };
-        Self { context: Arc::new(context), branches: Arc::new(Mutex::new(branches)) }
+        Self { context: Arc::new(context), branches }
     }
 
     /// The object store.

@@ -37,6 +37,17 @@ fn read_slice<'a>(input: &mut &'a [u8]) -> Option<&'a [u8]> {
     input.split_off(..length)
 }
 
+fn estimate_heap_bytes(value: &Value) -> usize {
+    match value {
+        Value::String(text) => text.len(),
+        Value::Bytes(bytes) => bytes.len(),
+        Value::List(elements) => {
+            size_of_val(&elements[..]) + elements.iter().map(estimate_heap_bytes).sum::<usize>()
+        }
+        _ => 0,
+    }
+}
+
 fn get_wire_type(value: &Value) -> u32 {
     match value {
         Value::Null => WIRE_NULL,
@@ -133,11 +144,19 @@ impl TableSchema {
                 return Err(self.reject_value(&self.columns[position], "it is given twice"));
             }
         }
-        let convert = |(position, value): (usize, Option<Value>)| {
-            let value = value.unwrap_or_else(|| self.columns[position].default.clone());
-            self.convert_value(position, value)
+        let convert = |(position, value): (usize, Option<Value>)| match (
+            value,
+            &self.columns[position].default,
+        ) {
+            (None, default) if !default.is_null() => Ok(default.clone()),
+            (value, _) => self.convert_value(position, value.unwrap_or_default()),
         };
         given.into_iter().enumerate().map(convert).collect()
+    }
+
+    /// Returns the most memory that defaults add to a row when it is decoded or written again.
+    pub fn estimate_default_bytes(&self) -> usize {
+        self.columns.iter().map(|column| estimate_heap_bytes(&column.default)).sum()
     }
 
     /// Pairs the values of `row`, or of a prefix of it, with their column names.

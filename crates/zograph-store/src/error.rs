@@ -29,6 +29,9 @@ pub enum StoreError {
     /// The store URL, the bucket or the key is invalid, or the store lacks a required feature.
     #[error("invalid store configuration: {message}")]
     Configuration { message: String },
+    /// This process has no memory for the read now.
+    #[error("the server is full: {message}")]
+    Overloaded { message: String },
     /// A defect of zograph, such as input that an encoder cannot store.
     #[error("internal error: {message}")]
     Internal { message: String },

@@ -23,6 +23,7 @@ use zograph_store::StoreError;
 
 use crate::entry::RowRef;
 use crate::format::{Block, BloomFilter, Extent, FragmentIndex};
+use crate::memory::Reservation;
 use crate::response_cache::ResponseCache;
 use crate::run::Manifest;
 use crate::{Cell, FileId, Result, RunId};
@@ -30,7 +31,7 @@ use crate::{Cell, FileId, Result, RunId};
 /// The cache's own entry, plus the headers of the value and of its allocations.
 const EXTENT_OVERHEAD_BYTES: usize = 400;
 const ROW_OVERHEAD_BYTES: usize = 200;
-const MAX_CACHED_ROW_BYTES: usize = 4096;
+pub(crate) const MAX_CACHED_ROW_BYTES: usize = 4096;
 
 /// Counters since the cache was created, and its current size.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
@@ -76,7 +77,9 @@ impl Cacheable for Manifest {
 }
 
 type Item = Arc<dyn Cacheable>;
-type Flight = Shared<oneshot::Receiver<Result<Item>>>;
+/// The result of a load. Its reservation lasts until every waiter has taken the item.
+type Loaded = (Item, Option<Arc<Reservation>>);
+type Flight = Shared<oneshot::Receiver<Result<Loaded>>>;
 /// A file and the offset of an extent. Files are immutable, so entries never become stale.
 type ExtentKey = (FileId, u64);
 /// A run and the hash of a key.
@@ -189,7 +192,7 @@ impl Cache {
                 self.miss_count.fetch_add(1, Relaxed);
                 let (sender, receiver) = oneshot::channel();
                 let flight = vacancy.insert(receiver.shared()).clone();
-                let registration = Registration { cache: self.clone(), key };
+                let registration = Registration { cache: self.clone(), key, is_active: true };
                 (Load::Pending(flight), Some(Promise { registration, sender }))
             }
         }
@@ -207,10 +210,10 @@ impl Cache {
         Some(row.cell)
     }
 
-    /// Copies a row out of its block, so that the result does not pin the block, and caches it.
+    /// Copies a small row out of its block, so that the result does not pin the block, and caches it.
     pub(crate) fn insert_row(&self, run: RunId, hash: u64, row: RowRef<'_>) -> Cell {
         let value = row.value.unwrap_or_default();
-        if row.key.len() + value.len() > MAX_CACHED_ROW_BYTES || self.rows.capacity() == 0 {
+        if self.rows.capacity() == 0 {
             return Cell { value: row.value.map(Bytes::copy_from_slice), version: row.version };
         }
         let mut value = Bytes::from([row.key, value].concat());
@@ -259,7 +262,7 @@ impl<T: Cacheable> Future for Load<T> {
             Self::Ready(value) => Ok(value.clone()),
             Self::Pending(flight) => ready!(flight.poll_unpin(context))
                 .ok()
-                .and_then(|result| result.map(downcast_item).transpose())
+                .and_then(|result| result.map(|(item, _)| downcast_item(item)).transpose())
                 .unwrap_or_else(|| {
                     let message = "a load into the block cache was cancelled".to_owned();
                     Err(StoreError::Unavailable { message })
@@ -272,23 +275,46 @@ impl<T: Cacheable> Future for Load<T> {
 struct Registration {
     cache: Arc<Cache>,
     key: ExtentKey,
+    is_active: bool,
 }
 
 impl Drop for Registration {
     fn drop(&mut self) {
-        self.cache.flights.lock().remove(&self.key);
+        if self.is_active {
+            self.cache.flights.lock().remove(&self.key);
+        }
     }
 }
 
 /// The obligation to complete a [`Load`]. Dropping it fails the load.
 pub(crate) struct Promise {
     registration: Registration,
-    sender: oneshot::Sender<Result<Item>>,
+    sender: oneshot::Sender<Result<Loaded>>,
 }
 
 impl Promise {
     /// Caches a successful result and wakes the waiters. Errors are not cached.
     pub(crate) fn complete<T: Cacheable>(self, result: Result<T>) {
+        self.complete_reserved(result, None);
+    }
+
+    /// Ends the load, and returns true, if nobody waits for it.
+    pub(crate) fn cancel_if_abandoned(&mut self) -> bool {
+        let Registration { cache, key, is_active } = &mut self.registration;
+        let mut flights = cache.flights.lock();
+        if flights.get(key).is_some_and(|flight| flight.strong_count() == Some(1)) {
+            flights.remove(key);
+            *is_active = false;
+        }
+        !*is_active
+    }
+
+    /// Like [`complete`](Self::complete), for a result whose memory `reservation` counts.
+    pub(crate) fn complete_reserved<T: Cacheable>(
+        self,
+        result: Result<T>,
+        reservation: Option<Arc<Reservation>>,
+    ) {
         let Self { registration, sender } = self;
         let result = result.map(|value| Arc::new(value) as Item);
         if let Ok(item) = &result {
@@ -296,7 +322,7 @@ impl Promise {
         }
         drop(registration);
         // Sending fails if every waiter has gone, which is not an error.
-        let _ = sender.send(result);
+        let _ = sender.send(result.map(|item| (item, reservation)));
     }
 }
 

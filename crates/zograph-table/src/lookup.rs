@@ -1,8 +1,10 @@
 //! Point lookups.
 
+use futures::future::try_join_all;
 use futures::stream::FuturesOrdered;
 use futures::{FutureExt, TryStreamExt};
 
+use crate::cache::MAX_CACHED_ROW_BYTES;
 use crate::entry::RowRef;
 use crate::format::{BloomFilter, hash_key};
 use crate::{Cell, Layer, Result, Run, TableStore};
@@ -33,6 +35,67 @@ impl TableStore {
             }
         }
         Ok(None)
+    }
+
+    /// Estimates what [`get`](Self::get) returns for each of the sorted `keys`, from indexes alone:
+    /// the mean row of its block. That is exact for a large row, which has a block of its own.
+    pub async fn estimate_row_bytes(
+        &self,
+        layers: &[Layer],
+        keys: &[impl AsRef<[u8]> + Sync],
+        max_version: u64,
+    ) -> Result<Vec<usize>> {
+        let estimate_layer = |index: usize| async move {
+            match &layers[index] {
+                Layer::Run(run) => self.estimate_in_run(run, keys).await,
+                Layer::Memory(memtable) => {
+                    let values =
+                        keys.iter().map(|key| memtable.get(key.as_ref(), max_version)?.value);
+                    Ok(values.map(|value| value.map_or(0, |value| value.len())).collect())
+                }
+            }
+        };
+        let mut sizes = vec![0; keys.len()];
+        for layer_sizes in try_join_all((0..layers.len()).map(estimate_layer)).await? {
+            sizes.iter_mut().zip(layer_sizes).for_each(|(size, other)| *size = other.max(*size));
+        }
+        Ok(sizes)
+    }
+
+    async fn estimate_in_run(
+        &self,
+        run: &Run,
+        keys: &[impl AsRef<[u8]> + Sync],
+    ) -> Result<Vec<usize>> {
+        if !keys.iter().any(|key| run.may_contain(key.as_ref())) {
+            return Ok(Vec::new());
+        }
+        let manifest = self.load_manifest(run).await?;
+        let (mut fragments, mut start) = (Vec::new(), 0);
+        while start < keys.len() {
+            let entry_index = manifest.find_entry(keys[start].as_ref()).unwrap_or(0);
+            let end = manifest.entries.get(entry_index + 1).map_or(keys.len(), |next| {
+                start
+                    + keys[start..].partition_point(|key| key.as_ref() < &next.first_key[..]).max(1)
+            });
+            fragments.push((end, self.load_index(&manifest.entries[entry_index].fragment)));
+            start = end;
+        }
+        let (mut sizes, mut last_key) = (Vec::with_capacity(keys.len()), Vec::new());
+        for (end, index) in fragments {
+            let index = index.await?;
+            while let [first_key, later_keys @ ..] = &keys[sizes.len()..end]
+                && let block_index = index.block_keys.count_keys_below(first_key.as_ref())
+                && let Some(block) = index.blocks.get(block_index)
+            {
+                index.block_keys.read_key(block_index, &mut last_key);
+                let key_count = 1 + later_keys.partition_point(|key| key.as_ref() <= &last_key[..]);
+                let row_bytes = block.memory_bytes / block.row_count.max(1);
+                sizes.resize(sizes.len() + key_count, row_bytes as usize);
+            }
+            sizes.resize(end, 0);
+        }
+        Ok(sizes)
     }
 
     async fn get_concurrently(
@@ -111,6 +174,10 @@ impl TableStore {
         };
         let version = run.0.version.or(entry.version).unwrap_or(block.get_version(row_index));
         let row = RowRef { key, value: block.get_value(row_index), version };
+        if key.len() + row.value.map_or(0, <[u8]>::len) > MAX_CACHED_ROW_BYTES {
+            let value = row.value.map(|value| self.0.memory.copy_value(value)).transpose()?;
+            return Ok(Some(Cell { value, version }));
+        }
         Ok(Some(cache.insert_row(run.id(), hash, row)))
     }
 }

@@ -14,6 +14,8 @@ use crate::{FileNamer, KeyRange, Result, Run, RunWriter, TableStore};
 
 /// The read-ahead of one parallel part, divided among the inputs by their size.
 const PART_READ_AHEAD_BYTES: u64 = 16 << 20;
+/// A smaller part never waits for memory, so that large merges do not delay the small ones.
+const MIN_QUEUED_PART_BYTES: u64 = 4 << 20;
 const MIN_READ_AHEAD_BYTES: u64 = 256 << 10;
 /// A blocking step ends after this many rows, so that a cancelled merge stops soon.
 const STEP_ROW_COUNT: usize = 1 << 17;
@@ -86,7 +88,7 @@ impl TableStore {
     /// Returns `None` if there is no such entry.
     ///
     /// Up to `parallelism` key ranges are merged at once; each holds 16 MiB of input and up to
-    /// three output fragments in memory. Input that fits one fragment yields one fragment, and a
+    /// three output fragments in memory, and waits while other merges hold too much. Input that fits one fragment yields one fragment, and a
     /// small output is put into the cache.
     pub async fn merge_runs(
         &self,
@@ -109,6 +111,10 @@ impl TableStore {
         let fill_bytes = self.get_cache_fill_bytes();
         let fill_bytes =
             if stored_bytes <= fill_bytes { fill_bytes / ranges.len() as u64 } else { 0 };
+        let part_bytes = stored_bytes / ranges.len() as u64;
+        // The input, and the fragment that is being built beside those being uploaded.
+        let buffer_bytes = part_bytes.min(PART_READ_AHEAD_BYTES)
+            + (2 * part_bytes).min(7 * self.0.options.fragment_bytes / 2);
         let start_part = |(part_index, range): (usize, KeyRange)| {
             let cursors = runs.iter().filter_map(|run| {
                 let share = run.stored_bytes() as f64 / stored_bytes as f64;
@@ -124,7 +130,14 @@ impl TableStore {
             let merger = Merger::new(cursors.collect());
             let writer = self.create_filling_writer(namer, fill_bytes);
             let part = MergePart { merger, writer, tombstones }.write_fragments(self.clone());
-            self.runtime().spawn(async move { part.await.map(|it| (part_index, it)) })
+            let tables = self.clone();
+            self.runtime().spawn(async move {
+                let mut _permit = None;
+                if part_bytes >= MIN_QUEUED_PART_BYTES {
+                    _permit = tables.0.memory.merges.wait_for_bytes(buffer_bytes as usize).await;
+                }
+                part.await.map(|it| (part_index, it))
+            })
         };
         let mut parts: Vec<_> = stream::iter(ranges.into_iter().enumerate())
             .map(start_part)

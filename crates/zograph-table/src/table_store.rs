@@ -7,6 +7,7 @@ use zograph_store::{Runtime, Store, decode_object};
 
 use crate::cache::{Cache, CacheFill, Cacheable, Load, Promise};
 use crate::format::{Block, BlockHandle, BloomFilter, Extent, FileSlice, Fragment, FragmentIndex};
+use crate::memory::{MIN_COUNTED_BLOCK_BYTES, TableMemory};
 use crate::run::{Manifest, ManifestLocation};
 use crate::{CacheStatistics, DiskCache, FileId, Result, Run};
 
@@ -31,6 +32,8 @@ pub struct TableOptions {
     pub whole_read_bytes: u64,
     /// The percentage of the cache that holds single rows found by point lookups.
     pub row_cache_percent: u8,
+    /// Reads fail as `Overloaded` while they hold this many bytes of large blocks and values.
+    pub max_held_bytes: usize,
 }
 
 impl Default for TableOptions {
@@ -40,9 +43,11 @@ impl Default for TableOptions {
             block_bytes: 64 << 10,
             filter_rows: 1 << 16,
             fragment_rows: 1 << 20,
-            fragment_bytes: 64 << 20,
+            // With its last row and its index, the file fits a buffer of 32 MiB.
+            fragment_bytes: 30 << 20,
             whole_read_bytes: 128 << 10,
             row_cache_percent: 25,
+            max_held_bytes: 384 << 20,
         }
     }
 }
@@ -52,6 +57,7 @@ pub(crate) struct TableStoreState {
     pub cache: Arc<Cache>,
     disk_cache: Option<DiskCache>,
     pub options: TableOptions,
+    pub memory: TableMemory,
 }
 
 /// Reads and writes runs in a [`Store`] through one bounded cache. Clones share the cache.
@@ -78,7 +84,8 @@ impl TableStore {
     ) -> Self {
         let row_bytes = cache_bytes / 100 * u64::from(options.row_cache_percent.min(100));
         let cache = Arc::new(Cache::new(cache_bytes - row_bytes, row_bytes));
-        Self(Arc::new(TableStoreState { store, cache, disk_cache, options }))
+        let memory = TableMemory::new(options.max_held_bytes);
+        Self(Arc::new(TableStoreState { store, cache, disk_cache, options, memory }))
     }
 
     /// The underlying object store.
@@ -89,6 +96,11 @@ impl TableStore {
     /// The counters and the current size of the cache.
     pub fn get_cache_statistics(&self) -> CacheStatistics {
         self.0.cache.get_statistics()
+    }
+
+    /// The bytes of the large blocks and values that reads hold outside the cache.
+    pub fn get_held_bytes(&self) -> usize {
+        self.0.memory.held.get_byte_count()
     }
 
     pub(crate) fn runtime(&self) -> &Runtime {
@@ -208,17 +220,33 @@ impl TableStore {
     }
 
     /// Completes the promises for ascending blocks of `file` with one request, in a detached task.
-    pub(crate) fn fetch_blocks(&self, file: FileId, blocks: Vec<(BlockHandle, Promise)>) {
+    pub(crate) fn fetch_blocks(&self, file: FileId, mut blocks: Vec<(BlockHandle, Promise)>) {
         let Some(((first, _), (last, _))) = blocks.first().zip(blocks.last()) else { return };
         let range = first.extent.offset..last.extent.get_range().end;
         let tables = self.clone();
         let task = async move {
+            let sizes = blocks.iter().map(|(handle, _)| handle.memory_bytes as usize);
+            let large_bytes: usize = sizes.filter(|&size| size >= MIN_COUNTED_BLOCK_BYTES).sum();
+            let (memory, mut _permit) = (&tables.0.memory, None);
+            if large_bytes > 0 {
+                _permit = memory.loads.wait_for_bytes(large_bytes).await;
+                blocks.retain_mut(|(_, promise)| !promise.cancel_if_abandoned());
+            }
+            let reservation = match memory.reserve_block(large_bytes) {
+                _ if blocks.is_empty() => return,
+                Ok(reservation) => reservation.map(Arc::new),
+                Err(error) => {
+                    let promises = blocks.into_iter().map(|(_, promise)| promise);
+                    return promises.for_each(|it| it.complete::<Block>(Err(error.clone())));
+                }
+            };
             let extents = blocks.iter().map(|(handle, _)| handle.extent).collect();
             let slice = tables.read_blocks(file, range, extents).await;
             let memory_bytes: u64 = blocks.iter().map(|(it, _)| u64::from(it.memory_bytes)).sum();
             let decode = move || {
                 for (handle, promise) in blocks {
-                    promise.complete(slice.clone().and_then(|it| Block::decode(&it, &handle)));
+                    let block = slice.clone().and_then(|it| Block::decode(&it, &handle));
+                    promise.complete_reserved(block, reservation.clone());
                 }
             };
             if memory_bytes <= MAX_INLINE_DECODE_BYTES {

@@ -19,6 +19,9 @@ use crate::{Error, ErrorCode, Receipt, Result, Snapshot, Transaction, compute_di
 /// A decoded payload takes about this many times its encoded size.
 const PAYLOAD_EXPANSION: usize = 4;
 
+/// A logged record is encoded, compressed and copied into the intents that are being put.
+const LOGGED_COPY_COUNT: usize = 4;
+
 /// An admitted attempt that has no record yet.
 pub(super) struct QueuedRequest {
     pub(super) id: AttemptId,
@@ -123,9 +126,16 @@ pub(super) async fn evaluate_request(
     let write_meter = request.get_write().map(|_| meter.clone());
     let mut transaction = Transaction::with_meter(snapshot, write_meter);
     meter.add_memory(request.get_payload_bytes() * PAYLOAD_EXPANSION);
+    let max_logged_bytes = committer.scope.context.options.max_logged_commit_bytes;
     let decision = async {
         transaction.check_size()?;
-        decide_request(&committer.scope, &request, &mut transaction).await
+        let receipt = decide_request(&committer.scope, &request, &mut transaction).await?;
+        let written_bytes = transaction.count_written_bytes();
+        if written_bytes <= max_logged_bytes {
+            meter.add_memory(written_bytes * LOGGED_COPY_COUNT);
+            transaction.check_size()?;
+        }
+        Ok(receipt)
     };
     let outcome = match timeout_at(deadline, AssertUnwindSafe(decision).catch_unwind()).await {
         Ok(Ok(outcome)) => outcome,
@@ -139,7 +149,6 @@ pub(super) async fn evaluate_request(
         meter.release_memory();
     }
     meter.subtract_memory(request.get_payload_bytes() * PAYLOAD_EXPANSION);
-    let max_logged_bytes = committer.scope.context.options.max_logged_commit_bytes;
     let is_spilled =
         transaction.commit.is_some() && transaction.count_written_bytes() > max_logged_bytes;
     if is_spilled {

@@ -9,7 +9,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep};
 use zograph_store::Task;
-use zograph_table::{Run, RunId};
+use zograph_table::{Reservation, Run, RunId};
 
 use super::merger::{MergePlan, plan_merges, run_merge};
 use super::{Committer, checkpointer};
@@ -54,6 +54,8 @@ struct Maintenance {
     next_merge_at: Instant,
     /// When to abort each job that has missed its deadline; `None` once that is under way.
     overdue_jobs: BTreeMap<JobId, Option<Instant>>,
+    /// This branch's part of the memtables of the process.
+    memtable_reservation: Option<Reservation>,
 }
 
 pub(super) async fn run_maintenance(committer: Arc<Committer>) {
@@ -65,6 +67,7 @@ pub(super) async fn run_maintenance(committer: Arc<Committer>) {
         merge_counts: [0; 2],
         next_merge_at: Instant::now(),
         overdue_jobs: BTreeMap::new(),
+        memtable_reservation: None,
     };
     loop {
         tokio::select! {
@@ -115,10 +118,15 @@ impl Maintenance {
             true => (intent_limit.min(IDLE_TAIL_INTENTS), IDLE_TAIL_BYTES),
             false => (intent_limit, CHECKPOINT_BYTES),
         };
+        let budget = &self.committer.scope.context.evaluation_memory;
+        let memtable_bytes = published.snapshot.layout.count_memtable_bytes();
+        self.memtable_reservation = None;
+        self.memtable_reservation = Some(budget.memtables.reserve(memtable_bytes as usize));
+        let byte_limit = if budget.needs_checkpoints() { IDLE_TAIL_BYTES } else { byte_limit };
         let control = published.snapshot.control();
         // A checkpoint's own records never justify the next one.
         let is_due = published.head.head.count_tail_intents() >= intent_limit.max(4)
-            || published.snapshot.layout.count_memtable_bytes() >= byte_limit
+            || memtable_bytes >= byte_limit
             || control.requested_position > control.get_checkpoint_position();
         if is_due && !self.is_checkpointing {
             self.is_checkpointing = true;

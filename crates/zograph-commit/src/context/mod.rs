@@ -1,5 +1,6 @@
 //! What all branches of a node share, and what all components of one branch share.
 
+mod log_budget;
 mod read_quota;
 
 use std::sync::Arc;
@@ -12,6 +13,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use zograph_store::{Runtime, Store};
 use zograph_table::TableStore;
 
+pub(crate) use self::log_budget::{LogBudget, LogReservation, Purpose};
 pub(crate) use read_quota::ReadQuota;
 
 use crate::flow::SenderId;
@@ -45,6 +47,7 @@ pub(crate) struct Context {
     pub(crate) pools: ThreadPools,
     pub(crate) read_quota: ReadQuota,
     pub(crate) evaluation_memory: Arc<MemoryBudget>,
+    pub(crate) log_budget: LogBudget,
     /// Identifies this process.
     pub(crate) nonce: u64,
     pub(crate) is_shut_down: AtomicBool,

@@ -1,11 +1,11 @@
 //! Intents: the immutable objects that hold the log, and the head's index of them.
 
-use std::io::Read;
-
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zograph_store::{Runtime, StoreError, decode_object, deserialize_counter, encode_object};
+use zstd::zstd_safe;
 
+use super::record::BorrowedRecord;
 use super::{Epoch, Record, decode_row, encode_row};
 use crate::Result;
 
@@ -90,15 +90,26 @@ impl Batch {
 }
 
 impl EncodedBatch {
+    /// The size of the decompressed body, or 0 if its frame is malformed.
+    pub(crate) fn get_decoded_bytes(&self) -> usize {
+        // A block of a frame has at least 4 bytes, and expands to at most 128 KiB.
+        let length = zstd_safe::get_frame_content_size(&self.body).ok().flatten();
+        length.filter(|length| length >> 15 <= self.body.len() as u64).unwrap_or(0) as usize
+    }
+
     /// Decompresses and decodes the batch; `source` names it in an error.
     pub fn decode(&self, source: &str) -> Result<Batch, StoreError> {
         // No bound on the size: the checksum has shown that these are the bytes that were written,
-        // and format 1 had no bound on a batch. A failed allocation is an error of `read_to_end`.
-        let mut buffer = Vec::with_capacity(self.body.len() * 4);
-        zstd::Decoder::with_buffer(&self.body[..])
-            .and_then(|mut decoder| decoder.read_to_end(&mut buffer))
-            .map_err(|error| StoreError::damaged(source, error))?;
-        let records: Vec<Record> = decode_row(source, &buffer)?;
+        // and format 1 had no bound on a batch.
+        let (mut buffer, byte_count) = (Vec::new(), self.get_decoded_bytes());
+        buffer.try_reserve_exact(byte_count).map_err(|_| StoreError::Overloaded {
+            message: format!("cannot allocate {byte_count} bytes for a batch of {source}"),
+        })?;
+        zstd_safe::decompress(&mut buffer, &self.body)
+            .map_err(|code| StoreError::damaged(source, zstd_safe::get_error_name(code)))?;
+        let buffer = Bytes::from(buffer);
+        let records: Vec<BorrowedRecord<'_>> = decode_row(source, &buffer)?;
+        let records: Vec<_> = records.into_iter().map(|it| it.into_record(&buffer)).collect();
         if self.last_position.checked_sub(self.previous_position) != Some(records.len() as u64) {
             return Err(StoreError::damaged(source, "a batch has the wrong number of records"));
         }
@@ -117,9 +128,13 @@ pub(crate) async fn decode_batches(
     after_position: u64,
 ) -> Result<Vec<Batch>> {
     batches.retain(|batch| batch.last_position > after_position);
-    let byte_count: usize = batches.iter().map(|batch| batch.body.len()).sum();
+    let byte_count: usize = batches.iter().map(EncodedBatch::get_decoded_bytes).sum();
     let decode = move || batches.iter().map(|batch| Ok(batch.decode(&source)?)).collect();
-    if byte_count > BLOCKING_BATCH_BYTES { runtime.run_blocking(decode).await } else { decode() }
+    if byte_count > 4 * BLOCKING_BATCH_BYTES {
+        runtime.run_blocking(decode).await
+    } else {
+        decode()
+    }
 }
 
 /// The object that a takeover creates under the name of a missing staged intent, so that the intent

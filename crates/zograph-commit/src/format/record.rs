@@ -20,6 +20,24 @@ pub struct Record {
     pub(crate) reply: Option<(AttemptId, Reply)>,
 }
 
+/// A [`Record`] whose rows remain in the buffer that it is decoded from.
+#[derive(Deserialize)]
+pub(super) struct BorrowedRecord<'a> {
+    commit: Option<CommitInfo>,
+    edits: Vec<Edit>,
+    #[serde(borrow)]
+    changes: Vec<(TreeId, &'a [u8])>,
+    reply: Option<(AttemptId, Reply)>,
+}
+
+impl BorrowedRecord<'_> {
+    pub(super) fn into_record(self, buffer: &Bytes) -> Record {
+        let Self { commit, edits, changes, reply } = self;
+        let share_rows = |(tree, rows)| Changes { tree, rows: buffer.slice_ref(rows) };
+        Record { commit, edits, changes: changes.into_iter().map(share_rows).collect(), reply }
+    }
+}
+
 /// What the write-ID index and the commit log keep of a commit.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CommitInfo {

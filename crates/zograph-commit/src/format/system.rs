@@ -2,7 +2,6 @@
 //! the branch keeps them. Their rows are stamped with positions rather than versions.
 
 use bytes::Bytes;
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use zograph_store::StoreError;
 use zograph_table::{Run, TreeId};
@@ -122,7 +121,7 @@ pub fn encode_row<T: Serialize + ?Sized>(value: &T) -> Bytes {
 }
 
 /// The inverse of [`encode_row`]; `source` names the row in an error.
-pub fn decode_row<T: DeserializeOwned>(source: &str, bytes: &[u8]) -> Result<T, StoreError> {
+pub fn decode_row<'a, T: Deserialize<'a>>(source: &str, bytes: &'a [u8]) -> Result<T, StoreError> {
     postcard::from_bytes_exact(bytes)
         .map_err(|error| StoreError::damaged(source, format!("cannot decode a row: {error:?}")))
 }

@@ -7,9 +7,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::timeout;
 use zograph_store::{StoreError, decode_object};
 
-use crate::context::BranchScope;
+use crate::context::{BranchScope, LogReservation, Purpose};
 use crate::format::{
-    Batch, Checkpoint, CheckpointRef, Head, Intent, IntentIndex, IntentRef, decode_batches,
+    Batch, Checkpoint, CheckpointRef, Head, Intent, IntentIndex, IntentRef, Record, decode_batches,
 };
 use crate::heads::HeadTracker;
 use crate::peer::{PeerClient, PeerRequest, PeerResponse};
@@ -61,17 +61,45 @@ impl LogReader {
         after_position: u64,
         last_position: u64,
     ) -> Result<Vec<Batch>> {
+        self.read_range(index, after_position, last_position, Purpose::History).await
+    }
+
+    async fn read_range(
+        &self,
+        index: &IntentIndex,
+        after_position: u64,
+        last_position: u64,
+        purpose: Purpose,
+    ) -> Result<Vec<Batch>> {
         if after_position >= last_position {
             return Ok(Vec::new());
         }
+        let read = |reservation| async move {
+            self.fetch_range(index, (after_position, last_position), purpose, &reservation).await
+        };
+        let budget = &self.scope.context.log_budget;
+        let batches = budget.run_read(purpose, read).await?;
+        let records = batches.iter().flat_map(|batch| &batch.records);
+        budget.record_load(records.map(Record::estimate_bytes).sum());
+        Ok(batches)
+    }
+
+    async fn fetch_range(
+        &self,
+        index: &IntentIndex,
+        (after_position, last_position): (u64, u64),
+        purpose: Purpose,
+        reservation: &LogReservation<'_>,
+    ) -> Result<Vec<Batch>> {
+        let is_urgent = matches!(purpose, Purpose::LatestState) && self.is_urgent.load(Relaxed);
         let selection = index.select(after_position, last_position);
         let mut position = after_position;
         let fetches = selection.list_references().map(|intent| {
-            self.fetch_intent(intent, std::mem::replace(&mut position, intent.last_position))
+            let after_position = std::mem::replace(&mut position, intent.last_position);
+            self.fetch_intent(intent, after_position, is_urgent, reservation)
         });
         let fetches: Vec<_> = fetches.collect();
-        let fetch_limit =
-            if self.is_urgent.load(Relaxed) { MAX_COMMITTER_FETCHES } else { MAX_READER_FETCHES };
+        let fetch_limit = if is_urgent { MAX_COMMITTER_FETCHES } else { MAX_READER_FETCHES };
         let batches = stream::iter(fetches).buffered(fetch_limit).try_concat().await?;
         if !is_complete(&batches, after_position, last_position) {
             let reason = format!("positions {after_position} to {last_position} have a gap");
@@ -128,13 +156,24 @@ impl LogReader {
                 return Ok(batches);
             }
         }
-        self.read_batches(&head.intents, after_position, last_position).await
+        self.read_range(&head.intents, after_position, last_position, Purpose::LatestState).await
     }
 
-    async fn fetch_intent(&self, reference: IntentRef, after_position: u64) -> Result<Vec<Batch>> {
+    async fn fetch_intent(
+        &self,
+        reference: IntentRef,
+        after_position: u64,
+        is_urgent: bool,
+        reservation: &LogReservation<'_>,
+    ) -> Result<Vec<Batch>> {
         let key = self.scope.name().format_intent_key(reference.epoch, reference.number);
-        let bytes = self.scope.store().get(&key).await?.bytes;
+        let budget = &self.scope.context.log_budget;
+        let bytes = budget.fetch_intent(self.scope.store(), &key, is_urgent).await?;
+        reservation.reserve_bytes(bytes.len())?;
         let intent = Intent::decode(&key, &bytes, reference.epoch, reference.number)?;
+        drop(bytes);
+        let needed = intent.batches.iter().filter(|batch| batch.last_position > after_position);
+        reservation.reserve_bytes(needed.map(|batch| batch.get_decoded_bytes()).sum())?;
         decode_batches(self.scope.runtime(), key, intent.batches, after_position).await
     }
 }

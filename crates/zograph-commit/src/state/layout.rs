@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use zograph_table::{Layer, Memtable, Run, RunId, TreeId};
+use zograph_table::{EmptyRanges, Layer, Memtable, Run, RunId, TreeId};
 
 use crate::format::{BulkEdit, Checkpoint, Edit, LogState, OrderedRun, Rewrite, is_system_tree};
 
@@ -21,6 +21,8 @@ pub(crate) struct Tree {
     /// Every change with a higher version is in a memtable.
     pub(crate) run_version: u64,
     pub(crate) purged_version: u64,
+    /// Shared like the memtables, by snapshots of one history.
+    pub(crate) empty_ranges: EmptyRanges,
 }
 
 /// Copied on write, and only when a layer is added or removed: memtables are shared.
@@ -70,6 +72,7 @@ impl Layout {
                 orders: stored.runs.iter().map(|entry| entry.order).collect(),
                 run_version: stored.version,
                 purged_version: stored.purged_version,
+                empty_ranges: EmptyRanges::default(),
             };
             (stored.id, Arc::new(tree))
         });

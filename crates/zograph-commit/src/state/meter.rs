@@ -6,6 +6,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::task::Poll;
 
+use zograph_table::MemoryCounter;
+
 use crate::{Error, ErrorCode, Result};
 
 /// An evaluation is heavy from this much work on. A unit is one entry, or about a microsecond.
@@ -24,9 +26,26 @@ const MAX_TOTAL_BYTES: usize = 576 << 20;
 const SMALL_SHARE_BYTES: usize = 128 << 20;
 const MAX_SMALL_BYTES: usize = 256 << 10;
 
-/// The reserved bytes of all evaluations of a process.
+/// Limits on the memtables of all branches that a process commits. Beyond them, each branch is
+/// checkpointed at once, large evaluations are refused, and all evaluations are refused.
+const CHECKPOINT_MEMTABLE_BYTES: usize = 128 << 20;
+const MAX_LARGE_MEMTABLE_BYTES: usize = 256 << 20;
+const MAX_MEMTABLE_BYTES: usize = 576 << 20;
+
+/// The memory of the writes of a process.
 #[derive(Default)]
-pub(crate) struct MemoryBudget(AtomicUsize);
+pub(crate) struct MemoryBudget {
+    /// Evaluations and unpublished records.
+    reserved_bytes: AtomicUsize,
+    pub(crate) memtables: MemoryCounter,
+}
+
+impl MemoryBudget {
+    /// Whether the memtables are so large that each branch should be checkpointed at once.
+    pub(crate) fn needs_checkpoints(&self) -> bool {
+        self.memtables.get_byte_count() > CHECKPOINT_MEMTABLE_BYTES
+    }
+}
 
 /// One task at a time uses a meter, so only the budget needs atomic updates.
 pub(crate) struct Meter {
@@ -114,7 +133,11 @@ impl Meter {
         // Reserving ahead makes the updates of the shared counter rare.
         let increment = (used + used / 8 + 4096).min(limit) - reserved;
         let add_increment = |total: usize| Some(total + increment).filter(|&sum| sum <= limit);
-        if self.budget.0.fetch_update(Relaxed, Relaxed, add_increment).is_err() {
+        let memtable_limit =
+            if used > MAX_SMALL_BYTES { MAX_LARGE_MEMTABLE_BYTES } else { MAX_MEMTABLE_BYTES };
+        if self.budget.memtables.get_byte_count() > memtable_limit
+            || self.budget.reserved_bytes.fetch_update(Relaxed, Relaxed, add_increment).is_err()
+        {
             let message = "the committer's memory for writes in progress is in use";
             return Err(Error::new(ErrorCode::Throttled, message));
         }
@@ -125,7 +148,7 @@ impl Meter {
     /// Returns all memory to the budget, once the evaluation holds no rows.
     pub(crate) fn release_memory(&self) {
         self.used_bytes.store(0, Relaxed);
-        self.budget.0.fetch_sub(self.reserved_bytes.swap(0, Relaxed), Relaxed);
+        self.budget.reserved_bytes.fetch_sub(self.reserved_bytes.swap(0, Relaxed), Relaxed);
     }
 }
 
@@ -152,6 +175,6 @@ mod tests {
         assert_eq!(reserve(MAX_SMALL_BYTES + 1).err(), Some(ErrorCode::Throttled));
         assert_eq!(reserve(MAX_SMALL_BYTES).err(), None);
         drop(large);
-        assert_eq!(budget.0.load(Relaxed), 0);
+        assert_eq!(budget.reserved_bytes.load(Relaxed), 0);
     }
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use zograph_table::{
     Cell, FileNamer, KeyRange, Layer, Run, ScanOptions, Scanner, TableStore, TreeId,
@@ -67,7 +68,33 @@ impl Snapshot {
 
     /// Scans `range` in key order.
     pub fn scan(&self, tree: TreeId, range: KeyRange, options: ScanOptions) -> Scanner {
-        self.tables.scan(self.get_layers(tree), range, self.get_stamp(tree), options)
+        match options.include_tombstones || options.changed_after.is_some() {
+            true => self.tables.scan(self.get_layers(tree), range, self.get_stamp(tree), options),
+            false => self.scan_past_tombstones(tree, range, options),
+        }
+    }
+
+    /// Scans `range`, without the long series of tombstones that earlier scans have passed.
+    pub(super) fn scan_past_tombstones(
+        &self,
+        tree: TreeId,
+        range: KeyRange,
+        options: ScanOptions,
+    ) -> Scanner {
+        let stamp = self.get_stamp(tree);
+        let Some(tree) = self.layout.trees.get(&tree) else {
+            return self.tables.scan(&[], range, stamp, options);
+        };
+        let scanner = self.tables.scan(&tree.layers, range, stamp, options);
+        scanner.with_empty_ranges(tree.empty_ranges.clone())
+    }
+
+    /// Estimates the size of the row of each of the sorted `keys`, without reading any.
+    pub async fn estimate_row_bytes(&self, tree: TreeId, keys: &[Bytes]) -> Result<Vec<usize>> {
+        Ok(self
+            .tables
+            .estimate_row_bytes(self.get_layers(tree), keys, self.get_stamp(tree))
+            .await?)
     }
 
     /// The layers of `tree`, newest first. Its memtables may hold later versions too.

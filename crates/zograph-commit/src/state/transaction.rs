@@ -191,9 +191,13 @@ impl Transaction {
             include_tombstones: true,
             ..ScanOptions::default()
         };
-        let stamp = self.snapshot.get_stamp(tree);
-        let tables = self.snapshot.tables();
-        let mut scanner = tables.scan(self.get_layers(tree), range.clone(), stamp, options);
+        let snapshot = &self.snapshot;
+        let mut scanner = match self.edited_layers.get(&tree) {
+            Some(layers) => {
+                snapshot.tables().scan(layers, range.clone(), snapshot.get_stamp(tree), options)
+            }
+            None => snapshot.scan_past_tombstones(tree, range.clone(), options),
+        };
         let end = range.end.clone().map_or(Bound::Unbounded, Bound::Excluded);
         let bounds = (Bound::Included(range.start.clone()), end);
         let writes = self.writes.get(&tree).map(|rows| rows.range(bounds));

@@ -56,6 +56,10 @@ impl ParquetFile {
     /// Appends `block` as one row group.
     pub(super) fn write_block(&mut self, block: &Block) -> Result<BlockHandle> {
         let offset = self.get_length();
+        // Doubling from the size of a large block would leave up to half of a full file unused.
+        let buffer = self.sink.inner_mut();
+        let capacity = (buffer.len() + block.get_byte_count()).next_power_of_two();
+        buffer.reserve_exact(capacity - buffer.len());
         let row_count = u32::try_from(block.keys.len())?;
         let (mut header_lengths, mut page_lengths) = ([0; COLUMN_COUNT], [0; COLUMN_COUNT]);
         let mut columns = Vec::with_capacity(COLUMN_COUNT);

@@ -11,6 +11,7 @@ use futures::future::{BoxFuture, Shared};
 
 use crate::cache::Load;
 use crate::format::{Block, BlockHandle, FileSlice, FragmentIndex};
+use crate::memory::Reservation;
 use crate::run::Manifest;
 use crate::{FileId, KeyRange, Result, Run, TableStore};
 
@@ -50,6 +51,7 @@ pub(super) struct BlockRows {
     pub indexes: Range<usize>,
     /// Replaces the stored versions.
     pub version: Option<u64>,
+    _reservation: Option<Reservation>,
 }
 
 enum BlockSource {
@@ -79,7 +81,7 @@ struct OpenFragment {
 
 pub(super) struct BlockReader {
     tables: TableStore,
-    run: Run,
+    pub run: Run,
     range: KeyRange,
     policy: ReadPolicy,
     manifest_load: Option<Load<Manifest>>,
@@ -130,7 +132,9 @@ impl BlockReader {
         let start = queued.start_key.as_ref().map_or(0, |key| block.keys.count_keys_below(key));
         let end_key = self.range.end.as_ref().filter(|_| queued.is_last);
         let end = end_key.map_or(block.keys.len(), |key| block.keys.find_range_end(start, key));
-        let rows = BlockRows { block, indexes: start..end, version: queued.version };
+        let counted_bytes = if self.policy.bypass_cache { 0 } else { queued.handle.memory_bytes };
+        let _reservation = self.tables.0.memory.reserve_block(counted_bytes as usize)?;
+        let rows = BlockRows { block, indexes: start..end, version: queued.version, _reservation };
         let byte_count = self.policy.get_queued_bytes(&queued.handle);
         self.queue.pop_front();
         self.queued_bytes -= byte_count;

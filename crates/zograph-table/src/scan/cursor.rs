@@ -6,7 +6,7 @@ use std::task::{Context, Poll, ready};
 use super::ReadPolicy;
 use super::block_reader::{BlockReader, BlockRows};
 use crate::entry::RowRef;
-use crate::{Entry, KeyRange, Memtable, Result, Run, TableStore};
+use crate::{Entry, KeyRange, Layer, Memtable, Result, Run, TableStore};
 
 /// A memtable is read in batches that double between these numbers of keys.
 const MIN_BATCH_KEYS: usize = 16;
@@ -68,6 +68,13 @@ impl Cursor {
         Some(Self::Run(Box::new(RunCursor { reader, rows: None, key: Vec::new() })))
     }
 
+    pub(super) fn get_layer(&self) -> Layer {
+        match self {
+            Self::Memory(cursor) => Layer::Memory(cursor.memtable.clone()),
+            Self::Run(cursor) => Layer::Run(cursor.reader.run.clone()),
+        }
+    }
+
     /// Moves to the next row; false at the end. Must not be called after the end or an error.
     pub(super) fn poll_advance(&mut self, context: &mut Context<'_>) -> Poll<Result<bool>> {
         match self {
@@ -103,7 +110,7 @@ impl Cursor {
             Self::Memory(cursor) => cursor.batch[cursor.index].as_row(),
             Self::Run(cursor) => {
                 let (value, version) = cursor.rows.as_ref().map_or((None, 0), |rows| {
-                    let BlockRows { block, indexes, version } = rows;
+                    let BlockRows { block, indexes, version, .. } = rows;
                     let version = version.unwrap_or_else(|| block.get_version(indexes.start));
                     (block.get_value(indexes.start), version)
                 });

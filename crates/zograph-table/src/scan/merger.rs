@@ -5,8 +5,8 @@ use std::task::{Context, Poll};
 use zograph_store::StoreError;
 
 use super::Cursor;
-use crate::Result;
 use crate::entry::RowRef;
+use crate::{Layer, Result};
 
 /// Yields each key once, with the row of the first cursor that has it.
 pub(crate) struct Merger {
@@ -22,6 +22,11 @@ impl Merger {
     pub(crate) fn new(cursors: Vec<Cursor>) -> Self {
         let positioned = Vec::with_capacity(cursors.len());
         Self { advancing: (0..cursors.len()).collect(), positioned, cursors, error: None }
+    }
+
+    /// The layers that may have rows in the range of the cursors.
+    pub(super) fn list_layers(&self) -> Vec<Layer> {
+        self.cursors.iter().map(Cursor::get_layer).collect()
     }
 
     /// The current row; the same one until [`consume_row`](Self::consume_row) is called. Every

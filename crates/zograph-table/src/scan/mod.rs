@@ -2,6 +2,7 @@
 
 mod block_reader;
 mod cursor;
+mod empty_ranges;
 mod merger;
 
 use std::collections::VecDeque;
@@ -13,9 +14,11 @@ use bytes::{Bytes, BytesMut};
 
 pub(crate) use self::block_reader::ReadPolicy;
 pub(crate) use self::cursor::Cursor;
+pub use self::empty_ranges::EmptyRanges;
+use self::empty_ranges::{EmptyRange, TombstoneTracker};
 pub(crate) use self::merger::Merger;
 use crate::entry::RowRef;
-use crate::{Entry, KeyRange, Layer, Result, TableStore};
+use crate::{Entry, KeyRange, Layer, MAX_BATCH_BYTES, Result, TableStore};
 
 /// Entries are copied into shared buffers of this size, which bounds what one entry can pin.
 const OUTPUT_BUFFER_BYTES: usize = 4096;
@@ -46,7 +49,23 @@ impl TableStore {
         max_version: u64,
         options: ScanOptions,
     ) -> Scanner {
-        let ScanOptions { include_tombstones, changed_after, bypass_cache, limit_hint } = options;
+        let merger = self.open_merger(layers, &range, max_version, &options);
+        let (tables, tombstones, skip) = (self.clone(), None, None);
+        Scanner {
+            rows: SelectedRows { tables, range, max_version, options, merger, tombstones, skip },
+            output_buffer: BytesMut::new(),
+            page: VecDeque::new(),
+        }
+    }
+
+    fn open_merger(
+        &self,
+        layers: &[Layer],
+        range: &KeyRange,
+        max_version: u64,
+        options: &ScanOptions,
+    ) -> Merger {
+        let ScanOptions { changed_after, bypass_cache, limit_hint, .. } = *options;
         let policy = ReadPolicy {
             skip_up_to_version: None,
             bypass_cache,
@@ -65,22 +84,18 @@ impl TableStore {
             let policy = ReadPolicy { skip_up_to_version, ..policy };
             let layer_version = match layer {
                 Layer::Memory(memtable) => {
-                    cursors.push(Cursor::from_memtable(memtable, &range, max_version, policy));
+                    cursors.push(Cursor::from_memtable(memtable, range, max_version, policy));
                     memtable.get_last_version().min(max_version)
                 }
                 Layer::Run(run) => {
-                    cursors.extend(Cursor::from_run(self, run, &range, policy));
+                    cursors.extend(Cursor::from_run(self, run, range, policy));
                     run.max_version()
                 }
             };
             skip_up_to_version = skip_up_to_version.filter(|&version| layer_version <= version);
         }
         cursors.reverse();
-        Scanner {
-            rows: SelectedRows { merger: Merger::new(cursors), include_tombstones, changed_after },
-            output_buffer: BytesMut::new(),
-            page: VecDeque::new(),
-        }
+        Merger::new(cursors)
     }
 }
 
@@ -94,6 +109,16 @@ pub struct Scanner {
 }
 
 impl Scanner {
+    /// Skips the tombstones in `known_ranges`, even with `include_tombstones`, and adds the long
+    /// series of them that it passes. The scan must have all layers of the tree at its
+    /// `max_version`, and no `changed_after`.
+    #[must_use]
+    pub fn with_empty_ranges(mut self, known_ranges: EmptyRanges) -> Self {
+        assert!(self.rows.options.changed_after.is_none(), "a scan of changes sees no empty range");
+        self.rows.tombstones = Some(TombstoneTracker::new(known_ranges, self.rows.max_version));
+        self
+    }
+
     /// The next entry, or `None` at the end of the range.
     pub async fn next(&mut self) -> Result<Option<Entry>> {
         match self.page.pop_front() {
@@ -104,11 +129,20 @@ impl Scanner {
 
     /// The next `limit` entries; fewer only at the end of the range.
     pub async fn next_page(&mut self, limit: usize) -> Result<Vec<Entry>> {
-        while self.page.len() < limit {
-            match poll_fn(|context| self.poll_entry(context)).await? {
-                Some(entry) => self.page.push_back(entry),
-                None => break,
-            }
+        self.collect_entries(limit, usize::MAX).await
+    }
+
+    /// The next `limit` entries, or fewer if they are large; none only at the end of the range.
+    pub async fn next_batch(&mut self, limit: usize) -> Result<Vec<Entry>> {
+        self.collect_entries(limit, MAX_BATCH_BYTES).await
+    }
+
+    async fn collect_entries(&mut self, limit: usize, max_bytes: usize) -> Result<Vec<Entry>> {
+        let mut byte_count = 0;
+        while self.page.len() < limit && byte_count < max_bytes {
+            let Some(entry) = poll_fn(|context| self.poll_entry(context)).await? else { break };
+            byte_count += entry.key.len() + entry.value.as_ref().map_or(0, Bytes::len);
+            self.page.push_back(entry);
         }
         let surplus = self.page.split_off(limit.min(self.page.len()));
         Ok(std::mem::replace(&mut self.page, surplus).into())
@@ -125,44 +159,110 @@ impl Scanner {
                 return Ok(Some(result));
             }
         }
-        poll_fn(|context| self.rows.poll_visit(context, |row| visit(row.key, row.value))).await
+        poll_fn(|context| self.rows.poll_visit(context, |_, row| Ok(visit(row.key, row.value))))
+            .await
     }
 
     fn poll_entry(&mut self, context: &mut Context<'_>) -> Poll<Result<Option<Entry>>> {
-        self.rows.poll_visit(context, |row| {
-            ControlFlow::Break(Entry {
-                key: copy_bytes(&mut self.output_buffer, row.key),
-                value: row.value.map(|value| copy_bytes(&mut self.output_buffer, value)),
-                version: row.version,
-            })
-        })
+        let is_counted = !self.rows.options.bypass_cache;
+        let buffer = &mut self.output_buffer;
+        let copy_row = |tables: &TableStore, row: RowRef<'_>| {
+            let value = match row.value {
+                Some(value) if is_counted && value.len() >= OUTPUT_BUFFER_BYTES => {
+                    Some(tables.0.memory.copy_value(value)?)
+                }
+                value => value.map(|value| copy_bytes(buffer, value)),
+            };
+            let key = copy_bytes(buffer, row.key);
+            Ok(ControlFlow::Break(Entry { key, value, version: row.version }))
+        };
+        self.rows.poll_visit(context, copy_row)
     }
 }
 
 /// The rows of a merge that the [`ScanOptions`] select.
 struct SelectedRows {
+    tables: TableStore,
+    range: KeyRange,
+    max_version: u64,
+    options: ScanOptions,
     merger: Merger,
-    include_tombstones: bool,
-    changed_after: Option<u64>,
+    tombstones: Option<TombstoneTracker>,
+    skip: Option<Box<Skip>>,
+}
+
+/// The search for the first row of a range that was empty at an earlier version.
+struct Skip {
+    layers: Vec<Layer>,
+    changes: Merger,
+    empty_range: EmptyRange,
 }
 
 impl SelectedRows {
-    /// Consumes rows until `visit` breaks; `None` at the end of the range.
+    /// Consumes rows until `visit` breaks; `None` at the end of the range. A row for which it fails
+    /// is not consumed.
     fn poll_visit<B>(
         &mut self,
         context: &mut Context<'_>,
-        mut visit: impl FnMut(RowRef<'_>) -> ControlFlow<B>,
+        mut visit: impl FnMut(&TableStore, RowRef<'_>) -> Result<ControlFlow<B>>,
     ) -> Poll<Result<Option<B>>> {
-        while let Some(row) = ready!(self.merger.poll_row(context))? {
-            let is_selected = (self.include_tombstones || row.value.is_some())
-                && self.changed_after.is_none_or(|version| row.version > version);
-            let flow = if is_selected { visit(row) } else { ControlFlow::Continue(()) };
+        loop {
+            if self.skip.is_some() {
+                ready!(self.poll_skip(context))?;
+            }
+            let Some(row) = ready!(self.merger.poll_row(context))? else {
+                self.tombstones.iter_mut().for_each(|tracker| tracker.end_scan(&self.range));
+                return Poll::Ready(Ok(None));
+            };
+            if let Some(tracker) = &mut self.tombstones {
+                if row.value.is_some() {
+                    tracker.end_series(row.key);
+                } else if let Some(empty_range) = tracker.add_tombstone(row.key) {
+                    let start = Bytes::copy_from_slice(row.key);
+                    self.start_skip(start, empty_range);
+                    continue;
+                }
+            }
+            let is_selected = (self.options.include_tombstones || row.value.is_some())
+                && self.options.changed_after.is_none_or(|version| row.version > version);
+            let flow =
+                if is_selected { visit(&self.tables, row)? } else { ControlFlow::Continue(()) };
             self.merger.consume_row();
             if let ControlFlow::Break(result) = flow {
                 return Poll::Ready(Ok(Some(result)));
             }
         }
-        Poll::Ready(Ok(None))
+    }
+
+    fn start_skip(&mut self, start: Bytes, mut empty_range: EmptyRange) {
+        if empty_range.end.as_deref().is_none_or(|end| !self.range.ends_after(end)) {
+            empty_range.end = self.range.end.clone();
+        }
+        let (layers, range) =
+            (self.merger.list_layers(), KeyRange { start, end: empty_range.end.clone() });
+        let options = ScanOptions { changed_after: Some(empty_range.version), ..self.options };
+        let changes = self.tables.open_merger(&layers, &range, self.max_version, &options);
+        self.skip = Some(Box::new(Skip { layers, changes, empty_range }));
+    }
+
+    /// Moves the scan to the first row that has appeared in the skipped range, or else to its end.
+    fn poll_skip(&mut self, context: &mut Context<'_>) -> Poll<Result<()>> {
+        let Some(skip) = &mut self.skip else { return Poll::Ready(Ok(())) };
+        let start = loop {
+            match ready!(skip.changes.poll_row(context))? {
+                // An older row is hidden by a tombstone in a block that the search left out.
+                Some(row) if row.value.is_some() && row.version > skip.empty_range.version => {
+                    break Some(Bytes::copy_from_slice(row.key));
+                }
+                Some(_) => skip.changes.consume_row(),
+                None => break skip.empty_range.end.clone(),
+            }
+        };
+        let layers = if start.is_some() { &skip.layers[..] } else { &[] };
+        let range = KeyRange { start: start.unwrap_or_default(), end: self.range.end.clone() };
+        self.merger = self.tables.open_merger(layers, &range, self.max_version, &self.options);
+        self.skip = None;
+        Poll::Ready(Ok(()))
     }
 }
 

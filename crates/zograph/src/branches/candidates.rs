@@ -3,10 +3,14 @@
 //! Every stored row carries the version that wrote it, and a scan skips the runs and blocks that
 //! hold only older rows. Two states of different branches are connected through their origins.
 
+use std::collections::VecDeque;
+
 use bytes::Bytes;
 use zograph_commit::{ErrorCode, Result, Snapshot};
 use zograph_graph::{Direction, TableId};
-use zograph_table::{Entry, KeyRange, Layer, ScanOptions, Scanner, TreeId};
+use zograph_table::{
+    Entry, KeyRange, Layer, MAX_BATCH_BYTES, ScanOptions, Scanner, TreeId, count_batch_rows,
+};
 
 use super::{
     lineage::{DIVERGENCE_TREE, encode_divergence_key},
@@ -16,9 +20,6 @@ use crate::Database;
 
 /// The longest chain of origins that is followed. Past it, states are compared by their layers.
 const MAX_ORIGIN_DEPTH: usize = 64;
-
-/// A page ends early at this size of rows, because its reader fetches all of them at once.
-const MAX_PAGE_BYTES: usize = 8 << 20;
 
 fn create_range(after: Option<&[u8]>) -> KeyRange {
     after.map_or_else(KeyRange::all, |key| KeyRange::all().after(key))
@@ -132,6 +133,29 @@ impl ChangePath {
     }
 }
 
+/// Divides the sorted `keys` into batches by the size of their rows in `tables`, defaults included.
+pub(super) async fn split_keys<'a>(
+    keys: &'a [Bytes],
+    tables: &[(&State, TableId)],
+) -> Result<Vec<&'a [Bytes]>> {
+    let mut estimates = Vec::with_capacity(tables.len());
+    for (state, id) in tables {
+        let tree = state.get_stored_id(*id).get_tree(Direction::Outgoing);
+        estimates.push(state.snapshot.estimate_row_bytes(tree, keys));
+    }
+    let estimates = futures::future::try_join_all(estimates).await?;
+    let schemas = tables.iter().filter_map(|(state, id)| state.find_table(*id));
+    let default_bytes = schemas.map(|table| table.estimate_default_bytes()).max().unwrap_or(0);
+    let get_size =
+        |index: usize| estimates.iter().map(|it| it[index]).fold(default_bytes, usize::max);
+    let (mut batches, mut start) = (Vec::new(), 0);
+    while let length @ 1.. = count_batch_rows((start..keys.len()).map(get_size)) {
+        batches.push(&keys[start..start + length]);
+        start += length;
+    }
+    Ok(batches)
+}
+
 struct KeySource {
     scanner: Scanner,
     prefix_length: usize,
@@ -161,6 +185,8 @@ pub(super) struct KeyScanner {
     /// Omits the keys that all scans have with one value.
     skips_equal_entries: bool,
     is_started: bool,
+    /// The later parts of a page whose rows are too large to be read at once.
+    split_pages: VecDeque<KeyPage>,
 }
 
 /// The keys of one step of a [`KeyScanner`].
@@ -227,6 +253,31 @@ impl KeyScanner {
         Some(())
     }
 
+    /// Like [`Self::read_page`], for a caller that reads the rows of all keys in `tables` at once.
+    pub(super) async fn read_batch(
+        &mut self,
+        limit: usize,
+        tables: &[(&State, TableId)],
+    ) -> Result<Option<KeyPage>> {
+        if self.split_pages.is_empty()
+            && let Some(mut page) = self.read_page(limit).await?
+        {
+            let mut batches = split_keys(&page.keys, tables).await?;
+            let last_batch = batches.pop().unwrap_or_default().to_vec();
+            for keys in batches {
+                let (examined_count, last_key) = (keys.len(), keys[keys.len() - 1].clone());
+                self.split_pages.push_back(KeyPage {
+                    keys: keys.to_vec(),
+                    last_key,
+                    examined_count,
+                });
+                page.examined_count -= examined_count;
+            }
+            self.split_pages.push_back(KeyPage { keys: last_batch, ..page });
+        }
+        Ok(self.split_pages.pop_front())
+    }
+
     /// Examines up to `limit` keys. Returns `None` at the end.
     pub(super) async fn read_page(&mut self, limit: usize) -> Result<Option<KeyPage>> {
         let keys: Vec<_> = self.listed_keys.by_ref().take(limit).collect();
@@ -241,7 +292,7 @@ impl KeyScanner {
         let (mut keys, mut last_key, mut examined_count) = (Vec::new(), None, 0);
         let mut values = Vec::with_capacity(self.sources.len());
         let mut byte_count = 0;
-        while examined_count < limit && byte_count < MAX_PAGE_BYTES {
+        while examined_count < limit && byte_count < MAX_BATCH_BYTES {
             for source in &mut self.sources {
                 source.fill_head().await?;
             }

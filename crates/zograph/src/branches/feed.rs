@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 use zograph_commit::{Commit, Error, ErrorCode, Result};
@@ -18,6 +19,7 @@ use crate::{
     cursor::{decode_cursor, encode_cursor},
     history::{Revision, describe_commit},
     limits::{DEFAULT_ROW_PAGE_LENGTH, resolve_page_length},
+    response_memory::ResponseReservation,
 };
 
 /// The longest wait of a long poll, which leaves time to answer before a proxy's 30 s timeout.
@@ -61,7 +63,7 @@ impl Database {
             return Err(Error::new(ErrorCode::NotFound, message));
         }
         let branch = self.get_branch(&request.branch)?;
-        let commits = loop {
+        let mut commits = loop {
             let commits =
                 branch.read_commits(position.version, limit.min(MAX_COMMIT_COUNT)).await?;
             if !commits.is_empty() || Instant::now() >= deadline {
@@ -69,6 +71,13 @@ impl Database {
             }
             sleep(POLL_INTERVAL).await;
         };
+        // The entries share the buffers of the log, and the page reads its rows from snapshots.
+        let mut key_bytes = 0;
+        for entry in commits.iter_mut().flat_map(|it| &mut it.changes).flat_map(|it| &mut it.1) {
+            (entry.key, entry.value) = (Bytes::copy_from_slice(&entry.key), None);
+            key_bytes += size_of_val(entry) + entry.key.len();
+        }
+        ResponseReservation::default().reserve_total(key_bytes)?;
         let mut response = ChangesResponse {
             changes: Vec::new(),
             commits: Vec::new(),
@@ -153,11 +162,11 @@ impl Database {
         }
         if position.partial.is_none() {
             position.version = version;
-            response.commits.push(FeedCommit {
-                commit: describe_commit(branch, commit.entry)?,
-                schema_changes,
-                index_changes,
-            });
+            let commit = describe_commit(branch, commit.entry)?;
+            let commit = FeedCommit { commit, schema_changes, index_changes };
+            // A definition has the defaults of its columns.
+            budget.charge_bytes(serde_json::to_vec(&commit).map_or(0, |json| json.len()))?;
+            response.commits.push(commit);
         }
         Ok(())
     }

@@ -131,8 +131,8 @@ impl Database {
         let mut entry = None;
         row.has_table &= new.find_table(row.table).is_some();
         if let Some(pair) = pairs.iter().find(|pair| row.is_in_pair(pair, key)) {
-            if let Some(rows) = pair.read_change(&row.key).await? {
-                budget.charge(&rows);
+            if let Some(rows) = pair.decode_change(&row.key, pair.read_values(&row.key).await?)? {
+                budget.charge(&rows)?;
                 let change = pair.describe_change(&row.key, rows)?;
                 entry =
                     Some(RowHistoryEntry { commit, before: change.before, after: change.after });

@@ -49,7 +49,7 @@ impl<'a> Cascade<'a> {
             let remaining = plan.view_result(base, id, Direction::Outgoing);
             let options = ScanOptions { bypass_cache: true, ..ScanOptions::default() };
             let mut scanner = base.scan(id.get_tree(Direction::Outgoing), KeyRange::all(), options);
-            while let nodes = scanner.next_page(PAGE_LENGTH).await?
+            while let nodes = scanner.next_batch(PAGE_LENGTH).await?
                 && !nodes.is_empty()
             {
                 let keys: Vec<_> = nodes.iter().map(|node| &*node.key).collect();
@@ -129,7 +129,7 @@ async fn check_deleted_nodes(
         let options = ScanOptions { include_tombstones: true, ..ScanOptions::default() };
         let loaded_nodes = plan.view_loaded_rows(&context.base, nodes.get_primary_tree());
         let mut scanner = loaded_nodes.scan(KeyRange::all(), options);
-        while let mut entries = scanner.next_page(PAGE_LENGTH).await?
+        while let mut entries = scanner.next_batch(PAGE_LENGTH).await?
             && !entries.is_empty()
         {
             entries.retain(|entry| entry.value.is_none());

@@ -7,9 +7,10 @@ use serde::Serialize;
 use zograph_commit::{Branch, Error, ErrorCode, Result, Snapshot};
 use zograph_formats::{TableWriter, WriteOptions, create_table_writer};
 use zograph_graph::{Direction, Row, TableSchema};
-use zograph_table::{Entry, KeyRange, ScanOptions, Scanner, TreeId};
+use zograph_table::{Entry, KeyRange, MAX_BATCH_BYTES, ScanOptions, Scanner, TreeId};
 
 use crate::Database;
+use crate::page::estimate_row_bytes;
 
 const PAGE_BYTES: usize = 4 << 20;
 
@@ -77,14 +78,19 @@ impl TableExporter {
     }
 
     fn write_entries(&mut self, entries: &[Entry]) -> Result<()> {
-        let decode = |entry: &Entry| {
-            self.table.decode_row(
-                Direction::Outgoing,
-                &entry.key,
-                entry.value.as_deref().unwrap_or_default(),
-            )
-        };
-        self.write_rows(&entries.iter().map(decode).collect::<Result<Vec<_>>>()?)
+        // Defaults and lists make a decoded row far larger than its entry.
+        let (mut rows, mut byte_count) = (Vec::new(), 0);
+        for Entry { key, value, .. } in entries {
+            let value = value.as_deref().unwrap_or_default();
+            let row = self.table.decode_row(Direction::Outgoing, key, value)?;
+            byte_count += estimate_row_bytes(&row);
+            rows.push(row);
+            if byte_count >= MAX_BATCH_BYTES {
+                self.write_rows(&std::mem::take(&mut rows))?;
+                byte_count = 0;
+            }
+        }
+        self.write_rows(&rows)
     }
 }
 

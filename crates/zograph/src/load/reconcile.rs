@@ -168,7 +168,7 @@ impl<'a> Reconciler<'a> {
     }
 
     async fn read_page(&mut self, scanner: &mut Scanner) -> Result<Option<Vec<Entry>>> {
-        let page = scanner.next_page(PAGE_LENGTH).await?;
+        let page = scanner.next_batch(PAGE_LENGTH).await?;
         self.count_changes(page.len()).await?;
         Ok((!page.is_empty()).then_some(page))
     }

@@ -3,7 +3,9 @@
 use bytes::Bytes;
 use zograph_commit::{Result, Snapshot};
 use zograph_graph::run_concurrently;
-use zograph_table::{KeyRange, Layer, Run, ScanOptions, Scanner, TableStore, TreeId};
+use zograph_table::{
+    KeyRange, Layer, Run, ScanOptions, Scanner, TableStore, TreeId, count_batch_rows,
+};
 
 /// The keys that are looked up at once when a scan does not pay.
 const LOOKUP_GROUP_LENGTH: usize = 512;
@@ -95,14 +97,21 @@ impl TreeView {
                 self.join_dense_keys(&keys[found.entries.len()..], &mut found).await?;
             }
             if found.free_bytes > 0 {
-                let group =
-                    found.entries.len()..keys.len().min(found.entries.len() + LOOKUP_GROUP_LENGTH);
+                let start = found.entries.len();
+                let group = start..start + self.choose_group_length(&keys[start..]).await?;
                 let entries =
                     run_concurrently(group.map(|index| self.get_entry(keys[index]))).await?;
                 entries.into_iter().for_each(|entry| found.push_entry(entry));
             }
         }
         Ok(found.entries)
+    }
+
+    /// Returns how many of `keys` to look up at once, which is fewer if their rows are large.
+    async fn choose_group_length(&self, keys: &[&[u8]]) -> Result<usize> {
+        let keys = &keys[..keys.len().min(LOOKUP_GROUP_LENGTH)];
+        let sizes = self.tables.estimate_row_bytes(&self.layers, keys, self.version).await?;
+        Ok(count_batch_rows(sizes))
     }
 
     /// Appends the entries of a prefix of `keys`: all up to the first long gap that fit `found`.

@@ -12,7 +12,6 @@ use zograph_commit::{Error, ErrorCode, Result, Snapshot};
 use zograph_graph::{Direction, IndexState, TableSchema, create_row_error, run_concurrently};
 use zograph_table::{Entry, KeyRange, ScanOptions, Scanner, TreeId};
 
-/// A row may have 1 MiB.
 const PAGE_LENGTH: usize = 256;
 
 /// An order-independent digest of the entries of a tree.
@@ -90,7 +89,7 @@ pub(super) async fn check_table(snapshot: &Snapshot, table: &TableSchema) -> Res
 async fn read_page(scanner: &mut Scanner) -> Result<Option<Vec<Entry>>> {
     // Cached pages never yield, and the job's heartbeats share this thread.
     tokio::task::yield_now().await;
-    Ok(Some(scanner.next_page(PAGE_LENGTH).await?).filter(|page| !page.is_empty()))
+    Ok(Some(scanner.next_batch(PAGE_LENGTH).await?).filter(|page| !page.is_empty()))
 }
 
 impl TableCheck<'_> {

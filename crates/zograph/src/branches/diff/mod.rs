@@ -20,6 +20,7 @@ use crate::{
     cursor::{decode_cursor, encode_cursor},
     limits::{DEFAULT_ROW_PAGE_LENGTH, MAX_RESPONSE_BYTES, resolve_page_length},
     page::estimate_row_bytes,
+    response_memory::ResponseReservation,
 };
 
 /// After this time a page ends early, so that its response beats a proxy's timeout.
@@ -30,11 +31,13 @@ pub(super) struct PageBudget {
     row_count: usize,
     bytes: usize,
     deadline: Instant,
+    reservation: ResponseReservation,
 }
 
 impl PageBudget {
     pub(super) fn new(row_count: usize) -> Self {
-        Self { row_count, bytes: MAX_RESPONSE_BYTES, deadline: Instant::now() + MAX_PAGE_DURATION }
+        let (deadline, reservation) = (Instant::now() + MAX_PAGE_DURATION, Default::default());
+        Self { row_count, bytes: MAX_RESPONSE_BYTES, deadline, reservation }
     }
 
     pub(super) fn is_exhausted(&self) -> bool {
@@ -45,10 +48,15 @@ impl PageBudget {
         self.row_count == 0 || self.bytes == 0
     }
 
-    pub(super) fn charge(&mut self, rows: &[Option<Row>; 2]) {
-        let bytes = rows.iter().flatten().map(|row| estimate_row_bytes(row)).sum();
-        self.bytes = self.bytes.saturating_sub(bytes);
+    pub(super) fn charge(&mut self, rows: &[Option<Row>; 2]) -> Result<()> {
         self.row_count = self.row_count.saturating_sub(1);
+        self.charge_bytes(rows.iter().flatten().map(|row| estimate_row_bytes(row)).sum())
+    }
+
+    pub(super) fn charge_bytes(&mut self, bytes: usize) -> Result<()> {
+        let total_bytes = MAX_RESPONSE_BYTES - self.bytes + bytes;
+        self.bytes = self.bytes.saturating_sub(bytes);
+        self.reservation.reserve_total(total_bytes)
     }
 }
 
@@ -91,7 +99,8 @@ impl DiffReader<'_> {
             };
             // A short page does not pay for the lookups of a long one.
             let page_length = self.budget.row_count.clamp(16, PAGE_KEY_COUNT);
-            while let Some(page) = scanner.read_page(page_length).await? {
+            let tables = pair.list_table_states();
+            while let Some(page) = scanner.read_batch(page_length, &tables).await? {
                 let last_key = self.read_keys(pair, &page.keys).await?;
                 if self.budget.is_exhausted() {
                     return Ok(Some(DiffPosition {
@@ -107,12 +116,12 @@ impl DiffReader<'_> {
 
     /// Adds the changes at `keys`. Returns the key at which the page became full, if it did.
     async fn read_keys(&mut self, pair: &TablePair<'_>, keys: &[Bytes]) -> Result<Option<Bytes>> {
-        let reads = (0..keys.len()).map(|position| pair.read_change(&keys[position]));
-        for (key, rows) in keys.iter().zip(run_concurrently(reads).await?) {
-            let Some(rows) = rows else { continue };
+        let reads = (0..keys.len()).map(|position| pair.read_values(&keys[position]));
+        for (key, values) in keys.iter().zip(run_concurrently(reads).await?) {
+            let Some(rows) = pair.decode_change(key, values)? else { continue };
             self.count_change(&pair.table.name, &rows);
             if !self.is_summary {
-                self.budget.charge(&rows);
+                self.budget.charge(&rows)?;
                 self.changes.push(pair.describe_change(key, rows)?);
                 if self.budget.is_full() {
                     return Ok(Some(key.clone()));

@@ -177,24 +177,20 @@ impl<'a> TablePair<'a> {
 
     /// Returns the keys after `after` that the table has in either state.
     pub(super) fn scan_keys(&self, after: Option<&[u8]>) -> KeyScanner {
-        let states = [self.states.old.list_states(), vec![self.states.new]];
         let mut keys = KeyScanner::default();
-        for (table, states) in self.sides.iter().zip(states) {
-            for (table, state) in
-                table.iter().flat_map(|table| states.iter().map(move |it| (table, it)))
-            {
-                keys.add_table(state, table.id, after);
-            }
-        }
+        self.list_table_states().into_iter().for_each(|(it, id)| keys.add_table(it, id, after));
         keys
     }
 
-    /// Returns the old and the new row of `key`, each in its own columns, if they differ. A dropped
-    /// column changes no row, nor does an added one that has its default.
-    pub(in crate::branches) async fn read_change(
-        &self,
-        key: &[u8],
-    ) -> Result<Option<[Option<Row>; 2]>> {
+    /// Lists the table in every state that [`Self::read_values`] reads.
+    pub(super) fn list_table_states(&self) -> Vec<(&State, TableId)> {
+        let states = [self.states.old.list_states(), vec![self.states.new]];
+        let sides = self.sides.iter().zip(states).filter_map(|(it, states)| it.zip(Some(states)));
+        sides.flat_map(|(table, states)| states.into_iter().map(|it| (it, table.id))).collect()
+    }
+
+    /// Returns the old and the new encoded row of `key`.
+    pub(in crate::branches) async fn read_values(&self, key: &[u8]) -> Result<[Option<Bytes>; 2]> {
         let [old_table, new_table] = self.sides;
         let read_old = async {
             let Some(table) = old_table else { return Ok(None) };
@@ -204,7 +200,17 @@ impl<'a> TablePair<'a> {
             let Some(table) = new_table else { return Ok(None) };
             self.states.new.get_value(table.id, key).await
         };
-        let (old_value, new_value) = futures::try_join!(read_old, read_new)?;
+        Ok(futures::try_join!(read_old, read_new)?.into())
+    }
+
+    /// Returns the old and the new row of `key`, each in its own columns, if they differ. A dropped
+    /// column changes no row, nor does an added one that has its default.
+    pub(in crate::branches) fn decode_change(
+        &self,
+        key: &[u8],
+        [old_value, new_value]: [Option<Bytes>; 2],
+    ) -> Result<Option<[Option<Row>; 2]>> {
+        let [old_table, new_table] = self.sides;
         if old_value == new_value && (!self.needs_scan || old_value.is_none()) {
             return Ok(None);
         }

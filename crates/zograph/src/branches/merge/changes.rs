@@ -307,6 +307,12 @@ impl SideChanges<'_> {
         Ok(change)
     }
 
+    /// Lists the table of `plan` in every state that a merge of its rows reads.
+    pub(super) fn list_table_states(&self, plan: &TablePlan) -> Vec<(&State, TableId)> {
+        let states = self.base.list_states().into_iter().chain([self.applied, self.kept]);
+        states.map(|state| (state, plan.get_table().id)).collect()
+    }
+
     /// Reads the next changes of a table, possibly none. Returns `None` at the end of `keys`.
     pub(super) async fn read_page(
         &self,
@@ -314,7 +320,8 @@ impl SideChanges<'_> {
         keys: &mut KeyScanner,
         key_count: usize,
     ) -> Result<Option<Vec<(Bytes, Change)>>> {
-        let Some(page) = keys.read_page(key_count).await? else { return Ok(None) };
+        let tables = self.list_table_states(plan);
+        let Some(page) = keys.read_batch(key_count, &tables).await? else { return Ok(None) };
         let (keys, includes_deleted_rows) = (&page.keys, self.includes_deleted_rows(plan));
         let read_listed_change = |index: usize| async move {
             let key = &keys[index];

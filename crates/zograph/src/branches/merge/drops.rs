@@ -91,7 +91,9 @@ async fn is_item_modified(
         paths.extend(find_change_paths(database, base, state).await?);
     }
     let mut keys = KeyScanner::unite(paths.iter().map(|path| path.scan_candidates(id, None)));
-    while let Some(page) = keys.read_page(PAGE_KEY_COUNT).await? {
+    let read_states = base.list_states().into_iter().chain(side.list_states());
+    let read_tables: Vec<_> = read_states.map(|state| (state, id)).collect();
+    while let Some(page) = keys.read_batch(PAGE_KEY_COUNT, &read_tables).await? {
         let read_values = |index: usize| {
             let [old, new] = states.map(|state| state.get_value(id, &page.keys[index]));
             futures::future::try_join(old, new)

@@ -139,7 +139,7 @@ impl MergePlan {
             let mut scanner = kept.tables().scan(&layers, KeyRange::all(), u64::MAX, options);
             while !conflicts.has_unresolved() {
                 let page_length = if table.is_edge() { JOB_PAGE_KEY_COUNT } else { PAGE_KEY_COUNT };
-                let entries = scanner.next_page(page_length).await?;
+                let entries = scanner.next_batch(page_length).await?;
                 if entries.is_empty() {
                     break;
                 }

@@ -14,6 +14,7 @@ use super::{
     decisions::Winner,
 };
 use crate::branches::{ConflictKind, MergeConflict};
+use crate::page::estimate_row_bytes;
 
 /// One row in the merge base.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -92,9 +93,17 @@ enum Comparison {
     RowConflict(Sides<Option<Row>>),
 }
 
+/// What a conflict lists of a row.
+#[derive(Clone)]
+pub(super) enum ListedRow {
+    Complete(Row),
+    /// The start of the JSON of a large row.
+    Truncated(String),
+}
+
 /// One row on the three sides, in the columns of the result.
 pub(super) struct RowState {
-    pub(super) rows: Sides<Option<Row>>,
+    pub(super) rows: Sides<Option<ListedRow>>,
     pub(super) exists: Sides<bool>,
     /// The keys of its owners.
     pub(super) owners: Sides<Option<Bytes>>,
@@ -266,7 +275,19 @@ impl RowMerger {
             (!owner.is_null()).then(|| key.into())
         });
         let exists = rows.as_ref().map(Option::is_some);
+        let rows = rows.map(|row| row.map(|row| self.truncate_row(row)));
         Ok(RowState { rows, exists, owners, is_changed, differs, has_conflict })
+    }
+
+    /// A page of a merge has the states of many rows in memory.
+    fn truncate_row(&self, row: Row) -> ListedRow {
+        const MAX_ROW_BYTES: usize = 64 << 10;
+        const TRUNCATED_BYTES: usize = 8 << 10;
+        if estimate_row_bytes(&row) <= MAX_ROW_BYTES {
+            return ListedRow::Complete(row);
+        }
+        let text = self.result.to_record(row).to_json().to_string();
+        ListedRow::Truncated(format!("{}...", &text[..text.floor_char_boundary(TRUNCATED_BYTES)]))
     }
 
     /// Returns the row of `winner`. A column that only the other side has keeps that side's value.
@@ -406,7 +427,12 @@ impl RowMerger {
             Some(_) => "was changed in the source and deleted in the target",
             None => "was deleted in the source and changed in the target",
         };
-        self.describe_rows(ConflictKind::Row, key, rows, reason)
+        self.describe_rows(
+            ConflictKind::Row,
+            key,
+            rows.map(|row| row.map(ListedRow::Complete)),
+            reason,
+        )
     }
 
     /// Describes a conflict whose values are whole rows.
@@ -414,10 +440,15 @@ impl RowMerger {
         &self,
         kind: ConflictKind,
         key: &[u8],
-        rows: Sides<Option<Row>>,
+        rows: Sides<Option<ListedRow>>,
         reason: &str,
     ) -> MergeConflict {
-        let records = rows.map(|row| row.map(|row| self.result.to_record(row)));
+        let records = rows.map(|row| {
+            row.map(|row| match row {
+                ListedRow::Complete(row) => self.result.to_record(row).to_json(),
+                ListedRow::Truncated(text) => text.into(),
+            })
+        });
         self.describe(
             kind,
             self.result.describe_key(key).unwrap_or_default(),

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use futures::TryFutureExt;
 use zograph_commit::Result;
 use zograph_graph::{Direction, TableId, TableSchema, run_concurrently, run_sorted_lookups};
 use zograph_table::{KeyRange, ScanOptions};
@@ -205,9 +206,11 @@ impl<'a> Pass<'a> {
         let nodes: BTreeMap<_, _> =
             references.iter().map(|it| (identify(it), it.node_plan)).collect();
         let (nodes, side) = (Vec::from_iter(nodes), self.side);
-        let read_node = |index: usize| side.read_merged_row(nodes[index].1, &nodes[index].0.1);
-        let rows = run_sorted_lookups(nodes.len(), read_node).await?;
-        let missing = nodes.iter().zip(rows).filter(|(_, (value, _))| value.is_none());
+        let is_missing = |index: usize| {
+            side.read_merged_row(nodes[index].1, &nodes[index].0.1).map_ok(|row| row.0.is_none())
+        };
+        let flags = run_sorted_lookups(nodes.len(), is_missing).await?;
+        let missing = nodes.iter().zip(flags).filter(|(_, is_missing)| *is_missing);
         let missing: BTreeSet<_> = missing.map(|((node, _), _)| node).collect();
         let dangling = references.into_iter().filter(|it| missing.contains(&identify(it)));
         self.resolve_references(dangling.collect()).await
@@ -279,7 +282,7 @@ impl<'a> Pass<'a> {
                         node_key: node_key.clone(),
                     });
                     self.resolve_references(references.collect()).await?;
-                    entries = scanner.next_page(PAGE_KEY_COUNT).await?;
+                    entries = scanner.next_batch(PAGE_KEY_COUNT).await?;
                 }
             }
             tokio::task::yield_now().await;
@@ -307,13 +310,15 @@ impl<'a> Pass<'a> {
         let inspect = |plan, key| async move {
             side.inspect_row(plan, key, &side.read_change(plan, key).await?).await
         };
-        let inspect_both = |index: usize| {
-            let Reference { plan, key, node_plan, node_key, .. } = &references[index];
-            futures::future::try_join(inspect(*plan, key), inspect(*node_plan, node_key))
-        };
-        let states = run_concurrently((0..references.len()).map(inspect_both)).await?;
-        for (reference, (row, node)) in references.iter().zip(states) {
-            self.resolve_reference(reference, &row, &node)?;
+        for references in references.chunks(PAGE_KEY_COUNT) {
+            let inspect_both = |index: usize| {
+                let Reference { plan, key, node_plan, node_key, .. } = &references[index];
+                futures::future::try_join(inspect(*plan, key), inspect(*node_plan, node_key))
+            };
+            let states = run_concurrently((0..references.len()).map(inspect_both)).await?;
+            for (reference, (row, node)) in references.iter().zip(states) {
+                self.resolve_reference(reference, &row, &node)?;
+            }
         }
         Ok(())
     }

@@ -149,7 +149,7 @@ impl LoadWrite {
         let stored_files = TreeView::from_snapshot(snapshot, files.get_primary_tree());
         loop {
             let mut rows = Vec::new();
-            for entry in scanner.next_page(PAGE_LENGTH).await? {
+            for entry in scanner.next_batch(PAGE_LENGTH).await? {
                 let owner =
                     table.extract_owner_key(&entry.key, &entry.value.unwrap_or_default())?;
                 rows.extend(owner.map(|owner| (owner, entry.key)));

@@ -9,8 +9,10 @@ import base64
 import io
 import itertools
 import time
+import urllib.error
 import urllib.request
 import uuid
+from collections import Counter
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -22,6 +24,7 @@ import zograph
 from zograph import mutations
 
 OWNED_TABLES = ("Defines", "References", "Calls", "Contains", "Implements")
+REFUSALS: list[str] = []
 
 
 def read_varint(stream: io.BytesIO) -> int:
@@ -56,10 +59,17 @@ def split_index(path: Path) -> dict[bytes, bytes]:
 
 
 def send_write(server_url: str, path: str, fields: dict[str, Any]) -> Any:
-    """Sends one attempt, so a refusal ends the run. One `zograph.Client` cannot keep the rate."""
+    """Sends a write until it is not throttled. One `zograph.Client` cannot keep the rate."""
     body = msgspec.json.encode({**fields, "write_id": uuid.uuid4().hex})
-    with urllib.request.urlopen(server_url + path, body) as response:
-        return msgspec.json.decode(response.read())
+    while True:
+        try:
+            with urllib.request.urlopen(server_url + path, body) as response:
+                return msgspec.json.decode(response.read())
+        except urllib.error.HTTPError as error:
+            if error.code != 429:
+                raise
+            REFUSALS.append(f"{path}: {error.read()[:120]!r}")
+            time.sleep(float(error.headers["Retry-After"]))
 
 
 def run_at_rate(name: str, rate: float, duration_s: float, send: Callable[[int], int]) -> None:
@@ -142,6 +152,7 @@ def main() -> None:
         ]
     for task in tasks:
         task.result()
+    print(f"{len(REFUSALS)} throttled attempts", *Counter(REFUSALS).most_common(2))
     for branch, repository in itertools.product(("main", "fresh"), repositories):
         client.load_scip(arguments.new, repository=repository, prune=True, branch=branch)
     for table in ("File", *OWNED_TABLES):

@@ -77,6 +77,8 @@ struct TableRegistry {
     columns: Registry<ColumnId>,
     /// Each common column ID with every ID under which some version stores that column.
     stored_ids: BTreeSet<(ColumnId, ColumnId)>,
+    /// The columns whose values a row may have regained without being written.
+    restored_ids: BTreeSet<ColumnId>,
     index_trees: BTreeMap<Vec<ColumnId>, TreeId>,
 }
 
@@ -118,6 +120,12 @@ impl IdTranslator {
         let registry = self.members.entry(table).or_default();
         registry.columns.replace_id(old, new);
         registry.stored_ids.retain(|(id, _)| *id != old);
+    }
+
+    /// Makes later translations list the column `id` of `table` as dropped, so that a merge reads its
+    /// values in every row.
+    pub fn mark_column_restored(&mut self, table: TableId, id: ColumnId) {
+        self.members.entry(table).or_default().restored_ids.insert(id);
     }
 
     /// Translates `stored_schema`, and assigns common IDs to the objects that have none yet.
@@ -171,6 +179,11 @@ impl IdTranslator {
             };
             if is_reinterpreted && let Err(index) = table.dropped_column_ids.binary_search(&id) {
                 table.dropped_column_ids.insert(index, id);
+            }
+        }
+        for id in &registry.restored_ids {
+            if let Err(index) = table.dropped_column_ids.binary_search(id) {
+                table.dropped_column_ids.insert(index, *id);
             }
         }
         registry.stored_ids.extend(column_ids.iter().map(|(stored_id, id)| (*id, *stored_id)));

@@ -76,6 +76,10 @@ fn unify_columns(schemas: Sides<&Schema>, translator: &mut IdTranslator) -> bool
                 && other.column_type == column.column_type
             {
                 translator.unify_columns(source.id, column.id, other.id);
+                // The base's list of dropped columns keeps the ID that the source's column had.
+                if base.is_some_and(|base| base.dropped_column_ids.contains(&column.id)) {
+                    translator.mark_column_restored(source.id, other.id);
+                }
                 has_unified = true;
             }
         }

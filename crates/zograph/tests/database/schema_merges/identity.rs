@@ -345,3 +345,20 @@ async fn cursor_keeps_its_table_across_a_swap() {
     harness.run_script("main", &stage_table("Part", 9)).await;
     assert_eq!(read_page(&cursor).await["rows"], json!([{"id": 2}]));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_column_whose_drop_was_overruled_brings_its_values_into_a_new_column_of_its_name() {
+    let harness = Harness::create(1).await;
+    harness.commit("main", json!([upsert_file("a", 1), upsert_file("b", 2)])).await;
+    for branch in ["keeper", "pr"] {
+        harness.fork(branch, "main").await;
+    }
+    harness.commit("main", json!([{"op": "drop_column", "table": "File", "column": "size"}])).await;
+    harness.commit("keeper", json!([upsert_file("b", 3)])).await;
+    harness.merge("main", "keeper", "target").await.unwrap();
+    harness.merge("keeper", "pr", "fail").await.unwrap();
+    let column = json!({"name": "size", "type": "int64", "nullable": true});
+    harness.commit("main", json!([{"op": "add_column", "table": "File", "column": column}])).await;
+    harness.merge("pr", "main", "fail").await.unwrap();
+    assert_eq!(harness.dump("main", None).await, harness.dump("pr", None).await);
+}

@@ -25,3 +25,26 @@ the enclosing definition would avoid most, but would make a lookup by position a
 
 The tables are created in a commit of their own. Creating them in the load's commit would need a second path
 for schema changes in the committer, for an event that happens once per branch and leaves only empty tables.
+
+## Later: exact imports, and small ones as commits
+
+The content hash no longer skips a file: a merge or a commit can change its edges and leave the hash
+([owned-rows.md](owned-rows.md)). An index of a few files is an ordinary commit, since a job for each file reached
+5.7 files/s.
+
+`clients/python/benchmarks/measure_imports.py` switches the 32 largest files of Sphinx (documents of at least 100 KB)
+between 7.4.7 and 8.1.3, which changes about 1,580 rows each time. Three servers of 10 threads on the emulator's `s3`
+profile; single runs, on a machine with other work.
+
+| Variant | Result |
+|---|---|
+| The sender sends records, and the committer converts them and looks up every symbol and endpoint | 219 CPU-seconds in the committer's server for 4,000 imports and the bulk imports around them |
+| The sender encodes and sorts, and only new edges' endpoints are looked up | 149 CPU-seconds for the same. The two changes were not measured apart |
+| That, driven through one Python client | p50 1.4 s at 200 files/s, while the servers answered in 237 ms on average. The client was the limit |
+| That, driven by plain HTTP requests | 200 files/s at p50 219 ms and p99 485 ms; small commits beside them p99 251 ms, and 184 ms alone |
+
+A large import withdraws its rows of a file that changes meanwhile by writing the current rows above its runs. Beside
+60 imports/s of all 193 files it took 5.4 s and kept 167. Beside 200 large files/s, at a load average of 68, it took
+71 s and the indexers were throttled for most of that time; the cause was not isolated. Each round of catching up reads
+every changed row and patches each changed file again. Removing kept files from the runs would avoid the second, and is
+not built.

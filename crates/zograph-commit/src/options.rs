@@ -54,23 +54,34 @@ pub struct ThreadPools {
 /// `journal/commit-latency.md` has the gain and the cost of each setting.
 #[derive(Clone, Copy, Debug)]
 pub struct PublishOptions {
-    /// The time between intent puts, in median put latencies.
+    /// Whether a swap names intents whose puts are still in flight, which saves a round trip. Without
+    /// it, a reader that has no route to the committer never waits for a swap or a takeover. Turn it
+    /// off if such readers matter more than commits. See `journal/staged-commits.md`.
+    pub stages_intents: bool,
+    /// The time between the puts of intents that do not wait for a swap, in median put latencies.
     pub intent_spacing: f64,
     /// Whether an intent repeats the earlier batches that are not yet durable.
     pub repeats_batches: bool,
-    /// When a slow swap is raced by another, in median put latencies.
+    /// When a slow swap is first raced by another, in median put latencies.
     pub swap_hedge_delay: f64,
     /// Whether the head is read while a swap is in flight, to learn its success early.
     pub probes_head: bool,
+    /// When that read first starts, in median put latencies.
+    pub probe_delay: f64,
+    /// Whether `swap_hedge_delay` and `probe_delay` then follow how often hedges and probes pay off.
+    pub adapts_delays: bool,
 }
 
 impl Default for PublishOptions {
     fn default() -> Self {
         Self {
+            stages_intents: true,
             intent_spacing: 0.4,
             repeats_batches: true,
-            swap_hedge_delay: 0.6,
+            swap_hedge_delay: 0.5,
             probes_head: true,
+            probe_delay: 0.4,
+            adapts_delays: true,
         }
     }
 }

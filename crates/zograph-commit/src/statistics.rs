@@ -72,7 +72,7 @@ pub const BATCH_SIZE_BOUNDS: [u64; 8] = [1, 4, 16, 64, 256, 1024, 4096, u64::MAX
 pub struct NodeStatistics {
     /// The value of every counter.
     pub counters: Vec<(Counter, u64)>,
-    /// Swaps by the number of commits that they published; not cumulative.
+    /// Swaps by the number of commits that they confirmed; not cumulative.
     pub batch_size_counts: [u64; BATCH_SIZE_BOUNDS.len()],
     /// The branches whose committer this node is.
     pub committer_branches: Vec<String>,
@@ -111,7 +111,6 @@ impl Counters {
 
     pub(crate) fn record_swap(&self, commit_count: u64) {
         self.increment(Counter::Swaps);
-        self.add(Counter::Commits, commit_count);
         let bucket = BATCH_SIZE_BOUNDS.partition_point(|&bound| bound < commit_count);
         self.batch_size_counts[bucket].fetch_add(1, Ordering::Relaxed);
     }

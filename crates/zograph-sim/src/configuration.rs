@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use zograph_commit::NodeOptions;
+use zograph_commit::{NodeOptions, PublishOptions};
 use zograph_emulator::Profile;
 use zograph_table::TableOptions;
 
@@ -43,7 +43,7 @@ impl Configuration {
 }
 
 fn generate_cluster_options(random: &Random, has_large_table: bool) -> ClusterOptions {
-    use Profile::{OneWritePerSecond, S3, S3Express};
+    use Profile::{OneWritePerSecond, S3, S3Express, S3Measured};
     let server_count = random.choose_item(&[1, 2, 3, 3, 5]);
     let small_tables = TableOptions {
         block_rows: 4,
@@ -57,7 +57,7 @@ fn generate_cluster_options(random: &Random, has_large_table: bool) -> ClusterOp
         S3,
         S3,
         S3,
-        S3,
+        S3Measured,
         S3Express,
         S3Express,
         OneWritePerSecond,
@@ -77,6 +77,10 @@ fn generate_cluster_options(random: &Random, has_large_table: bool) -> ClusterOp
             checkpoint_intent_count: random.choose_item(&[4, 12, 40, 128]),
             max_pending_requests: random.choose_item(&[1, 3, 8, 1000, 1000]),
             max_logged_commit_bytes: random.choose_item(&[0, 400, 4 << 20, 4 << 20]),
+            publishing: PublishOptions {
+                stages_intents: random.sample_bool(0.85),
+                ..PublishOptions::default()
+            },
             ..NodeOptions::default()
         },
         table: if has_small_tables { small_tables } else { TableOptions::default() },

@@ -46,6 +46,8 @@ pub(super) struct AttemptTable {
     backlog_ratio: f64,
     /// When a request other than maintenance last arrived.
     last_request: Instant,
+    /// The number of such requests.
+    request_count: u64,
 }
 
 impl AttemptTable {
@@ -63,6 +65,7 @@ impl AttemptTable {
             is_closed: false,
             backlog_ratio: 0.0,
             last_request: now,
+            request_count: 0,
         }
     }
 
@@ -72,6 +75,10 @@ impl AttemptTable {
 
     pub(super) fn get_last_request_time(&self) -> Instant {
         self.last_request
+    }
+
+    pub(super) fn count_requests(&self) -> u64 {
+        self.request_count
     }
 
     pub(super) fn count_pending(&self) -> usize {
@@ -125,6 +132,7 @@ impl AttemptTable {
         }
         if !matches!(*attempt.request, Request::Maintenance(_)) {
             self.last_request = now;
+            self.request_count += 1;
         }
         if let Some(cause) = self.find_overload(attempt, cost.class) {
             // Remembered, so that no other copy of the attempt commits after this refusal.

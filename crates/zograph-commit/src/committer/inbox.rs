@@ -25,6 +25,9 @@ const LIST_SPACING: f64 = 0.4;
 const BUSY_PERIOD: Duration = Duration::from_secs(5);
 const MAX_CONCURRENT_LISTINGS: usize = 8;
 
+/// An epoch with a lone request usually ends within this time, and then needs no listing at all.
+const LONE_EPOCH_DURATION: Duration = Duration::from_millis(600);
+
 const DELETE_INTERVAL: Duration = Duration::from_millis(200);
 
 /// A listing that began before a deletion may show the key for this long. Reading a submission
@@ -44,6 +47,7 @@ enum Event {
 struct Inbox {
     committer: Arc<Committer>,
     requests: FuturesUnordered<Task<Event>>,
+    start: Instant,
     listing_count: usize,
     last_listing_success: Instant,
     last_submission: Option<Instant>,
@@ -57,6 +61,7 @@ pub(super) async fn run_inbox(committer: Arc<Committer>) {
     let mut inbox = Inbox {
         committer,
         requests: FuturesUnordered::new(),
+        start,
         listing_count: 0,
         last_listing_success: start,
         last_submission: None,
@@ -109,7 +114,9 @@ impl Inbox {
             committer.scope.increment_counter(Counter::Resignations);
             self.committer.begin_release();
         }
-        if self.listing_count < MAX_CONCURRENT_LISTINGS {
+        let is_ending =
+            self.committer.has_lone_request() && self.start.elapsed() < LONE_EPOCH_DURATION;
+        if self.listing_count < MAX_CONCURRENT_LISTINGS && !is_ending {
             self.listing_count += 1;
             let store = self.committer.scope.store().clone();
             let prefix = self.committer.scope.name().format_inbox_prefix(self.committer.epoch);

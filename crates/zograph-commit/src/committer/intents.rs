@@ -4,18 +4,23 @@
 //! as the first of several overlapping puts finishes, rather than after the slowest earlier one.
 
 use std::collections::VecDeque;
+use std::iter::successors;
+use std::ops::RangeInclusive;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use tokio::time::Instant;
-use zograph_store::{Task, encode_object};
+use zograph_store::{Store, StoreError, Task, encode_object};
 
 use super::Committer;
 use super::sequencer::Group;
 use crate::format::BLOCKING_BATCH_BYTES;
 use crate::format::{AttemptId, Reply};
-use crate::format::{Batch, EncodedBatch, Head, Intent, IntentRef};
+use crate::format::{
+    Batch, EncodedBatch, Epoch, Head, Intent, IntentRef, MAX_STAGED_INTENTS, StagedIntent,
+};
 use crate::state::Meter;
 use crate::{Counter, Snapshot};
 
@@ -23,11 +28,20 @@ use crate::{Counter, Snapshot};
 /// time than the repetition saves.
 const MAX_REPEATED_BYTES: usize = 1 << 20;
 
-/// While this many batches are unpublished, new records accumulate in one.
-const MAX_UNPUBLISHED_BATCHES: usize = 48;
+/// While this many batches are unconfirmed, new records accumulate in one.
+const MAX_UNCONFIRMED_BATCHES: usize = 48;
 
 /// A conservative rate of encoding and uploading, for the delay before a put is repeated.
 const BYTES_PER_MICROSECOND: usize = 100;
+
+/// While a swap that stages intents is in flight, the time between their puts, in median put latencies.
+const STAGED_INTENT_SPACING: f64 = 0.6;
+
+/// A larger batch does not wait for its swap, because encoding and uploading it take time too.
+const EARLY_PUT_BYTES: usize = 128 << 10;
+
+/// A put that is this late is probably lost, so its repeat counts as a retry.
+const MAX_HEDGE_AGE: Duration = Duration::from_millis(500);
 
 const MAX_REPEAT_DELAY: Duration = Duration::from_secs(2);
 
@@ -39,40 +53,52 @@ struct SharedBatch {
     encoded: OnceLock<EncodedBatch>,
 }
 
-/// A batch that no head refers to yet.
-pub(super) struct UnpublishedBatch {
+/// A batch that no stored head has confirmed yet.
+pub(super) struct UnconfirmedBatch {
     shared: Arc<SharedBatch>,
     byte_count: usize,
     time_ms: u64,
     closed_at: Instant,
     is_durable: bool,
+    has_stored_reply: bool,
     put_count: u32,
     /// When to put the batch again if it is still not durable.
     repeat_at: Instant,
-    replies: Vec<(AttemptId, Reply, Arc<Meter>)>,
-    pub(super) snapshot: Snapshot,
+    /// Empty once the batch is published.
+    replies: Vec<(AttemptId, Reply)>,
+    /// They hold the memory of the records.
+    _meters: Vec<Arc<Meter>>,
+    snapshot: Snapshot,
 }
 
-/// An intent that holds the positions after `previous_position` up to `last_position`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum PutState {
+    InFlight,
+    Durable,
+    /// The put may still take effect, but this process will not learn of it.
+    Failed,
+}
+
+/// An intent that holds a position beyond the stored head's confirmed state.
 struct StartedIntent {
-    number: u64,
-    previous_position: u64,
-    last_position: u64,
-    is_durable: bool,
+    extent: StagedIntent,
+    state: PutState,
 }
 
 pub(super) struct IntentPipeline {
     committer: Arc<Committer>,
     /// The records that are in no batch yet.
     open_group: Option<Group>,
-    batches: VecDeque<UnpublishedBatch>,
+    batches: VecDeque<UnconfirmedBatch>,
     intents: Vec<StartedIntent>,
+    /// The intents that the first head of the epoch stages. They have the first numbers.
+    reserved: Vec<StagedIntent>,
     next_number: u64,
-    next_batch_at: Instant,
+    last_closed_at: Option<Instant>,
     /// The puts that have failed since the last success.
     failure_count: u32,
-    /// Each put yields its intent's number if it succeeds.
-    pub(super) puts: FuturesUnordered<Task<Option<u64>>>,
+    /// Each put yields its intent's number, and whether it is durable.
+    pub(super) puts: FuturesUnordered<Task<(u64, bool)>>,
 }
 
 impl SharedBatch {
@@ -81,44 +107,103 @@ impl SharedBatch {
     }
 }
 
-impl UnpublishedBatch {
-    /// Answers the batch's requests. Call it only when a head has published the batch.
-    pub(super) fn send_replies(self, committer: &Committer) {
-        for (id, reply, _) in self.replies {
-            // There is none if the epoch has ended.
-            let Some((answer, waiters)) = committer.attempts.lock().settle_attempt(id, reply)
-            else {
-                return;
-            };
-            for waiter in waiters {
-                let _ = waiter.send(answer.clone());
-            }
-        }
-        committer.publisher_wakeup.notify_one();
+impl StartedIntent {
+    fn to_reference(&self, epoch: Epoch) -> IntentRef {
+        IntentRef { epoch, number: self.extent.number, last_position: self.extent.last_position }
     }
 }
 
+fn send_replies(committer: &Committer, replies: Vec<(AttemptId, Reply)>) {
+    for (id, reply) in replies {
+        // There is none if the epoch has ended.
+        let Some((answer, waiters)) = committer.attempts.lock().settle_attempt(id, reply) else {
+            return;
+        };
+        for waiter in waiters {
+            let _ = waiter.send(answer.clone());
+        }
+    }
+    committer.publisher_wakeup.notify_one();
+}
+
+/// Lists the fewest of `intents` that continue the log from `position` as far as possible.
+fn find_chain<'a>(
+    intents: impl Iterator<Item = &'a StartedIntent> + Clone,
+    position: u64,
+) -> Vec<&'a StartedIntent> {
+    let find_extension = |position: u64| {
+        let extensions = intents.clone().filter(|intent| intent.extent.extends(position));
+        extensions.max_by_key(|intent| intent.extent.last_position)
+    };
+    successors(find_extension(position), |it| find_extension(it.extent.last_position)).collect()
+}
+
+/// Creates an intent, and returns whether it is durable. The put is conditional, because a takeover
+/// may have given the name to a void marker.
+async fn put_intent(store: &Store, key: &str, body: Bytes) -> Result<bool, StoreError> {
+    // An intermediary may have sent the put twice, and returned the second response.
+    Ok(store.create_once(key, body.clone()).await? || store.get(key).await?.bytes == body)
+}
+
 impl IntentPipeline {
-    pub(super) fn new(committer: Arc<Committer>) -> Self {
+    pub(super) fn new(committer: Arc<Committer>, reserved: Vec<StagedIntent>) -> Self {
         Self {
             committer,
             open_group: None,
             batches: VecDeque::new(),
             intents: Vec::new(),
+            reserved,
             next_number: 0,
-            next_batch_at: Instant::now(),
+            last_closed_at: None,
             failure_count: 0,
             puts: FuturesUnordered::new(),
         }
     }
 
-    pub(super) fn is_empty(&self) -> bool {
-        self.open_group.is_none() && self.batches.is_empty()
+    /// Whether intents are reserved, and no record has arrived to use or to replace them.
+    pub(super) fn has_unused_reservation(&self) -> bool {
+        self.next_number == 0 && !self.reserved.is_empty() && self.open_group.is_none()
     }
 
-    /// The time since the oldest unpublished batch was closed.
-    pub(super) fn get_oldest_age(&self, now: Instant) -> Duration {
-        self.batches.front().map_or(Duration::ZERO, |batch| now - batch.closed_at)
+    /// Promises never to put the reserved intents that have not been put, so that a head may drop them.
+    pub(super) fn cancel_reservation(&mut self) {
+        self.next_number = self.next_number.max(self.reserved.len() as u64);
+    }
+
+    /// Whether no record follows `position`.
+    pub(super) fn ends_at(&self, position: u64) -> bool {
+        self.open_group.is_none()
+            && self.batches.back().is_none_or(|batch| batch.snapshot.position() == position)
+    }
+
+    /// The time since the first batch after `position` was closed.
+    pub(super) fn get_age_after(&self, position: u64, now: Instant) -> Duration {
+        let oldest = self.batches.iter().find(|batch| batch.snapshot.position() > position);
+        oldest.map_or(Duration::ZERO, |batch| now - batch.closed_at)
+    }
+
+    /// Whether an unconfirmed record up to `position` has a reply that its sender reads from the head.
+    pub(super) fn has_stored_reply(&self, position: u64) -> bool {
+        self.select_batches(&(0..=position)).any(|batch| batch.has_stored_reply)
+    }
+
+    /// The state after the unconfirmed batch that ends at `position`.
+    pub(super) fn find_snapshot(&self, position: u64) -> Option<Snapshot> {
+        self.select_batches(&(position..=position)).next().map(|batch| batch.snapshot.clone())
+    }
+
+    pub(super) fn list_encoded_batches(
+        &self,
+        positions: &RangeInclusive<u64>,
+    ) -> Vec<EncodedBatch> {
+        self.select_batches(positions).map(|batch| batch.shared.get_encoded()).collect()
+    }
+
+    fn select_batches(
+        &self,
+        positions: &RangeInclusive<u64>,
+    ) -> impl Iterator<Item = &UnconfirmedBatch> {
+        self.batches.iter().filter(|batch| positions.contains(&batch.snapshot.position()))
     }
 
     pub(super) fn push_group(&mut self, mut group: Group) {
@@ -133,91 +218,167 @@ impl IntentPipeline {
         }
     }
 
-    /// Starts the puts that are due, and returns when the next may be.
-    pub(super) fn start_puts(&mut self, now: Instant) -> Option<Instant> {
-        let can_close = |pipeline: &Self| pipeline.batches.len() < MAX_UNPUBLISHED_BATCHES;
-        let is_repeat_due = |batch: &UnpublishedBatch| !batch.is_durable && batch.repeat_at <= now;
-        if can_close(self)
-            && now >= self.next_batch_at
-            && let Some(group) = self.open_group.take()
-        {
-            self.close_batch(group, now);
+    /// Starts the puts that are due, and returns when the next may be. If `is_staging`, each swap
+    /// closes a batch, and only a large or long-delayed one is put ahead of its swap.
+    pub(super) fn start_puts(&mut self, now: Instant, is_staging: bool) -> Option<Instant> {
+        let scope = self.committer.scope.clone();
+        let mut next_batch_at = self.open_group.as_ref().filter(|_| self.can_close()).map(|open| {
+            let spacing = match is_staging && open.byte_count < EARLY_PUT_BYTES {
+                true => STAGED_INTENT_SPACING,
+                false => self.committer.get_publish_options().intent_spacing,
+            };
+            let delay = scope.store().get_median_put_latency().mul_f64(spacing);
+            self.last_closed_at.map_or(now, |time| time + delay)
+        });
+        if next_batch_at.take_if(|time| *time <= now).is_some() {
+            self.close_batch(now);
         }
-        while let Some(last_index) = self.batches.iter().rposition(is_repeat_due) {
-            self.start_put(last_index, now);
+        let is_put_due = |batch: &UnconfirmedBatch| !batch.is_durable && batch.repeat_at <= now;
+        while let Some(last_index) = self.batches.iter().rposition(is_put_due) {
+            if self.acquire_put(&self.batches[last_index], now) {
+                self.start_put(last_index, now);
+            } else {
+                self.batches[last_index].repeat_at = now + scope.estimate_put_latency() / 2;
+            }
         }
-        let next_batch =
-            (self.open_group.is_some() && can_close(self)).then_some(self.next_batch_at);
         let repeats = self.batches.iter().filter(|batch| !batch.is_durable);
-        repeats.map(|batch| batch.repeat_at).chain(next_batch).min()
+        repeats.map(|batch| batch.repeat_at).chain(next_batch_at).min()
+    }
+
+    /// Takes a put that only repeats `batch` from the store's budget for hedges and retries.
+    fn acquire_put(&self, batch: &UnconfirmedBatch, now: Instant) -> bool {
+        let store = self.committer.scope.store();
+        let position = batch.shared.batch.previous_position;
+        let is_in_flight =
+            |it: &StartedIntent| it.state == PutState::InFlight && it.extent.extends(position);
+        match batch.put_count {
+            0 => true,
+            _ if now < batch.closed_at + MAX_HEDGE_AGE && self.intents.iter().any(is_in_flight) => {
+                store.try_acquire_put_hedge()
+            }
+            _ => store.try_acquire_put_retry(),
+        }
     }
 
     /// Whether the store has refused the recent puts, so that another process may do better.
     pub(super) fn is_failing(&self) -> bool {
-        self.failure_count >= MAX_CONSECUTIVE_FAILURES && !self.batches.is_empty()
+        self.failure_count >= MAX_CONSECUTIVE_FAILURES
+            && self.batches.iter().any(|batch| !batch.is_durable)
     }
 
-    /// Takes the `number` of an intent that is durable, or `None` for a put that has failed.
-    pub(super) fn record_put(&mut self, number: Option<u64>) {
-        self.failure_count = if number.is_some() { 0 } else { self.failure_count + 1 };
-        let Some(intent) = self.intents.iter_mut().find(|intent| Some(intent.number) == number)
-        else {
+    pub(super) fn record_put(&mut self, number: u64, is_durable: bool) {
+        self.failure_count = if is_durable { 0 } else { self.failure_count + 1 };
+        let Some(intent) = self.intents.iter_mut().find(|it| it.extent.number == number) else {
             return;
         };
-        intent.is_durable = true;
-        let positions = intent.previous_position + 1..=intent.last_position;
+        intent.state = if is_durable { PutState::Durable } else { PutState::Failed };
         for batch in &mut self.batches {
-            batch.is_durable |= positions.contains(&batch.snapshot.position());
+            batch.is_durable |=
+                is_durable && intent.extent.extends(batch.shared.batch.previous_position);
         }
     }
 
     /// Appends to `head` the fewest intents that hold the longest durable prefix.
-    pub(super) fn extend_head(&mut self, head: &mut Head) {
-        loop {
-            let position = head.state.position;
-            self.intents.retain(|intent| intent.last_position > position);
-            let extensions = self
-                .intents
-                .iter()
-                .filter(|intent| intent.is_durable && intent.previous_position <= position);
-            let Some(intent) = extensions.max_by_key(|intent| intent.last_position) else { break };
-            let StartedIntent { number, last_position, .. } = *intent;
-            let batches = (self.batches.iter())
-                .filter(|batch| (position + 1..=last_position).contains(&batch.snapshot.position()))
-                .inspect(|batch| {
-                    self.committer.recent_batches.lock().push_batch(batch.shared.get_encoded())
-                })
-                .map(|batch| &batch.shared.batch);
-            head.append_intent(IntentRef { epoch: head.epoch, number, last_position }, batches);
-        }
-        head.next_intent_number =
-            self.intents.first().map_or(self.next_number, |intent| intent.number);
+    pub(super) fn confirm_intents(&self, head: &mut Head) {
+        let durable = self.intents.iter().filter(|intent| intent.state == PutState::Durable);
+        self.append_chain(head, &find_chain(durable, head.state.position));
+        let undecided =
+            self.intents.iter().find(|it| it.extent.last_position > head.state.position);
+        head.next_intent_number = undecided.map_or(self.next_number, |it| it.extent.number);
     }
 
-    /// Removes the batches up to `position`, which a head has published.
-    pub(super) fn take_published(&mut self, position: u64) -> Vec<UnpublishedBatch> {
+    /// Returns `stored` with its durable staged intents appended, if they go beyond `position`. Its
+    /// `next_intent_number` stays, because a later head may confirm any of the staged intents.
+    pub(super) fn acknowledge_intents(&self, stored: &Head, position: u64) -> Option<Head> {
+        let is_usable = |intent: &&StartedIntent| {
+            intent.state == PutState::Durable && stored.staged.contains(&intent.extent)
+        };
+        let chain = find_chain(self.intents.iter().filter(is_usable), stored.state.position);
+        (chain.last()?.extent.last_position > position).then(|| {
+            let mut head = stored.clone();
+            self.append_chain(&mut head, &chain);
+            // Only a stored head delivers them.
+            head.clear_replies();
+            head
+        })
+    }
+
+    fn append_chain(&self, head: &mut Head, chain: &[&StartedIntent]) {
+        for intent in chain {
+            let positions = head.state.position + 1..=intent.extent.last_position;
+            let batches = self.select_batches(&positions).map(|batch| &batch.shared.batch);
+            head.append_intent(intent.to_reference(head.epoch), batches);
+        }
+    }
+
+    /// The staged intents of `head`, followed by as many other unconfirmed ones as fit.
+    pub(super) fn list_staged_intents(&self, head: &Head) -> Vec<StagedIntent> {
+        let added = (self.intents.iter().filter(|intent| intent.state != PutState::Failed))
+            .map(|intent| intent.extent)
+            .filter(|it| it.last_position > head.state.position && !head.staged.contains(it));
+        head.staged.iter().copied().chain(added).take(MAX_STAGED_INTENTS).collect()
+    }
+
+    /// Whether staging intents in `next` would name records that `stored` cannot publish.
+    pub(super) fn needs_staging(&self, stored: &Head, next: &Head) -> bool {
+        let find_end = |staged: &[StagedIntent], position: u64| {
+            let is_usable =
+                |it: &&StartedIntent| it.state != PutState::Failed && staged.contains(&it.extent);
+            let chain = find_chain(self.intents.iter().filter(is_usable), position);
+            chain.last().map_or(position, |intent| intent.extent.last_position)
+        };
+        let staged = self.list_staged_intents(next);
+        (self.open_group.is_some() && self.can_close() && staged.len() < MAX_STAGED_INTENTS)
+            || find_end(&staged, next.state.position)
+                > find_end(&stored.staged, stored.state.position)
+    }
+
+    /// Answers the requests of the batches that end at `positions`, which must be published.
+    pub(super) fn send_replies(&mut self, positions: &RangeInclusive<u64>) {
+        let batches = self.batches.iter_mut();
+        for batch in batches.filter(|batch| positions.contains(&batch.snapshot.position())) {
+            let (committer, replies) = (self.committer.clone(), std::mem::take(&mut batch.replies));
+            // Answering thousands of requests takes milliseconds, which the next swap overlaps.
+            let task = async move { send_replies(&committer, replies) };
+            self.committer.scope.runtime().spawn(task).detach();
+        }
+    }
+
+    /// Removes the batches up to `position`, which a stored head has confirmed.
+    pub(super) fn take_confirmed(&mut self, position: u64) -> Vec<UnconfirmedBatch> {
+        self.intents.retain(|intent| intent.extent.last_position > position);
         let count = self.batches.partition_point(|batch| batch.snapshot.position() <= position);
         self.batches.drain(..count).collect()
     }
 
-    fn close_batch(&mut self, group: Group, now: Instant) {
-        let store = self.committer.scope.store();
+    fn can_close(&self) -> bool {
+        self.batches.len() < MAX_UNCONFIRMED_BATCHES
+    }
+
+    /// Makes a batch of the records that are in none yet, unless too many are unconfirmed.
+    pub(super) fn close_batch(&mut self, now: Instant) {
+        let can_close = self.can_close();
+        let Some(group) = self.open_group.take_if(|_| can_close) else { return };
         let Group { records, replies, byte_count, snapshot } = group;
+        let (replies, meters) =
+            replies.into_iter().map(|(id, it, meter)| ((id, it), meter)).unzip();
+        let has_stored_reply = records.iter().any(|record| record.reply.is_some());
         let batch =
             Batch { previous_position: snapshot.position() - records.len() as u64, records };
-        self.batches.push_back(UnpublishedBatch {
+        self.batches.push_back(UnconfirmedBatch {
             shared: Arc::new(SharedBatch { batch, encoded: OnceLock::new() }),
             byte_count,
-            time_ms: store.estimate_clock_ms(),
+            time_ms: self.committer.scope.store().estimate_clock_ms(),
             closed_at: now,
             is_durable: false,
+            has_stored_reply,
             put_count: 0,
             repeat_at: now,
             replies,
+            _meters: meters,
             snapshot,
         });
-        let spacing = self.committer.get_publish_options().intent_spacing;
-        self.next_batch_at = now + store.get_median_put_latency().mul_f64(spacing);
+        self.last_closed_at = Some(now);
     }
 
     /// Puts the batch at `last_index`, with as many earlier ones as are needed and fit.
@@ -252,15 +413,18 @@ impl IntentPipeline {
             batch.repeat_at = repeat_at;
             shared_batches.push(batch.shared.clone());
         }
-        let (epoch, number) = (self.committer.epoch, self.next_number);
+        let previous_position = self.batches[first_index].shared.batch.previous_position;
+        let last_position = self.batches[last_index].snapshot.position();
+        let mut extent =
+            StagedIntent { number: self.next_number, previous_position, last_position };
+        if !self.reserved.contains(&extent) {
+            self.cancel_reservation();
+            extent.number = self.next_number;
+        }
+        let (epoch, number) = (self.committer.epoch, extent.number);
         let time_ms = self.batches[first_index].time_ms;
         self.next_number += 1;
-        self.intents.push(StartedIntent {
-            number,
-            previous_position: self.batches[first_index].shared.batch.previous_position,
-            last_position: self.batches[last_index].snapshot.position(),
-            is_durable: false,
-        });
+        self.intents.push(StartedIntent { extent, state: PutState::InFlight });
         let encode = move || {
             let batches = shared_batches.iter().map(|shared| shared.get_encoded()).collect();
             encode_object(&Intent { epoch, number, time_ms, batches })
@@ -274,11 +438,10 @@ impl IntentPipeline {
                 encode()
             };
             let key = committer.scope.name().format_intent_key(epoch, number);
-            let result = committer.scope.store().put_once(&key, body).await;
-            result
-                .inspect_err(|error| tracing::debug!(%error, "cannot put an intent"))
-                .ok()
-                .map(|()| number)
+            let result = put_intent(committer.scope.store(), &key, body).await;
+            let result =
+                result.inspect_err(|error| tracing::debug!(%error, "cannot put an intent"));
+            (number, result.unwrap_or(false))
         }));
     }
 }

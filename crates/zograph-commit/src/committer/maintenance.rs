@@ -8,12 +8,12 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep};
-use zograph_store::Task;
+use zograph_store::{Store, Task};
 use zograph_table::{Reservation, Run, RunId};
 
 use super::merger::{MergePlan, plan_merges, run_merge};
 use super::{Committer, checkpointer};
-use crate::format::JobId;
+use crate::format::{Head, JobId};
 use crate::log::Published;
 use crate::operations::JobOperation;
 use crate::operations::Request;
@@ -52,6 +52,8 @@ struct Maintenance {
     /// The running small and large merges.
     merge_counts: [usize; 2],
     next_merge_at: Instant,
+    /// When the lone request of the epoch was first found answered.
+    lone_reply_at: Option<Instant>,
     /// When to abort each job that has missed its deadline; `None` once that is under way.
     overdue_jobs: BTreeMap<JobId, Option<Instant>>,
     /// This branch's part of the memtables of the process.
@@ -66,6 +68,7 @@ pub(super) async fn run_maintenance(committer: Arc<Committer>) {
         busy_runs: BTreeSet::new(),
         merge_counts: [0; 2],
         next_merge_at: Instant::now(),
+        lone_reply_at: None,
         overdue_jobs: BTreeMap::new(),
         memtable_reservation: None,
     };
@@ -86,7 +89,22 @@ pub(super) async fn run_maintenance(committer: Arc<Committer>) {
     }
 }
 
+/// Whether the branch of `head` exists, and has had no commit for as long as a role is kept.
+pub(super) fn is_sparse(head: &Head, store: &Store) -> bool {
+    let age = Duration::from_millis(store.estimate_clock_ms().saturating_sub(head.state.time_ms));
+    head.state.control.is_live && age > IDLE_TIMEOUT
+}
+
 impl Maintenance {
+    /// Whether to give up the role early. Keeping it costs a listing every 250 ms, which on a sparse
+    /// branch is more than the commit does. A client's next request has one tick to arrive.
+    fn has_lone_request_ended(&mut self, published: &Published, pending_count: usize) -> bool {
+        self.committer.has_lone_request()
+            && published.snapshot.control().jobs.is_empty()
+            && (pending_count == 0 || self.lone_reply_at.is_some())
+            && self.lone_reply_at.get_or_insert_with(Instant::now).elapsed() >= TICK_INTERVAL
+    }
+
     /// Starts the work that is due, and returns whether to give up the role.
     fn schedule(&mut self, published: &Published) -> bool {
         let committer = &self.committer;
@@ -99,6 +117,7 @@ impl Maintenance {
             let attempts = committer.attempts.lock();
             (attempts.get_last_request_time().elapsed() > IDLE_TIMEOUT, attempts.count_pending())
         };
+        let is_idle = is_idle || self.has_lone_request_ended(published, pending_count);
         self.schedule_checkpoint(published, is_idle || is_exiting);
         self.schedule_merges(published, is_exiting);
         self.schedule_aborts(published);

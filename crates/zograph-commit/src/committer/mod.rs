@@ -25,6 +25,7 @@ mod routes;
 mod scheduler;
 mod sequencer;
 mod spill;
+mod swaps;
 mod tombstones;
 mod turns;
 
@@ -65,6 +66,8 @@ pub(crate) struct Committer {
     heads: Arc<HeadTracker>,
     view: Arc<View>,
     epoch: Epoch,
+    /// Whether the branch had had no commit for an idle timeout when the epoch began.
+    is_sparse: bool,
     attempts: Mutex<AttemptTable>,
     fairness: Mutex<Fairness>,
     next_ticket: AtomicU64,
@@ -99,6 +102,7 @@ impl Committer {
             (context.options.max_pending_requests, context.pools.thread_count);
         let committer = Arc::new(Self {
             epoch: stored.head.epoch,
+            is_sparse: maintenance::is_sparse(&stored.head, &context.store),
             attempts: Mutex::new(AttemptTable::new(
                 max_pending_count,
                 thread_count,
@@ -279,6 +283,11 @@ impl Committer {
 
     fn get_publish_options(&self) -> PublishOptions {
         self.scope.context.options.publishing
+    }
+
+    /// Whether the epoch has had one request and is unlikely to get another.
+    fn has_lone_request(&self) -> bool {
+        self.is_sparse && self.attempts.lock().count_requests() == 1
     }
 
     fn is_contended(&self) -> bool {

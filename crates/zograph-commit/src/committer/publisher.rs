@@ -1,22 +1,21 @@
-//! Swaps the head to publish durable records, and then releases their replies.
+//! Names intents in the head, and releases the replies of the records that are published.
 //!
-//! A swap's response is only a hint. The publisher acts on heads that the store has held: since
-//! only it writes heads of its epoch, such a head says exactly which records are published. That
-//! makes it safe to race several swaps, with different contents, on one ETag.
+//! A record is published once a stored head names a chain of durable intents up to it. A swap
+//! *confirms* the intents that are known to be durable, and *stages* those whose puts are in flight,
+//! so that a commit waits for the slower of two puts instead of their sum.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use futures::stream::FuturesUnordered;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
-use zograph_store::{SwapOutcome, Task, encode_object};
 
 use super::Committer;
 use super::credits::{PublisherLoad, QUEUE_TIME};
 use super::intents::IntentPipeline;
 use super::sequencer::Group;
+use super::swaps::SwapSender;
 use crate::Counter;
 use crate::format::{Head, Role, StoredHead};
 use crate::log::Published;
@@ -26,17 +25,12 @@ use crate::log::Published;
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
 
-/// When the head is first read while a swap is in flight, in median put latencies.
-const FIRST_PROBE_DELAY: f64 = 0.4;
+/// How long acknowledged records stay unconfirmed if no other swap follows, in median put latencies.
+/// Direct readers wait for that, but an immediate swap would delay a client's next commit.
+const CONFIRMATION_DELAY: f64 = 0.5;
 
-const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
-
-/// A store counts as limiting the rate of swaps for this long after it has throttled one.
-const THROTTLING_PERIOD: Duration = Duration::from_secs(2);
-
-/// Swaps are not hedged for this long after two of one round have had an unknown outcome. A store
-/// may give a 409 to all overlapping swaps, and hedging then raises the p99 instead of cutting it.
-const HEDGING_SUSPENSION: Duration = Duration::from_secs(60);
+/// The same for a lone request, whose confirmation the release of the role usually includes.
+const LONE_CONFIRMATION_DELAY: Duration = Duration::from_millis(250);
 
 /// Every request of the epoch has timed out by then.
 const ABANDON_TIMEOUT: Duration = Duration::from_secs(30);
@@ -53,7 +47,7 @@ const MAX_MEMTABLE_BYTES: u64 = 512 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum EndReason {
-    /// Every record is published and the role is vacant.
+    /// Every record is confirmed and the role is vacant.
     Released,
     Replaced,
     /// The store has not applied a swap for a long time.
@@ -62,32 +56,22 @@ pub(super) enum EndReason {
     Damaged,
 }
 
-/// The requests that try to replace one head.
-struct SwapRound {
-    start: Instant,
-    swap_count: u32,
-    unknown_count: u32,
-    next_swap_at: Instant,
-    /// When the next swap is due if all earlier ones have failed.
-    retry_at: Instant,
-    next_probe_at: Instant,
-}
-
 struct Publisher {
     committer: Arc<Committer>,
     pipeline: IntentPipeline,
+    swaps: SwapSender,
     /// The newest head that the store is known to have held.
     current: Arc<StoredHead>,
-    /// `current` plus the durable prefix of the log.
+    /// The head with the furthest published state: a stored or an acknowledged one.
+    published: Arc<StoredHead>,
+    /// `current` plus the durable prefix of the log. It keeps every intent that any swap has staged.
     next: Head,
-    round: Option<SwapRound>,
-    hedging_resumes_at: Instant,
+    /// Since when `published` has been ahead of `current`, or `current` has had reserved intents.
+    unconfirmed_since: Option<Instant>,
     /// Since when requests have been pending without the head advancing.
     waiting_since: Option<Instant>,
-    /// When the store last throttled a swap.
-    throttled_at: Option<Instant>,
-    /// Swaps yield the sequence that they tried to replace, and their outcome. Probes yield none.
-    requests: FuturesUnordered<Task<Option<(u64, SwapOutcome)>>>,
+    /// Whether a request waited when the last swap was sent.
+    is_round_urgent: bool,
 }
 
 pub(super) async fn run_publisher(
@@ -101,24 +85,23 @@ pub(super) async fn run_publisher(
     let mut next = stored.head.clone();
     next.clear_replies();
     let mut publisher = Publisher {
-        pipeline: IntentPipeline::new(committer.clone()),
+        pipeline: IntentPipeline::new(committer.clone(), next.staged.clone()),
+        swaps: SwapSender::new(committer.clone()),
         committer: committer.clone(),
         next,
+        published: stored.clone(),
+        unconfirmed_since: stored.head.get_staged_position().map(|_| Instant::now()),
         current: stored,
-        round: None,
-        hedging_resumes_at: Instant::now(),
         waiting_since: None,
-        throttled_at: None,
-        requests: FuturesUnordered::new(),
+        is_round_urgent: false,
     };
     loop {
         let now = Instant::now();
-        if publisher.round.as_ref().is_some_and(|round| now > round.start + ABANDON_TIMEOUT) {
+        if publisher.swaps.get_round_start().is_some_and(|start| now > start + ABANDON_TIMEOUT) {
             return EndReason::Abandoned;
         }
-        let deadlines = [publisher.start_swap_requests(now), publisher.pipeline.start_puts(now)];
+        let wakeup = publisher.start_requests(now);
         publisher.report_load(now);
-        let wakeup = deadlines.into_iter().flatten().fold(now + TICK_INTERVAL, Instant::min);
         let is_accepting = matches!(publisher.next.role, Role::Held { .. });
         tokio::select! {
             biased;
@@ -130,13 +113,22 @@ pub(super) async fn run_publisher(
                     return end_reason;
                 }
             }
-            Some(number) = publisher.pipeline.puts.next() => {
-                publisher.pipeline.record_put(number);
+            Some((number, is_durable)) = publisher.pipeline.puts.next() => {
+                publisher.pipeline.record_put(number, is_durable);
+                publisher.publish_records();
             }
-            Some(response) = publisher.requests.next() => {
-                response.into_iter().for_each(|(sequence, outcome)| publisher.handle_response(sequence, &outcome));
+            Some(response) = publisher.swaps.requests.next() => {
+                if let Some((sequence, outcome)) = response {
+                    publisher.swaps.handle_response(sequence, &outcome);
+                }
             }
-            Some(group) = groups.recv(), if is_accepting => publisher.pipeline.push_group(group),
+            Some(group) = groups.recv(), if is_accepting => {
+                publisher.unconfirmed_since.take_if(|_| publisher.pipeline.has_unused_reservation());
+                publisher.pipeline.push_group(group);
+                while let Ok(group) = groups.try_recv() {
+                    publisher.pipeline.push_group(group);
+                }
+            }
             () = committer.publisher_wakeup.notified() => {}
             () = sleep_until(wakeup) => {}
         }
@@ -144,59 +136,67 @@ pub(super) async fn run_publisher(
 }
 
 impl Publisher {
-    /// Starts the swaps and probes that are due, and returns when the next may be.
-    fn start_swap_requests(&mut self, now: Instant) -> Option<Instant> {
-        let (store, options) = (self.committer.scope.store(), self.committer.get_publish_options());
-        let put_latency = self.committer.scope.estimate_put_latency();
-        let probe_interval = (store.get_median_get_latency() / 2).max(Duration::from_millis(2));
-        if self.round.is_none() && self.is_swap_needed(now) {
-            let next_probe_at = now
-                + if options.probes_head {
-                    put_latency.mul_f64(FIRST_PROBE_DELAY)
-                } else {
-                    MAX_RETRY_DELAY
-                };
-            self.round = Some(SwapRound {
-                start: now,
-                swap_count: 0,
-                unknown_count: 0,
-                next_swap_at: now,
-                retry_at: now,
-                next_probe_at,
-            });
-        }
-        let mut round = self.round.take()?;
-        if now >= round.next_swap_at {
-            if round.swap_count > 0 {
-                self.committer.scope.increment_counter(Counter::HedgedSwaps);
+    /// Starts the puts, swaps and probes that are due, and returns when the next may be.
+    fn start_requests(&mut self, now: Instant) -> Instant {
+        let is_staging = self.is_staging(now);
+        // The first batch may need no swap.
+        self.pipeline.start_puts(now, is_staging);
+        let is_swap_due = match self.swaps.get_round_start() {
+            None => self.is_swap_needed(now),
+            Some(_) => {
+                if !self.is_round_urgent && self.is_urgent() {
+                    self.is_round_urgent = true;
+                    self.swaps.expedite_round(now);
+                }
+                self.swaps.acquire_swap(now)
             }
-            round.swap_count += 1;
-            let hedge_delay = put_latency.mul_f64(options.swap_hedge_delay) * round.swap_count;
-            round.retry_at = now + hedge_delay.min(MAX_RETRY_DELAY);
-            let is_hedging = now >= self.hedging_resumes_at;
-            round.next_swap_at = if is_hedging { round.retry_at } else { now + MAX_RETRY_DELAY };
-            self.start_swap();
+        };
+        if is_swap_due && is_staging {
+            self.pipeline.close_batch(now);
         }
-        if now >= round.next_probe_at {
-            round.next_probe_at = now
-                + ((now - round.start) / 8)
-                    .clamp(probe_interval, MAX_RETRY_DELAY.max(probe_interval));
-            self.start_probe();
+        let next_put = self.pipeline.start_puts(now, is_staging);
+        if is_swap_due {
+            self.start_swap(now);
         }
-        let deadline = round.next_swap_at.min(round.next_probe_at);
-        self.round = Some(round);
-        Some(deadline)
+        let confirmation =
+            self.get_confirmation_time().filter(|_| self.swaps.get_round_start().is_none());
+        let deadlines = [next_put, self.swaps.start_probe(now), confirmation];
+        deadlines.into_iter().flatten().fold(now + TICK_INTERVAL, Instant::min)
+    }
+
+    /// Staging makes a reader without a route to the committer wait for the next swap. That would be
+    /// every reader if the committer has no address, and a long wait if the store throttles swaps.
+    fn is_staging(&self, now: Instant) -> bool {
+        self.committer.get_publish_options().stages_intents
+            && matches!(self.next.role, Role::Held { address: Some(_), .. })
+            && !self.swaps.is_throttled(now)
+            && !self.pipeline.is_failing()
+    }
+
+    /// Whether a request or another process waits for the next head.
+    fn is_urgent(&self) -> bool {
+        self.committer.count_pending() > 0 || self.committer.is_contended()
+    }
+
+    fn get_confirmation_time(&self) -> Option<Instant> {
+        let is_lone = self.committer.has_lone_request() || self.pipeline.has_unused_reservation();
+        let delay = match is_lone {
+            true => LONE_CONFIRMATION_DELAY,
+            false => self.committer.scope.estimate_put_latency().mul_f64(CONFIRMATION_DELAY),
+        };
+        self.unconfirmed_since.map(|start| start + delay)
     }
 
     /// Tells flow control what waits for the store.
     fn report_load(&mut self, now: Instant) {
         let put_latency = self.committer.scope.store().get_median_put_latency();
         let max_age = QUEUE_TIME.max(put_latency * MAX_PUBLICATION_PUT_COUNT);
-        let is_behind = self.pipeline.get_oldest_age(now) > max_age;
+        let position = self.published.head.state.position;
+        let is_behind = self.pipeline.get_age_after(position, now) > max_age;
         let mut deferred_count = 0;
-        if self.throttled_at.is_some_and(|time| now < time + THROTTLING_PERIOD) {
-            self.pipeline.extend_head(&mut self.next);
-            let record_count = self.next.state.position - self.current.head.state.position;
+        if self.swaps.is_throttled(now) {
+            self.pipeline.confirm_intents(&mut self.next);
+            let record_count = self.next.state.position - position;
             deferred_count = record_count.min(MAX_DEFERRED_COUNT) as usize;
         }
         self.committer
@@ -206,18 +206,27 @@ impl Publisher {
     }
 
     fn is_swap_needed(&mut self, now: Instant) -> bool {
-        self.pipeline.extend_head(&mut self.next);
-        if self.next.state.position > self.current.head.state.position {
-            return true;
+        self.pipeline.confirm_intents(&mut self.next);
+        let position = self.next.state.position;
+        let is_drained = self.committer.attempts.lock().is_drained();
+        let is_confirmation_due = self.get_confirmation_time().is_some_and(|time| now >= time);
+        if (is_drained || is_confirmation_due) && self.pipeline.has_unused_reservation() {
+            self.pipeline.cancel_reservation();
+            self.next.staged.clear();
         }
-        let attempts = self.committer.attempts.lock();
-        if attempts.is_drained() && self.pipeline.is_empty() {
+        if is_drained && self.pipeline.ends_at(position) {
             self.next.role = Role::Vacant { is_contended: self.committer.is_contended() };
             return true;
         }
+        if position > self.published.head.state.position
+            || self.pipeline.has_stored_reply(position)
+            || is_confirmation_due
+            || (self.is_staging(now) && self.pipeline.needs_staging(&self.current.head, &self.next))
+        {
+            return true;
+        }
         self.waiting_since =
-            (attempts.count_pending() > 0).then(|| self.waiting_since.unwrap_or(now));
-        drop(attempts);
+            (self.committer.count_pending() > 0).then(|| self.waiting_since.unwrap_or(now));
         // A heartbeat claims that requests can commit, so it stops if the sequencer or the puts do.
         let sequencing_since = *self.committer.sequencing_since.lock();
         self.waiting_since.is_some_and(|start| now >= start + HEARTBEAT_INTERVAL)
@@ -225,65 +234,17 @@ impl Publisher {
             && !self.pipeline.is_failing()
     }
 
-    fn start_swap(&mut self) {
-        self.pipeline.extend_head(&mut self.next);
+    fn start_swap(&mut self, now: Instant) {
+        self.pipeline.confirm_intents(&mut self.next);
+        if self.is_staging(now) {
+            self.next.staged = self.pipeline.list_staged_intents(&self.next);
+        }
         self.next.sequence = self.current.head.sequence + 1;
         if let Role::Held { generation, .. } = &mut self.next.role {
             *generation = self.committer.get_generation();
         }
-        let (committer, current, head) =
-            (self.committer.clone(), self.current.clone(), self.next.clone());
-        self.requests.push(self.committer.scope.runtime().spawn(async move {
-            committer.heads.ensure_marker(&current.head).await.ok()?;
-            let bytes = encode_object(&head);
-            let key = committer.scope.name().head_key();
-            let outcome =
-                committer.scope.store().swap(key, bytes.clone(), Some(&current.etag)).await;
-            if let SwapOutcome::Applied(etag) = &outcome {
-                // Damage reaches the publisher through the head tracker.
-                let _ = committer
-                    .heads
-                    .observe_head(Arc::new(StoredHead { head, etag: etag.clone(), bytes }), 0);
-            }
-            Some((current.head.sequence, outcome))
-        }));
-    }
-
-    /// A get is faster than a put, so it often reveals a swap's success before the response does.
-    fn start_probe(&mut self) {
-        let committer = self.committer.clone();
-        self.requests.push(
-            self.committer.scope.runtime().spawn(async move {
-                committer.heads.clone().fetch_head(false).await.ok().and(None)
-            }),
-        );
-    }
-
-    fn handle_response(&mut self, sequence: u64, outcome: &SwapOutcome) {
-        let Some(round) = self.round.as_mut().filter(|_| sequence == self.current.head.sequence)
-        else {
-            return;
-        };
-        if matches!(outcome, SwapOutcome::Applied(_)) {
-            return;
-        }
-        self.committer.scope.increment_counter(Counter::UnknownSwaps);
-        let now = Instant::now();
-        round.next_probe_at = now;
-        if matches!(outcome, SwapOutcome::Unknown(_)) {
-            round.unknown_count += 1;
-            if round.unknown_count > 1 {
-                self.hedging_resumes_at = now + HEDGING_SUSPENSION;
-            }
-            if round.unknown_count == round.swap_count {
-                round.next_swap_at = round.retry_at;
-            }
-        }
-        if matches!(outcome, SwapOutcome::Throttled(_)) {
-            // Some stores accept one write per key and second: try again soon, but not at once.
-            round.next_swap_at = now + TICK_INTERVAL;
-            self.throttled_at = Some(now);
-        }
+        self.is_round_urgent = self.is_urgent();
+        self.swaps.start_swap(self.current.clone(), self.next.clone(), self.is_round_urgent, now);
     }
 
     fn handle_head(&mut self, stored: Arc<StoredHead>) -> Option<EndReason> {
@@ -294,40 +255,53 @@ impl Publisher {
             return Some(EndReason::Replaced);
         }
         let previous = std::mem::replace(&mut self.current, stored.clone());
-        let head = &stored.head;
-        (self.round, self.waiting_since) = (None, None);
-        let is_released = !head.is_held_by(self.committer.epoch);
-        let batches = self.pipeline.take_published(head.state.position);
-        if !is_released {
-            // Answering thousands of requests takes milliseconds, which the next swap overlaps.
-            self.start_swap_requests(Instant::now());
+        self.swaps.end_round();
+        self.waiting_since = None;
+        self.unconfirmed_since.take_if(|_| !self.pipeline.has_unused_reservation());
+        self.publish_records();
+        let commit_count = stored.head.state.version - previous.head.state.version;
+        self.committer.scope.context.counters.record_swap(commit_count);
+        let batches = self.pipeline.take_confirmed(stored.head.state.position);
+        // Freeing thousands of records takes milliseconds, which the next swap overlaps.
+        self.committer.scope.runtime().spawn(async move { drop(batches) }).detach();
+        (!stored.head.is_held_by(self.committer.epoch)).then_some(EndReason::Released)
+    }
+
+    /// Publishes the records that `current` confirms, or stages in intents that are durable. No other
+    /// intent counts: a takeover reads only those that the stored head names.
+    fn publish_records(&mut self) {
+        let position = self.published.head.state.position;
+        let head = self.pipeline.acknowledge_intents(&self.current.head, position);
+        match head.map(|head| Arc::new(StoredHead::from_acknowledged(head))) {
+            Some(acknowledged) => self.publish(acknowledged),
+            None if self.current.head.state.position >= position => {
+                self.publish(self.current.clone())
+            }
+            None => {}
         }
-        let committer = &self.committer;
-        committer
-            .scope
-            .context
-            .counters
-            .record_swap(head.state.version - previous.head.state.version);
-        if let Some(last) = batches.last() {
-            let snapshot = last.snapshot.clone();
-            let intent_ratio = head.count_tail_intents() as f64 / MAX_TAIL_INTENTS as f64;
-            let byte_ratio =
-                snapshot.layout.count_memtable_bytes() as f64 / MAX_MEMTABLE_BYTES as f64;
-            self.committer.attempts.lock().set_backlog_ratio(intent_ratio.max(byte_ratio));
-            committer.view.adopt_published(
-                self.committer.epoch,
-                Published { head: stored.clone(), snapshot },
-            );
+        if self.published.head.state.position > self.current.head.state.position {
+            self.unconfirmed_since.get_or_insert_with(Instant::now);
         }
-        for batch in batches {
-            let committer = self.committer.clone();
-            // Freeing the records is as expensive as answering them, so neither delays this task.
-            self.committer
-                .scope
-                .runtime()
-                .spawn(async move { batch.send_replies(&committer) })
-                .detach();
+    }
+
+    /// Makes the state of `head` readable, and only then answers the requests of its new records.
+    fn publish(&mut self, head: Arc<StoredHead>) {
+        let previous = std::mem::replace(&mut self.published, head.clone());
+        let positions = previous.head.state.position + 1..=head.head.state.position;
+        let Some(snapshot) = self.pipeline.find_snapshot(*positions.end()) else { return };
+        let committer = self.committer.clone();
+        let commit_count = head.head.state.version - previous.head.state.version;
+        committer.scope.context.counters.add(Counter::Commits, commit_count);
+        for batch in self.pipeline.list_encoded_batches(&positions) {
+            committer.recent_batches.lock().push_batch(batch);
         }
-        is_released.then_some(EndReason::Released)
+        let intent_ratio = head.head.count_tail_intents() as f64 / MAX_TAIL_INTENTS as f64;
+        let byte_ratio = snapshot.layout.count_memtable_bytes() as f64 / MAX_MEMTABLE_BYTES as f64;
+        committer.attempts.lock().set_backlog_ratio(intent_ratio.max(byte_ratio));
+        if !head.is_stored() {
+            committer.heads.observe_acknowledged(head.clone());
+        }
+        committer.view.adopt_published(committer.epoch, Published { head, snapshot });
+        self.pipeline.send_replies(&positions);
     }
 }

@@ -1,5 +1,6 @@
 //! What all branches of a node share, and what all components of one branch share.
 
+mod adaptive_delay;
 mod log_budget;
 mod read_quota;
 
@@ -14,6 +15,7 @@ use zograph_store::{Runtime, Store};
 use zograph_table::TableStore;
 
 pub(crate) use self::log_budget::{LogBudget, LogReservation, Purpose};
+pub(crate) use adaptive_delay::SwapDelays;
 pub(crate) use read_quota::ReadQuota;
 
 use crate::flow::SenderId;
@@ -42,6 +44,7 @@ pub(crate) struct Context {
     pub(crate) evaluator: Arc<dyn Evaluator>,
     pub(crate) options: NodeOptions,
     pub(crate) counters: Counters,
+    pub(crate) swap_delays: SwapDelays,
     pub(crate) history: HistoryCache,
     pub(crate) identity: Identity,
     pub(crate) pools: ThreadPools,

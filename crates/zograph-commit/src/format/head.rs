@@ -104,7 +104,8 @@ pub struct Head {
     pub intents: IntentIndex,
     /// The intents beyond `state` that this head names without knowing that they are durable. One is
     /// published as soon as it is durable and continues `state` or another that is published.
-    /// Every later head of `epoch` keeps it until its `state` includes the intent's last position.
+    /// Every later head of `epoch` keeps it until its `state` includes the intent's last position,
+    /// unless its put has not started and never will.
     pub staged: Vec<StagedIntent>,
     /// No intent of `epoch` with a lower number holds a record beyond the confirmed state.
     #[serde(deserialize_with = "deserialize_counter")]

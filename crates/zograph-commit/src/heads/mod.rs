@@ -29,6 +29,9 @@ use crate::{Result, register_branch};
 /// poll one key, and a successor needs about this long to load the branch.
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
+const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(2);
+const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(500);
+
 /// Overlapping head reads start this many times per median GET latency.
 const READS_PER_ROUND_TRIP: u32 = 5;
 
@@ -93,6 +96,20 @@ impl HeadTracker {
         };
         drop(self.subscribe().wait_for(is_confirmed).await);
         self.get_known_head()?.ok_or_else(|| self.scope.create_not_found_error())
+    }
+
+    /// Waits until this process has seen a head with `sequence` or a later one.
+    pub(crate) async fn wait_for_sequence(&self, sequence: u64) {
+        let is_reached = |latest: &Option<Arc<StoredHead>>| {
+            latest.as_ref().is_some_and(|stored| stored.head.sequence >= sequence)
+        };
+        drop(self.subscribe().wait_for(is_reached).await);
+    }
+
+    /// The time between the reads that look for the effect of a swap which was sent `elapsed` ago.
+    pub(crate) fn get_probe_interval(&self, elapsed: Duration) -> Duration {
+        let interval = self.scope.store().get_median_get_latency() / 2;
+        (elapsed / 8).min(MAX_PROBE_INTERVAL).max(interval).max(MIN_PROBE_INTERVAL)
     }
 
     /// Records the ETag that the store has returned for `bytes`. It need not be a content hash, so

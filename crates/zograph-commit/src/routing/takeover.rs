@@ -4,20 +4,25 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
-use zograph_store::{SwapOutcome, compute_backoff, encode_object};
+use zograph_store::{ETag, SwapOutcome, compute_backoff, encode_object};
 
 use super::Router;
 use crate::committer::Committer;
 use crate::context::REQUEST_TIMEOUT;
-use crate::format::{Epoch, Head, Role, StoredHead};
+use crate::format::{Epoch, Head, Role, StagedIntent, StoredHead};
 use crate::heads::Recovery;
 use crate::peer::{EpochWatch, PeerRequest};
 use crate::{Counter, Error, ErrorCode, Result};
 
 const MAX_SWAP_TRIES: u32 = 12;
+
+/// A claim stages this many intents for the first record: its put, and one hedge.
+const RESERVED_INTENT_COUNT: u64 = 2;
 
 impl EpochWatch for Router {
     fn watch_epoch(self: Arc<Self>, head: &Head) -> BoxFuture<'static, ()> {
@@ -102,7 +107,23 @@ impl Router {
                 .detach();
         }
         let address = self.scope.context.options.address.clone();
+        // The claim of an idle branch also names the intent of its first record, which then needs
+        // no swap. A name's first record must wait for its marker instead.
+        let position = head.state.position;
+        let reserves_intents = self.scope.context.options.publishing.stages_intents
+            && address.is_some()
+            && head.role == (Role::Vacant { is_contended: false })
+            && position > 0;
         head.start_epoch(epoch, Role::Held { address, generation: 0 });
+        if reserves_intents {
+            // Local reads need not wait for the committer to start: it has acknowledged nothing.
+            self.heads.set_local_epoch(epoch);
+            head.staged.extend((0..RESERVED_INTENT_COUNT).map(|number| StagedIntent {
+                number,
+                previous_position: position,
+                last_position: position + 1,
+            }));
+        }
         let Some(stored) = self.swap_first_head(head, observed.as_deref()).await? else {
             self.scope.increment_counter(Counter::FailedSwaps);
             return Ok(None);
@@ -137,15 +158,12 @@ impl Router {
             let known =
                 known.as_deref().filter(|known| observed.is_some_and(|it| it.bytes == known.bytes));
             let expected = known.or(observed).map(|stored| &stored.etag);
-            let swap =
-                self.scope.store().swap(self.scope.name().head_key(), bytes.clone(), expected);
-            let outcome = timeout(put_latency * 3 * (try_index + 1), swap).await;
-            if let Ok(SwapOutcome::Applied(etag)) = outcome {
-                let stored = Arc::new(StoredHead { head, etag, bytes });
-                self.heads.observe_head(stored.clone(), 0)?;
-                return Ok(Some(stored));
-            }
-            let latest = self.heads.read_head().await?;
+            let swaps = self.race_swaps(&head, &bytes, expected);
+            let _ = timeout(put_latency * 3 * (try_index + 1), swaps).await;
+            let latest = match self.heads.has_advanced(head.sequence - 1) {
+                true => self.heads.get_known_head()?,
+                false => self.heads.read_head().await?,
+            };
             if let Some(stored) = latest.filter(|stored| stored.head.sequence >= head.sequence) {
                 return Ok((stored.head.epoch == head.epoch).then_some(stored));
             }
@@ -162,6 +180,54 @@ impl Router {
             Some(cause) => Error::new(cause.code, format!("{message}: {cause}")),
             None => Error::new(ErrorCode::Unavailable, message),
         })
+    }
+
+    /// Sends the swap to `head`, probes it and hedges it once. Returns at the first response, or when
+    /// the head has advanced.
+    async fn race_swaps(&self, head: &Head, bytes: &Bytes, expected: Option<&ETag>) {
+        let (scope, (sender, mut responses)) = (&self.scope, mpsc::unbounded_channel());
+        let start_swap = || {
+            let (heads, sender) = (self.heads.clone(), sender.clone());
+            let (head, bytes, expected) = (head.clone(), bytes.clone(), expected.cloned());
+            // Detached, because cancelling a request would close its connection.
+            let swap = async move {
+                let key = heads.scope.name().head_key();
+                let outcome = heads.scope.store().swap(key, bytes.clone(), expected.as_ref()).await;
+                if let SwapOutcome::Applied(etag) = outcome {
+                    // The caller's next read of the tracker reports damage.
+                    let _ = heads.observe_head(Arc::new(StoredHead { head, etag, bytes }), 0);
+                }
+                let _ = sender.send(());
+            };
+            scope.runtime().spawn(swap).detach();
+        };
+        start_swap();
+        let (delays, put_latency) = (&scope.context.swap_delays, scope.estimate_put_latency());
+        let start = Instant::now();
+        let hedge = async {
+            sleep(delays.hedge.get_delay(put_latency).max(put_latency)).await;
+            if scope.store().try_acquire_swap_hedge() {
+                start_swap();
+            }
+            std::future::pending().await
+        };
+        let probes = async {
+            sleep(delays.probe.get_delay(put_latency)).await;
+            // A name without a head is not probed: reading a missing head takes several requests.
+            while scope.context.options.publishing.probes_head && expected.is_some() {
+                let probe = self.heads.clone().fetch_head(false);
+                scope.runtime().spawn(probe).detach();
+                sleep(self.heads.get_probe_interval(start.elapsed())).await;
+            }
+            std::future::pending().await
+        };
+        tokio::select! {
+            biased;
+            _ = responses.recv() => {}
+            () = self.heads.wait_for_sequence(head.sequence) => {}
+            () = hedge => {}
+            () = probes => {}
+        }
     }
 
     fn report_takeover(

@@ -15,7 +15,7 @@ use zograph_commit::{
     Branch, Counter, Error, ErrorCode, Evaluator, MAIN_BRANCH, Node, NodeOptions, Result, Snapshot,
     Transaction, Transport, TransportError, Write,
 };
-use zograph_emulator::{Operation, Profile};
+use zograph_emulator::{Operation, Profile, ReadHistory};
 use zograph_store::{
     Backend, ETag, ListPage, MemoryBackend, Object, Runtime, Store, StoreError, SwapOutcome,
 };
@@ -40,11 +40,13 @@ struct Shared {
     /// The nodes of one side reach each other and no other node.
     partition_sides: Mutex<Vec<Range<usize>>>,
     swaps: Mutex<SwapState>,
+    /// The keys whose current object has been read.
+    read_keys: Mutex<BTreeSet<String>>,
     /// Precedes the ETag of every object.
     etag_prefix: Mutex<String>,
 }
 
-/// The conditional puts of all keys; a cluster that relies on it uses one branch.
+/// The conditional puts of all heads; a cluster that relies on it uses one branch.
 #[derive(Default)]
 struct SwapState {
     last_admission: Option<Instant>,
@@ -68,9 +70,9 @@ impl SwapState {
         Some(self.admitted_count)
     }
 
-    /// Returns whether the swap gets a 409.
+    /// Returns whether the swap has overlapped another.
     fn finish_swap(&mut self, ordinal: u64) -> bool {
-        self.pending.remove(&ordinal) == Some(true) && self.fails_overlapping
+        self.pending.remove(&ordinal) == Some(true)
     }
 }
 
@@ -168,6 +170,7 @@ impl Cluster {
             without_peers: Mutex::default(),
             partition_sides: Mutex::default(),
             swaps: Mutex::default(),
+            read_keys: Mutex::default(),
             etag_prefix: Mutex::default(),
         });
         for index in 0..node_count {
@@ -232,10 +235,10 @@ impl Cluster {
 }
 
 impl Connection {
-    /// Runs `effect` at a random moment inside the operation's latency, even if cancelled.
+    /// Runs `effect` at the profile's moment inside the operation's latency, even if cancelled.
     async fn delay<T, F>(
         &self,
-        (operation, name): (Operation, &'static str),
+        (operation, name, history): Request,
         effect: impl FnOnce(Arc<Shared>) -> F + Send + 'static,
     ) -> T
     where
@@ -247,11 +250,11 @@ impl Connection {
             return std::future::pending().await;
         }
         *shared.request_counts.lock().entry(name).or_default() += 1;
-        let latency =
-            shared.profile.get_latency(operation).sample_duration(&mut *shared.random.lock());
+        let timing =
+            shared.profile.sample_timing(operation, 0, history, &mut *shared.random.lock());
         // Timers round up to a millisecond, so whole milliseconds keep the profile's median.
-        let latency_ms = (latency.as_secs_f64() * 1000.0).round() as u64;
-        let effect_ms = shared.random.lock().random_range(0..=latency_ms);
+        let [latency_ms, effect_ms] = [timing.latency, timing.get_effect_delay()]
+            .map(|duration| (duration.as_secs_f64() * 1000.0).round() as u64);
         let (sender, receiver) = tokio::sync::oneshot::channel();
         let request = async move {
             sleep(Duration::from_millis(effect_ms)).await;
@@ -267,14 +270,24 @@ impl Connection {
     }
 }
 
-const GET: (Operation, &str) = (Operation::Get, "get");
-const PUT: (Operation, &str) = (Operation::Put, "put");
+/// An operation, its name in the request counts, and whether its object has been read before.
+type Request = (Operation, &'static str, ReadHistory);
+
+const PUT: Request = (Operation::Put, "put", ReadHistory::Repeated);
+
+impl Shared {
+    fn describe_get(&self, key: &str) -> Request {
+        let is_first = !self.read_keys.lock().contains(key);
+        (Operation::Get, "get", if is_first { ReadHistory::First } else { ReadHistory::Repeated })
+    }
+}
 
 #[async_trait]
 impl Backend for Connection {
     async fn get(&self, key: &str) -> Result<Object, StoreError> {
         let key = key.to_owned();
-        self.delay(GET, async move |shared| {
+        self.delay(self.shared.describe_get(&key), async move |shared| {
+            shared.read_keys.lock().insert(key.clone());
             let mut object = shared.objects.get(&key).await?;
             object.etag.0.insert_str(0, &shared.etag_prefix.lock());
             Ok(object)
@@ -284,7 +297,11 @@ impl Backend for Connection {
 
     async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Bytes, StoreError> {
         let key = key.to_owned();
-        self.delay(GET, async move |shared| shared.objects.get_range(&key, range).await).await
+        self.delay(self.shared.describe_get(&key), async move |shared| {
+            shared.read_keys.lock().insert(key.clone());
+            shared.objects.get_range(&key, range).await
+        })
+        .await
     }
 
     async fn put(&self, key: &str, bytes: Bytes) -> Result<(), StoreError> {
@@ -294,19 +311,31 @@ impl Backend for Connection {
 
     async fn put_if(&self, key: &str, bytes: Bytes, expected: Option<&ETag>) -> SwapOutcome {
         let (key, expected) = (key.to_owned(), expected.cloned());
+        if key.starts_with("intents/") {
+            let create =
+                async move |shared: Arc<Shared>| shared.objects.put_if(&key, bytes, None).await;
+            return self.delay(PUT, create).await;
+        }
         let admission = self.shared.swaps.lock().admit_swap(self.shared.profile);
         self.delay(PUT, async move |shared| {
             let Some(ordinal) = admission else {
                 return SwapOutcome::Throttled(StoreError::unavailable("injected 429"));
             };
-            if shared.swaps.lock().finish_swap(ordinal) {
-                return SwapOutcome::Unknown(StoreError::unavailable("injected 500"));
+            let has_overlapped = shared.swaps.lock().finish_swap(ordinal);
+            let conflict = SwapOutcome::Unknown(StoreError::unavailable("injected 409"));
+            if has_overlapped && shared.swaps.lock().fails_overlapping {
+                return conflict;
             }
+            let probability = shared.profile.get_parameters().overlap_conflict_probability;
             let prefix = shared.etag_prefix.lock().clone();
             let expected = expected
                 .map(|ETag(text)| ETag(text.strip_prefix(&prefix).unwrap_or("stale").into()));
             match shared.objects.put_if(&key, bytes, expected.as_ref()).await {
-                SwapOutcome::Applied(ETag(text)) => SwapOutcome::Applied(ETag(prefix + &text)),
+                SwapOutcome::Applied(ETag(text)) => {
+                    shared.read_keys.lock().remove(&key);
+                    SwapOutcome::Applied(ETag(prefix + &text))
+                }
+                _ if has_overlapped && shared.random.lock().random_bool(probability) => conflict,
                 outcome => outcome,
             }
         })
@@ -320,7 +349,7 @@ impl Backend for Connection {
         limit: usize,
     ) -> Result<ListPage, StoreError> {
         let (prefix, start_after) = (prefix.to_owned(), start_after.map(str::to_owned));
-        self.delay((Operation::List, "list"), async move |shared| {
+        self.delay((Operation::List, "list", ReadHistory::Repeated), async move |shared| {
             shared.objects.list_page(&prefix, start_after.as_deref(), limit).await
         })
         .await
@@ -328,7 +357,7 @@ impl Backend for Connection {
 
     async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
         let keys = keys.to_vec();
-        self.delay((Operation::Put, "delete"), async move |shared| {
+        self.delay((Operation::Put, "delete", ReadHistory::Repeated), async move |shared| {
             shared.objects.delete(&keys).await
         })
         .await

@@ -19,7 +19,7 @@ use zograph_store::{
     Backend, ETag, ListPage, MemoryBackend, Object, Result, Runtime, Store, StoreError, SwapOutcome,
 };
 
-use super::audit::Audit;
+use super::audit::{Audit, is_intent_key};
 use super::{ProcessId, Simulator};
 
 /// The kind of a request.
@@ -27,6 +27,7 @@ use super::{ProcessId, Simulator};
 pub enum StoreOperation {
     Get,
     List,
+    /// Includes the create-only puts of intents and void markers.
     Put,
     Swap,
     Delete,
@@ -58,6 +59,8 @@ pub enum StoreFault {
     ApplyLate,
     /// No response, and the effect at [`SimulatedStore::release_requests`].
     Hold,
+    /// The effect and the response at [`SimulatedStore::release_requests`].
+    Delay,
     /// An intermediary sends the request twice, and returns the second response.
     Resend,
     /// The response takes 1 to 5 s.
@@ -182,12 +185,31 @@ impl SimulatedStore {
         self.state.lock().audit.heads.get(branch).map(inspect)
     }
 
-    /// Returns the latest published version of `branch`, or 0.
+    /// Returns the version of `branch` that every later read must see, or 0: the head confirms it,
+    /// or a client has been told it.
     pub fn get_version(&self, branch: &str) -> u64 {
-        self.inspect_head(branch, |head| head.state.version).unwrap_or(0)
+        let observed = self.state.lock().audit.observed_versions.get(branch).copied();
+        self.inspect_head(branch, |head| head.state.version).max(observed).unwrap_or(0)
     }
 
-    /// Returns when a head first had `version`.
+    /// Records that a response has named `version`.
+    pub fn record_observed_version(&self, branch: &str, version: u64) {
+        let versions = &mut self.state.lock().audit.observed_versions;
+        let observed = versions.entry(branch.to_owned()).or_default();
+        *observed = version.max(*observed);
+    }
+
+    /// Returns the latest published version of `branch`, or 0. It includes stored staged intents.
+    pub fn get_published_version(&self, branch: &str) -> u64 {
+        self.state.lock().audit.publication_times_ms.get(branch).map_or(0, Vec::len) as u64
+    }
+
+    /// Returns the keys of the void markers, without a request.
+    pub fn list_void_marker_keys(&self) -> BTreeSet<String> {
+        self.state.lock().audit.void_marker_keys.clone()
+    }
+
+    /// Returns when `version` was published.
     pub fn get_publication_time_ms(&self, branch: &str, version: u64) -> Option<u64> {
         let times_ms = &self.state.lock().audit.publication_times_ms;
         times_ms.get(branch)?.get(version.checked_sub(1)? as usize).copied()
@@ -222,7 +244,11 @@ impl SimulatedStore {
         };
         // Without any latency, a retry loop would stop virtual time.
         let latency_ms = (latency.as_millis() as u64).max(1);
-        let effect_delay = Duration::from_millis(random.sample_range(0..=latency_ms));
+        let min_effect_ms = match request.operation {
+            StoreOperation::Get | StoreOperation::List => 0,
+            _ => (latency_ms as f64 * parameters.min_write_effect_fraction) as u64,
+        };
+        let effect_delay = Duration::from_millis(random.sample_range(min_effect_ms..=latency_ms));
         let response_delay = Duration::from_millis(latency_ms) - effect_delay;
         Plan { fault, effect_delay, response_delay }
     }
@@ -239,6 +265,10 @@ impl SimulatedStore {
             None | Some(StoreFault::Stall) => Some(Ok(apply().await)),
             Some(fault @ (Fail | Throttle | Deny | Misconfigure | Corrupt)) => Some(Err(fault)),
             Some(StoreFault::Drop) => None,
+            Some(StoreFault::Delay) => {
+                let _ = releases.changed().await;
+                Some(Ok(apply().await))
+            }
             Some(StoreFault::Resend) => {
                 apply().await;
                 sleep(plan.effect_delay).await;
@@ -362,7 +392,8 @@ impl Backend for StoreClient {
     }
 
     async fn put_if(&self, key: &str, bytes: Bytes, expected: Option<&ETag>) -> SwapOutcome {
-        let plan = self.plan_request(StoreOperation::Swap, key);
+        let operation = if is_intent_key(key) { StoreOperation::Put } else { StoreOperation::Swap };
+        let plan = self.plan_request(operation, key);
         let arguments = (key.to_owned(), bytes, expected.cloned());
         let response = self.write(plan, arguments, |store, (key, bytes, expected)| async move {
             store.apply_swap(&key, &bytes, expected.as_ref()).await

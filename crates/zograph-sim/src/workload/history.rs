@@ -56,6 +56,20 @@ pub enum Response {
     Pinned,
 }
 
+impl Response {
+    /// The version of the call's branch that the response proves to be published.
+    pub fn get_version(&self) -> Option<u64> {
+        match self {
+            Self::Written { version, .. }
+            | Self::Executed { version, .. }
+            | Self::Status(WriteStatus::Committed { version })
+            | Self::Rows { version, .. }
+            | Self::Answered { version, .. } => Some(*version),
+            Self::Status(WriteStatus::NotCommitted) | Self::Pinned => None,
+        }
+    }
+}
+
 impl From<WriteResponse> for Response {
     fn from(WriteResponse { version, replayed, .. }: WriteResponse) -> Self {
         Self::Written { version, replayed }
@@ -66,7 +80,7 @@ impl From<WriteResponse> for Response {
 #[derive(Clone, Copy, Debug)]
 pub struct Moment {
     pub time_ms: u64,
-    /// The version in the branch's head, as the store had it.
+    /// At the start, the version that the call must see. At the end, the latest published one.
     pub version: u64,
 }
 

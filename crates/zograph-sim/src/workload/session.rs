@@ -210,15 +210,15 @@ impl Session {
         }
     }
 
-    fn capture_moment(&self, branch: &str) -> Moment {
-        let time_ms = self.cluster.simulator.get_time_ms();
-        Moment { time_ms, version: self.cluster.store.get_version(branch) }
+    fn capture_moment(&self, version: u64) -> Moment {
+        Moment { time_ms: self.cluster.simulator.get_time_ms(), version }
     }
 
     pub(super) fn begin_call(&self, branch: &'static str, request: Request) -> usize {
         let mut calls = self.calls.lock();
         tracing::info!(index = calls.len(), branch, ?request, "call");
-        calls.push(Call { branch, request, start: self.capture_moment(branch), outcome: None });
+        let start = self.capture_moment(self.cluster.store.get_version(branch));
+        calls.push(Call { branch, request, start, outcome: None });
         calls.len() - 1
     }
 
@@ -232,7 +232,11 @@ impl Session {
         tracing::info!(index, ?outcome, "response");
         let simulator = &self.cluster.simulator;
         let call = &mut self.calls.lock()[index];
-        let end = self.capture_moment(call.branch);
+        let store = &self.cluster.store;
+        let end = self.capture_moment(store.get_published_version(call.branch));
+        if let Some(version) = outcome.as_ref().and_then(|it| it.as_ref().ok()?.get_version()) {
+            store.record_observed_version(call.branch, version);
+        }
         let duration_ms = end.time_ms - call.start.time_ms;
         if duration_ms > RESPONSE_TIMEOUT_MS
             && timed_server.is_some_and(|server| {

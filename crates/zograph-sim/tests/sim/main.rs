@@ -13,5 +13,6 @@ mod purges;
 mod recovery;
 mod scenario;
 mod seeds;
+mod staging;
 mod store_errors;
 mod timeouts;

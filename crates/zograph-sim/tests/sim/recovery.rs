@@ -87,10 +87,13 @@ fn servers_without_peer_connections_recover_within_seconds() {
         |session| async move {
             // Only server 0 has an address, so the head names it if it claims the vacant role.
             sleep(Duration::from_secs(10)).await;
-            commit_increment(&session, &session.cluster.get_server(0), "claim")
-                .await
-                .unwrap()
-                .unwrap();
+            // It keeps the role only after a second request.
+            for write_id in ["claim", "keep"] {
+                commit_increment(&session, &session.cluster.get_server(0), write_id)
+                    .await
+                    .unwrap()
+                    .unwrap();
+            }
             check_takeover(session, Failure::Crash, Duration::from_millis(20), 150).await;
         },
     );
@@ -127,7 +130,7 @@ fn a_committer_that_loses_its_peers_hands_the_role_over_within_seconds() {
     }
 }
 
-/// Crashes the committer when it sends the swap for one durable intent. Returns the other's index.
+/// Crashes the committer after it has put one intent that no head names. Returns the other's index.
 async fn crash_before_swap(session: &Session) -> usize {
     let committer = find_committer(session).await;
     let (server, simulator) =
@@ -136,11 +139,12 @@ async fn crash_before_swap(session: &Session) -> usize {
     let (process, mut has_put_intent) = (server.process, false);
     session.cluster.store.set_interceptor(move |request| {
         has_put_intent |= request.operation == StoreOperation::Put;
-        (request.process == process && request.operation == StoreOperation::Swap && has_put_intent)
-            .then(|| {
+        (request.process == process && request.operation == StoreOperation::Swap).then(|| {
+            if has_put_intent {
                 simulator.crash_process(process);
-                StoreFault::Drop
-            })
+            }
+            StoreFault::Drop
+        })
     });
     assert_eq!(commit_increment(session, &server, "interrupted").await, None);
     (committer + 1) % 2

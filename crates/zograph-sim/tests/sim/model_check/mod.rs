@@ -5,6 +5,7 @@
 
 mod collection;
 mod commit;
+mod staging;
 
 use std::fmt::Debug;
 use std::hash::Hash;

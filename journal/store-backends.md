@@ -112,7 +112,7 @@ conditions. If the true `If-Match` is rejected, the race is repeated with unquot
 | MinIO 2025-01-20 | None refused | None refused |
 
 The two columns are separate runs on a loaded machine, and the second never needed the further races, so their
-gain is unproven. A shared probe key or a stored verdict would be cheaper, but processes may reach the
+gain is unproven. They are kept because a miss loses commits; they cost 24 ms per start at 8 ms a put. A shared probe key or a stored verdict would be cheaper, but processes may reach the
 store through different gateways.
 
 Time until `serve` listens, one run each; the old probe in a release build and the new one in a dev build:

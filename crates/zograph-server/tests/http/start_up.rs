@@ -32,8 +32,8 @@ async fn state_of_main_loads_during_the_check_of_the_store() {
     let read = json!({"requests": [{"op": "get", "table": "File", "key": {"path": "a"}}]});
     let read: ReadRequest = serde_json::from_value(read).unwrap();
     assert_eq!(reader.get_database().read(read).await.unwrap().version, 2);
-    // The two puts of the check, and the head read that every default read needs.
-    assert_eq!(start.elapsed(), PUT_LATENCY * 2 + GET_LATENCY);
+    // The five races of the check on a fast store, and the head read that every default read needs.
+    assert_eq!(start.elapsed(), PUT_LATENCY * 5 + GET_LATENCY);
 }
 
 #[tokio::test(start_paused = true)]

@@ -3,7 +3,8 @@
 //!
 //! The request reserves what it read. Later requests whose records would change that wait until it
 //! is sequenced, and all others pass. A request waits only for earlier ones, so none deadlocks or
-//! starves. Validation alone decides what commits: a reservation only orders the candidates.
+//! starves, and a waiting request reserves nothing. Validation alone decides what commits: a
+//! reservation only orders the candidates.
 
 use std::collections::BTreeMap;
 
@@ -18,6 +19,8 @@ struct Reservation<Waiter> {
     reads: ReadSet,
     /// Whether the holder also depends on the jobs, the bounds and every bulk edit.
     covers_control: bool,
+    /// An earlier request, which no reservation stops, has been sequenced since it was made.
+    is_overtaken: bool,
     waiters: Vec<(Ticket, Waiter)>,
 }
 
@@ -55,14 +58,20 @@ impl<Waiter> Reservation<Waiter> {
 }
 
 impl<Waiter> Reservations<Waiter> {
-    pub(super) fn is_held_by(&self, ticket: Ticket) -> bool {
-        self.0.contains_key(&ticket)
+    /// Whether `ticket` has a reservation under which nothing that it covers can have changed.
+    pub(super) fn is_intact(&self, ticket: Ticket) -> bool {
+        self.0.get(&ticket).is_some_and(|held| !held.is_overtaken)
+    }
+
+    /// Records that the request `ticket` is sequenced, past the reservations of all later ones.
+    pub(super) fn record_sequenced(&mut self, ticket: Ticket) {
+        self.0.range_mut(ticket..).for_each(|(_, held)| held.is_overtaken = true);
     }
 
     /// Reserves `reads` for `ticket`, in place of what it has reserved before.
     pub(super) fn reserve_reads(&mut self, ticket: Ticket, reads: ReadSet, covers_control: bool) {
         let waiters = self.0.remove(&ticket).map(|held| held.waiters).unwrap_or_default();
-        self.0.insert(ticket, Reservation { reads, covers_control, waiters });
+        self.0.insert(ticket, Reservation { reads, covers_control, is_overtaken: false, waiters });
     }
 
     /// The latest of the requests before `ticket` whose reserved reads `record` would change.

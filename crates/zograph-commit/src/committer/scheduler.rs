@@ -8,6 +8,7 @@ use std::task::{Context, Poll, Waker};
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
 use super::Committer;
@@ -32,16 +33,24 @@ const UNITS_PER_YIELD: usize = 8;
 /// low, because the time includes that for which the thread was preempted.
 const MICROSECONDS_PER_WORK_UNIT: u128 = 4;
 
+/// A large request gives up its start permit after this many slices, so that the next one need not
+/// wait for a long evaluation to end.
+const SLICES_PER_START_PERMIT: usize = 8;
+
 #[derive(Default)]
 pub(super) struct EvaluationQueue {
     requests: RequestQueue<QueuedRequest>,
     worker_count: usize,
+    /// One for each evaluation thread. Large requests wait here and not in the queue of the pool,
+    /// where their snapshots would go stale and they would delay the holders of reservations.
+    start_permits: Option<Arc<Semaphore>>,
 }
 
 /// An evaluation that has not finished.
 pub(super) struct Evaluating {
     future: BoxFuture<'static, Evaluation>,
     meter: Arc<Meter>,
+    start_permit: Option<OwnedSemaphorePermit>,
 }
 
 impl Evaluating {
@@ -80,8 +89,13 @@ impl Committer {
         if queued.request.is_internal() || queued.request.get_cost().class == SizeClass::Large {
             let committer = self.clone();
             let evaluation = async move {
+                let start_permit = match queued.request.is_internal() {
+                    true => None,
+                    false => committer.get_start_permits().acquire_owned().await.ok(),
+                };
                 if let Some(snapshot) = committer.wait_for_snapshot().await {
                     let evaluating = committer.start_evaluation(&queued, snapshot, false);
+                    let evaluating = Evaluating { start_permit, ..evaluating };
                     committer.finish_evaluation(queued, evaluating).await;
                 }
             };
@@ -98,6 +112,11 @@ impl Committer {
         }
     }
 
+    fn get_start_permits(&self) -> Arc<Semaphore> {
+        let create_permits = || Arc::new(Semaphore::new(self.scope.context.pools.thread_count));
+        self.evaluation_queue.lock().start_permits.get_or_insert_with(create_permits).clone()
+    }
+
     /// `is_heavy` says that an earlier evaluation of the request was.
     pub(super) fn start_evaluation(
         self: &Arc<Self>,
@@ -111,7 +130,7 @@ impl Committer {
         }
         let (request, deadline) = (queued.request.clone(), queued.deadline);
         let future = evaluate_request(self.clone(), request, snapshot, meter.clone(), deadline);
-        Evaluating { future: Box::pin(future), meter }
+        Evaluating { future: Box::pin(future), meter, start_permit: None }
     }
 
     /// Continues the check of a heavy evaluation whose reads the sequencer could not check.
@@ -126,7 +145,7 @@ impl Committer {
             evaluation.advance_base(&committer, &request).await;
             evaluation
         };
-        Evaluating { future: Box::pin(future), meter }
+        Evaluating { future: Box::pin(future), meter, start_permit: None }
     }
 
     /// Lets an evaluation finish in a task of its own, and then passes it to the sequencer.
@@ -145,10 +164,17 @@ impl Committer {
             return;
         }
         self.scope.increment_counter(Counter::HeavyEvaluations);
-        let Evaluating { mut future, meter } = evaluating;
+        let Evaluating { mut future, meter, mut start_permit } = evaluating;
+        let mut slice_count = 0;
         let sliced = poll_fn(move |context| {
             meter.start_slice();
-            future.poll_unpin(context)
+            let poll = future.poll_unpin(context);
+            slice_count += 1;
+            // With work left in its slice, the evaluation has ended or waits for the store.
+            if !meter.is_slice_exhausted() || slice_count >= SLICES_PER_START_PERMIT {
+                drop(start_permit.take());
+            }
+            poll
         });
         // Dropping the task at the end of the epoch frees its threads and memory for the successor.
         tokio::select! {

@@ -57,8 +57,9 @@ struct Sequencer {
     group: Group,
     group_units: PerClass<usize>,
     reservations: Reservations<(QueuedRequest, Evaluation)>,
-    /// The requests that waited for a reservation which has ended.
-    released: BTreeMap<Ticket, (QueuedRequest, Evaluation)>,
+    /// The requests that waited for a reservation which has ended, by whether they are heavy and
+    /// then in order. A light one thus waits for one heavy evaluation, not for a queue of them.
+    released: BTreeMap<(bool, Ticket), (QueuedRequest, Evaluation)>,
     /// The remains of the light requests of `group`, which are freed together.
     finished: Vec<(Arc<Request>, ReadSet)>,
 }
@@ -160,6 +161,7 @@ impl Sequencer {
         loop {
             if let Some(holder) = self.reservations.find_holder(queued.ticket, &evaluation.record) {
                 self.committer.scope.increment_counter(Counter::ReservationWaits);
+                self.release_reservation(queued.ticket);
                 return self.reservations.add_waiter(holder, queued.ticket, (queued, evaluation));
             }
             let validity = self.check_evaluation(&queued, &evaluation);
@@ -222,9 +224,9 @@ impl Sequencer {
         }
         if is_loss && (evaluating.is_heavy() || queued.loss_count >= MAX_UNRESERVED_LOSSES) {
             self.committer.scope.increment_counter(Counter::Reservations);
-            // A request that lost despite its reservation reads other keys each time.
+            // A request that lost despite an intact reservation reads other keys each time.
             if let Validity::Invalid(Some(tree)) = validity
-                && self.reservations.is_held_by(queued.ticket)
+                && self.reservations.is_intact(queued.ticket)
             {
                 queued.contended_trees.push(tree);
             }
@@ -257,7 +259,8 @@ impl Sequencer {
         }
         self.committer.record_guards(queued.id, &reads.guards, record.commit.is_some());
         let (reply, cost) = (Reply::from_outcome(outcome), queued.request.get_cost());
-        self.released.extend(self.reservations.release_reads(queued.ticket));
+        self.release_reservation(queued.ticket);
+        self.reservations.record_sequenced(queued.ticket);
         if matches!(&reply, Reply::Declined(error) if error.code == ErrorCode::Throttled)
             && !queued.came_through_store
         {
@@ -280,6 +283,12 @@ impl Sequencer {
         }
         self.group.replies.push((queued.id, reply, meter));
         self.append_record(record, rows);
+    }
+
+    fn release_reservation(&mut self, ticket: Ticket) {
+        for (ticket, (queued, evaluation)) in self.reservations.release_reads(ticket) {
+            self.released.insert((evaluation.meter.is_heavy(), ticket), (queued, evaluation));
+        }
     }
 
     /// Frees a large `value` on another thread, because this task is the serial part of every commit.

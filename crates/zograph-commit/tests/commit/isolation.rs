@@ -61,6 +61,32 @@ async fn a_slow_scan_of_a_busy_range_commits_and_delays_only_that_range() -> Res
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_small_write_waits_for_one_of_a_queue_of_conflicting_scans() -> Result<()> {
+    let cluster = start_cluster(NodeOptions::default()).await?;
+    let branch = &cluster.get_main(1)?;
+    let write_after = |delay, write| async move {
+        sleep(delay).await;
+        let start = Instant::now();
+        branch.write(write).await.map(|_| start.elapsed())
+    };
+    // Each scan reads the key that the others write, so they commit one after another.
+    let scans = (0..4).map(|index| {
+        let write = create_write(&format!("scan-{index}"), "sum s");
+        write_after(Duration::from_millis(10) * (4 - index), write)
+    });
+    let increments = (0..120).map(|index| {
+        let write = create_write(&format!("busy-{index}"), &format!("add s{}", index % 7));
+        write_after(Duration::from_millis(100) * index, write)
+    });
+    let writes = async { tokio::try_join!(try_join_all(scans), try_join_all(increments)) };
+    let (_, latencies) = check_isolation(&cluster, 16, writes).await?;
+    let max_latency = latencies.into_iter().max().unwrap_or_default();
+    assert!(max_latency < Duration::from_secs(3) + MAX_UNRELATED_LATENCY, "{max_latency:?}");
+    assert_eq!(cluster.sum_counter(Counter::Reservations), 4);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
 async fn checkpoints_do_not_invalidate_a_slow_evaluation() -> Result<()> {
     let options = NodeOptions { checkpoint_intent_count: 8, ..NodeOptions::default() };
     let cluster = start_cluster(options).await?;

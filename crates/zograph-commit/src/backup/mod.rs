@@ -377,7 +377,7 @@ impl Backup {
 
 async fn get_failure(job: &Job, error: Error) -> Error {
     match job.branch().get_job(job.id()).await.map(|status| status.state) {
-        Ok(JobState::Failed(cause)) => cause,
-        _ => error,
+        Ok(JobState::Failed(cause)) | Err(cause) => cause,
+        Ok(_) => error,
     }
 }

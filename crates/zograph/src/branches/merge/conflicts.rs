@@ -131,6 +131,11 @@ impl ConflictPage {
     }
 }
 
+/// Whether `error` is a refusal that [`Conflicts::check`] has created.
+pub(super) fn has_conflict_list(error: &Error) -> bool {
+    error.get_details()["conflicts"].is_array()
+}
+
 /// The conflicts of one merge.
 #[derive(Clone, Default)]
 pub(super) struct Conflicts {

@@ -27,8 +27,12 @@ use zograph_commit::{
     Error, ErrorCode, JobRequest, Result, Transaction, compute_digest, format::encode_row,
 };
 
-use self::{apply::MergeOutcome, conflicts::ConflictPage, visibility::MergedBranches};
 pub(super) use self::{apply::MergePlan, base::MAX_BASE_DEPTH};
+use self::{
+    apply::{MergeOutcome, create_stale_plan_error},
+    conflicts::{ConflictPage, has_conflict_list},
+    visibility::MergedBranches,
+};
 use super::{
     MergeRequest, MergeResponse, OnConflict, Payload, Resolution, RevertRequest,
     adoption::SourcePin,
@@ -216,7 +220,11 @@ impl Merge {
             attempt_count += 1;
             match &result {
                 Err(error) if error.needs_new_plan() && attempt_count < MAX_ATTEMPT_COUNT => {
-                    self.needs_survey |= error.get_details()["conflicts"].is_array();
+                    self.needs_survey |= has_conflict_list(error);
+                }
+                // These conflicts are newer than the survey, and the policy may resolve them.
+                Err(error) if error.needs_new_plan() && has_conflict_list(error) => {
+                    break Err(create_stale_plan_error("commits kept changing the merged rows"));
                 }
                 // A collector can delete a file of a cached snapshot during any attempt.
                 Err(error)

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value as Json, json};
 use zograph_commit::Error;
 
-use super::changes::MergeStates;
+use super::{changes::MergeStates, conflicts::has_conflict_list};
 use crate::Database;
 
 /// The key of [`Restriction`] in the details of an error.
@@ -40,10 +40,10 @@ impl MergedBranches {
 
     /// Marks an error that has conflicts for [`Database::filter_conflicts`].
     pub(super) fn restrict_conflicts(&self, error: Error) -> Error {
-        let mut details = error.get_details();
-        if !details["conflicts"].is_array() {
+        if !has_conflict_list(&error) {
             return error;
         }
+        let mut details = error.get_details();
         let restriction = Restriction { branches: self.clone(), message: error.message };
         details[RESTRICTION_KEY] = json!(restriction);
         Error::new(error.code, RESTRICTED_MESSAGE).with_details(details)
@@ -53,10 +53,10 @@ impl MergedBranches {
 impl Database {
     /// Returns the error of a merge with the values that this handle may read.
     pub(crate) fn filter_conflicts(&self, error: Error) -> Error {
-        let mut details = error.get_details();
-        if !details["conflicts"].is_array() {
+        if !has_conflict_list(&error) {
             return error;
         }
+        let mut details = error.get_details();
         let restriction = details.as_object_mut().and_then(|fields| fields.remove(RESTRICTION_KEY));
         match restriction.and_then(|json| serde_json::from_value(json).ok()) {
             Some(Restriction { branches, message }) if self.is_readable(&branches.source) => {

@@ -194,7 +194,7 @@ impl Engine {
         let runtime = graph.transaction().snapshot().tables().store().runtime();
         let plan = self.get_plan(statement, graph.schema(), runtime).await?;
         let mode = statement.syntax.mode;
-        let mut operator_rows = None;
+        let mut profiles = None;
         if mode != Mode::Explain {
             let memory = Memory::new(&self.pool, limits.memory_bytes);
             let mut values = Vec::with_capacity(plan.parameters.len());
@@ -203,17 +203,16 @@ impl Engine {
                 memory.track_value(&value)?;
                 values.push(value);
             }
-            let profiled_count =
-                if mode == Mode::Profile { plan.allocator.operator_count } else { 0 };
+            let profiled_count = (mode == Mode::Profile).then_some(plan.allocator.operator_count);
             let state =
                 State::new(values, memory, seed, profiled_count, runtime.read_wall_clock_ms());
             let rows = state.run_plan(&plan, graph, limits).await?;
             if mode == Mode::Rows {
                 return Ok(QueryOutput { columns: plan.query.columns.clone(), rows });
             }
-            operator_rows = Some(state.list_operator_rows());
+            profiles = state.list_operator_profiles();
         }
-        let (columns, rows) = describe_plan(&plan, &statement.text, operator_rows.as_deref());
+        let (columns, rows) = describe_plan(&plan, &statement.text, profiles.as_deref());
         Ok(QueryOutput { columns, rows })
     }
 

@@ -19,6 +19,7 @@ mod tls;
 pub use access::{CreateTokenRequest, CreatedToken, Grants, RevokeTokenRequest, Token, TokenList};
 pub use http::error::{ErrorBody, ErrorResponse};
 pub use http::openapi::get_openapi_document;
+pub use http::timeout::{TIMEOUT_HEADER, is_timeout_error};
 pub use server::{Server, ServerOptions};
 pub use service::{AnonymousAccess, Limits, Service, ServiceOptions};
 pub use tls::TlsIdentity;

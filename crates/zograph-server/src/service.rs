@@ -16,6 +16,7 @@ use zograph_store::Store;
 use crate::access::Authenticator;
 use crate::http::admission::{Admission, Usage};
 use crate::http::pipeline::run_request;
+use crate::http::slow_log::SlowLog;
 use crate::metrics::Metrics;
 use crate::peer::{PeerSecret, PeerTransport};
 use crate::routes;
@@ -32,6 +33,8 @@ pub struct Limits {
     pub max_buffered_bytes: usize,
     /// The time from a request's headers to the response's. Default: 24.5 s.
     pub request_timeout: Duration,
+    /// A request that takes this long is logged. Default: 1 s.
+    pub slow_request_duration: Duration,
 }
 
 impl Default for Limits {
@@ -41,6 +44,7 @@ impl Default for Limits {
             max_request_count: 32_768,
             max_buffered_bytes: 512 << 20,
             request_timeout: Duration::from_millis(24_500),
+            slow_request_duration: Duration::from_secs(1),
         }
     }
 }
@@ -78,6 +82,7 @@ pub(crate) struct State {
     pub(crate) authenticator: Arc<Authenticator>,
     pub(crate) admission: Arc<Admission>,
     pub(crate) metrics: Metrics,
+    pub(crate) slow_log: SlowLog,
     has_peers: bool,
     pub(crate) peer_secret: Arc<PeerSecret>,
     /// Makes `/readyz` fail, so that load balancers stop sending requests.
@@ -159,6 +164,7 @@ impl Service {
         let state = State {
             authenticator: Authenticator::new(database.node().clone()),
             database,
+            slow_log: SlowLog::new(limits.slow_request_duration),
             limits,
             anonymous_access,
             admission: Admission::new(capacity),

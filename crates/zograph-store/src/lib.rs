@@ -23,6 +23,7 @@ mod runtime;
 mod s3;
 mod statistics;
 mod store;
+mod timing;
 
 pub use backend::{
     Backend, ETag, ListPage, Object, ObjectInfo, SwapOutcome, TransferSize, UnorderedLister,
@@ -41,3 +42,7 @@ pub use runtime::{Host, Runtime, SeededHost, Task};
 pub use s3::S3Backend;
 pub use statistics::{OperationStatistics, StoreStatistics};
 pub use store::Store;
+pub use timing::{
+    CommitterTimes, Phase, RequestTimer, RequestTimes, record_committer_times, record_wait,
+    wait_in_phase,
+};

@@ -16,6 +16,8 @@ use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
+use crate::{Phase, wait_in_phase};
+
 /// The environment of one process. The simulator supplies its own.
 pub trait Host: Send + Sync + 'static {
     /// Runs `task` in the background.
@@ -171,7 +173,8 @@ impl Runtime {
             // The caller may have been cancelled, and then nothing needs the result.
             let _ = sender.send(catch_unwind(AssertUnwindSafe(work)));
         }));
-        Task { receiver: Some(receiver), abort_handle: None }.await
+        wait_in_phase(Phase::Evaluation, Task { receiver: Some(receiver), abort_handle: None })
+            .await
     }
 }
 

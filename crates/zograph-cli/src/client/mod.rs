@@ -19,7 +19,7 @@ use serde::de::DeserializeOwned;
 use zograph::{
     Database, Error, ErrorCode, Result, Runtime, WriteStatus, WriteStatusRequest, generate_write_id,
 };
-use zograph_server::Service;
+use zograph_server::{Service, is_timeout_error};
 
 use self::backend::Backend;
 pub use self::local::IfMissing;
@@ -37,6 +37,7 @@ pub struct Client {
     authorization: Option<HeaderValue>,
     retry_timeout: Duration,
     request_timeout: Duration,
+    timeout: Option<Duration>,
 }
 
 /// A request that can be sent more than once.
@@ -48,6 +49,12 @@ struct EncodedRequest {
 
 fn build_invalid_request(error: impl std::fmt::Display) -> Error {
     Error::new(ErrorCode::InvalidRequest, format!("cannot encode the request: {error}"))
+}
+
+fn build_unknown_outcome(branch: &str, write_id: &str, cause: &Error) -> Error {
+    let message = format!("the outcome of write {write_id} on branch {branch} is unknown: {cause}");
+    let details = serde_json::json!({"branch": branch, "write_id": write_id});
+    Error::new(ErrorCode::OutcomeUnknown, message).with_details(details)
 }
 
 /// Returns `path` with the non-null fields of `parameters` as its query string.
@@ -78,6 +85,7 @@ impl Client {
             authorization: None,
             retry_timeout: Duration::from_secs(60),
             request_timeout: Duration::from_secs(DEFAULT_REQUEST_TIMEOUT_S.into()),
+            timeout: None,
         }
     }
 
@@ -115,6 +123,14 @@ impl Client {
     #[must_use]
     pub fn with_request_timeout(self, request_timeout: Duration) -> Self {
         Self { request_timeout, ..self }
+    }
+
+    /// Makes the server stop each request after `timeout`. Such a request is not resent: a read
+    /// fails with `limit_exceeded`, and a write with `outcome_unknown`. The requests that follow a
+    /// job or decide a write's status have no timeout.
+    #[must_use]
+    pub fn with_timeout(self, timeout: Option<Duration>) -> Self {
+        Self { timeout, ..self }
     }
 
     fn get_local_service(&self) -> Option<&LocalService> {
@@ -247,6 +263,10 @@ impl Client {
         let request = EncodedRequest::encode(method, path, &fields)?;
         match self.send_with_retries(&request).await {
             Ok(response) => Ok(response),
+            // Asking the status would fence the ID, and take as long as the write.
+            Err(failure) if is_timeout_error(&failure.error) => {
+                Err(build_unknown_outcome(&branch, &write_id, &failure.error))
+            }
             // A refusal says nothing of an earlier attempt, which may still be on its way.
             Err(failure)
                 if failure.is_uncertain && failure.error.code != ErrorCode::WriteIdReused =>
@@ -283,10 +303,7 @@ impl Client {
             Ok(WriteStatus::NotCommitted) => return Err(last_error),
             Err(error) => error,
         };
-        let message =
-            format!("the outcome of write {write_id} on branch {branch} is unknown: {cause}");
-        let details = serde_json::json!({"branch": branch, "write_id": write_id});
-        Err(Error::new(ErrorCode::OutcomeUnknown, message).with_details(details))
+        Err(build_unknown_outcome(branch, write_id, &cause))
     }
 
     /// Sends one request once, for bodies that are not JSON or are streamed. Any status but 2xx is

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep};
 use zograph::{Error, ErrorCode};
-use zograph_server::ErrorResponse;
+use zograph_server::{ErrorResponse, TIMEOUT_HEADER, is_timeout_error};
 use zograph_store::{Runtime, compute_backoff};
 
 use super::servers::Server;
@@ -19,6 +19,8 @@ const UNREACHABLE_TIMEOUT: Duration = Duration::from_secs(2);
 const MIN_BACKOFF: Duration = Duration::from_millis(50);
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
 const MAX_ERROR_BYTES: usize = 16 << 20;
+/// These report the outcome of another request, which their own timeout would hide.
+const UNTIMED_PATHS: [&str; 2] = ["/v1/jobs/", "/v1/write-status"];
 
 /// The last failed attempt of a request.
 pub(super) struct Failure {
@@ -94,6 +96,12 @@ impl Client {
         if let Some(authorization) = &self.authorization {
             request = request.header(header::AUTHORIZATION, authorization);
         }
+        if let Some(timeout) = self.timeout
+            && !UNTIMED_PATHS.iter().any(|path| path_and_query.starts_with(path))
+        {
+            let timeout_ms = u64::try_from(timeout.as_millis()).unwrap_or(u64::MAX);
+            request = request.header(TIMEOUT_HEADER, timeout_ms.max(1));
+        }
         let request = request.body(body).map_err(build_invalid_request)?;
         let delivered = server.backend.deliver_request(request).await;
         if let Ok(Ok(_)) = delivered {
@@ -131,7 +139,9 @@ impl Client {
         };
         exchange.await.inspect_err(|Failure { error, .. }| {
             use ErrorCode::{OutcomeUnknown, StoreDenied, Throttled, Unavailable};
-            if matches!(error.code, OutcomeUnknown | StoreDenied | Throttled | Unavailable) {
+            if matches!(error.code, OutcomeUnknown | StoreDenied | Throttled | Unavailable)
+                && !is_timeout_error(error)
+            {
                 server.health.lock().failure_time = Some(Instant::now());
             }
         })
@@ -173,6 +183,7 @@ impl Client {
             // A request that has timed out gets its retries too.
             let failure_time = first_failure_time.get_or_insert_with(Instant::now);
             if !(is_transient(failure.error.code) || (is_denied && has_untried_server))
+                || is_timeout_error(&failure.error)
                 || failure_time.elapsed() + delay >= limit.min(self.retry_timeout)
             {
                 return Err(Failure { is_uncertain, ..failure });

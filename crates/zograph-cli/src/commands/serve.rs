@@ -51,6 +51,10 @@ pub(super) struct ServeArguments {
     #[arg(long, env = "ZOGRAPH_MAX_BUFFERED_MIB", value_name = "MIB", value_parser = value_parser!(u32).range(32..),
         default_value_t = (Limits::default().max_buffered_bytes >> 20) as u32)]
     max_buffered_mib: u32,
+    /// Log a request that takes this long, with its query and the time of each phase
+    #[arg(long, env = "ZOGRAPH_SLOW_REQUEST_MS", value_name = "MILLISECONDS",
+        default_value_t = Limits::default().slow_request_duration.as_millis() as u64)]
+    slow_request_ms: u64,
     /// Answer every read here, even if this server rarely reads a busy branch
     #[arg(long, env = "ZOGRAPH_NO_READ_FORWARDING", value_parser = BoolishValueParser::new())]
     no_read_forwarding: bool,
@@ -92,6 +96,7 @@ impl ServeArguments {
         }
         service.limits.max_request_count = self.max_requests as usize;
         service.limits.max_buffered_bytes = (self.max_buffered_mib as usize) << 20;
+        service.limits.slow_request_duration = Duration::from_millis(self.slow_request_ms);
         let pem_paths = self.tls_certificate.as_ref().zip(self.tls_key.as_ref());
         // The remaining descriptors are for connections to the store and to peers.
         let file_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(1 << 17);

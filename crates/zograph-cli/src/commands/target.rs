@@ -111,6 +111,10 @@ pub(super) struct TargetArguments {
     #[arg(long, env = "ZOGRAPH_REQUEST_TIMEOUT_S", global = true, value_name = "SECONDS",
         default_value_t = DEFAULT_REQUEST_TIMEOUT_S, value_parser = clap::value_parser!(u32).range(1..))]
     request_timeout_s: u32,
+    /// Stop each request after this long, and do not resend it; a write's outcome is then unknown
+    #[arg(long, env = "ZOGRAPH_TIMEOUT_MS", global = true, value_name = "MILLISECONDS",
+        value_parser = clap::value_parser!(u64).range(1..))]
+    timeout_ms: Option<u64>,
     /// Print results, and errors on stderr, as JSON
     #[arg(long, global = true)]
     pub(super) json: bool,
@@ -153,6 +157,7 @@ impl TargetArguments {
             }
         };
         let client = client
+            .with_timeout(self.timeout_ms.map(Duration::from_millis))
             .with_retry_timeout(Duration::from_secs(self.retry_timeout_s.into()))
             .with_request_timeout(Duration::from_secs(self.request_timeout_s.into()));
         match self.token.as_deref().filter(|token| !token.is_empty()) {

@@ -5,6 +5,7 @@ use zograph_server::{
     CreateTokenRequest, CreatedToken, Grants, RevokeTokenRequest, Token, TokenList,
 };
 
+use super::maintenance::parse_seconds;
 use super::{Client, Output, Result, Subcommand};
 use crate::client::IfMissing;
 use crate::output::format_table;
@@ -27,6 +28,9 @@ pub(super) enum Command {
         /// Branches to read, write and maintain; '*' also manages tokens. Repeatable
         #[arg(long, value_name = "PATTERN")]
         admin: Vec<String>,
+        /// The token's lifetime, such as 12h or 30d [default: it never expires]
+        #[arg(long, value_name = "DURATION", value_parser = parse_seconds)]
+        expires_in: Option<u64>,
     },
     /// List the tokens and their rights
     List,
@@ -39,8 +43,9 @@ pub(super) enum Command {
 
 pub(super) async fn run_command(command: Command, client: &Client, output: Output) -> Result<()> {
     match command {
-        Command::Create { name, read, write, admin } => {
-            let request = CreateTokenRequest { name, grants: Grants { read, write, admin } };
+        Command::Create { name, read, write, admin, expires_in } => {
+            let grants = Grants { read, write, admin };
+            let request = CreateTokenRequest { name, grants, expires_in_s: expires_in };
             // The first token must exist before the first server starts.
             client.open_local_database(IfMissing::Create).await?;
             let token: CreatedToken = client.send_change(Method::POST, PATH, &request).await?;
@@ -49,12 +54,14 @@ pub(super) async fn run_command(command: Command, client: &Client, output: Outpu
         Command::List => {
             let list: TokenList = client.get_json(PATH, &()).await?;
             output.print_value(&list, |list| {
-                let rows = list.tokens.iter().map(|Token { name, grants, created_at }| {
-                    let [read, write, admin] = [&grants.read, &grants.write, &grants.admin]
-                        .map(|patterns| patterns.join(","));
-                    vec![name.clone(), read, write, admin, created_at.clone()]
-                });
-                format_table(&["NAME", "READ", "WRITE", "ADMIN", "CREATED"], rows)
+                let rows =
+                    list.tokens.iter().map(|Token { name, grants, created_at, expires_at }| {
+                        let [read, write, admin] = [&grants.read, &grants.write, &grants.admin]
+                            .map(|patterns| patterns.join(","));
+                        let expiry = expires_at.clone().unwrap_or_default();
+                        vec![name.clone(), read, write, admin, created_at.clone(), expiry]
+                    });
+                format_table(&["NAME", "READ", "WRITE", "ADMIN", "CREATED", "EXPIRES"], rows)
             })
         }
         Command::Revoke { name } => {

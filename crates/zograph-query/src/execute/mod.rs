@@ -9,6 +9,7 @@ mod loops;
 mod operation;
 mod pipeline;
 mod prefetch;
+mod profile;
 mod properties;
 mod ranges;
 mod regex_match;
@@ -21,11 +22,13 @@ mod traverse;
 mod write;
 
 use std::collections::HashMap;
+use std::future::poll_fn;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
 
 use concurrent::{Items, stream_items};
 use parking_lot::Mutex;
+use profile::Profiler;
 use regex::Regex;
 use result::ResultBuilder;
 use scheduler::Scheduler;
@@ -35,6 +38,7 @@ use zograph_graph::{Direction, Graph};
 use crate::error::{Reason, Result, WithSpan};
 use crate::limits::Limits;
 use crate::memory::Memory;
+use crate::plan::explain::OperatorProfile;
 use crate::plan::{Plan, Step};
 use crate::value::{Entity, EntityId, EntityRow, Value};
 
@@ -55,8 +59,7 @@ pub(crate) struct State {
     random_count: AtomicU64,
     /// The most recently compiled regular expressions.
     patterns: Mutex<Vec<(Arc<str>, Regex)>>,
-    /// The rows that each operator has returned; empty unless the query is profiled.
-    operator_rows: Vec<AtomicUsize>,
+    profiler: Option<Profiler>,
     /// The wall clock at the start of the run, which every call of `datetime()` returns.
     start_time_ms: u64,
 }
@@ -79,7 +82,7 @@ impl State {
         parameters: Vec<Value>,
         memory: Memory,
         seed: u64,
-        profiled_operator_count: usize,
+        profiled_operator_count: Option<usize>,
         start_time_ms: u64,
     ) -> Self {
         Self {
@@ -89,13 +92,13 @@ impl State {
             seed,
             random_count: AtomicU64::new(0),
             patterns: Mutex::default(),
-            operator_rows: (0..profiled_operator_count).map(|_| AtomicUsize::new(0)).collect(),
+            profiler: profiled_operator_count.map(Profiler::new),
             start_time_ms,
         }
     }
 
-    pub(crate) fn list_operator_rows(&self) -> Vec<usize> {
-        self.operator_rows.iter().map(|count| count.load(Relaxed)).collect()
+    pub(crate) fn list_operator_profiles(&self) -> Option<Vec<OperatorProfile>> {
+        self.profiler.as_ref().map(Profiler::list_operators)
     }
 
     /// Runs `plan` and returns its rows. The caller finishes `graph` if the plan writes.
@@ -135,12 +138,17 @@ impl State {
                     _reservation = Some(reservation);
                 }
                 let operator = &operators[position];
-                rows = Box::pin(writer.apply_operator(operator, rows))
-                    .await
-                    .with_span(operator.span)?;
-                self.operator_rows
-                    .get(operator.id)
-                    .map(|count| count.fetch_add(rows.len(), Relaxed));
+                let mut write = Box::pin(writer.apply_operator(operator, rows));
+                let count_rows = |result: &Result<Vec<Row>>| result.as_ref().map_or(0, Vec::len);
+                let measured = poll_fn(move |context| match &self.profiler {
+                    Some(profiler) => profiler.measure_poll(
+                        operator.id,
+                        || write.as_mut().poll(context),
+                        count_rows,
+                    ),
+                    None => write.as_mut().poll(context),
+                });
+                rows = measured.await.with_span(operator.span)?;
                 operators = &operators[position + 1..];
             }
             let execution = writer.get_execution();

@@ -1,7 +1,5 @@
 //! Operators to streams of rows.
 
-use std::sync::atomic::Ordering::Relaxed;
-
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 
 use super::{Execution, Row, Rows, stream_items};
@@ -32,8 +30,16 @@ impl<'a> Execution<'a> {
                 rows,
                 outer,
             );
-            if let Some(count) = self.state.operator_rows.get(operator.id) {
-                rows = rows.inspect_ok(|_| _ = count.fetch_add(1, Relaxed)).boxed();
+            if let Some(profiler) = &self.state.profiler {
+                let mut input = rows;
+                let count_rows = |item: &Option<Result<Row>>| matches!(item, Some(Ok(_))).into();
+                rows = Box::pin(stream::poll_fn(move |context| {
+                    profiler.measure_poll(
+                        operator.id,
+                        || input.poll_next_unpin(context),
+                        count_rows,
+                    )
+                }));
             }
         }
         rows

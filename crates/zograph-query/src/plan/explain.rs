@@ -1,5 +1,7 @@
 //! The result of `EXPLAIN` and `PROFILE`: one row per operator, in execution order.
 
+use std::time::Duration;
+
 use zograph_graph::Direction;
 
 use super::{
@@ -10,29 +12,51 @@ use crate::value::Value;
 /// Characters of query text in one `details` value.
 const MAX_QUOTED_CHARACTERS: usize = 200;
 
+/// What one operator did in a run.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct OperatorProfile {
+    pub(crate) row_count: usize,
+    /// The time in the operator itself, without its inputs and nested operators.
+    pub(crate) run_time: Duration,
+    /// The time for which the query was suspended in this operator.
+    pub(crate) wait_time: Duration,
+}
+
+impl OperatorProfile {
+    const COLUMNS: [&str; 3] = ["rows", "run_ms", "wait_ms"];
+
+    fn list_values(self) -> [Value; 3] {
+        let convert_to_ms = |time: Duration| Value::Float(time.as_micros() as f64 / 1000.0);
+        [self.row_count.into(), convert_to_ms(self.run_time), convert_to_ms(self.wait_time)]
+    }
+}
+
 struct Explainer<'a> {
     plan: &'a Plan,
     text: &'a str,
-    row_counts: Option<&'a [usize]>,
+    profiles: Option<&'a [OperatorProfile]>,
     rows: Vec<Vec<Value>>,
 }
 
-/// Returns the columns and rows that describe `plan`, with the operators' `row_counts` if it ran.
+/// Returns the columns and rows that describe `plan`, with the operators' `profiles` if it ran.
 pub(crate) fn describe_plan(
     plan: &Plan,
     text: &str,
-    row_counts: Option<&[usize]>,
+    profiles: Option<&[OperatorProfile]>,
 ) -> (Vec<String>, Vec<Vec<Value>>) {
-    let mut explainer = Explainer { plan, text, row_counts, rows: Vec::new() };
+    let mut explainer = Explainer { plan, text, profiles, rows: Vec::new() };
     explainer.add_query(&plan.query, 0);
-    let columns = ["operator", "details"].into_iter().chain(row_counts.map(|_| "rows"));
+    let measured_columns = profiles.into_iter().flat_map(|_| OperatorProfile::COLUMNS);
+    let columns = ["operator", "details"].into_iter().chain(measured_columns);
     (columns.map(str::to_owned).collect(), explainer.rows)
 }
 
 impl Explainer<'_> {
     fn add_row(&mut self, name: &str, details: &str, depth: usize, id: Option<usize>) {
         let mut row = vec![format!("{}{name}", "  ".repeat(depth)).as_str().into(), details.into()];
-        row.extend(self.row_counts.map(|counts| id.map_or(Value::Null, |id| counts[id].into())));
+        if let Some(profiles) = self.profiles {
+            row.extend(id.map_or([const { Value::Null }; 3], |id| profiles[id].list_values()));
+        }
         self.rows.push(row);
     }
 

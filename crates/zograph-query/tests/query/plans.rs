@@ -138,3 +138,16 @@ async fn an_index_range_of_any_size_returns_the_rows_of_a_table_scan() {
         assert!(lists[0] == lists[1], "{condition}");
     }
 }
+
+#[tokio::test]
+async fn profile_has_the_times_of_reading_and_writing_operators() {
+    let mut session = Session::create(SCRIPT).await;
+    let text = "PROFILE MATCH (a:Symbol) WHERE a.id < 0 SET a.name = 'x' WITH count(*) AS n \
+                WITH n, size([x IN range(n, 100000) | x * 2]) AS length LIMIT 1 RETURN length";
+    let profile = session.get_rows(text).await;
+    let rows = profile.as_array().unwrap();
+    assert!(rows.iter().all(|row| row[3].is_f64() && row[4].is_f64()), "{profile}");
+    let slowest = rows.iter().max_by_key(|row| (row[3].as_f64().unwrap() * 1000.0) as u64).unwrap();
+    assert!(slowest[3].as_f64() > Some(0.0), "{profile}");
+    assert_eq!(session.get_rows("EXPLAIN RETURN 1").await[0].as_array().unwrap().len(), 2);
+}

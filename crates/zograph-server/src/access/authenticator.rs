@@ -32,7 +32,8 @@ pub(crate) struct Authenticator {
 
 #[derive(Default)]
 struct Cache {
-    principals: HashMap<SecretHash, Arc<Principal>>,
+    /// Each with the Unix time in milliseconds at which it expires.
+    principals: HashMap<SecretHash, (Arc<Principal>, u64)>,
     /// The source of `principals`. Its revision alone repeats if the object is deleted or restored.
     tokens: StoredTokens,
     /// When the read that returned `principals` started.
@@ -59,19 +60,25 @@ impl Authenticator {
     /// Returns the holder of `secret`. A token is valid as soon as its creation has returned.
     pub(crate) async fn authenticate(self: &Arc<Self>, secret: &str) -> Result<Arc<Principal>> {
         let (hash, now) = (hash_secret(secret), Instant::now());
-        {
+        let find_entry = |cache: &Cache| cache.principals.get(&hash).cloned();
+        let mut entry = {
             let cache = self.record_request(now);
-            if cache.is_fresh(now)
-                && let Some(principal) = cache.principals.get(&hash)
-            {
-                return Ok(principal.clone());
-            }
+            find_entry(&cache).filter(|_| cache.is_fresh(now))
+        };
+        if entry.is_none() {
+            self.refresh_cache(now).await?;
+            entry = find_entry(&self.cache.lock());
         }
-        self.refresh_cache(now).await?;
-        let principal = self.cache.lock().principals.get(&hash).cloned();
-        principal.ok_or_else(|| {
-            Error::new(ErrorCode::Unauthenticated, "the bearer token is unknown or revoked")
-        })
+        let message = match entry {
+            Some((principal, expiry_ms))
+                if expiry_ms == u64::MAX || self.node.store().estimate_clock_ms() < expiry_ms =>
+            {
+                return Ok(principal);
+            }
+            Some((principal, _)) => format!("the bearer token {} has expired", principal.name),
+            None => "the bearer token is unknown or revoked".to_owned(),
+        };
+        Err(Error::new(ErrorCode::Unauthenticated, message))
     }
 
     /// Returns whether a token has ever been created for the database.
@@ -159,10 +166,10 @@ impl Authenticator {
         let start_time = Instant::now();
         let result = self.read_own_tokens().await.map(|tokens| {
             let is_changed = tokens != self.cache.lock().tokens;
-            let entries = tokens
-                .by_name
-                .values()
-                .map(|(hash, token)| (*hash, Arc::new(Principal::new(&token.name, &token.grants))));
+            let entries = tokens.by_name.values().map(|(hash, token)| {
+                let principal = Arc::new(Principal::new(&token.name, &token.grants));
+                (*hash, (principal, token.parse_expiry_ms()))
+            });
             let principals = is_changed.then(|| entries.collect());
             let mut cache = self.cache.lock();
             cache.has_seen_token |= tokens.has_been_edited();

@@ -13,13 +13,24 @@ const MAX_SWAP_ATTEMPTS: u32 = 24;
 const MIN_BACKOFF: Duration = Duration::from_millis(20);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
 
+/// The content of such an object.
+pub(crate) trait StoredValue: Clone + PartialEq + Serialize + DeserializeOwned {
+    /// Decodes the object `key`, of any supported format.
+    fn decode_bytes(key: &str, bytes: &[u8]) -> Result<Self, StoreError> {
+        decode_object(key, bytes)
+    }
+}
+
+/// The peer secret.
+impl StoredValue for [u8; 32] {}
+
 /// Returns the decoded object and its ETag, or `None` if `key` does not exist.
-pub(crate) async fn read_optional_object<T: DeserializeOwned>(
+pub(crate) async fn read_optional_object<T: StoredValue>(
     store: &Store,
     key: &str,
 ) -> Result<Option<(T, ETag)>> {
     match store.get(key).await {
-        Ok(object) => Ok(Some((decode_object(key, &object.bytes)?, object.etag))),
+        Ok(object) => Ok(Some((T::decode_bytes(key, &object.bytes)?, object.etag))),
         Err(StoreError::NotFound { .. }) => Ok(None),
         Err(error) => Err(error.into()),
     }
@@ -28,7 +39,7 @@ pub(crate) async fn read_optional_object<T: DeserializeOwned>(
 /// Stores `update(current value)` and returns it.
 ///
 /// A swap whose reply was lost may have been applied, so `update` must be idempotent.
-pub(crate) async fn update_object<T: Clone + PartialEq + Serialize + DeserializeOwned>(
+pub(crate) async fn update_object<T: StoredValue>(
     store: &Store,
     key: &str,
     mut update: impl FnMut(Option<T>) -> Result<T>,

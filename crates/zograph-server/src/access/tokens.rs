@@ -2,17 +2,20 @@
 
 use std::collections::BTreeMap;
 
+use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 use zograph_commit::{Error, ErrorCode, Result, TOKENS_KEY};
-use zograph_store::{Store, deserialize_counter};
+use zograph_store::{Store, StoreError, decode_object, deserialize_counter, read_format_version};
 
+use super::stored_object::StoredValue;
 use super::{Grants, read_optional_object, update_object};
 
 const MAX_TOKEN_COUNT: usize = 10_000;
 const MAX_NAME_BYTES: usize = 128;
 const MAX_PATTERN_COUNT: usize = 32;
 const MAX_PATTERN_BYTES: usize = 256;
+const MAX_LIFETIME_S: u64 = 100 * 365 * 86_400;
 
 /// A token without its secret.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -23,6 +26,16 @@ pub struct Token {
     pub grants: Grants,
     /// The time of creation, in RFC 3339 format.
     pub created_at: String,
+    /// The time from which the token is refused, by the store's clock; null if it never expires.
+    pub expires_at: Option<String>,
+}
+
+impl Token {
+    /// Returns `expires_at` as a Unix time. One that cannot be parsed has passed.
+    pub(super) fn parse_expiry_ms(&self) -> u64 {
+        let parse = |text: &str| text.parse::<Timestamp>().ok()?.as_millisecond().try_into().ok();
+        self.expires_at.as_deref().map_or(u64::MAX, |text| parse(text).unwrap_or(0))
+    }
 }
 
 /// The body of `POST /v1/tokens`.
@@ -35,6 +48,10 @@ pub struct CreateTokenRequest {
     /// The rights, at most 32 patterns in all. A token with none can read only the metrics.
     #[serde(default)]
     pub grants: Grants,
+    /// The token's lifetime in seconds, up to 100 years. Without it, the token never expires.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(minimum = 1)]
+    pub expires_in_s: Option<u64>,
 }
 
 /// The answer of `POST /v1/tokens`. It has no `Debug`, which could log the secret.
@@ -58,7 +75,7 @@ pub struct RevokeTokenRequest {
 /// The answer of `GET /v1/tokens`.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct TokenList {
-    /// All valid tokens, by name.
+    /// All tokens by name, including expired ones.
     pub tokens: Vec<Token>,
 }
 
@@ -81,6 +98,27 @@ pub(super) struct StoredTokens {
 impl StoredTokens {
     pub(super) fn has_been_edited(&self) -> bool {
         self.revision > 0
+    }
+}
+
+/// The layout of format 1, whose tokens have a name, grants and a time of creation.
+#[derive(Deserialize)]
+struct Format1Tokens {
+    #[serde(deserialize_with = "deserialize_counter")]
+    revision: u64,
+    by_name: BTreeMap<String, (SecretHash, String, Grants, String)>,
+}
+
+impl StoredValue for StoredTokens {
+    fn decode_bytes(key: &str, bytes: &[u8]) -> Result<Self, StoreError> {
+        if read_format_version(key, bytes)? > 1 {
+            return decode_object(key, bytes);
+        }
+        let Format1Tokens { revision, by_name } = decode_object(key, bytes)?;
+        let entries = by_name.into_iter().map(|(key, (hash, name, grants, created_at))| {
+            (key, (hash, Token { name, grants, created_at, expires_at: None }))
+        });
+        Ok(Self { revision, by_name: entries.collect() })
     }
 }
 
@@ -109,6 +147,10 @@ fn validate_request(request: &CreateTokenRequest) -> Result<()> {
         let message = format!("name must be 1 to {MAX_NAME_BYTES} letters, digits and ._@/-");
         return Err(Error::new(ErrorCode::InvalidRequest, message));
     }
+    if let Some(seconds) = request.expires_in_s.filter(|it| !(1..=MAX_LIFETIME_S).contains(it)) {
+        let message = format!("expires_in_s is {seconds}; it must be 1 to {MAX_LIFETIME_S}");
+        return Err(Error::new(ErrorCode::InvalidRequest, message));
+    }
     let is_valid_pattern = |(_, text): (_, &str)| (1..=MAX_PATTERN_BYTES).contains(&text.len());
     let grants = &request.grants;
     if grants.list_patterns().count() > MAX_PATTERN_COUNT
@@ -127,19 +169,32 @@ pub(crate) async fn create_token(
     request: CreateTokenRequest,
 ) -> Result<CreatedToken> {
     validate_request(&request)?;
-    let CreateTokenRequest { name, grants } = request;
+    let CreateTokenRequest { name, grants, expires_in_s } = request;
     let secret = format!("zg_{}", hex::encode(rand::random::<[u8; 32]>()));
     let hash = hash_secret(&secret);
-    let created_at = format!("{:.0}", jiff::Timestamp::now());
-    let token = Token { name: name.clone(), grants, created_at };
-    edit_tokens(store, |tokens| match tokens.by_name.get(&name) {
-        Some((stored_hash, _)) if *stored_hash == hash => Ok(false),
-        Some(_) => Err(Error::new(ErrorCode::Conflict, format!("token {name} already exists"))),
-        None if tokens.by_name.len() >= MAX_TOKEN_COUNT => {
-            let message = format!("the database has reached its limit of {MAX_TOKEN_COUNT} tokens");
-            Err(Error::new(ErrorCode::LimitExceeded, message))
+    let now_ms = store.estimate_clock_ms();
+    let convert_time = |ms: u64| Timestamp::from_millisecond(ms as i64).unwrap_or(Timestamp::MAX);
+    let created_at = format!("{:.0}", convert_time(now_ms));
+    let expires_at =
+        expires_in_s.map(|seconds| format!("{:.3}", convert_time(now_ms + seconds * 1000)));
+    let token = Token { name: name.clone(), grants, created_at, expires_at };
+    edit_tokens(store, |StoredTokens { by_name, .. }| {
+        // An expired token stays listed until its name or its slot is needed.
+        let is_full = by_name.len() >= MAX_TOKEN_COUNT;
+        if by_name.get(&name).is_some_and(|(stored_hash, _)| *stored_hash == hash) {
+            return Ok(false);
         }
-        None => Ok(tokens.by_name.insert(name.clone(), (hash, token.clone())).is_none()),
+        by_name.retain(|key, (_, token)| {
+            !(is_full || *key == name) || now_ms < token.parse_expiry_ms()
+        });
+        if by_name.contains_key(&name) {
+            return Err(Error::new(ErrorCode::Conflict, format!("token {name} already exists")));
+        }
+        if by_name.len() >= MAX_TOKEN_COUNT {
+            let message = format!("the database has reached its limit of {MAX_TOKEN_COUNT} tokens");
+            return Err(Error::new(ErrorCode::LimitExceeded, message));
+        }
+        Ok(by_name.insert(name.clone(), (hash, token.clone())).is_none())
     })
     .await?;
     tracing::info!(name, "token created");

@@ -14,6 +14,12 @@ use super::error::ApiError;
 use crate::access::{Principal, Right};
 use crate::service::State;
 
+const MAX_LOGGED_QUERY_BYTES: usize = 4096;
+
+fn truncate_text(text: &str, max_bytes: usize) -> String {
+    text[..text.floor_char_boundary(max_bytes)].to_owned()
+}
+
 /// An authenticated and admitted request. It counts as in flight until its last clone and its
 /// response are dropped.
 #[derive(Clone)]
@@ -26,6 +32,9 @@ struct Context {
     permit: Arc<Permit>,
     may_have_effect: AtomicBool,
     write: OnceLock<WriteIdentity>,
+    /// The first branch that the handler has named.
+    branch: OnceLock<String>,
+    query: OnceLock<String>,
 }
 
 /// What logs and `outcome_unknown` errors say about a write.
@@ -40,13 +49,15 @@ impl Caller {
         principal: Option<Arc<Principal>>,
         permit: Permit,
     ) -> Self {
-        let (may_have_effect, write) = Default::default();
+        let (may_have_effect, write, branch, query) = Default::default();
         Self(Arc::new(Context {
             state,
             principal,
             permit: Arc::new(permit),
             may_have_effect,
             write,
+            branch,
+            query,
         }))
     }
 
@@ -57,6 +68,7 @@ impl Caller {
 
     /// Returns the database, with the caller as author, if the caller has `right` on `branch`.
     pub(crate) fn authorize_branch(&self, right: Right, branch: &str) -> Result<Database> {
+        self.0.branch.get_or_init(|| truncate_text(branch, 256));
         self.authorize_scope(right, Some(branch))
     }
 
@@ -113,6 +125,20 @@ impl Caller {
 
     pub(crate) fn get_write(&self) -> Option<&WriteIdentity> {
         self.0.write.get()
+    }
+
+    /// Returns the branch that the request writes, or else the first that it names.
+    pub(crate) fn get_branch(&self) -> Option<&str> {
+        self.get_write().map(|write| &write.branch).or(self.0.branch.get()).map(String::as_str)
+    }
+
+    /// Keeps the start of a statement's text for the log.
+    pub(crate) fn record_query(&self, text: &str) {
+        self.0.query.get_or_init(|| truncate_text(text, MAX_LOGGED_QUERY_BYTES));
+    }
+
+    pub(crate) fn get_query(&self) -> Option<&str> {
+        self.0.query.get().map(String::as_str)
     }
 
     pub(crate) fn get_permit(&self) -> &Arc<Permit> {

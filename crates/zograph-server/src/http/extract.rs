@@ -13,6 +13,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::Notify;
 use zograph_commit::{Error, ErrorCode, Result};
+use zograph_store::{Phase, wait_in_phase};
 
 use super::admission::{Direction, MAX_SMALL_REQUEST_BYTES, build_eviction_error};
 use super::caller::Caller;
@@ -67,7 +68,7 @@ pub(crate) async fn read_body(caller: &Caller, mut body: Body) -> Result<Vec<u8>
         permit.start_transfer(Direction::Upload, &eviction);
         let frame = tokio::select! {
             biased;
-            frame = body.frame() => frame.transpose(),
+            frame = wait_in_phase(Phase::Idle, body.frame()) => frame.transpose(),
             () = eviction.notified() => return Err(build_eviction_error()),
         };
         let frame = frame

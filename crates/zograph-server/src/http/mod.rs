@@ -10,4 +10,6 @@ mod json_shape;
 pub(crate) mod openapi;
 pub(crate) mod pipeline;
 mod response_body;
+pub(crate) mod slow_log;
 pub(crate) mod start_up;
+pub(crate) mod timeout;

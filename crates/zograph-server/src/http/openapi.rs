@@ -4,15 +4,19 @@ use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
 use utoipa::openapi::header::Header;
+use utoipa::openapi::path::{ParameterBuilder, ParameterIn};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityRequirement, SecurityScheme};
-use utoipa::openapi::{Content, Info, OpenApi, Ref, RefOr, ResponseBuilder, Schema};
+use utoipa::openapi::{
+    Content, Info, ObjectBuilder, OpenApi, Ref, RefOr, ResponseBuilder, Schema, Type,
+};
 use utoipa::{PartialSchema, ToSchema};
 
 use super::error::ErrorResponse;
+use super::timeout::TIMEOUT_HEADER;
 
 const ERROR_STATUSES: [(&str, &str); 12] = [
     ("400", "`invalid_request`: fix the request"),
-    ("401", "`unauthenticated`: the token is missing, unknown or revoked"),
+    ("401", "`unauthenticated`: the token is missing, unknown, expired or revoked"),
     ("403", "`forbidden`: the token lacks the right"),
     ("404", "`not_found`"),
     ("409", "`conflict`, `constraint_violation`: read again; `write_id_fenced`: use a new ID"),
@@ -69,6 +73,7 @@ fn build_document() -> OpenApi {
         components.responses.insert(name, response.into());
     }
     add_parameter_aliases(&mut document);
+    add_timeout_header(&mut document);
     document
 }
 
@@ -106,5 +111,16 @@ fn add_parameter_aliases(document: &mut OpenApi) {
             parameter.description = Some(format!("Another name of `{name}`."));
             parameters.push(parameter);
         }
+    }
+}
+
+fn add_timeout_header(document: &mut OpenApi) {
+    let schema = ObjectBuilder::new().schema_type(Type::Integer).minimum(Some(1));
+    let description = "Ends the request after this many milliseconds: with `outcome_unknown` if it \
+                       may have an effect, and otherwise with `limit_exceeded`.";
+    let header = ParameterBuilder::new().name(TIMEOUT_HEADER).parameter_in(ParameterIn::Header);
+    let header = header.description(Some(description)).schema(Some(schema)).build();
+    for (_, item) in document.paths.paths.iter_mut().filter(|(path, _)| path.starts_with("/v1/")) {
+        item.parameters.get_or_insert_default().push(header.clone());
     }
 }

@@ -2,6 +2,7 @@
 
 use std::net::IpAddr;
 use std::panic::AssertUnwindSafe;
+use std::pin::pin;
 use std::sync::Arc;
 
 use axum::Router;
@@ -14,11 +15,14 @@ use tokio::time::{Instant, timeout};
 use tower::ServiceExt;
 use zograph::run_with_memory_budget;
 use zograph_commit::{Error, ErrorCode, Result};
+use zograph_store::{Phase, RequestTimer};
 
 use super::admission::ClientId;
 use super::caller::Caller;
 use super::error::ApiError;
 use super::response_body::reserve_response;
+use super::slow_log::convert_to_ms;
+use super::timeout::{is_timeout_error, mark_timeout_error, parse_timeout};
 use crate::access::Principal;
 use crate::service::{AnonymousAccess, State};
 
@@ -29,11 +33,15 @@ pub(crate) async fn run_request(
     remote_address: Option<IpAddr>,
     mut request: Request,
 ) -> Response {
-    let start_time = Instant::now();
+    let (start_time, timer) = (Instant::now(), RequestTimer::default());
     let (method, uri) = (request.method().clone(), request.uri().clone());
     let abort_signal = request.extensions_mut().remove();
     let mut admitted_caller = None;
+    let parsed_timeout = parse_timeout(request.headers());
+    let own_timeout = parsed_timeout.clone().ok().flatten();
+    let own_timeout = own_timeout.filter(|&timeout| timeout < state.limits.request_timeout);
     let handle = async {
+        parsed_timeout?;
         let principal =
             authenticate_request(state, request.headers(), &uri, remote_address).await?;
         let client = match &principal {
@@ -48,8 +56,11 @@ pub(crate) async fn run_request(
             run_with_memory_budget(reserve_bytes, router.clone().oneshot(request)).await;
         Ok(response)
     };
-    let request_timeout = state.limits.request_timeout;
-    let result = timeout(request_timeout, AssertUnwindSafe(handle).catch_unwind()).await;
+    let request_timeout = own_timeout.unwrap_or(state.limits.request_timeout);
+    let result = {
+        let handle = pin!(AssertUnwindSafe(handle).catch_unwind());
+        timeout(request_timeout, timer.measure_future(handle)).await
+    };
     let build_interruption_error = |cause: &str| match &admitted_caller {
         Some(caller) => caller.build_interruption_error(cause),
         None => Error::new(ErrorCode::Unavailable, cause),
@@ -57,9 +68,14 @@ pub(crate) async fn run_request(
     let result = match result {
         Ok(Ok(result)) => result,
         Ok(Err(_)) => Err(build_interruption_error("the request's handler panicked")),
-        Err(_) => Err(build_interruption_error(&format!(
-            "the request did not complete within {request_timeout:?}"
-        ))),
+        Err(_) => {
+            let cause = format!("the request did not complete within {request_timeout:?}");
+            let error = build_interruption_error(&cause);
+            Err(match own_timeout {
+                Some(timeout) => mark_timeout_error(error, timeout),
+                None => error,
+            })
+        }
     };
     let build_error_response = |error| ApiError(error).into_response();
     let mut response = result.unwrap_or_else(build_error_response);
@@ -72,29 +88,45 @@ pub(crate) async fn run_request(
     let error = response.extensions().get::<Error>();
     state.metrics.record_request(&method, uri.path(), error.map(|error| error.code), duration);
     let write = admitted_caller.as_ref().and_then(Caller::get_write);
+    let times = timer.read_times();
+    let get_phase_ms = |phase| convert_to_ms(times.get_duration(phase));
+    // Text is recorded as `&str` and never with `%`, so that the text format escapes it.
     macro_rules! log_request {
-        ($level:ident) => {
+        ($level:ident, $target:literal, $($remainder:tt)+) => {
             tracing::$level!(
-                target: "zograph::request",
+                target: $target,
                 %method,
                 path = uri.path(),
                 status = response.status().as_u16(),
                 duration_ms = duration.as_millis() as u64,
+                queue_ms = get_phase_ms(Phase::Queue),
+                evaluation_ms = get_phase_ms(Phase::Evaluation),
+                store_ms = get_phase_ms(Phase::Store),
+                committer_ms = get_phase_ms(Phase::Committer),
+                idle_ms = get_phase_ms(Phase::Idle),
+                committer_queue_ms = times.committer.map(|it| convert_to_ms(it.queue)),
+                committer_evaluation_ms = times.committer.map(|it| convert_to_ms(it.evaluation)),
+                committer_publication_ms = times.committer.map(|it| convert_to_ms(it.publication)),
                 author = admitted_caller.as_ref().and_then(Caller::get_author),
-                branch = write.map(|write| write.branch.as_str()),
+                branch = admitted_caller.as_ref().and_then(Caller::get_branch),
                 write_id = write.map(|write| write.write_id.as_str()),
                 error = error.map(|error| error.message.as_str()),
-                "request answered"
+                $($remainder)+
             )
         };
     }
-    // Refusals stay below the default level, because overload produces them by the thousand.
-    match error.map(|error| error.code) {
+    if let Some(omitted_count) = state.slow_log.admit_line(duration, &times) {
+        let query = admitted_caller.as_ref().and_then(Caller::get_query);
+        log_request!(info, "zograph::slow_request", query, omitted_count, "slow request");
+    }
+    // Refusals and clients' own timeouts stay below the default level, because overload produces
+    // them by the thousand.
+    match error.filter(|error| !is_timeout_error(error)).map(|error| error.code) {
         Some(ErrorCode::OutcomeUnknown | ErrorCode::Damaged | ErrorCode::Internal) => {
-            log_request!(warn)
+            log_request!(warn, "zograph::request", "request answered")
         }
-        _ if write.is_some() => log_request!(debug),
-        _ => log_request!(trace),
+        _ if write.is_some() => log_request!(debug, "zograph::request", "request answered"),
+        _ => log_request!(trace, "zograph::request", "request answered"),
     }
     response
 }

@@ -18,6 +18,7 @@ async fn run_query(
     caller: Caller,
     Json(mut request): Json<QueryRequest>,
 ) -> JsonResult<QueryResponse> {
+    caller.record_query(&request.query);
     let mut database = caller.authorize_branch(Right::Read, &request.branch)?;
     if !request.read_only && is_write_statement(&request.query, database.store().runtime()).await? {
         database = caller.authorize_write(&request.branch, &mut request.write_id)?;

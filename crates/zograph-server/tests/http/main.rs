@@ -13,4 +13,5 @@ mod operations;
 mod outage;
 mod start_up;
 mod support;
+mod timeouts;
 mod token_storage;

@@ -116,7 +116,11 @@ pub(crate) async fn call_service(
         request = request.header("authorization", format!("Bearer {token}"));
     }
     let body = if body.is_null() { Body::empty() } else { body.to_string().into() };
-    let response = service.answer_request(request.uri(path).body(body).unwrap(), None).await;
+    send_to_service(service, request.uri(path).body(body).unwrap()).await
+}
+
+pub(crate) async fn send_to_service(service: &Service, request: Request<Body>) -> Reply {
+    let response = service.answer_request(request, None).await;
     let (parts, body) = response.into_parts();
     let body = serde_json::from_slice(&to_bytes(body, usize::MAX).await.unwrap()).unwrap();
     Reply { status: parts.status.as_u16(), headers: parts.headers, body }

@@ -1,4 +1,4 @@
-//! Damage to the stored list of tokens, on tokio's paused clock.
+//! The stored list of tokens: its expiry, its formats and damage to it, on tokio's paused clock.
 
 use std::time::Duration;
 
@@ -6,7 +6,7 @@ use proptest::prelude::*;
 use proptest::sample::Index;
 use serde_json::{Value, json};
 use zograph_server::{Service, ServiceOptions};
-use zograph_store::{Runtime, Store};
+use zograph_store::{Runtime, Store, encode_object_in_format};
 
 use crate::support::call_service;
 
@@ -56,6 +56,51 @@ async fn server_of_a_replaced_database_neither_accepts_nor_changes_the_new_token
     reply.assert_error(500, "damaged", "heads/main");
     let reply = call_service(&old_service, "/readyz", Value::Null, None).await;
     reply.assert_error(500, "damaged", "heads/main");
+}
+
+#[tokio::test(start_paused = true)]
+async fn token_expires_on_every_server_and_then_frees_its_name() {
+    let (service, store) = open_service().await;
+    let other = Service::open(store, ServiceOptions::default()).await.unwrap();
+    let create_token = async |expires_in_s: u64| {
+        let request =
+            json!({"name": "ci", "grants": {"read": ["*"]}, "expires_in_s": expires_in_s});
+        call_service(&service, "/v1/tokens", request, None).await
+    };
+    for invalid in [0, u64::MAX] {
+        create_token(invalid).await.assert_error(400, "invalid_request", "expires_in_s");
+    }
+    let created = create_token(60).await.into_success();
+    let read_log = async |service| {
+        call_service(service, "/v1/log", Value::Null, created["secret"].as_str()).await
+    };
+    tokio::time::sleep(Duration::from_secs(59)).await;
+    assert_eq!((read_log(&service).await.status, read_log(&other).await.status), (200, 200));
+    create_token(60).await.assert_error(409, "conflict", "already exists");
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    for service in [&service, &other] {
+        read_log(service).await.assert_error(401, "unauthenticated", "ci has expired");
+    }
+    let list = call_service(&other, "/v1/tokens", Value::Null, None).await.into_success();
+    assert!(list["tokens"][0]["expires_at"].as_str().unwrap().starts_with("2027-01-15T08:01:00."));
+    create_token(60).await.into_success();
+    assert_eq!(read_log(&other).await.status, 401);
+}
+
+#[tokio::test(start_paused = true)]
+async fn tokens_of_format_1_never_expire_and_survive_an_edit() {
+    let (service, store) = open_service().await;
+    let (hash, created_at) = (*blake3::hash(b"zg_old").as_bytes(), "2026-01-01T00:00:00Z");
+    let grants = (vec!["main"], Vec::<&str>::new(), Vec::<&str>::new());
+    let stored = (1u64, vec![("old", (hash, ("old", grants, created_at)))]);
+    store.put_once(TOKENS_KEY, encode_object_in_format(1, &stored)).await.unwrap();
+    call_service(&service, "/v1/log", Value::Null, Some("zg_old")).await.into_success();
+    create_reader(&service).await;
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    call_service(&service, "/v1/log", Value::Null, Some("zg_old")).await.into_success();
+    let list = call_service(&service, "/v1/tokens", Value::Null, None).await.into_success();
+    let token = &list["tokens"][0];
+    assert_eq!(json!([token["created_at"], token["expires_at"]]), json!([created_at, null]));
 }
 
 /// Replaces the byte at `index` by `replacement`, and sends requests that decode the list.

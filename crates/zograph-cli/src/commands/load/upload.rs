@@ -205,7 +205,10 @@ async fn run_job(
                 continue;
             }
             // An attempt whose reply was lost may have started a job.
-            Err(error) if matches!(error.code, ErrorCode::Unavailable | ErrorCode::Throttled) => {
+            Err(error)
+                if matches!(error.code, ErrorCode::Unavailable | ErrorCode::Throttled)
+                    || zograph_server::is_timeout_error(&error) =>
+            {
                 return Err(create_unknown_outcome_error(request, &error));
             }
             Err(error) => return Err(error),

@@ -149,7 +149,7 @@ pub(super) async fn run_command(command: Command, client: &Client, output: Outpu
 }
 
 /// The unit is required: `retention 30` must not turn 30 days into 30 seconds.
-fn parse_seconds(text: &str) -> Result<u64, String> {
+pub(super) fn parse_seconds(text: &str) -> Result<u64, String> {
     let parse = |&(suffix, seconds): &(char, u64)| {
         text.strip_suffix(suffix)?.parse::<u64>().ok()?.checked_mul(seconds)
     };

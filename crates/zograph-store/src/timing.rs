@@ -1,0 +1,218 @@
+//! Divides the duration of one request into phases. See `journal/request-timing.md`.
+//!
+//! The time inside a poll is evaluation, and that from a wake-up to the next poll is queueing. Any
+//! other time is a wait for the store, unless the code that waits names another phase. So a store
+//! request counts even if it runs in another task or is shared with other requests.
+
+use std::future::poll_fn;
+use std::pin::pin;
+use std::sync::Arc;
+use std::task::{Context, Wake, Waker};
+use std::time::Duration;
+
+use futures::task::AtomicWaker;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+tokio::task_local! {
+    static TIMER: Arc<Shared>;
+}
+
+/// What a request is doing. Of several concurrent waits, the first in this order counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Phase {
+    /// It could run, but has no thread.
+    Queue,
+    /// It runs, on its own task or on a blocking thread.
+    Evaluation,
+    /// It waits for a branch's committer.
+    Committer,
+    /// It waits for its client's body, or for a commit in a long poll.
+    Idle,
+    /// It waits for the store, or for a task that uses the store.
+    Store,
+}
+
+/// The parts of [`Phase::Committer`] that the committer has measured for a write.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CommitterTimes {
+    /// Waits for an evaluation, for the sequencer and for other writers of the same rows.
+    pub queue: Duration,
+    /// All evaluations, including their reads of the store.
+    pub evaluation: Duration,
+    /// From the write's position in the order until it was durable.
+    pub publication: Duration,
+}
+
+/// The durations of a request's phases, whose sum is its whole duration.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RequestTimes {
+    durations: [Duration; Phase::Store as usize + 1],
+    /// The sum over the replies of committers; `None` if none came by the network or this process.
+    pub committer: Option<CommitterTimes>,
+}
+
+impl RequestTimes {
+    /// Returns the time spent in `phase`.
+    pub fn get_duration(&self, phase: Phase) -> Duration {
+        self.durations[phase as usize]
+    }
+}
+
+struct State {
+    times: RequestTimes,
+    phase: Phase,
+    phase_start: Instant,
+    is_polling: bool,
+    /// The wait that follows the current poll.
+    next_phase: Phase,
+}
+
+impl State {
+    fn enter_phase(&mut self, phase: Phase) {
+        let now = Instant::now();
+        self.times.durations[self.phase as usize] += now - self.phase_start;
+        (self.phase, self.phase_start) = (phase, now);
+    }
+}
+
+struct Shared {
+    state: Mutex<State>,
+    waker: AtomicWaker,
+}
+
+impl Wake for Shared {
+    fn wake(self: Arc<Self>) {
+        self.wake_by_ref();
+    }
+
+    fn wake_by_ref(self: &Arc<Self>) {
+        let mut state = self.state.lock();
+        match state.is_polling {
+            true => state.next_phase = Phase::Queue,
+            false => state.enter_phase(Phase::Queue),
+        }
+        drop(state);
+        self.waker.wake();
+    }
+}
+
+/// Measures one request, from its creation.
+pub struct RequestTimer(Arc<Shared>);
+
+impl Default for RequestTimer {
+    fn default() -> Self {
+        let state = State {
+            times: RequestTimes::default(),
+            phase: Phase::Evaluation,
+            phase_start: Instant::now(),
+            is_polling: false,
+            next_phase: Phase::Store,
+        };
+        Self(Arc::new(Shared { state: Mutex::new(state), waker: AtomicWaker::new() }))
+    }
+}
+
+impl RequestTimer {
+    /// Runs `request`, which the caller pins.
+    pub fn measure_future<F: Future + Unpin>(
+        &self,
+        mut request: F,
+    ) -> impl Future<Output = F::Output> {
+        let waker = Waker::from(self.0.clone());
+        let measured = poll_fn(move |context| {
+            self.0.waker.register(context.waker());
+            let mut state = self.0.state.lock();
+            state.enter_phase(Phase::Evaluation);
+            (state.is_polling, state.next_phase) = (true, Phase::Store);
+            drop(state);
+            let poll = pin!(&mut request).poll(&mut Context::from_waker(&waker));
+            let mut state = self.0.state.lock();
+            state.is_polling = false;
+            if poll.is_pending() {
+                let phase = state.next_phase;
+                state.enter_phase(phase);
+            }
+            poll
+        });
+        TIMER.scope(self.0.clone(), measured)
+    }
+
+    /// Returns the times until now, also of a request that has not completed.
+    pub fn read_times(&self) -> RequestTimes {
+        let mut state = self.0.state.lock();
+        let phase = state.phase;
+        state.enter_phase(phase);
+        state.times
+    }
+}
+
+/// Counts the wait after the current poll as `phase`. It has no effect outside a measured request.
+pub fn record_wait(phase: Phase) {
+    let _ = TIMER.try_with(|shared| {
+        let mut state = shared.state.lock();
+        state.next_phase = state.next_phase.min(phase);
+    });
+}
+
+/// Runs `future`, and counts its waits as `phase`.
+pub fn wait_in_phase<F: Future + Unpin>(
+    phase: Phase,
+    mut future: F,
+) -> impl Future<Output = F::Output> {
+    poll_fn(move |context| {
+        let poll = pin!(&mut future).poll(context);
+        if poll.is_pending() {
+            record_wait(phase);
+        }
+        poll
+    })
+}
+
+/// Adds the times of one reply to the current request.
+pub fn record_committer_times(times: CommitterTimes) {
+    let _ = TIMER.try_with(|shared| {
+        let mut state = shared.state.lock();
+        let total = state.times.committer.get_or_insert_default();
+        total.queue = total.queue.saturating_add(times.queue);
+        total.evaluation = total.evaluation.saturating_add(times.evaluation);
+        total.publication = total.publication.saturating_add(times.publication);
+    });
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use tokio::time::{advance, sleep, timeout};
+
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    #[tokio::test(start_paused = true)]
+    async fn waits_count_once_and_until_a_timeout() {
+        let timer = RequestTimer::default();
+        let request = pin!(async {
+            sleep(SECOND).await;
+            let committer = pin!(sleep(2 * SECOND));
+            tokio::join!(wait_in_phase(Phase::Committer, committer), sleep(5 * SECOND));
+            wait_in_phase(Phase::Idle, std::future::pending::<()>()).await;
+        });
+        assert!(timeout(13 * SECOND, timer.measure_future(request)).await.is_err());
+        assert_eq!(timer.read_times().durations.map(|time| time.as_secs()), [0, 0, 2, 7, 4]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn time_from_a_wake_up_to_the_next_poll_is_queueing() {
+        let (timer, (sender, receiver)) =
+            (RequestTimer::default(), tokio::sync::oneshot::channel());
+        let mut request = pin!(timer.measure_future(receiver));
+        assert!((&mut request).now_or_never().is_none());
+        advance(SECOND).await;
+        sender.send(()).unwrap();
+        advance(3 * SECOND).await;
+        request.await.unwrap();
+        assert_eq!(timer.read_times().durations.map(|time| time.as_secs()), [3, 0, 0, 0, 1]);
+    }
+}

@@ -104,6 +104,7 @@ class AdministrationOperations(JobOperations):
         read: Iterable[str] = (),
         write: Iterable[str] = (),
         admin: Iterable[str] = (),
+        expires_in_s: int | None = None,
     ) -> str:
         """Creates a token with rights on the given branch patterns, and returns its secret.
 
@@ -113,7 +114,8 @@ class AdministrationOperations(JobOperations):
         for right, patterns in {"read": read, "write": write, "admin": admin}.items():
             # The characters of "agent/*" would include the pattern "*".
             grants[right] = [patterns] if isinstance(patterns, str) else list(patterns)
-        request = build_request("POST", "/v1/tokens", {"name": name, "grants": grants})
+        fields = {"name": name, "grants": grants, "expires_in_s": expires_in_s}
+        request = build_request("POST", "/v1/tokens", fields)
         return (await self._session.send_control(request, _CreatedToken)).secret
 
     async def list_tokens(self) -> list[TokenInfo]:

@@ -55,15 +55,23 @@ class BranchOperations(Operations):
         source: str | None = None,
         source_version: int | None = None,
         source_tag: str | None = None,
+        idle_timeout_s: int | None = None,
+        discard_unmerged: bool = False,
         **options: Unpack[LogOptions],
     ) -> Receipt:
-        """Forks `source`, by default the client's branch, without copying rows."""
+        """Forks `source`, by default the client's branch, without copying rows.
+
+        After `idle_timeout_s` without a commit, a collection of all branches deletes the branch,
+        unless it has unmerged commits and `discard_unmerged` is false.
+        """
         fields = {
             **options,
             "branch": name,
             "source": self.branch if source is None else source,
             "source_version": source_version,
             "source_tag": source_tag,
+            "idle_timeout_s": idle_timeout_s,
+            "discard_unmerged": discard_unmerged or None,
         }
         return await self._session.send_write("POST", "/v1/branches", fields, Receipt)
 
@@ -82,9 +90,10 @@ class BranchOperations(Operations):
         fields = {**options, "branch": name, "expected_version": expected_version, "force": force}
         return await self._session.send_write("DELETE", "/v1/branches", fields, Receipt)
 
-    async def list_branches(self) -> list[BranchInfo]:
-        """Returns the branches that the token may read."""
-        pages = self._session.iterate_pages("GET", "/v1/branches", {}, _BranchPage)
+    async def list_branches(self, *, details: bool = False) -> list[BranchInfo]:
+        """Returns the branches that the token may read; `details` adds age, owner and expiry."""
+        fields = {"details": details or None}
+        pages = self._session.iterate_pages("GET", "/v1/branches", fields, _BranchPage)
         return [branch async for page in pages for branch in page.branches]
 
     async def create_tag(self, tag: str, **options: Unpack[VersionOptions]) -> TagInfo:

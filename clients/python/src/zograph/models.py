@@ -127,9 +127,20 @@ class CommitInfo(Struct, frozen=True, kw_only=True):
     source_version: int | None = None
 
 
+class BranchDetails(Struct, frozen=True):
+    """`owner` is the name of the token that created the branch."""
+
+    created_at: datetime
+    owner: str | None
+    expires_at: datetime | None
+    discard_unmerged: bool
+
+
 class BranchInfo(Struct, frozen=True):
     name: str
     version: int
+    updated_at: datetime | None = None
+    details: BranchDetails | None = None
 
 
 class TagInfo(Struct, frozen=True):
@@ -299,3 +310,4 @@ class TokenInfo(Struct, frozen=True):
     name: str
     grants: Grants
     created_at: datetime
+    expires_at: datetime | None = None

@@ -5,10 +5,12 @@ mod merge;
 
 use axum::http::Method;
 use zograph::branches::{
-    CreateBranchRequest, CreateTagRequest, DeleteBranchRequest, DeleteTagRequest,
-    ListBranchesRequest, ListBranchesResponse, ListTagsRequest, ListTagsResponse, TagInfo,
+    BranchDetails, BranchInfo, CreateBranchRequest, CreateTagRequest, DeleteBranchRequest,
+    DeleteTagRequest, ListBranchesRequest, ListBranchesResponse, ListTagsRequest, ListTagsResponse,
+    TagInfo,
 };
 
+use super::maintenance::parse_seconds;
 use super::{BranchArgument, Client, Output, Result, Subcommand, WriteArguments};
 use crate::client::IfMissing;
 use crate::output::{escape_controls, format_table};
@@ -44,11 +46,21 @@ pub(super) enum BranchCommand {
         /// Fork the version with this tag
         #[arg(long, value_name = "TAG", conflicts_with = "source_version")]
         source_tag: Option<String>,
+        /// Let `gc --all-branches` delete the branch after this long without a commit, such as 14d, if it is merged
+        #[arg(long, value_name = "DURATION", value_parser = parse_seconds)]
+        idle_timeout: Option<u64>,
+        /// Let it delete the expired branch even with unmerged commits
+        #[arg(long, requires = "idle_timeout")]
+        discard_unmerged: bool,
         #[command(flatten)]
         write: WriteArguments,
     },
     /// List the branches with their latest versions
-    List,
+    List {
+        /// Also show each branch's creation time, owner, latest commit time and expiry
+        #[arg(long, short = 'l')]
+        details: bool,
+    },
     /// Delete a merged branch; its retained versions and its forks stay readable
     Delete {
         /// The branch to delete
@@ -102,13 +114,23 @@ pub(super) async fn run_command(command: Command, client: &Client, output: Outpu
 async fn run_branch_command(command: BranchCommand, client: &Client, output: Output) -> Result<()> {
     const PATH: &str = "/v1/branches";
     match command {
-        BranchCommand::Create { name: branch, source, source_version, source_tag, write } => {
+        BranchCommand::Create {
+            name: branch,
+            source,
+            source_version,
+            source_tag,
+            idle_timeout,
+            discard_unmerged,
+            write,
+        } => {
             let (write_id, message, metadata) = write.into_fields();
             let request = CreateBranchRequest {
                 branch,
                 source,
                 source_version,
                 source_tag,
+                idle_timeout_s: idle_timeout,
+                discard_unmerged,
                 write_id,
                 message,
                 metadata,
@@ -133,20 +155,32 @@ async fn run_branch_command(command: BranchCommand, client: &Client, output: Out
             };
             output.print_receipt(&client.send_write(Method::DELETE, PATH, &request).await?)
         }
-        BranchCommand::List => {
-            let build_query = |cursor| ListBranchesRequest { limit: Some(PAGE_LENGTH), cursor };
+        BranchCommand::List { details } => {
+            let build_query =
+                |cursor| ListBranchesRequest { details, limit: Some(PAGE_LENGTH), cursor };
             let split_page = |page: ListBranchesResponse| (page.branches, page.next_cursor);
             let branches = client.list_all_items(PATH, build_query, split_page).await?;
             let list = ListBranchesResponse { branches, next_cursor: None };
             output.print_value(&list, |list| {
-                let rows = list
-                    .branches
-                    .iter()
-                    .map(|branch| vec![branch.name.clone(), branch.version.to_string()]);
-                format_table(&["BRANCH", "VERSION"], rows)
+                let columns = ["BRANCH", "VERSION", "CREATED", "OWNER", "UPDATED", "EXPIRES"];
+                let rows = list.branches.iter().cloned().map(format_branch);
+                format_table(&columns[..if details { columns.len() } else { 2 }], rows)
             })
         }
     }
+}
+
+fn format_branch(branch: BranchInfo) -> Vec<String> {
+    let mut row = vec![branch.name, branch.version.to_string()];
+    if let Some(BranchDetails { created_at, owner, expires_at, .. }) = branch.details {
+        row.extend([
+            created_at,
+            owner.unwrap_or_default(),
+            branch.updated_at,
+            expires_at.unwrap_or_default(),
+        ]);
+    }
+    row
 }
 
 async fn run_tag_command(command: TagCommand, client: &Client, output: Output) -> Result<()> {

@@ -7,6 +7,7 @@ use zograph_graph::check_expected_version;
 
 use super::{
     DeleteBranchRequest, Payload,
+    expiry::Expiry,
     lineage::{AncestorScanner, AncestorUpdate, Ancestry, Incarnation},
     state::State,
 };
@@ -18,6 +19,14 @@ use crate::{
 /// A checked deletion is tried again only after a concurrent commit that leaves the branch merged.
 const MAX_ATTEMPT_COUNT: usize = 3;
 const LOG_PAGE_LENGTH: usize = 100;
+
+/// The branches in which a commit counts as merged.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum MergeTargets {
+    Existing,
+    /// Those that never expire. Two that have merged each other could otherwise expire at once.
+    Permanent,
+}
 
 pub(super) fn delete_branch(
     expected_version: Option<u64>,
@@ -53,7 +62,7 @@ impl Database {
         let mut attempt_count = 0;
         loop {
             attempt_count += 1;
-            let check = || self.check_merged(&branch, expected_version);
+            let check = || self.check_merged(&branch, expected_version, MergeTargets::Existing);
             let payload = match self.node().retry_read(check).await {
                 // The committer refuses the deletion if any commit has followed the check.
                 Ok(version) => Payload::Delete { expected_version: Some(version) },
@@ -68,13 +77,18 @@ impl Database {
     }
 
     /// Returns the latest version of `branch`, or a conflict if it has unmerged commits.
-    async fn check_merged(&self, branch: &str, expected_version: Option<u64>) -> Result<u64> {
+    pub(super) async fn check_merged(
+        &self,
+        branch: &str,
+        expected_version: Option<u64>,
+        targets: MergeTargets,
+    ) -> Result<u64> {
         let state = self.open_state(branch, None).await?;
         let version = state.revision.version;
         check_expected_version(expected_version, &Transaction::read_only(state.snapshot.clone()))?;
         let (own, _) = state.lineage.to_ancestor(&state.revision);
         let (ancestry, mut merged) = (state.read_ancestry().await?, Ancestry::default());
-        self.add_merged_commits(MAIN_BRANCH, &own, &mut merged).await?;
+        self.add_merged_commits(MAIN_BRANCH, &own, targets, &mut merged).await?;
         // Whether each examined branch exists.
         let mut existence =
             BTreeMap::from([MAIN_BRANCH, branch].map(|name| (name.to_owned(), true)));
@@ -86,7 +100,8 @@ impl Database {
             while !merged.contains(name, required) {
                 let other = candidates.pop_front().ok_or_else(|| create_unmerged_error(&state))?;
                 if !existence.contains_key(&other) {
-                    let exists = self.add_merged_commits(&other, &own, &mut merged).await?;
+                    let exists =
+                        self.add_merged_commits(&other, &own, targets, &mut merged).await?;
                     existence.insert(other.clone(), exists);
                 }
                 // A branch that has merged the commit may have been merged and deleted itself.
@@ -99,18 +114,24 @@ impl Database {
         Ok(version)
     }
 
-    /// Adds the ancestors of `branch` to `merged`, and returns whether it exists. Forking `deleted`
-    /// merges none of its commits.
+    /// Adds the ancestors of `branch` to `merged`, and returns whether it is one of `targets`.
+    /// Forking `deleted` merges none of its commits.
     async fn add_merged_commits(
         &self,
         branch: &str,
         deleted: &Incarnation,
+        targets: MergeTargets,
         merged: &mut Ancestry,
     ) -> Result<bool> {
         let state = match self.open_state(branch, None).await {
             Err(error) if error.code == ErrorCode::NotFound => return Ok(false),
             state => state?,
         };
+        if targets == MergeTargets::Permanent
+            && Expiry::find(&self.read_creation(&state).await?).is_some()
+        {
+            return Ok(false);
+        }
         let (incarnation, ancestor) = state.lineage.to_ancestor(&state.revision);
         merged.insert(incarnation, ancestor);
         let mut scanner = AncestorScanner::new(&state.snapshot);

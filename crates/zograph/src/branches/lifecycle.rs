@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use futures::FutureExt;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use zograph_commit::{CATALOG_TREE, Error, ErrorCode, Result, Snapshot, Transaction};
 use zograph_graph::{Schema, check_expected_version};
@@ -12,12 +12,13 @@ use super::{
     BranchInfo, CreateBranchRequest, ListBranchesRequest, ListBranchesResponse, Payload,
     RestoreRequest,
     adoption::Adoption,
+    expiry::{CONCURRENT_READ_COUNT, Expiry},
     lineage::{AncestorUpdate, Lineage},
 };
 use crate::{
     CommitKind, Database, MAIN_BRANCH, WriteResponse,
     cursor::{decode_cursor, encode_cursor},
-    history::CommitDetails,
+    history::{CommitDetails, format_time},
     limits::{DEFAULT_LIST_PAGE_LENGTH, resolve_page_length},
     write::WriteOptions,
 };
@@ -26,6 +27,7 @@ use crate::{
 const MAIN_WRITE_ID: &str = "zograph:create-main";
 /// Each listed branch costs a read of its head, so a larger `limit` gives a shorter page.
 const MAX_BRANCH_PAGE_LENGTH: usize = 5_000;
+const MAX_DETAILED_PAGE_LENGTH: usize = 500;
 
 /// The source of a new branch.
 #[derive(Serialize, Deserialize)]
@@ -135,15 +137,24 @@ impl Database {
             source,
             source_version,
             source_tag,
+            idle_timeout_s,
+            discard_unmerged,
             write_id,
             message,
             metadata,
         } = request;
         let identity = ("create", &source, source_version, &source_tag);
-        let options = WriteOptions {
-            creates_branch: true,
-            ..self.prepare_write(&branch, write_id, (message, metadata), &identity)
+        let expiry = Expiry::new(idle_timeout_s, discard_unmerged)?;
+        let annotations = (message, Some(Expiry::encode_metadata(expiry, metadata)));
+        // A request without an expiry keeps the digest that it had in format 1.
+        let options = match idle_timeout_s {
+            None => self.prepare_write(&branch, write_id, annotations, &identity),
+            Some(seconds) => {
+                let identity = (identity, seconds, discard_unmerged);
+                self.prepare_write(&branch, write_id, annotations, &identity)
+            }
         };
+        let options = WriteOptions { creates_branch: true, ..options };
         options.validate()?;
         let (handle, source) = (&self.get_branch(&branch)?, &source);
         let namer = handle.create_namer().shared();
@@ -182,17 +193,14 @@ impl Database {
         request: ListBranchesRequest,
     ) -> Result<ListBranchesResponse> {
         let limit = resolve_page_length(request.limit, DEFAULT_LIST_PAGE_LENGTH)?
-            .min(MAX_BRANCH_PAGE_LENGTH);
+            .min(if request.details { MAX_DETAILED_PAGE_LENGTH } else { MAX_BRANCH_PAGE_LENGTH });
         let scope = self.create_cursor_scope("branches").await?;
         let mut after = decode_cursor::<String>(&scope, request.cursor.as_deref())?;
         let (mut branches, page_length) = (Vec::new(), DEFAULT_LIST_PAGE_LENGTH.max(limit + 1));
         while branches.len() <= limit {
             let page = self.node().list_branches(after.as_deref(), page_length).await?;
             after = page.get(page_length - 1).map(|last| last.name.clone());
-            let listed = page.into_iter().filter(|branch| self.is_readable(&branch.name));
-            branches.extend(
-                listed.map(|branch| BranchInfo { name: branch.name, version: branch.version }),
-            );
+            branches.extend(page.into_iter().filter(|branch| self.is_readable(&branch.name)));
             if after.is_none() {
                 break;
             }
@@ -200,7 +208,16 @@ impl Database {
         let next_cursor =
             (branches.len() > limit).then(|| encode_cursor(&scope, &branches[limit - 1].name));
         branches.truncate(limit);
-        Ok(ListBranchesResponse { branches, next_cursor })
+        let has_details = request.details;
+        let described = stream::iter(branches).map(|branch| async move {
+            let details = if has_details { self.read_details(&branch).await? } else { None };
+            let (name, version, updated_at) =
+                (branch.name, branch.version, format_time(branch.time_ms));
+            let is_listed = details.is_some() == has_details;
+            Ok::<_, Error>(is_listed.then_some(BranchInfo { name, version, updated_at, details }))
+        });
+        let branches: Vec<_> = described.buffered(CONCURRENT_READ_COUNT).try_collect().await?;
+        Ok(ListBranchesResponse { branches: branches.into_iter().flatten().collect(), next_cursor })
     }
 
     /// Commits the tables and rows of an earlier version of a branch as its next version.

@@ -5,6 +5,7 @@
 //! | `lineage`, `state` | Ancestry, merge bases and origins |
 //! | `base_retention` | Which merge bases a collection keeps |
 //! | `adoption`, `lifecycle`, `deletion` | Forks, deletions and restores, which copy no row |
+//! | `expiry` | The owner and age of a branch, and the deletion of idle ones |
 //! | `candidates`, `diff`, `feed`, `row_history` | What changed between two states |
 //! | `merge` | Three-way merges and reverts |
 
@@ -14,6 +15,7 @@ mod base_retention;
 mod candidates;
 mod deletion;
 mod diff;
+mod expiry;
 mod feed;
 mod lifecycle;
 mod lineage;

@@ -84,6 +84,16 @@ pub struct CollectResponse {
     /// Branches whose objects a later collection must delete, because a backup is running.
     #[serde(default)]
     pub deferred_branch_count: u64,
+    /// With `all_branches`: the first 100 expired branches that were deleted.
+    #[serde(default)]
+    pub deleted_branches: Vec<String>,
+    #[serde(default)]
+    pub deleted_branch_count: u64,
+    /// With `all_branches`: the first 100 expired branches that were kept for their unmerged commits.
+    #[serde(default)]
+    pub unmerged_branches: Vec<String>,
+    #[serde(default)]
+    pub unmerged_branch_count: u64,
 }
 
 /// Checks the stored objects of every retained version, and the graph of the latest.

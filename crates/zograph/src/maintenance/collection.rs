@@ -8,6 +8,9 @@ use super::jobs::encode_result;
 use super::{CollectRequest, CollectResponse, StartedJob};
 use crate::Database;
 
+/// Bounds the result that the job stores.
+const MAX_LISTED_BRANCH_COUNT: usize = 100;
+
 impl Database {
     /// Deletes the objects that no retained version, pin or running job needs. Any number of
     /// collections may run at once, and alongside any other operation.
@@ -34,6 +37,12 @@ impl Database {
                 let name = (!all_branches).then_some(name.as_str());
                 let report = collector.collect_garbage(name, Some(&job)).await?;
                 let part_count = if dry_run { 0 } else { database.delete_expired_parts().await? };
+                let expired = match all_branches {
+                    true => Box::pin(database.delete_expired_branches(dry_run)).await?,
+                    false => Default::default(),
+                };
+                let list_first =
+                    |names: &[String]| names[..names.len().min(MAX_LISTED_BRANCH_COUNT)].to_vec();
                 Ok(CollectResponse {
                     dry_run,
                     branch_count: report.branch_count,
@@ -44,6 +53,10 @@ impl Database {
                     deleted_temporary_count: report.deleted_temporary_count + part_count as u64,
                     deleted_bytes: report.deleted_bytes,
                     deferred_branch_count: report.deferred_branch_count,
+                    deleted_branches: list_first(&expired.deleted),
+                    deleted_branch_count: expired.deleted.len() as u64,
+                    unmerged_branches: list_first(&expired.unmerged),
+                    unmerged_branch_count: expired.unmerged.len() as u64,
                 })
             };
             job.run_to_end(work, encode_result).await

@@ -1,6 +1,9 @@
 //! Deletions that are refused while the branch has unmerged commits.
 
+use std::time::Duration;
+
 use serde_json::json;
+use tokio::time::sleep;
 use zograph::{ErrorCode, Result, WriteResponse};
 
 use crate::harness::*;
@@ -114,4 +117,107 @@ async fn deletion_and_concurrent_commit_never_both_succeed() {
         }
     }
     assert_eq!(outcomes.len(), 2);
+}
+
+async fn create_expiring(harness: &Harness, branch: &str, discard_unmerged: bool) {
+    let request =
+        json!({"branch": branch, "idle_timeout_s": 100, "discard_unmerged": discard_unmerged});
+    harness.database.with_author("agent").create_branch(parse(request)).await.unwrap();
+}
+
+/// Returns the expired branches that a collection deletes, and those that it keeps.
+async fn collect_expired(harness: &Harness, dry_run: bool) -> serde_json::Value {
+    let request = parse(json!({"all_branches": true, "dry_run": dry_run}));
+    let result = harness.database.collect_garbage(request).await.unwrap();
+    json!([result.deleted_branches, result.unmerged_branches])
+}
+
+#[tokio::test(start_paused = true)]
+async fn collection_deletes_idle_branches_and_keeps_unmerged_commits() {
+    let harness = Harness::create(1).await;
+    for branch in ["active", "discarded", "merged", "mutual-a", "mutual-b", "unmerged"] {
+        create_expiring(&harness, branch, ["active", "discarded"].contains(&branch)).await;
+        harness.commit(branch, json!([upsert_file(branch, 1)])).await;
+    }
+    create_expiring(&harness, "empty", false).await;
+    // Neither a fork nor a later branch of the same name inherits the expiry.
+    harness.fork("fork", "empty").await;
+    create_expiring(&harness, "recreated", true).await;
+    harness.delete_branch("recreated").await;
+    harness.fork("recreated", "main").await;
+    for (source, target) in [("merged", "main"), ("mutual-a", "mutual-b"), ("mutual-b", "mutual-a")]
+    {
+        harness.merge(source, target, "fail").await.unwrap();
+    }
+    sleep(Duration::from_secs(60)).await;
+    assert_eq!(collect_expired(&harness, false).await, json!([[], []]));
+    harness.commit("active", json!([upsert_file("later", 1)])).await;
+    sleep(Duration::from_secs(60)).await;
+
+    let expected = json!([["discarded", "empty", "merged"], ["mutual-a", "mutual-b", "unmerged"]]);
+    assert_eq!(collect_expired(&harness, true).await, expected);
+    assert_eq!(collect_expired(&harness.open_peer().await, false).await, expected);
+    harness.merge("mutual-a", "fork", "fail").await.unwrap();
+    assert_eq!(
+        collect_expired(&harness, false).await,
+        json!([["mutual-a", "mutual-b"], ["unmerged"]])
+    );
+    let list = harness.database.list_branches(Default::default()).await.unwrap();
+    let names: Vec<_> = list.branches.iter().map(|branch| &branch.name).collect();
+    assert_eq!(names, ["active", "fork", "main", "recreated", "unmerged"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn collection_can_delete_the_expired_branch_that_holds_its_job() {
+    let harness = Harness::create(1).await;
+    create_expiring(&harness, "a", false).await;
+    sleep(Duration::from_secs(101)).await;
+    let request = parse(json!({"branch": "a", "all_branches": true}));
+    assert_eq!(harness.database.collect_garbage(request).await.unwrap().deleted_branches, ["a"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn details_have_the_creation_and_an_expiry_that_follows_the_latest_commit() {
+    let harness = Harness::create(1).await;
+    create_expiring(&harness, "a", false).await;
+    sleep(Duration::from_secs(30)).await;
+    harness.database.restore_version(parse(json!({"branch": "a", "version": 1}))).await.unwrap();
+    let list = harness.database.list_branches(parse(json!({"details": true}))).await.unwrap();
+    let [branch, main] = [0, 1].map(|index| to_json(&list.branches[index]));
+    let parse_ms = |time: &serde_json::Value| {
+        time.as_str().unwrap().parse::<jiff::Timestamp>().unwrap().as_millisecond()
+    };
+    let [created_ms, updated_ms, expiry_ms] =
+        [&branch["details"]["created_at"], &branch["updated_at"], &branch["details"]["expires_at"]]
+            .map(parse_ms);
+    assert!((29_000..32_000).contains(&(updated_ms - created_ms)), "{branch}");
+    assert_eq!(expiry_ms - updated_ms, 100_000);
+    assert_eq!(
+        json!([
+            branch["details"]["owner"],
+            main["details"]["owner"],
+            main["details"]["expires_at"]
+        ]),
+        json!(["agent", null, null])
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn expiry_is_validated_and_part_of_the_payload() {
+    let harness = Harness::create(1).await;
+    let create = async |field: &str, value: serde_json::Value| {
+        let request = json!({"branch": "a", "write_id": "w", field: value});
+        harness.database.create_branch(parse(request)).await
+    };
+    for (field, value) in [
+        ("idle_timeout_s", json!(0)),
+        ("idle_timeout_s", json!(u64::MAX)),
+        ("discard_unmerged", json!(true)),
+    ] {
+        assert_error(create(field, value).await, ErrorCode::InvalidRequest, field);
+    }
+    create("metadata", json!({"zograph:idle_timeout_s": "1"})).await.unwrap();
+    assert_error(create("idle_timeout_s", json!(5)).await, ErrorCode::WriteIdReused, "");
+    sleep(Duration::from_secs(10)).await;
+    assert_eq!(collect_expired(&harness, false).await, json!([[], []]));
 }

@@ -48,7 +48,7 @@ pub(super) enum Command {
     Gc {
         #[command(flatten)]
         branch: BranchArgument,
-        /// Collect every branch, including deleted ones
+        /// Collect every branch, including deleted ones, and delete the expired branches
         #[arg(long)]
         all_branches: bool,
         /// Count what would be deleted, and delete nothing
@@ -189,9 +189,22 @@ fn format_collection(result: &CollectResponse) -> String {
         0 => String::new(),
         count => format!("\na backup is running; collect {count} branches again after it"),
     };
+    let expired = [
+        ("expired branches deleted", result.deleted_branch_count, &result.deleted_branches),
+        (
+            "expired branches kept as unmerged",
+            result.unmerged_branch_count,
+            &result.unmerged_branches,
+        ),
+    ];
+    let lines =
+        expired.into_iter().filter(|(_, count, _)| *count > 0).map(|(label, count, names)| {
+            format!("\n{label}: {count} ({})", escape_controls(&names.join(", ")))
+        });
+    let expiry: String = lines.collect();
     format!(
         "{}branches: {}\nexpired versions: {}\nreleased pins: {}\n\
-         deleted: {} files, {} intents, {} temporary objects ({} bytes){deferral}",
+         deleted: {} files, {} intents, {} temporary objects ({} bytes){expiry}{deferral}",
         if result.dry_run { "dry run: nothing was changed\n" } else { "" },
         result.branch_count,
         result.expired_version_count,

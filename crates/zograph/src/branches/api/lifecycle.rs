@@ -24,6 +24,14 @@ pub struct CreateBranchRequest {
     pub source_version: Option<u64>,
     /// A tag of `source`, in place of `source_version`.
     pub source_tag: Option<String>,
+    /// The branch expires after this many seconds without a commit. A garbage collection of all
+    /// branches then deletes it, unless it has unmerged commits.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(minimum = 1)]
+    pub idle_timeout_s: Option<u64>,
+    /// Deletes the expired branch even if it has unmerged commits.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub discard_unmerged: bool,
     /// Makes the write take effect at most once. Generated if absent.
     pub write_id: Option<String>,
     /// Shown in the log.
@@ -86,6 +94,9 @@ mod json_text {
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct ListBranchesRequest {
+    /// Adds each branch's creation time, owner and expiry, which takes several store requests.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub details: bool,
     /// The most branches to return; 100 by default.
     pub limit: Option<usize>,
     /// The `next_cursor` of the previous page.
@@ -108,6 +119,24 @@ pub struct BranchInfo {
     pub name: String,
     /// The latest version.
     pub version: u64,
+    /// The time of the latest commit, in RFC 3339.
+    pub updated_at: String,
+    /// Present if the request has `details`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub details: Option<BranchDetails>,
+}
+
+/// What the creation of a branch has fixed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct BranchDetails {
+    /// The time of the creation, in RFC 3339.
+    pub created_at: String,
+    /// The name of the token that created the branch; null if there was none.
+    pub owner: Option<String>,
+    /// When the branch expires unless it gets another commit; null if it never does.
+    pub expires_at: Option<String>,
+    /// Whether it is deleted then even if it has unmerged commits.
+    pub discard_unmerged: bool,
 }
 
 /// Names a version, which then never expires.

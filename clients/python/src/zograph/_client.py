@@ -57,6 +57,16 @@ class AsyncClient(GraphOperations, BranchOperations, LoadOperations, Administrat
         client._session, client.branch = self._session, branch
         return client
 
+    def with_timeout(self, timeout_s: float | None) -> Self:
+        """Returns a client on the same connections whose requests the server stops at `timeout_s`.
+
+        Such a request is not resent. It raises `OutcomeUnknownError` if it may have an effect, and
+        otherwise `LimitExceededError`. None removes the timeout.
+        """
+        client = self.with_branch(self.branch)
+        client._session = self._session.with_timeout(timeout_s)
+        return client
+
     async def close(self) -> None:
         """Closes the connections."""
         await self._session.transport.close()
@@ -140,6 +150,12 @@ class Client:
         """Returns a client of `branch` that shares this one's connections."""
         client = object.__new__(type(self))
         client._operations = self._operations.with_branch(branch)
+        return client
+
+    def with_timeout(self, timeout_s: float | None) -> Self:
+        """Returns a client whose requests have a timeout, as `AsyncClient.with_timeout` does."""
+        client = object.__new__(type(self))
+        client._operations = self._operations.with_timeout(timeout_s)
         return client
 
     def __enter__(self) -> Self:

@@ -3,7 +3,8 @@
 import contextlib
 import math
 import time
-from typing import NamedTuple
+from copy import copy as copy_object
+from typing import NamedTuple, Self
 
 import msgspec
 
@@ -21,6 +22,9 @@ _HEDGED_ENDPOINTS = {"DELETE /v1/branches"} | {
     f"POST /v1/{name}"
     for name in "commit query read history write-status branches merge revert restore".split()  # noqa: SIM905
 }
+
+# These report the outcome of another request, which their own timeout would hide.
+_UNTIMED_PATHS = ("/v1/jobs/", "/v1/write-status")
 
 
 class Request(NamedTuple):
@@ -84,9 +88,20 @@ class Dispatcher:
             raise ValueError("the token must consist of printable ASCII characters")
         self.transport, self.pool, self.request_timeout_s = transport, pool, request_timeout_s
         self._headers = {"authorization": f"Bearer {token}"} if token else {}
+        self._timeout_ms: int | None = None
+
+    def with_timeout(self, timeout_s: float | None) -> Self:
+        """Returns a dispatcher of the same pool whose requests the server stops at `timeout_s`."""
+        if timeout_s is not None and not 0 < timeout_s < math.inf:
+            raise ValueError(f"timeout_s is {timeout_s}; it must be positive and finite")
+        dispatcher = copy_object(self)
+        dispatcher._timeout_ms = None if timeout_s is None else max(round(timeout_s * 1000), 1)
+        return dispatcher
 
     async def _exchange(self, server: Server, request: Request) -> Response:
         headers = {**self._headers, "content-type": request.content_type}
+        if self._timeout_ms and not request.path.startswith(_UNTIMED_PATHS):
+            headers["zograph-timeout-ms"] = str(self._timeout_ms)
         path, timeout_s = server.path_prefix + request.path, self.request_timeout_s + request.wait_s
         try:
             response = await self.transport.send_request(
@@ -114,7 +129,8 @@ class Dispatcher:
         if 200 <= response.status < 300:
             return response.body
         failure = _parse_failure(response)
-        if failure.error.is_transient and failure.error.code != "write_in_progress":
+        cause = failure.error
+        if cause.is_transient and cause.code != "write_in_progress" and not cause._is_timeout:
             server.failure_time = time.monotonic()
         return failure
 

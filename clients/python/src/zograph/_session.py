@@ -57,6 +57,9 @@ class Session:
         self._dispatcher = dispatcher
         self._retry_timeout_s = retry_timeout_s
 
+    def with_timeout(self, timeout_s: float | None) -> "Session":
+        return Session(self._dispatcher.with_timeout(timeout_s), self._retry_timeout_s)
+
     async def send_once(self, request: Request, response_type: type[T], attempts: Attempts) -> T:
         """Makes one attempt. After a transient error, the next one goes to another server."""
         body = await Race(self._dispatcher, request, attempts).run_copies()
@@ -94,7 +97,8 @@ class Session:
                 if isinstance(error, errors.StoreDeniedError):
                     # Another server may have valid credentials, but waiting rarely corrects them.
                     delay_s, timeout_s = 0, timeout_s if is_first_round else 0
-                if not error.is_transient or now + delay_s >= first_failure_time + timeout_s:
+                is_retried = error.is_transient and not error._is_timeout
+                if not is_retried or now + delay_s >= first_failure_time + timeout_s:
                     raise
             await self.transport.sleep(delay_s)
 
@@ -108,6 +112,8 @@ class Session:
                 attempts or Attempts(),
             )
         except errors.OutcomeUnknownError as error:
+            if error._is_timeout:
+                raise
             raise errors.UnavailableError(error.message) from None
 
     async def send_control(self, request: Request, response_type: type[T]) -> T:
@@ -168,6 +174,9 @@ class Session:
         # A refusal says nothing of an earlier attempt, which may still be in flight.
         identity = {"branch": branch, "write_id": write_id}
         try:
+            if last_error._is_timeout:
+                # Asking the status would fence the ID, and take as long as the write.
+                raise last_error
             status_request = build_request("POST", "/v1/write-status", identity)
             version = (await self.send_idempotent(status_request, WriteStatus)).version
         except errors.ZographError as error:

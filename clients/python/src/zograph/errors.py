@@ -15,6 +15,11 @@ class ZographError(Exception):
         self.message = message
         self.details = details or {}
 
+    @property
+    def _is_timeout(self) -> bool:
+        """Whether the server stopped the request at the timeout of `Client.with_timeout`."""
+        return "timeout_ms" in self.details
+
 
 class InvalidRequestError(ZographError):
     """The request is malformed or does not match the schema."""

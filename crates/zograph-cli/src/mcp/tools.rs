@@ -1,14 +1,31 @@
 //! The tools. Their input schemas come from the OpenAPI document.
 
+use std::time::Duration;
+
 use anyhow::{Context, Result};
 use axum::http::Method;
 use rmcp::model::{JsonObject, Tool, ToolAnnotations};
 use serde_json::{Value, json};
+use zograph::{Error, ErrorCode};
 
 use crate::client::Client;
 
 /// Pages of the API's default size would rarely fit the output limit.
 const DEFAULT_PAGE_SIZE: u64 = 50;
+
+/// The argument of every tool that stands for the timeout header.
+const TIMEOUT_ARGUMENT: &str = "timeout_ms";
+
+fn parse_timeout(value: &Value) -> zograph::Result<Duration> {
+    value.as_u64().filter(|&timeout_ms| timeout_ms > 0).map(Duration::from_millis).ok_or_else(
+        || {
+            Error::new(
+                ErrorCode::InvalidRequest,
+                format!("`{TIMEOUT_ARGUMENT}` must be a positive integer"),
+            )
+        },
+    )
+}
 
 /// An endpoint that is offered as a tool.
 pub(super) struct Endpoint {
@@ -58,6 +75,10 @@ impl Endpoint {
         client: &Client,
         mut arguments: JsonObject,
     ) -> zograph::Result<Value> {
+        let client = match arguments.remove(TIMEOUT_ARGUMENT).filter(|value| !value.is_null()) {
+            Some(value) => client.clone().with_timeout(Some(parse_timeout(&value)?)),
+            None => client.clone(),
+        };
         match self.name {
             "query" => arguments.extend([("read_only".to_owned(), true.into())]),
             "delete_branch" if arguments.get("force").is_none_or(Value::is_null) => {
@@ -85,6 +106,8 @@ impl Endpoint {
         };
         let mut definitions = JsonObject::new();
         localize_references(&mut schema, document, &mut definitions)?;
+        schema["properties"][TIMEOUT_ARGUMENT] = json!({"type": "integer", "minimum": 1,
+            "description": "Stops the call after this long. A write may still commit then."});
         let mut schema: JsonObject = serde_json::from_value(schema)?;
         schema.insert("$defs".to_owned(), definitions.into());
         let annotations = ToolAnnotations::new().read_only(!self.is_write).open_world(false);
@@ -101,11 +124,12 @@ fn resolve_reference(document: &Value, reference: &str) -> Result<(String, Value
 
 /// Returns the schema of an object whose properties are the query `parameters`.
 fn build_object_schema(parameters: &[Value]) -> Value {
-    let properties = parameters.iter().map(|parameter| {
-        let mut schema = parameter["schema"].clone();
-        schema["description"] = parameter["description"].as_str().unwrap_or_default().into();
-        (parameter["name"].as_str().unwrap_or_default().to_owned(), schema)
-    });
+    let properties =
+        parameters.iter().filter(|parameter| parameter["in"] == "query").map(|parameter| {
+            let mut schema = parameter["schema"].clone();
+            schema["description"] = parameter["description"].as_str().unwrap_or_default().into();
+            (parameter["name"].as_str().unwrap_or_default().to_owned(), schema)
+        });
     let required = parameters.iter().filter(|parameter| parameter["required"] == true);
     json!({
         "type": "object",

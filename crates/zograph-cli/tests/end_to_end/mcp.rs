@@ -112,3 +112,17 @@ async fn read_only_server_cannot_write_and_bounds_its_output() {
     assert!(output.to_string().len() <= 2000 && output["truncated"].is_string(), "{output}");
     assert_eq!((&output["version"], &output["rows"][0]), (&json!(2), &json!([1])));
 }
+
+#[tokio::test]
+async fn tool_stops_at_its_timeout() {
+    let cluster = start_cluster(1).await;
+    let session = start_session(&cluster, json!({"read": ["main"]}), &[]).await;
+    let query = "UNWIND range(1, 1000000) AS a UNWIND range(1, 1000000) AS b RETURN sum(a + b)";
+    let arguments = json!({"query": query, "timeout_ms": 20});
+    let request = CallToolRequestParams::new("query")
+        .with_arguments(serde_json::from_value(arguments).unwrap());
+    let result = session.call_tool(request).await.unwrap();
+    assert!(result.content[0].as_text().unwrap().text.contains("within 20ms"), "{result:?}");
+    let invalid = call_tool(&session, "schema", json!({"timeout_ms": 0})).await;
+    assert_eq!(invalid.unwrap_err(), "invalid_request");
+}

@@ -121,6 +121,8 @@ fn add_timeout_header(document: &mut OpenApi) {
     let header = ParameterBuilder::new().name(TIMEOUT_HEADER).parameter_in(ParameterIn::Header);
     let header = header.description(Some(description)).schema(Some(schema)).build();
     for (_, item) in document.paths.paths.iter_mut().filter(|(path, _)| path.starts_with("/v1/")) {
-        item.parameters.get_or_insert_default().push(header.clone());
+        for operation in [&mut item.get, &mut item.post, &mut item.delete].into_iter().flatten() {
+            operation.parameters.get_or_insert_default().push(header.clone());
+        }
     }
 }

@@ -54,6 +54,11 @@ pub struct RequestTimes {
 }
 
 impl RequestTimes {
+    /// Returns the whole duration.
+    pub fn compute_total(&self) -> Duration {
+        self.durations.iter().sum()
+    }
+
     /// Returns the time spent in `phase`.
     pub fn get_duration(&self, phase: Phase) -> Duration {
         self.durations[phase as usize]

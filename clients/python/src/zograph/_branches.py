@@ -204,11 +204,17 @@ class BranchOperations(Operations):
         cursor: str | None = None,
         limit: int | None = None,
         wait_s: int = 0,
+        table: str | None = None,
         **options: Unpack[BranchOptions],
     ) -> ChangePage:
         """Returns the next page of the change feed; waits up to `wait_s` (20) for a commit."""
         fields = self._build_fields(
-            options, after_version=after_version, cursor=cursor, limit=limit, wait_s=wait_s
+            options,
+            after_version=after_version,
+            cursor=cursor,
+            limit=limit,
+            wait_s=wait_s,
+            table=table,
         )
         return await self._session.fetch_json("GET", "/v1/changes", fields, ChangePage)
 

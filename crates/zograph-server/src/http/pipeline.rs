@@ -11,7 +11,7 @@ use axum::http::uri::Authority;
 use axum::http::{HeaderMap, Uri, header};
 use axum::response::{IntoResponse, Response};
 use futures::FutureExt;
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 use tower::ServiceExt;
 use zograph::run_with_memory_budget;
 use zograph_commit::{Error, ErrorCode, Result};
@@ -33,7 +33,7 @@ pub(crate) async fn run_request(
     remote_address: Option<IpAddr>,
     mut request: Request,
 ) -> Response {
-    let (start_time, timer) = (Instant::now(), RequestTimer::default());
+    let timer = RequestTimer::default();
     let (method, uri) = (request.method().clone(), request.uri().clone());
     let abort_signal = request.extensions_mut().remove();
     let mut admitted_caller = None;
@@ -84,11 +84,11 @@ pub(crate) async fn run_request(
             reserve_response(caller, response, abort_signal).unwrap_or_else(build_error_response);
     }
 
-    let duration = start_time.elapsed();
+    let times = timer.read_times();
+    let duration = times.compute_total();
     let error = response.extensions().get::<Error>();
     state.metrics.record_request(&method, uri.path(), error.map(|error| error.code), duration);
     let write = admitted_caller.as_ref().and_then(Caller::get_write);
-    let times = timer.read_times();
     let get_phase_ms = |phase| convert_to_ms(times.get_duration(phase));
     // Text is recorded as `&str` and never with `%`, so that the text format escapes it.
     macro_rules! log_request {

@@ -1,12 +1,13 @@
 //! The change feed: every commit of a branch once, in order.
 
-use std::time::Duration;
+use std::{pin::pin, time::Duration};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 use zograph_commit::{Commit, Error, ErrorCode, Result};
 use zograph_graph::Direction;
+use zograph_store::{Phase, wait_in_phase};
 
 use super::{
     ChangesRequest, ChangesResponse, FeedCommit,
@@ -49,13 +50,12 @@ impl Database {
         let limit = resolve_page_length(request.limit, DEFAULT_ROW_PAGE_LENGTH)?;
         let budget = &mut PageBudget::new(limit);
         let deadline = Instant::now() + Duration::from_secs(request.wait_s.min(MAX_WAIT_S));
-        let scope = self.create_cursor_scope(("changes", &request.branch)).await?;
-        let mut position = match (
-            decode_cursor::<FeedPosition>(&scope, request.cursor.as_deref())?,
-            request.after_version,
-        ) {
-            (Some(position), _) => position,
-            (None, version) => self.find_feed_start(&request.branch, version).await?,
+        let subject = request.table.as_ref().map(|table| format!("changes of {table}"));
+        let subject = subject.as_deref().unwrap_or("changes");
+        let scope = self.create_cursor_scope((subject, &request.branch)).await?;
+        let mut position = match decode_cursor(&scope, request.cursor.as_deref())? {
+            Some(position) => position,
+            None => self.find_feed_start(request).await?,
         };
         if position.is_deleted {
             let message =
@@ -69,7 +69,7 @@ impl Database {
             if !commits.is_empty() || Instant::now() >= deadline {
                 break commits;
             }
-            sleep(POLL_INTERVAL).await;
+            wait_in_phase(Phase::Idle, pin!(sleep(POLL_INTERVAL))).await;
         };
         // The entries share the buffers of the log, and the page reads its rows from snapshots.
         let mut key_bytes = 0;
@@ -84,8 +84,7 @@ impl Database {
             next_cursor: String::new(),
         };
         for commit in commits {
-            self.read_commit_changes(&request.branch, commit, &mut position, budget, &mut response)
-                .await?;
+            self.read_commit_changes(request, commit, &mut position, budget, &mut response).await?;
             if position.is_deleted || budget.is_exhausted() {
                 break;
             }
@@ -93,11 +92,8 @@ impl Database {
         Ok(ChangesResponse { next_cursor: encode_cursor(&scope, &position), ..response })
     }
 
-    async fn find_feed_start(
-        &self,
-        branch: &str,
-        after_version: Option<u64>,
-    ) -> Result<FeedPosition> {
+    async fn find_feed_start(&self, request: &ChangesRequest) -> Result<FeedPosition> {
+        let ChangesRequest { branch, after_version, table, .. } = request;
         let latest = self.open_state(branch, None).await?;
         let version = after_version.unwrap_or(latest.lineage.created_version);
         if version > latest.revision.version {
@@ -105,19 +101,24 @@ impl Database {
                 format!("`after_version` is {version}, but the latest is {}", latest.revision);
             return Err(Error::new(ErrorCode::NotFound, message));
         }
+        // A mistyped name would otherwise give an empty feed.
+        if let Some(name) = table.as_ref().filter(|name| latest.schema.find_table(name).is_none()) {
+            let start_version = version.max(latest.lineage.created_version);
+            self.open_state(branch, Some(start_version)).await?.schema.get_table(name)?;
+        }
         Ok(FeedPosition { version, ..FeedPosition::default() })
     }
 
     /// Adds to `response` as much of `commit` as `budget` allows, and advances `position`.
     async fn read_commit_changes(
         &self,
-        branch: &str,
+        request: &ChangesRequest,
         commit: Commit,
         position: &mut FeedPosition,
         budget: &mut PageBudget,
         response: &mut ChangesResponse,
     ) -> Result<()> {
-        let version = commit.entry.version;
+        let (branch, version) = (request.branch.as_str(), commit.entry.version);
         let open = |version, is_live| async move {
             let revision = Revision { branch: branch.to_owned(), version };
             if is_live {
@@ -130,6 +131,9 @@ impl Database {
         let new = open(version, commit.liveness != Some(false)).await?;
         let states = StatePair { old: &old, new: &new };
         let mut pairs = states.list_table_pairs();
+        if let Some(name) = &request.table {
+            pairs.retain(|pair| pair.sides.iter().flatten().any(|table| &table.name == name));
+        }
         let (schema_changes, index_changes) = states.list_schema_changes(&pairs)?;
         let find_entries = |table: zograph_graph::TableId| {
             commit.changes.iter().find(|(tree, _)| *tree == table.get_tree(Direction::Outgoing))
@@ -155,7 +159,7 @@ impl Database {
                 )
             };
             position.partial = reader.read_tables(&pairs, start.as_ref(), scan_keys).await?;
-        } else {
+        } else if !pairs.is_empty() {
             let path = self.find_change_path(&old, &new).await?;
             let scan_keys = |table, after: Option<&[u8]>| path.scan_candidates(table, after);
             position.partial = reader.read_tables(&pairs, start.as_ref(), scan_keys).await?;

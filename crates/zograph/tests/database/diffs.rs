@@ -144,3 +144,50 @@ async fn computed_and_parsed_nan_are_one_value() {
         harness.database.commit(parse(request)).await.unwrap();
     }
 }
+
+/// Returns the row changes and the commits of `main`'s whole feed.
+async fn read_feed(
+    harness: &Harness,
+    table: Option<&str>,
+    limit: usize,
+) -> [Vec<serde_json::Value>; 2] {
+    let (mut changes, mut commits, mut cursor) = (Vec::new(), Vec::new(), None);
+    loop {
+        let request = parse(json!({"table": table, "limit": limit, "cursor": cursor}));
+        let page = harness.database.get_changes(request).await.unwrap();
+        changes.extend(page.changes.iter().map(to_json));
+        commits.extend(page.commits.iter().map(to_json));
+        if cursor.replace(page.next_cursor.clone()) == Some(page.next_cursor) {
+            return [changes, commits];
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn feed_of_one_table_equals_the_filtered_feed() {
+    let harness = Harness::create(1).await;
+    harness.commit("main", upsert_files("a", 5, 1)).await;
+    let mutations =
+        json!([upsert_file("b", 1), upsert_import("b", "a000000"), upsert_import("b", "b")]);
+    harness.commit("main", mutations).await;
+    harness.commit("main", json!([delete_file("a000000")])).await;
+    harness.database.restore_version(parse(json!({"version": 4}))).await.unwrap();
+    let all = read_feed(&harness, None, 1000).await;
+    for (table, limit) in [("File", 1), ("File", 1000), ("Imports", 1), ("Imports", 3)] {
+        let [mut changes, mut commits] = all.clone();
+        changes.retain(|change| change["table"] == table);
+        for commit in &mut commits {
+            commit["schema_changes"].as_array_mut().unwrap().retain(|it| it["table"] == table);
+        }
+        assert!(changes.len() > 3);
+        assert_eq!(read_feed(&harness, Some(table), limit).await, [changes, commits]);
+    }
+
+    let get_changes = async |request| harness.database.get_changes(parse(request)).await;
+    harness.commit("main", json!([{"op": "drop_table", "table": "Imports"}])).await;
+    let page = get_changes(json!({"table": "Imports", "after_version": 6})).await.unwrap();
+    assert_eq!((page.changes.len(), page.commits[0].schema_changes.len()), (2, 1));
+    assert_error(get_changes(json!({"table": "Flie"})).await, zograph::ErrorCode::NotFound, "Flie");
+    let unfiltered = get_changes(json!({"cursor": page.next_cursor})).await;
+    assert_error(unfiltered, zograph::ErrorCode::InvalidRequest, "cursor");
+}

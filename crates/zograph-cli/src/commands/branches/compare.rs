@@ -48,6 +48,9 @@ pub(in crate::commands) enum Command {
         /// Continue at the `next_cursor` of an earlier page
         #[arg(long, conflicts_with = "after_version")]
         cursor: Option<String>,
+        /// Print only the changes of this table
+        #[arg(long, short)]
+        table: Option<String>,
         /// Wait for further commits
         #[arg(long, short)]
         follow: bool,
@@ -94,11 +97,12 @@ pub(super) async fn run_command(command: Command, client: &Client, output: Outpu
             }
             print_diff(request, client, output).await
         }
-        Command::Changes { branch, after_version, cursor, follow } => {
+        Command::Changes { branch, after_version, cursor, table, follow } => {
             let wait_s = if follow { WAIT_S } else { 0 };
             let request = ChangesRequest {
                 branch: branch.branch,
                 after_version,
+                table,
                 cursor,
                 limit: None,
                 wait_s,

@@ -149,6 +149,8 @@ pub struct ChangesRequest {
     pub branch: String,
     /// Starts after this version. Without it and `cursor`, starts after the branch's creation.
     pub after_version: Option<u64>,
+    /// Only the changes of the table with this name. `commits` still lists every commit.
+    pub table: Option<String>,
     /// The `next_cursor` of the previous page.
     pub cursor: Option<String>,
     /// The most row changes, and the most commits, to return; 1,000 by default.

@@ -87,6 +87,13 @@ async fn agent_works_on_its_own_branches_and_cannot_change_main() {
         let query = json!({"branch": branch, "query": "MATCH (c:Counter) RETURN c.value"});
         assert_eq!(call("query", query).await.unwrap()["rows"], json!([[expected]]));
     }
+    let dry_run = call("merge", json!({"source": "agent/b", "dry_run": true})).await.unwrap();
+    assert_eq!(dry_run["tables"], json!(["Counter"]));
+    // A SCIP index with a project root and one empty document.
+    let inputs = json!([{"name": "index", "content": "CgMaAXISBgoEYS5weQ=="}]);
+    let load =
+        call("load", json!({"branch": "agent/b", "scip": {}, "inputs": inputs})).await.unwrap();
+    assert_eq!(load["tables"][0]["table"], "File");
     let tools = session.list_all_tools().await.unwrap();
     assert_eq!(tools.len(), 11);
     for tool in tools {

@@ -58,6 +58,6 @@ def test_tokens_and_branches_report_their_expiry(tmp_path, monkeypatch, create_c
         client.create_branch("a", idle_timeout_s=60, discard_unmerged=True)
         branch, main = client.list_branches(details=True)
         assert (branch.details.owner, branch.details.discard_unmerged) == ("agent", True)
-        assert branch.details.expires_at - branch.updated_at == timedelta(seconds=60)
+        assert branch.details.expires_at - branch.details.updated_at == timedelta(seconds=60)
         assert main.details.expires_at is None
         assert client.list_branches()[0].details is None

@@ -131,6 +131,7 @@ class BranchDetails(Struct, frozen=True):
     """`owner` is the name of the token that created the branch."""
 
     created_at: datetime
+    updated_at: datetime
     owner: str | None
     expires_at: datetime | None
     discard_unmerged: bool
@@ -139,7 +140,6 @@ class BranchDetails(Struct, frozen=True):
 class BranchInfo(Struct, frozen=True):
     name: str
     version: int
-    updated_at: datetime | None = None
     details: BranchDetails | None = None
 
 

@@ -172,11 +172,11 @@ async fn run_branch_command(command: BranchCommand, client: &Client, output: Out
 
 fn format_branch(branch: BranchInfo) -> Vec<String> {
     let mut row = vec![branch.name, branch.version.to_string()];
-    if let Some(BranchDetails { created_at, owner, expires_at, .. }) = branch.details {
+    if let Some(BranchDetails { created_at, updated_at, owner, expires_at, .. }) = branch.details {
         row.extend([
             created_at,
             owner.unwrap_or_default(),
-            branch.updated_at,
+            updated_at,
             expires_at.unwrap_or_default(),
         ]);
     }

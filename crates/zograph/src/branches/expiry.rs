@@ -92,6 +92,7 @@ impl Database {
         let expiry = Expiry::find(&creation);
         Ok(Some(BranchDetails {
             created_at: creation.time,
+            updated_at: format_time(branch.time_ms),
             owner: creation.author,
             expires_at: expiry.map(|expiry| format_time(expiry.compute_time_ms(branch))),
             discard_unmerged: expiry.is_some_and(|expiry| expiry.discard_unmerged),

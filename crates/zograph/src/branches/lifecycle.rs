@@ -18,7 +18,7 @@ use super::{
 use crate::{
     CommitKind, Database, MAIN_BRANCH, WriteResponse,
     cursor::{decode_cursor, encode_cursor},
-    history::{CommitDetails, format_time},
+    history::CommitDetails,
     limits::{DEFAULT_LIST_PAGE_LENGTH, resolve_page_length},
     write::WriteOptions,
 };
@@ -211,10 +211,9 @@ impl Database {
         let has_details = request.details;
         let described = stream::iter(branches).map(|branch| async move {
             let details = if has_details { self.read_details(&branch).await? } else { None };
-            let (name, version, updated_at) =
-                (branch.name, branch.version, format_time(branch.time_ms));
+            let (name, version) = (branch.name, branch.version);
             let is_listed = details.is_some() == has_details;
-            Ok::<_, Error>(is_listed.then_some(BranchInfo { name, version, updated_at, details }))
+            Ok::<_, Error>(is_listed.then_some(BranchInfo { name, version, details }))
         });
         let branches: Vec<_> = described.buffered(CONCURRENT_READ_COUNT).try_collect().await?;
         Ok(ListBranchesResponse { branches: branches.into_iter().flatten().collect(), next_cursor })

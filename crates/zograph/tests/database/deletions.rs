@@ -187,9 +187,12 @@ async fn details_have_the_creation_and_an_expiry_that_follows_the_latest_commit(
     let parse_ms = |time: &serde_json::Value| {
         time.as_str().unwrap().parse::<jiff::Timestamp>().unwrap().as_millisecond()
     };
-    let [created_ms, updated_ms, expiry_ms] =
-        [&branch["details"]["created_at"], &branch["updated_at"], &branch["details"]["expires_at"]]
-            .map(parse_ms);
+    let [created_ms, updated_ms, expiry_ms] = [
+        &branch["details"]["created_at"],
+        &branch["details"]["updated_at"],
+        &branch["details"]["expires_at"],
+    ]
+    .map(parse_ms);
     assert!((29_000..32_000).contains(&(updated_ms - created_ms)), "{branch}");
     assert_eq!(expiry_ms - updated_ms, 100_000);
     assert_eq!(

@@ -94,7 +94,7 @@ mod json_text {
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct ListBranchesRequest {
-    /// Adds each branch's creation time, owner and expiry, which takes several store requests.
+    /// Adds each branch's age, owner and expiry, which takes several store requests.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub details: bool,
     /// The most branches to return; 100 by default.
@@ -119,18 +119,18 @@ pub struct BranchInfo {
     pub name: String,
     /// The latest version.
     pub version: u64,
-    /// The time of the latest commit, in RFC 3339.
-    pub updated_at: String,
     /// Present if the request has `details`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub details: Option<BranchDetails>,
 }
 
-/// What the creation of a branch has fixed.
+/// The age, owner and expiry of a branch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct BranchDetails {
     /// The time of the creation, in RFC 3339.
     pub created_at: String,
+    /// The time of the latest commit, in RFC 3339.
+    pub updated_at: String,
     /// The name of the token that created the branch; null if there was none.
     pub owner: Option<String>,
     /// When the branch expires unless it gets another commit; null if it never does.

@@ -9,6 +9,7 @@ use zograph_store::{Runtime, Store};
 use zograph_table::FileNamer;
 
 use crate::context::{BranchScope, Context, REQUEST_TIMEOUT};
+use crate::followers::{BranchRoles, Followers};
 use crate::format::{
     Batch, Checkpoint, CheckpointRef, IntentIndex, LogEntry, StoredHead, WRITE_ID_TREE, WriteRecord,
 };
@@ -16,7 +17,7 @@ use crate::heads::HeadTracker;
 use crate::log::{LogReader, View};
 use crate::operations::{MaintenanceOperation, Request, validate_write_id};
 use crate::peer::{EpochWatch, PeerClient};
-use crate::reader::Reader;
+use crate::reader::{ReadRoute, Reader};
 use crate::routing::Router;
 use crate::{BranchName, Commit, Error, ErrorCode, Receipt, Result, Snapshot, Write, WriteError};
 
@@ -34,6 +35,7 @@ pub(crate) struct Components {
     pub(crate) log: Arc<LogReader>,
     pub(crate) view: Arc<View>,
     pub(crate) router: Arc<Router>,
+    pub(crate) followers: Arc<Followers>,
     pub(crate) reader: Arc<Reader>,
 }
 
@@ -51,8 +53,10 @@ impl Branch {
         let view = View::new(heads.clone(), peers.clone(), log.clone());
         let router = Router::new(heads.clone(), peers.clone(), log.clone(), view.clone());
         peers.epoch_watch.get_or_init(|| Arc::downgrade(&router) as Weak<dyn EpochWatch>);
-        let reader = Reader::new(heads.clone(), peers.clone(), log.clone(), view.clone());
-        Self(Arc::new(Components { scope, heads, peers, log, view, router, reader }))
+        let followers = Followers::new(heads.clone(), peers.clone(), view.clone(), router.clone());
+        let reader =
+            Reader::new(heads.clone(), peers.clone(), log.clone(), view.clone(), followers.clone());
+        Self(Arc::new(Components { scope, heads, peers, log, view, router, followers, reader }))
     }
 
     /// The name of the branch.
@@ -79,6 +83,7 @@ impl Branch {
         write.validate().map_err(WriteError::Refused)?;
         // A job that sends its write again is the same request, and its commit is no replay.
         let nonce = write.job.map_or_else(|| self.runtime().generate_u64(), |job| job.0 as u64);
+        self.0.followers.record_request(false);
         self.0.router.send_request(Request::Write { write, nonce }).await
     }
 
@@ -286,14 +291,19 @@ impl Branch {
         self.retry_read(|| self.0.scope.limit_read_time(fetch())).await
     }
 
-    /// Has the committer answer a read of `version`, or of the latest state as [`read`](Self::read)
-    /// defines it, with [`Evaluator::answer_read`](crate::Evaluator::answer_read). Returns `None` if
-    /// the caller should use `read` instead, and then may not have called `encode_payload`.
+    /// Has a follower pass the payload to its [`ReadHandler`](crate::ReadHandler), and returns the
+    /// result. Returns `None` if the caller should run the read itself, and then may not have called
+    /// `encode_payload`.
     pub async fn forward_read(
         &self,
-        version: Option<u64>,
+        route: ReadRoute,
         encode_payload: impl FnOnce() -> Option<Bytes>,
     ) -> Option<Result<Bytes>> {
-        self.0.reader.forward_read(version, encode_payload).await
+        self.0.reader.forward_read(route, encode_payload).await
+    }
+
+    /// Returns the present committer and its followers.
+    pub async fn read_roles(&self) -> Result<BranchRoles> {
+        self.0.scope.limit_read_time(self.0.followers.read_roles()).await
     }
 }

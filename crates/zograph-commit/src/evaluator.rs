@@ -3,7 +3,7 @@
 use async_trait::async_trait;
 use bytes::Bytes;
 
-use crate::{Result, Snapshot, Transaction};
+use crate::{Result, Transaction};
 
 /// Gives payloads their meaning. Every process that opens a store must use the same evaluator.
 #[async_trait]
@@ -13,10 +13,4 @@ pub trait Evaluator: Send + Sync {
     /// It may be called several times for one request, and cancelled at any await, so it must
     /// have no other effect.
     async fn evaluate(&self, payload: &Bytes, transaction: &mut Transaction) -> Result<Bytes>;
-
-    /// Answers the `payload` of [`Branch::forward_read`](crate::Branch::forward_read) from
-    /// `snapshot`. `None` leaves the read to its sender, for example because it is expensive.
-    async fn answer_read(&self, _payload: Bytes, _snapshot: Snapshot) -> Result<Option<Bytes>> {
-        Ok(None)
-    }
 }

@@ -35,7 +35,7 @@ pub(crate) struct Cost {
 }
 
 /// Identifies a sending process.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct SenderId(pub(crate) u64);
 
 /// What a sender would have in flight in one class, in units.

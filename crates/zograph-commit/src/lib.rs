@@ -15,11 +15,12 @@
 //! | `identity`, `options`, `context` | What the branches of a node share |
 //! | `operations` | The kinds of request, and how each is decided |
 //! | `heads` | The head tracker: reads, checks and upgrades heads |
-//! | `peer` | Calls the committer, and tracks whether it answers |
+//! | `peer` | Calls other processes; the failure detector |
 //! | `log` | Fetches the log, and holds the latest state |
 //! | `committer` | Orders, publishes and checkpoints requests |
 //! | `routing` | The router: delivers a request to the committer, and takes over from a failed one |
-//! | `reader` | Resolves versions, and forwards reads |
+//! | `followers` | Appoints followers, applies the log as one, and takes over as the standby |
+//! | `reader` | Resolves versions, and sends reads to followers |
 //! | `branch`, `peer_handler`, `node`, `listing` | The public handles |
 //! | `jobs`, `pins`, `retention`, `compaction` | Long operations, and what must stay readable |
 //! | `collection`, `verification`, `backup` | Deletes, checks and copies the retained objects |
@@ -35,6 +36,7 @@ mod context;
 mod error;
 mod evaluator;
 mod flow;
+mod followers;
 pub mod format;
 mod heads;
 mod identity;
@@ -65,6 +67,7 @@ pub use collection::{
 pub use compaction::{Compaction, CompactionOptions, CompactionReport, RunTotals};
 pub use error::{Error, ErrorCode, Result, WriteError};
 pub use evaluator::Evaluator;
+pub use followers::BranchRoles;
 pub use format::{
     BulkEdit, CATALOG_TREE, Claim, DatabaseId, JobId, JobProgress, LogEntry, MAX_TREE_COUNT, Pin,
     PinHolder, Receipt, Rewrite, compute_digest,
@@ -74,15 +77,15 @@ pub use identity::{register_branch, reserve_database_id};
 pub use jobs::{Job, JobStart};
 pub use listing::BranchInfo;
 pub use name::{BranchName, MAIN_BRANCH};
-pub use node::Node;
+pub use node::{Node, ReadHandler};
 pub use operations::{
     COLLECTION_JOB_KIND, JobRequest, JobState, JobStatus, MAX_RESULT_BYTES, MAX_WRITE_ID_BYTES,
     Write, generate_write_id, validate_write_id,
 };
 pub use options::{NodeOptions, PublishOptions, ThreadPools};
-pub use reader::Commit;
+pub use reader::{Commit, ReadRoute};
 pub use retention::{DEFAULT_RETENTION, Retention};
 pub use state::{MAX_COMMIT_BYTES, ScanPage, Snapshot, Transaction};
-pub use statistics::{BATCH_SIZE_BOUNDS, Counter, NodeStatistics};
-pub use transport::{Transport, TransportError};
+pub use statistics::{BATCH_SIZE_BOUNDS, Counter, FollowerInfo, NodeStatistics};
+pub use transport::{Lane, Transport, TransportError};
 pub use verification::VerificationReport;

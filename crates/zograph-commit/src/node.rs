@@ -1,12 +1,12 @@
 //! One process's access to a database: its branches, caches and roles.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::time::Instant;
@@ -35,11 +35,16 @@ struct OpenBranches {
     next_eviction: Instant,
 }
 
+/// Runs the payload of [`Branch::forward_read`] on a follower's node. It must read as it would for a
+/// client of that node.
+pub type ReadHandler = fn(Node, Bytes) -> BoxFuture<'static, Result<Bytes>>;
+
 /// A process's handle to one database. Cheap to clone.
 #[derive(Clone)]
 pub struct Node {
     pub(crate) context: Arc<Context>,
     branches: Arc<Mutex<OpenBranches>>,
+    read_handler: Arc<OnceLock<ReadHandler>>,
 }
 
 impl Node {
@@ -85,7 +90,7 @@ impl Node {
             is_shut_down: AtomicBool::new(false),
             last_shed_write: Mutex::default(),
         };
-        Self { context: Arc::new(context), branches }
+        Self { context: Arc::new(context), branches, read_handler: Arc::default() }
     }
 
     /// The object store.
@@ -124,7 +129,18 @@ impl Node {
     /// Answers a message that a peer's [`Transport`] sent.
     pub async fn handle_peer_request(&self, request: Bytes) -> Bytes {
         let find_branch = |name: &str| Some(self.branches.lock().by_name.get(name)?.0.clone());
-        peer_handler::handle_request(request, find_branch).await
+        let create_read = |payload| Some(self.read_handler.get()?(self.clone(), payload));
+        peer_handler::handle_request(request, find_branch, create_read).await
+    }
+
+    /// Lets this node answer reads as a follower. Only the first call has an effect.
+    pub fn set_read_handler(&self, handler: ReadHandler) {
+        self.read_handler.get_or_init(|| handler);
+    }
+
+    /// Whether [`Branch::forward_read`] can ever return an answer.
+    pub fn forwards_reads(&self) -> bool {
+        self.context.options.forwards_reads && self.context.options.transport.is_some()
     }
 
     /// Runs `read`, which may use several branches, and repeats it as [`Branch::read`] does if the
@@ -161,6 +177,11 @@ impl Node {
                 statistics.committer_branches.push(branch.name().to_string());
                 statistics.pending_request_count += committer.count_pending() as u64;
                 statistics.compaction_backlog += committer.count_unmerged_runs() as u64;
+                let roster = branch.0.followers.coordinator.answer_applicant(&committer, None);
+                let followers = roster.followers.into_iter();
+                statistics.followers.extend(followers.map(|it| (branch.name().to_string(), it)));
+            } else if branch.0.followers.is_following() {
+                statistics.followed_branches.push(branch.name().to_string());
             }
         }
         statistics
@@ -192,7 +213,9 @@ impl OpenBranches {
     /// Drops the least recently used branches that nothing refers to, beyond the memory limit.
     fn evict_idle_branches(&mut self) {
         let idle = self.by_name.iter().filter(|(_, (branch, _))| {
-            Arc::strong_count(&branch.0) == 1 && !branch.0.router.role.is_claimed()
+            Arc::strong_count(&branch.0) == 1
+                && !branch.0.router.role.is_claimed()
+                && !branch.0.followers.is_following()
         });
         let mut idle: Vec<_> = idle.collect();
         idle.sort_by_key(|(_, (_, last_use))| std::cmp::Reverse(*last_use));

@@ -1,24 +1,36 @@
 //! Answers the messages of other processes.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
+use futures::future::BoxFuture;
+use tokio::time::timeout;
 use zograph_store::{decode_object, encode_object};
 
-use crate::format::Epoch;
-use crate::peer::{Envelope, PeerRequest, PeerResponse};
+use crate::format::{Epoch, StoredHead};
+use crate::peer::{BASE_TIMEOUT, Envelope, PeerRequest, PeerResponse};
 use crate::{Branch, Result};
 
 pub(crate) async fn handle_request(
     message: Bytes,
     find_branch: impl FnOnce(&str) -> Option<Branch>,
+    create_read: impl FnOnce(Bytes) -> Option<BoxFuture<'static, Result<Bytes>>>,
 ) -> Bytes {
     let envelope = decode_object::<Envelope>("peer request", &message);
     // A committer holds tens of thousands of these calls, so each keeps as little as it can.
     drop(message);
     let response = match envelope {
-        Ok(Envelope { branch, epoch, request }) => match find_branch(&branch) {
-            Some(branch) => answer_request(&branch, epoch, request).await,
-            None => Ok(PeerResponse::NotCommitter),
-        },
+        Ok(Envelope { branch, database_id, epoch, request }) => {
+            let has_database = |branch: &Branch| {
+                branch.0.heads.get_latest().is_some_and(|it| it.head.database_id == database_id)
+                    || branch.0.router.role.is_claimed()
+                        && branch.0.scope.context.identity.get_database_id() == Some(database_id)
+            };
+            match find_branch(&branch).filter(has_database) {
+                Some(branch) => answer_request(&branch, epoch, request, create_read).await,
+                None => Ok(PeerResponse::NotCommitter),
+            }
+        }
         Err(error) => Err(error.into()),
     };
     encode_object(&response.unwrap_or_else(|error| {
@@ -31,13 +43,59 @@ async fn answer_request(
     branch: &Branch,
     epoch: Epoch,
     request: PeerRequest,
+    create_read: impl FnOnce(Bytes) -> Option<BoxFuture<'static, Result<Bytes>>>,
+) -> Result<PeerResponse> {
+    let followers = &branch.0.followers;
+    Ok(match request {
+        PeerRequest::Read { .. } | PeerRequest::PingFollower if !followers.accepts_reads() => {
+            PeerResponse::NotFollower
+        }
+        PeerRequest::PingFollower => PeerResponse::Acknowledged,
+        PeerRequest::Read { affinity, payload } => match create_read(payload) {
+            Some(read) => Box::pin(branch.0.reader.answer_forwarded_read(affinity, read)).await,
+            None => PeerResponse::NotFollower,
+        },
+        PeerRequest::AwaitRoleChange { sequence } => {
+            Box::pin(await_role_change(branch, epoch, sequence)).await
+        }
+        request => return answer_as_committer(branch, epoch, request).await,
+    })
+}
+
+async fn await_role_change(branch: &Branch, epoch: Epoch, sequence: u64) -> PeerResponse {
+    let (role, followers) = (&branch.0.router.role, &branch.0.followers);
+    let is_watching = || role.is_claimed() || followers.get_standby_status().is_some();
+    let has_moved = |latest: &Option<Arc<StoredHead>>| {
+        latest.as_ref().is_some_and(|it| it.head.sequence > sequence && !it.head.is_held_by(epoch))
+    };
+    if is_watching() {
+        drop(timeout(BASE_TIMEOUT * 2, branch.0.heads.subscribe().wait_for(has_moved)).await);
+    }
+    match Some(branch.0.heads.get_latest()).filter(has_moved).flatten() {
+        Some(stored) => PeerResponse::Head {
+            stored: Some((stored.bytes.clone(), stored.etag.clone())),
+            acknowledged: None,
+        },
+        None if is_watching() => PeerResponse::Watching {
+            is_committer_responsive: followers.get_standby_status() == Some(true),
+        },
+        None => PeerResponse::NotCommitter,
+    }
+}
+
+async fn answer_as_committer(
+    branch: &Branch,
+    epoch: Epoch,
+    request: PeerRequest,
 ) -> Result<PeerResponse> {
     let Some(committer) = branch.0.router.role.find_committer(epoch).await else {
         return Ok(PeerResponse::NotCommitter);
     };
+    let coordinator = &branch.0.followers.coordinator;
     Ok(match request {
         PeerRequest::Submit(attempt) => {
             committer.record_network_request();
+            coordinator.sample_attempt(&attempt);
             match committer.submit(attempt).await {
                 Some((reply, credit)) => {
                     PeerResponse::Reply { reply, generation: committer.get_generation(), credit }
@@ -79,12 +137,15 @@ async fn answer_request(
             branch.0.heads.observe_head_object(bytes, etag, 0)?;
             PeerResponse::Acknowledged
         }
-        PeerRequest::Read { version, payload } => {
-            let read = branch.0.reader.clone().answer_forwarded_read(version, payload);
-            let answer = branch.0.scope.context.pools.reads.spawn(read).await;
-            let position =
-                branch.0.heads.get_latest().map_or(0, |stored| stored.head.state.position);
-            PeerResponse::Read { answer, position }
+        PeerRequest::ReadRoster(applicant) => {
+            PeerResponse::Roster(coordinator.answer_applicant(&committer, Some(applicant)), None)
         }
+        PeerRequest::Heartbeat(report) => {
+            let (roster, briefing) = coordinator.answer_report(&committer, &report);
+            PeerResponse::Roster(roster, briefing)
+        }
+        PeerRequest::Read { .. }
+        | PeerRequest::PingFollower
+        | PeerRequest::AwaitRoleChange { .. } => PeerResponse::Failed,
     })
 }

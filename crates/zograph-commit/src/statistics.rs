@@ -2,6 +2,8 @@
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use serde::{Deserialize, Serialize};
+
 macro_rules! define_counters {
     ($($variant:ident $name:literal $description:literal,)*) => {
         /// A kind of event that a node counts.
@@ -57,11 +59,29 @@ define_counters! {
     Checkpoints "checkpoints" "Checkpoints installed.",
     Merges "merges" "Background merges of runs published.",
     JobsAborted "jobs_aborted" "Jobs aborted for missing heartbeats.",
-    ForwardedReads "forwarded_reads" "Reads that the branch's committer answered for this process.",
-    FailedForwards "failed_forwards" "Forwarded reads that were declined or timed out, and ran locally.",
+    Appointments "appointments" "Times that this process became a follower.",
+    ForwardedReads "forwarded_reads" "Reads that a follower answered for this process.",
+    FailedForwards "failed_forwards" "Reads that ran locally because no follower could answer them.",
+    RefusedReads "refused_reads" "Reads refused because their followers were overloaded.",
+    FollowerReads "follower_reads" "Reads answered for other processes.",
     StateLoads "state_loads" "Branch states loaded from a checkpoint.",
     HistoryLoads "history_loads" "Earlier versions reconstructed from a checkpoint.",
     MissingFileRetries "missing_file_retries" "Reads repeated because a file was missing.",
+}
+
+/// A process that the committer has appointed to apply its log.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FollowerInfo {
+    /// Where peers reach it.
+    pub address: String,
+    /// Whether it takes over if the committer fails.
+    pub is_standby: bool,
+    /// Whether other processes send it their reads.
+    pub serves_reads: bool,
+    /// The number of commits that it had not applied at its last heartbeat; `None` while it loads.
+    pub lag: Option<u64>,
+    /// The CPU that reads take on it, in thousandths of a core.
+    pub load_millicores: u32,
 }
 
 /// The inclusive upper bounds of the buckets of [`NodeStatistics::batch_size_counts`].
@@ -76,6 +96,10 @@ pub struct NodeStatistics {
     pub batch_size_counts: [u64; BATCH_SIZE_BOUNDS.len()],
     /// The branches whose committer this node is.
     pub committer_branches: Vec<String>,
+    /// The followers of those branches, each with the name of its branch.
+    pub followers: Vec<(String, FollowerInfo)>,
+    /// The branches whose follower this node is.
+    pub followed_branches: Vec<String>,
     /// Requests that this node has accepted as committer and not yet answered.
     pub pending_request_count: u64,
     /// Runs of those branches that are due to be merged.
@@ -121,6 +145,8 @@ impl Counters {
             counters: Counter::ALL.iter().copied().zip(self.values.iter().map(load)).collect(),
             batch_size_counts: self.batch_size_counts.each_ref().map(load),
             committer_branches: Vec::new(),
+            followers: Vec::new(),
+            followed_branches: Vec::new(),
             pending_request_count: 0,
             compaction_backlog: 0,
         }

@@ -9,6 +9,28 @@ pub trait Transport: Send + Sync {
     /// Sends `request` to `address` and returns the response. The caller sets the timeout and
     /// cancels the call by dropping it.
     async fn call(&self, address: &str, request: Bytes) -> Result<Bytes, TransportError>;
+
+    /// Like [`call`](Self::call), for a transport that keeps the calls of one lane from delaying
+    /// those of another.
+    async fn call_in_lane(
+        &self,
+        address: &str,
+        _lane: Lane,
+        request: Bytes,
+    ) -> Result<Bytes, TransportError> {
+        self.call(address, request).await
+    }
+}
+
+/// A class of calls that should have a connection of its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Lane {
+    /// Writes, heads and the log.
+    Commits,
+    /// Reads, whose answers may be large.
+    Reads,
+    /// The calls whose delay causes a takeover.
+    Heartbeats,
 }
 
 /// Why a call has no response.

@@ -34,8 +34,6 @@ pub struct Limits {
     pub memory_bytes: usize,
     /// The size of the result rows in memory.
     pub result_bytes: usize,
-    /// The work, in units of about one row in one operator.
-    pub work_units: usize,
 }
 
 impl Limits {
@@ -44,15 +42,6 @@ impl Limits {
         timeout: Duration::from_secs(20),
         memory_bytes: 256 * MEBIBYTE,
         result_bytes: 32 * MEBIBYTE,
-        work_units: usize::MAX,
-    };
-
-    /// The limits of a read query that the committer runs for another process: about 2 ms of CPU.
-    pub const FORWARDED: Self = Self {
-        timeout: Duration::from_secs(1),
-        memory_bytes: 4 * MEBIBYTE,
-        result_bytes: MEBIBYTE,
-        work_units: 8_192,
     };
 
     /// The limits of a write query, which runs on the committer and whose result is stored with
@@ -61,6 +50,5 @@ impl Limits {
         timeout: Duration::from_secs(5),
         memory_bytes: 128 * MEBIBYTE,
         result_bytes: MEBIBYTE,
-        work_units: usize::MAX,
     };
 }

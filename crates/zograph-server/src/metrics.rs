@@ -101,6 +101,7 @@ pub(crate) fn encode_metrics(state: &State) -> Result<String, fmt::Error> {
             "Branches with this committer",
             node.committer_branches.len() as u64,
         ),
+        ("followed_branches", "Branches with this follower", node.followed_branches.len() as u64),
         ("pending_requests", "Requests queued in this committer", node.pending_request_count),
         ("compaction_backlog", "Runs that are due to be merged", node.compaction_backlog),
         (
@@ -155,6 +156,16 @@ impl Collector for Distributions {
         encoder
             .encode_descriptor("batch_size", "Commits per head swap.", None, MetricType::Histogram)?
             .encode_histogram::<NoLabelSet>(commit_count, swap_count, &buckets, None)?;
+
+        let help = "Commits that a follower of this committer has not applied; -1 while it loads.";
+        let mut family =
+            encoder.encode_descriptor("follower_lag", help, None, MetricType::Gauge)?;
+        for (branch, follower) in &self.node.followers {
+            let role = if follower.is_standby { "standby" } else { "follower" };
+            let labels = [("branch", &**branch), ("address", &*follower.address), ("role", role)];
+            let lag = follower.lag.map_or(-1, |lag| lag as i64);
+            ConstGauge::new(lag).encode(family.encode_family(&labels)?)?;
+        }
 
         type Getter = fn(OperationStatistics) -> u64;
         let store_counters: [(_, _, Getter); 5] = [

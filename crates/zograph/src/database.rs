@@ -6,7 +6,7 @@ use zograph_commit::{Branch, Node, NodeOptions, Result, UpgradeReport};
 use zograph_graph::Schema;
 use zograph_store::{Runtime, Store, StoreOptions};
 
-use crate::PayloadEvaluator;
+use crate::{PayloadEvaluator, forwarding};
 
 /// A handle to one database. Clones share their caches and connections.
 ///
@@ -15,6 +15,8 @@ use crate::PayloadEvaluator;
 pub struct Database {
     node: Node,
     author: Option<Arc<str>>,
+    /// Whether this handle runs a read that another process has sent, and so sends it no further.
+    pub(crate) is_follower: bool,
     pub(crate) job_wait_timeout: Option<Duration>,
     pub(crate) read_filter: Option<Arc<ReadFilter>>,
 }
@@ -51,7 +53,12 @@ impl Database {
 
     /// Like [`Self::new`], on a node whose evaluator is [`PayloadEvaluator`].
     pub fn from_node(node: Node) -> Self {
-        Self { node, author: None, job_wait_timeout: None, read_filter: None }
+        node.set_read_handler(forwarding::answer_read);
+        Self { is_follower: false, ..Self::for_follower(node) }
+    }
+
+    pub(crate) fn for_follower(node: Node) -> Self {
+        Self { node, is_follower: true, author: None, job_wait_timeout: None, read_filter: None }
     }
 
     /// Returns a handle whose writes name `author` in the log.

@@ -1,71 +1,260 @@
-//! The reads that a process sends to a branch's committer, and their evaluation there.
+//! The reads that a process sends to a follower of their branch, and their evaluation there.
 //!
-//! A payload is the JSON of a request, after a prefix that names its kind. A release that does not
-//! know a prefix or a field leaves the read to its sender.
+//! A payload is the JSON of a request, after a byte that names its kind. The follower runs it as it
+//! would run its own client's, so both give the same answer.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use zograph_commit::{Branch, Result, Snapshot};
+use tokio::sync::Semaphore;
+use tokio::time::Instant;
+use zograph_commit::format::{decode_row, encode_row};
+use zograph_commit::{Error, ErrorCode, Node, ReadRoute, Result};
 
-use crate::{history, query, read};
+use crate::branches::{
+    ChangesRequest, ChangesResponse, DiffRequest, DiffResponse, RowHistoryRequest,
+    RowHistoryResponse,
+};
+use crate::query::QueryRequest;
+use crate::{
+    Database, LogRequest, LogResponse, ReadOperation, ReadRequest, TablesRequest, TablesResponse,
+    WriteReceiptRequest, WriteResponse, run_with_memory_budget,
+};
 
-/// Bounds the time in which the committer parses keys and parameters.
-const MAX_PAYLOAD_BYTES: usize = 64 << 10;
-/// The most operations of a forwarded read.
-pub(crate) const MAX_FORWARDED_OPERATION_COUNT: usize = 16;
-/// The most rows in the pages of a forwarded read, and the most entries of a forwarded log page.
-pub(crate) const MAX_FORWARDED_ROW_COUNT: usize = 2_000;
-/// A longer statement takes more time to parse and plan than [`zograph_query::Limits::FORWARDED`]
-/// gives a query to run.
-pub(crate) const MAX_FORWARDED_TEXT_BYTES: usize = 1024;
+/// A larger request takes longer to send than its sender would take to run it.
+const MAX_PAYLOAD_BYTES: usize = 1 << 20;
 
-/// What a forwarded read asks for.
-#[derive(Clone, Copy)]
-pub(crate) enum ReadKind {
-    Rows,
-    Query,
-    Log,
+/// The longest wait of a long poll of the change feed.
+const MAX_WAIT_S: u64 = 20;
+
+/// The memory of the answers that this process is building for others.
+static ANSWER_MEMORY: Semaphore = Semaphore::const_new(128 << 20);
+
+/// The branches whose read right the answer depends on, and the JSON of the response.
+type Answer = (BTreeSet<String>, Result<Bytes>);
+
+/// A request that a follower can answer.
+pub(crate) trait FollowerRead: Serialize + DeserializeOwned {
+    /// The first byte of the payload.
+    const KIND: u8;
+
+    /// The branch whose followers answer, and what chooses among them.
+    fn get_route(&self) -> (&str, ReadRoute);
+
+    /// Returns the JSON of the response.
+    async fn answer_locally(self, database: &Database) -> Result<Bytes>;
 }
 
-impl ReadKind {
-    fn get_prefix(self) -> &'static [u8] {
-        match self {
-            Self::Rows => b"",
-            Self::Query => b"Q",
-            Self::Log => b"L",
-        }
+fn create_route(version: Option<u64>, key: &impl Serialize, may_be_long: bool) -> ReadRoute {
+    let affinity = xxhash_rust::xxh3::xxh3_64(&serde_json::to_vec(key).unwrap_or_default());
+    ReadRoute { version, affinity, may_be_long }
+}
+
+fn encode_response(response: Result<impl Serialize>) -> Result<Bytes> {
+    let json = serde_json::to_vec(&response?).map_err(|error| {
+        Error::new(ErrorCode::Internal, format!("cannot encode the response: {error}"))
+    });
+    Ok(json?.into())
+}
+
+impl FollowerRead for ReadRequest {
+    const KIND: u8 = b'R';
+
+    fn get_route(&self) -> (&str, ReadRoute) {
+        let version = self.version;
+        let route = match self.requests.first() {
+            Some(ReadOperation::Get { table, key }) => create_route(version, &(table, key), false),
+            Some(ReadOperation::Edges { table, from, to, .. }) => {
+                create_route(version, &(table, from, to), false)
+            }
+            Some(ReadOperation::Scan { table, .. }) => create_route(version, table, false),
+            None => create_route(version, &(), false),
+        };
+        (&self.branch, route)
     }
 
-    /// Returns the answer of the committer of `branch`, or `None` if the read must run locally.
-    pub(crate) async fn forward_request(
-        self,
-        branch: &Branch,
-        version: Option<u64>,
-        request: &impl Serialize,
+    async fn answer_locally(self, database: &Database) -> Result<Bytes> {
+        database.read_json(self).await
+    }
+}
+
+impl FollowerRead for QueryRequest {
+    const KIND: u8 = b'Q';
+
+    fn get_route(&self) -> (&str, ReadRoute) {
+        (&self.branch, create_route(self.version, &(&self.query, &self.parameters), true))
+    }
+
+    async fn answer_locally(self, database: &Database) -> Result<Bytes> {
+        encode_response(database.query(Self { read_only: true, ..self }).await)
+    }
+}
+
+/// Implements [`FollowerRead`] for requests that one method of [`Database`] answers.
+macro_rules! define_follower_reads {
+    ($($request:ty, $kind:literal, $method:ident, |$name:ident| $route:expr;)*) => {
+        $(impl FollowerRead for $request {
+            const KIND: u8 = $kind;
+
+            fn get_route(&self) -> (&str, ReadRoute) {
+                let $name = self;
+                $route
+            }
+
+            async fn answer_locally(self, database: &Database) -> Result<Bytes> {
+                encode_response(database.$method(self).await)
+            }
+        })*
+
+        async fn answer_payload(database: &Database, payload: &[u8]) -> Result<Bytes> {
+            match payload.split_first() {
+                Some((&ReadRequest::KIND, json)) => answer_json::<ReadRequest>(database, json).await,
+                Some((&QueryRequest::KIND, json)) => answer_json::<QueryRequest>(database, json).await,
+                $(Some(($kind, json)) => answer_json::<$request>(database, json).await,)*
+                _ => Err(Error::new(ErrorCode::Internal, "the forwarded read has an unknown kind")),
+            }
+        }
+    };
+}
+
+define_follower_reads! {
+    LogRequest, b'L', get_log, |request| (&request.branch, create_route(None, &"log", false));
+    WriteReceiptRequest, b'W', get_write_receipt,
+        |request| (&request.branch, create_route(None, &request.write_id, false));
+    TablesRequest, b'T', list_tables,
+        |request| (&request.branch, create_route(None, &request.version, false));
+    ChangesRequest, b'C', get_changes,
+        |request| (&request.branch, create_route(None, &"changes", true));
+    RowHistoryRequest, b'H', get_row_history,
+        |request| (&request.branch, create_route(None, &(&request.table, &request.key), true));
+    DiffRequest, b'D', get_diff,
+        |request| (request.get_branches()[0], create_route(None, &request.get_branches(), true));
+}
+
+async fn answer_json<R: FollowerRead>(database: &Database, json: &[u8]) -> Result<Bytes> {
+    let request: R = serde_json::from_slice(json).map_err(|error| {
+        Error::new(ErrorCode::Internal, format!("cannot decode the forwarded read: {error}"))
+    })?;
+    Box::pin(request.answer_locally(database)).await
+}
+
+/// The [`ReadHandler`](zograph_commit::ReadHandler) of a database.
+///
+/// The sender knows its client's rights. The follower assumes all, and says which it has used.
+pub(crate) fn answer_read(node: Node, payload: Bytes) -> BoxFuture<'static, Result<Bytes>> {
+    async move {
+        let branches = Arc::new(Mutex::new(BTreeSet::new()));
+        let recorded_branches = branches.clone();
+        let database = Database::for_follower(node).with_read_filter(move |branch| {
+            recorded_branches.lock().insert(branch.to_owned());
+            true
+        });
+        let permits = Mutex::new(Vec::new());
+        let reserve_bytes = Arc::new(move |byte_count: usize| {
+            let permit = ANSWER_MEMORY.try_acquire_many(byte_count.try_into().unwrap_or(u32::MAX));
+            let error = |_| Error::new(ErrorCode::Throttled, "the follower's memory is in use");
+            permit.map(|permit| permits.lock().push(permit)).map_err(error)
+        });
+        match run_with_memory_budget(reserve_bytes, answer_payload(&database, &payload)).await {
+            Err(error) if error.code.is_fault() => Err(error),
+            result => Ok(encode_row(&(&*branches.lock(), result))),
+        }
+    }
+    .boxed()
+}
+
+impl Database {
+    /// Returns a follower's JSON response to `request`, or `None` if it must run in this process.
+    pub(crate) async fn forward_request<R: FollowerRead>(
+        &self,
+        request: &R,
     ) -> Option<Result<Bytes>> {
+        if self.is_follower || !self.node().forwards_reads() {
+            return None;
+        }
+        let (branch, route) = request.get_route();
         let encode_payload = || {
-            let mut payload = self.get_prefix().to_vec();
+            let mut payload = vec![R::KIND];
             serde_json::to_writer(&mut payload, request).ok()?;
             (payload.len() <= MAX_PAYLOAD_BYTES).then(|| payload.into())
         };
-        branch.forward_read(version, encode_payload).await
+        match self.get_branch(branch).ok()?.forward_read(route, encode_payload).await? {
+            Ok(answer) => {
+                let (branches, result): Answer = decode_row("forwarded read", &answer).ok()?;
+                branches.iter().all(|branch| self.is_readable(branch)).then_some(result)
+            }
+            Err(error) => Some(Err(error)),
+        }
     }
 
-    fn decode_request<T: DeserializeOwned>(self, payload: &[u8]) -> Option<T> {
-        serde_json::from_slice(payload.strip_prefix(self.get_prefix())?).ok()
+    /// Like [`forward_request`](Self::forward_request), with the response decoded.
+    pub(crate) async fn forward_and_decode<T: DeserializeOwned>(
+        &self,
+        request: &impl FollowerRead,
+    ) -> Option<Result<T>> {
+        match self.forward_request(request).await? {
+            Ok(json) => serde_json::from_slice(&json).ok().map(Ok),
+            Err(error) => Some(Err(error)),
+        }
     }
 }
 
-/// Answers a payload of [`ReadKind::forward_request`], or leaves it to its sender.
-pub(crate) async fn answer_read(payload: &[u8], snapshot: Snapshot) -> Result<Option<Bytes>> {
-    if let Some((database_id, request)) = ReadKind::Rows.decode_request(payload) {
-        read::answer_forwarded_read(database_id, request, snapshot).await
-    } else if let Some(request) = ReadKind::Query.decode_request(payload) {
-        Ok(Box::pin(query::answer_forwarded_query(request, snapshot)).await)
-    } else if let Some(range) = ReadKind::Log.decode_request(payload) {
-        history::answer_forwarded_log_read(range, snapshot).await
-    } else {
-        Ok(None)
+/// A read that a server sends to a follower of its branch, if the branch has any.
+pub trait RoutedRead: Send {
+    /// The response of the [`Database`] method for this request.
+    type Response;
+
+    /// Returns a response with the same JSON as that of the method.
+    fn route_read(self, database: &Database)
+    -> impl Future<Output = Result<Self::Response>> + Send;
+}
+
+macro_rules! define_routed_reads {
+    ($($request:ty, $response:ty, $method:ident;)*) => {$(
+        impl RoutedRead for $request {
+            type Response = $response;
+
+            async fn route_read(self, database: &Database) -> Result<$response> {
+                match database.forward_and_decode(&self).await {
+                    Some(result) => result,
+                    None => database.$method(self).await,
+                }
+            }
+        }
+    )*};
+}
+
+define_routed_reads! {
+    LogRequest, LogResponse, get_log;
+    WriteReceiptRequest, WriteResponse, get_write_receipt;
+    TablesRequest, TablesResponse, list_tables;
+    RowHistoryRequest, RowHistoryResponse, get_row_history;
+    DiffRequest, DiffResponse, get_diff;
+}
+
+impl RoutedRead for ChangesRequest {
+    type Response = ChangesResponse;
+
+    /// Splits a long poll into short ones, so that a retry on another follower does not extend it.
+    async fn route_read(self, database: &Database) -> Result<ChangesResponse> {
+        let deadline = Instant::now() + Duration::from_secs(self.wait_s.min(MAX_WAIT_S));
+        loop {
+            let remaining_s = (deadline - Instant::now()).as_secs_f64().ceil() as u64;
+            let short_poll = Self { wait_s: remaining_s.min(1), ..self.clone() };
+            let Some(page) = database.forward_and_decode(&short_poll).await else {
+                return database.get_changes(Self { wait_s: remaining_s, ..self }).await;
+            };
+            let page: ChangesResponse = page?;
+            if !page.commits.is_empty() || !page.changes.is_empty() || Instant::now() >= deadline {
+                return Ok(page);
+            }
+        }
     }
 }

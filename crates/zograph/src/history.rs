@@ -1,9 +1,8 @@
 //! The commit log.
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zograph_commit::{
-    Branch, Error, ErrorCode, LogEntry, Result, Snapshot, Transaction,
+    Branch, Error, ErrorCode, LogEntry, Result, Transaction,
     format::{decode_row, encode_row},
 };
 use zograph_store::deserialize_counter;
@@ -11,7 +10,6 @@ use zograph_store::deserialize_counter;
 use crate::{
     CommitInfo, CommitKind, Database, LogRequest, LogResponse, Metadata,
     cursor::{decode_cursor, encode_cursor},
-    forwarding::{MAX_FORWARDED_ROW_COUNT, ReadKind},
     limits::{DEFAULT_LIST_PAGE_LENGTH, resolve_page_length},
 };
 
@@ -96,43 +94,19 @@ impl CommitInfo {
     }
 }
 
-/// The newest `limit` entries of a log below `before_version`.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub(crate) struct LogRange {
-    /// `None` starts at the latest version, and requires that the branch exists.
+/// Returns the newest `limit` entries of a log below `before_version`. Without one, it starts at the
+/// latest version, and requires that the branch exists.
+async fn read_log_entries(
+    branch: &Branch,
     before_version: Option<u64>,
     limit: usize,
-}
-
-impl LogRange {
-    async fn read_entries(self, branch: &Branch) -> Result<Vec<LogEntry>> {
-        let Self { before_version, limit } = self;
-        if limit <= MAX_FORWARDED_ROW_COUNT
-            && let Some(answer) = ReadKind::Log.forward_request(branch, None, &self).await
-        {
-            return Ok(decode_row("forwarded log page", &answer?)?);
-        }
-        match before_version {
-            Some(_) => branch.read_log(before_version, limit).await,
-            None => {
-                branch
-                    .read(None, |snapshot| async move { snapshot.read_log(None, limit).await })
-                    .await
-            }
+) -> Result<Vec<LogEntry>> {
+    match before_version {
+        Some(_) => branch.read_log(before_version, limit).await,
+        None => {
+            branch.read(None, |snapshot| async move { snapshot.read_log(None, limit).await }).await
         }
     }
-}
-
-/// Answers a range that [`Database::get_log`] has forwarded.
-pub(crate) async fn answer_forwarded_log_read(
-    range: LogRange,
-    snapshot: Snapshot,
-) -> Result<Option<Bytes>> {
-    if range.limit > MAX_FORWARDED_ROW_COUNT {
-        return Ok(None);
-    }
-    Ok(Some(encode_row(&snapshot.read_log(range.before_version, range.limit).await?)))
 }
 
 impl Database {
@@ -155,9 +129,11 @@ impl Database {
                 return Err(Error::new(ErrorCode::Forbidden, message));
             }
             let before_version = version.map(|version| version.saturating_add(1));
-            let range = LogRange { before_version, limit: limit - commits.len() };
+            let entry_count = limit - commits.len();
             let mut next = None;
-            for entry in range.read_entries(&self.get_branch(&branch)?).await? {
+            for entry in
+                read_log_entries(&self.get_branch(&branch)?, before_version, entry_count).await?
+            {
                 let commit = describe_commit(&branch, entry)?;
                 next = commit.get_parent(request.ancestors);
                 let is_creation = commit.kind == CommitKind::CreateBranch;

@@ -39,13 +39,16 @@ mod payload;
 pub mod query;
 mod read;
 mod response_memory;
+mod roles;
 mod tables;
 mod write;
 
 pub use api::*;
 pub use database::Database;
+pub use forwarding::RoutedRead;
 pub use payload::PayloadEvaluator;
 pub use response_memory::{ReserveBytes, run_with_memory_budget};
+pub use roles::{FollowerRole, RolesResponse};
 pub use zograph_commit::{
     DatabaseId, Error, ErrorCode, NodeOptions, Result, UpgradeReport, generate_write_id,
 };

@@ -4,13 +4,12 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zograph_commit::{
-    Error, ErrorCode, Evaluator, Result, Snapshot, Transaction,
+    Error, ErrorCode, Evaluator, Result, Transaction,
     format::{decode_row, encode_row},
 };
 
 use crate::{
-    CommitKind, Metadata, branches, counts::attach_counts, forwarding, history::CommitDetails,
-    load, query,
+    CommitKind, Metadata, branches, counts::attach_counts, history::CommitDetails, load, query,
 };
 
 /// The first byte of a payload, which selects the module that evaluates the rest.
@@ -96,9 +95,5 @@ impl Evaluator for PayloadEvaluator {
             transaction.extend_log_details(metadata);
         }
         Ok(result)
-    }
-
-    async fn answer_read(&self, payload: Bytes, snapshot: Snapshot) -> Result<Option<Bytes>> {
-        forwarding::answer_read(&payload, snapshot).await
     }
 }

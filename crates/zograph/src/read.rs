@@ -12,7 +12,6 @@ use zograph_table::{KeyRange, ScanOptions};
 use crate::{
     Database, ReadOperation, ReadRequest, ReadResponse, ReadResult,
     cursor::{CursorScope, decode_cursor, encode_cursor},
-    forwarding::{MAX_FORWARDED_OPERATION_COUNT, MAX_FORWARDED_ROW_COUNT, ReadKind},
     limits::{
         DEFAULT_ROW_PAGE_LENGTH, MAX_READ_OPERATION_COUNT, MAX_RESPONSE_BYTES, resolve_page_length,
     },
@@ -58,8 +57,6 @@ struct Reader<'a> {
     request: &'a ReadRequest,
     snapshot: &'a Snapshot,
     schema: &'a Schema,
-    /// A longer page fails the read with `LimitExceeded`, whatever its `limit`.
-    max_page_length: usize,
     response_bytes: AtomicUsize,
 }
 
@@ -86,8 +83,7 @@ impl Reader<'_> {
                 (self.schema.get_table(table)?, Direction::Outgoing, KeyRange::all(), limit)
             }
         };
-        let requested_limit = resolve_page_length(*limit, DEFAULT_ROW_PAGE_LENGTH)?;
-        let limit = requested_limit.min(self.max_page_length);
+        let limit = resolve_page_length(*limit, DEFAULT_ROW_PAGE_LENGTH)?;
         let range = match position {
             Some((_, last_key)) => range.after(last_key),
             None => range,
@@ -112,10 +108,6 @@ impl Reader<'_> {
         if let Some(last_key) = last_key
             && scanner.visit_entries(|_, _| ControlFlow::Break(())).await?.is_some()
         {
-            if limit < requested_limit {
-                let message = format!("the page has more than {limit} rows");
-                return Err(Error::new(ErrorCode::LimitExceeded, message));
-            }
             let scope = operation.get_cursor_scope(self.database_id, &self.request.branch);
             return page.finish(Some(encode_cursor(&scope, &(version, last_key))));
         }
@@ -155,13 +147,11 @@ async fn read_pages<P: Page>(
     request: &ReadRequest,
     cursors: &Cursors,
     snapshot: &Snapshot,
-    max_page_length: usize,
 ) -> Result<P::Response> {
     let schema = Schema::read_snapshot(snapshot).await?;
     let response_bytes = AtomicUsize::new(0);
     let (database_id, positions) = (cursors.database_id, &cursors.positions);
-    let reader =
-        Reader { database_id, request, snapshot, schema: &schema, max_page_length, response_bytes };
+    let reader = Reader { database_id, request, snapshot, schema: &schema, response_bytes };
     let reads =
         (0..positions.len()).map(|index| reader.read_page::<P>(index, positions[index].as_ref()));
     P::build_response(snapshot.version(), run_concurrently(reads).await?)
@@ -175,10 +165,8 @@ async fn read_json_pages(
     request: &ReadRequest,
     cursors: &Cursors,
     snapshot: Snapshot,
-    max_page_length: usize,
 ) -> Result<Bytes> {
-    let build_response =
-        || read_pages::<JsonPage>(request, cursors, &snapshot, max_page_length).map_ok(Bytes::from);
+    let build_response = || read_pages::<JsonPage>(request, cursors, &snapshot).map_ok(Bytes::from);
     // The row cache has single rows, and the latest version changes too soon to be read again.
     let is_version_stated = request.version.is_some()
         || request.tag.is_some()
@@ -191,50 +179,27 @@ async fn read_json_pages(
     snapshot.tables().get_or_build_response(&key, build_response).await
 }
 
-/// Answers a request that [`Database::read_json`] has forwarded, unless it has too many rows.
-pub(crate) async fn answer_forwarded_read(
-    database_id: DatabaseId,
-    request: ReadRequest,
-    snapshot: Snapshot,
-) -> Result<Option<Bytes>> {
-    if request.requests.len() > MAX_FORWARDED_OPERATION_COUNT {
-        return Ok(None);
-    }
-    let cursors = request.decode_cursors(database_id)?;
-    let page_count = request.requests.iter().filter(|operation| !operation.is_get()).count();
-    let max_page_length = MAX_FORWARDED_ROW_COUNT / page_count.max(1);
-    match read_json_pages(&request, &cursors, snapshot, max_page_length).await {
-        Err(error) if error.code == ErrorCode::LimitExceeded => Ok(None),
-        result => result.map(Some),
-    }
-}
-
 impl Database {
     /// Runs the reads of `request` on one snapshot.
     pub async fn read(&self, request: ReadRequest) -> Result<ReadResponse> {
         let branch = self.get_branch(&request.branch)?;
         let (version, cursors) = self.resolve_read(&request).await?;
         let (request, cursors) = (&request, &cursors);
-        let read_snapshot = |snapshot| async move {
-            read_pages::<ReadResult>(request, cursors, &snapshot, usize::MAX).await
-        };
+        let read_snapshot =
+            |snapshot| async move { read_pages::<ReadResult>(request, cursors, &snapshot).await };
         branch.read(version, read_snapshot).await
     }
 
     /// Returns the JSON of what [`read`](Self::read) returns, without allocating for each row.
     ///
-    /// A process that rarely reads a busy branch has the branch's committer answer a small request.
+    /// If the branch has followers, one of them answers.
     pub async fn read_json(&self, request: ReadRequest) -> Result<Bytes> {
         let branch = self.get_branch(&request.branch)?;
-        let (version, cursors) = self.resolve_read(&request).await?;
-        if request.requests.len() <= MAX_FORWARDED_OPERATION_COUNT
-            && let Some(response) = ReadKind::Rows
-                .forward_request(&branch, version, &(cursors.database_id, &request))
-                .await
-        {
+        if let Some(response) = self.forward_request(&request).await {
             return response;
         }
-        let read_snapshot = |snapshot| read_json_pages(&request, &cursors, snapshot, usize::MAX);
+        let (version, cursors) = self.resolve_read(&request).await?;
+        let read_snapshot = |snapshot| read_json_pages(&request, &cursors, snapshot);
         branch.read(version, read_snapshot).await
     }
 

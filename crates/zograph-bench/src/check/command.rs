@@ -110,6 +110,8 @@ pub(crate) async fn run_check(options: CheckOptions) -> Result<Report> {
         ),
     )?;
     checker.check_recovery(&mut report).await;
+    let forwarded_counts = cluster.read_metric_of_all("zograph_forwarded_reads_total").await;
+    report.add_number("follower_reads", forwarded_counts.into_iter().flatten().sum::<f64>());
     if cluster.owns_servers() {
         cluster.restart_all_servers().await?;
     }

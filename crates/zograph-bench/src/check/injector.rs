@@ -36,6 +36,9 @@ pub(crate) struct Injector<'a> {
     pub records: Mutex<Vec<FaultRecord>>,
 }
 
+/// The share of the faults that spare the committers which goes to a standby or another follower.
+const FOLLOWER_SHARE: f64 = 0.7;
+
 fn sample_duration(random: &mut SmallRng, range_s: std::ops::Range<f64>) -> Duration {
     Duration::from_secs_f64(random.random_range(range_s))
 }
@@ -61,15 +64,14 @@ impl<'a> Injector<'a> {
         let random = &mut SmallRng::seed_from_u64(seed);
         while self.sleep_unless_stopped(sample_duration(random, 0.2..3.0)).await {
             let mut server_index = random.random_range(0..self.cluster.get_server_count());
-            if random.random_bool(committer_share) {
-                server_index = self
-                    .cluster
-                    .find_committers()
-                    .await
-                    .choose(random)
-                    .copied()
-                    .unwrap_or(server_index);
-            }
+            let holders = if random.random_bool(committer_share) {
+                self.cluster.find_committers().await
+            } else if random.random_bool(FOLLOWER_SHARE) {
+                self.cluster.find_followers().await
+            } else {
+                Vec::new()
+            };
+            server_index = holders.choose(random).copied().unwrap_or(server_index);
             let Some(&fault) = faults.choose(random) else { break };
             if !self.affected_servers.lock().insert(server_index) {
                 continue;

@@ -277,7 +277,16 @@ impl Cluster {
 
     /// Returns the servers that consider themselves the committer of some branch.
     pub(crate) async fn find_committers(&self) -> Vec<usize> {
-        let branch_counts = self.read_metric_of_all("zograph_committer_branches").await;
+        self.find_role_holders("zograph_committer_branches").await
+    }
+
+    /// Returns the servers that consider themselves a follower of some branch.
+    pub(crate) async fn find_followers(&self) -> Vec<usize> {
+        self.find_role_holders("zograph_followed_branches").await
+    }
+
+    async fn find_role_holders(&self, metric_name: &str) -> Vec<usize> {
+        let branch_counts = self.read_metric_of_all(metric_name).await;
         (0..self.servers.len()).filter(|index| branch_counts[*index] > Some(0.0)).collect()
     }
 

@@ -6,6 +6,7 @@ mod graph;
 mod load;
 mod maintenance;
 mod query;
+mod roles;
 mod serve;
 mod target;
 mod token;
@@ -66,6 +67,8 @@ enum ClientCommand {
     Branches(branches::Command),
     #[command(flatten)]
     Maintenance(maintenance::Command),
+    /// Show the committer of a branch, its standby and its followers
+    Roles(BranchArgument),
     /// Create, list and revoke bearer tokens
     #[command(subcommand)]
     Token(token::Command),
@@ -81,6 +84,7 @@ impl ClientCommand {
             Self::Load(command) => load::run_command(command, client, output).await,
             Self::Branches(command) => branches::run_command(command, client, output).await,
             Self::Maintenance(command) => maintenance::run_command(command, client, output).await,
+            Self::Roles(argument) => roles::run_command(argument, client, output).await,
             Self::Mcp(arguments) => mcp::run_server(arguments, client).await,
             Self::Token(command) => token::run_command(command, client, output).await,
         }

@@ -124,7 +124,10 @@ impl Maintenance {
         if is_exiting {
             return !self.is_checkpointing && self.merge_counts[0] == 0;
         }
-        is_idle && pending_count == 0 && self.tasks.is_empty()
+        is_idle
+            && !self.committer.routes.lock().has_read_demand()
+            && pending_count == 0
+            && self.tasks.is_empty()
     }
 
     fn start_task(&mut self, task: impl Future<Output = Event> + Send + 'static) {

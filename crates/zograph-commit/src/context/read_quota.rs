@@ -1,40 +1,37 @@
-//! Limits the reads that other processes forward to this one.
+//! Limits what this process does as a follower, over all its branches.
 
-use std::time::Duration;
+use tokio::sync::{Semaphore, SemaphorePermit};
 
-use parking_lot::Mutex;
-use tokio::sync::Semaphore;
-use tokio::time::Instant;
+/// Each followed branch holds up to about 100 MiB of recent commits.
+const MAX_FOLLOWED_BRANCHES: usize = 4;
 
-/// 4,000 reads a second are about one core. Senders beyond that rate follow the log themselves.
-const READ_INTERVAL: Duration = Duration::from_micros(250);
-/// Admits at once the reads that waited for a takeover.
-const BURST_DURATION: Duration = Duration::from_secs(4);
+/// Has room for the reads that wait for a takeover.
+const MAX_CONCURRENT_READS: usize = 8192;
 
-/// Leaves half of the concurrent gets to the cold reads of commits.
-const MAX_CONCURRENT_READS: usize = 256;
-
-/// Limits the forwarded reads of all branches of a process.
 pub(crate) struct ReadQuota {
-    /// Until when the admitted reads use up the rate.
-    reserved_until: Mutex<Option<Instant>>,
-    pub(crate) permits: Semaphore,
+    follower_slots: Semaphore,
+    reads: Semaphore,
 }
 
 impl Default for ReadQuota {
     fn default() -> Self {
-        Self { reserved_until: Mutex::default(), permits: Semaphore::new(MAX_CONCURRENT_READS) }
+        Self {
+            follower_slots: Semaphore::new(MAX_FOLLOWED_BRANCHES),
+            reads: Semaphore::new(MAX_CONCURRENT_READS),
+        }
     }
 }
 
 impl ReadQuota {
-    pub(crate) fn try_reserve(&self) -> bool {
-        let (now, mut reserved_until) = (Instant::now(), self.reserved_until.lock());
-        let end = reserved_until.map_or(now, |end| end.max(now)) + READ_INTERVAL;
-        let is_admitted = end <= now + BURST_DURATION;
-        if is_admitted {
-            *reserved_until = Some(end);
-        }
-        is_admitted
+    pub(crate) fn has_follower_slot(&self) -> bool {
+        self.follower_slots.available_permits() > 0
+    }
+
+    pub(crate) fn acquire_follower_slot(&self) -> Option<SemaphorePermit<'_>> {
+        self.follower_slots.try_acquire().ok()
+    }
+
+    pub(crate) fn acquire_read_permit(&self) -> Option<SemaphorePermit<'_>> {
+        self.reads.try_acquire().ok()
     }
 }

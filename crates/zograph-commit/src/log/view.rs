@@ -10,16 +10,12 @@ use crate::heads::HeadTracker;
 use crate::identity::HeadGuard;
 use crate::observable::Observable;
 use crate::peer::PeerClient;
-use crate::state::{Layout, SnapshotList};
+use crate::state::Layout;
 use crate::{Counter, Error, ErrorCode, Result, Snapshot};
 
 /// A follower defers checkpoints and rewrites up to these limits; see `Layout::deferred_edits`.
-const MAX_DEFERRED_EDITS: usize = 64;
+const MAX_DEFERRED_EDITS: usize = 128;
 const MAX_DEFERRED_BYTES: u64 = 48 << 20;
-
-/// A committer keeps this much of the states that its checkpoints have replaced, so that it can
-/// answer forwarded reads of a recent version: minutes at 100 commits a second.
-const MAX_REPLACED_BYTES: u64 = 48 << 20;
 
 /// An estimate of the memory of a branch without rows.
 const BRANCH_BYTES: u64 = 16 * 1024;
@@ -47,8 +43,6 @@ enum Appender {
 struct Current {
     published: Option<Published>,
     appender: Appender,
-    /// Earlier states of the local committer, newest first.
-    replaced: SnapshotList<()>,
 }
 
 pub(crate) struct View {
@@ -67,15 +61,17 @@ impl Published {
         Layout::apply_deferred_edits(&mut snapshot.layout);
         snapshot
     }
+
+    /// Whether the deferred edits are near the limits at which they are applied.
+    pub(crate) fn has_many_deferred_edits(&self) -> bool {
+        let layout = &self.snapshot.layout;
+        let edit_count = layout.deferred_edits.len();
+        edit_count > MAX_DEFERRED_EDITS / 2
+            || edit_count > 0 && layout.count_memtable_bytes() > MAX_DEFERRED_BYTES * 2 / 3
+    }
 }
 
 impl Current {
-    fn retain_replaced(&mut self, snapshot: Snapshot) {
-        let byte_count = BRANCH_BYTES + snapshot.estimate_memory_bytes();
-        self.replaced.push_front((), snapshot, byte_count);
-        self.replaced.evict_entries(MAX_REPLACED_BYTES, 0..=usize::MAX);
-    }
-
     /// The state, unless the newest head is not known to continue it.
     fn get_trusted(&self, guard: &HeadGuard) -> Option<&Published> {
         self.published.as_ref().filter(|published| guard.is_trusted(&published.head))
@@ -105,15 +101,6 @@ impl View {
         self.current.borrow().get_trusted(&self.heads.guard)?.snapshot.rewind(version)
     }
 
-    /// The snapshot of an unexpired `version` that the local committer still has in memory.
-    pub(crate) fn find_replaced_snapshot(&self, version: u64) -> Option<Snapshot> {
-        let current = self.current.borrow();
-        if version < current.published.as_ref()?.snapshot.control().bounds.min_version {
-            return None;
-        }
-        current.replaced.find_snapshot((), version).map(|(_, snapshot)| snapshot)
-    }
-
     pub(crate) fn get_byte_count(&self) -> u64 {
         BRANCH_BYTES + self.byte_count.load(Ordering::Relaxed)
     }
@@ -123,12 +110,8 @@ impl View {
         self.byte_count.store(published.snapshot.estimate_memory_bytes(), Ordering::Relaxed);
         self.current.send_if_modified(|current| {
             let is_appender = current.appender == Appender::Committer(epoch);
-            let min_version = published.snapshot.layout.min_version;
-            if is_appender
-                && let Some(previous) = current.published.replace(published)
-                && previous.snapshot.layout.min_version < min_version
-            {
-                current.retain_replaced(previous.snapshot);
+            if is_appender {
+                current.published = Some(published);
             }
             is_appender
         });
@@ -140,7 +123,6 @@ impl View {
             let is_appender = current.appender == Appender::Committer(epoch);
             if is_appender {
                 current.appender = if is_complete { Appender::Follower } else { Appender::Nobody };
-                current.replaced = SnapshotList::default();
             }
             is_appender
         });
@@ -165,13 +147,18 @@ impl View {
         });
     }
 
+    /// Applies the deferred edits, and keeps the state before them for reads of its versions.
+    pub(crate) async fn retire_layers(&self) {
+        let published = self.current.borrow().get_trusted(&self.heads.guard).cloned();
+        if let Some(published) = published {
+            self.scope.context.history.insert(self.scope.name().owner(), published.snapshot);
+        }
+        self.apply_deferred_edits().await;
+    }
+
     fn replace(&self, published: Published, appender: Appender) {
         self.byte_count.store(published.snapshot.estimate_memory_bytes(), Ordering::Relaxed);
-        self.current.send_replace(Current {
-            published: Some(published),
-            appender,
-            ..Current::default()
-        });
+        self.current.send_replace(Current { published: Some(published), appender });
     }
 
     /// Returns a state that has every commit acknowledged before this call.

@@ -1,19 +1,20 @@
-//! Calls the committer of one branch, and tracks whether it answers.
+//! Calls the other processes of one branch, and tracks whether its committer answers.
 
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
-use tokio::time::timeout;
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout};
 use zograph_store::{decode_object, encode_object};
 
-use super::link::Link;
-use super::{Envelope, EpochWatch, PeerRequest, PeerResponse};
+use super::monitor::CommitterMonitor;
+use super::{BASE_TIMEOUT, Envelope, EpochWatch, Event, PeerRequest, PeerResponse, Roster};
 use crate::context::BranchScope;
 use crate::format::{Head, Role, StoredHead};
 use crate::heads::{Coalescer, HeadTracker};
-use crate::{Result, TransportError};
+use crate::{Lane, Result, TransportError};
 
-const PING_TIMEOUT: Duration = Duration::from_secs(2);
+const PING_TIMEOUT: Duration = super::scale_timeout(1000);
 
 const MIN_PEER_READ_TIMEOUT: Duration = Duration::from_millis(100);
 /// The median get can date from a stall that has ended.
@@ -22,7 +23,9 @@ const MAX_PEER_READ_TIMEOUT: Duration = Duration::from_millis(300);
 pub(crate) struct PeerClient {
     pub(super) scope: BranchScope,
     pub(super) heads: Arc<HeadTracker>,
-    pub(crate) link: Link,
+    pub(crate) committer: CommitterMonitor,
+    /// The newest roster, and when it arrived.
+    roster: Mutex<Option<(Arc<Roster>, Instant)>>,
     /// Set when the branch is opened.
     pub(crate) epoch_watch: OnceLock<Weak<dyn EpochWatch>>,
     head_reads: Coalescer,
@@ -30,8 +33,9 @@ pub(crate) struct PeerClient {
 
 impl PeerClient {
     pub(crate) fn new(heads: Arc<HeadTracker>) -> Arc<Self> {
-        let (scope, (link, epoch_watch, head_reads)) = (heads.scope.clone(), Default::default());
-        Arc::new(Self { scope, heads, link, epoch_watch, head_reads })
+        let (scope, (roster, epoch_watch, head_reads)) = (heads.scope.clone(), Default::default());
+        let committer = CommitterMonitor::new(scope.clone());
+        Arc::new(Self { scope, heads, committer, roster, epoch_watch, head_reads })
     }
 
     /// Calls the committer that `head` names; `None` if this process has no route to it.
@@ -40,17 +44,85 @@ impl PeerClient {
         head: &Head,
         request: PeerRequest,
     ) -> Option<Result<PeerResponse, TransportError>> {
-        let transport = self.scope.context.options.transport.as_ref()?;
+        self.scope.context.options.transport.as_ref()?;
         let Role::Held { address: Some(address), .. } = &head.role else { return None };
-        let envelope =
-            Envelope { branch: self.scope.name().to_string(), epoch: head.epoch, request };
-        let message = encode_object(&envelope);
-        self.link.record_call(head.epoch);
-        let response = transport.call(address, message).await.and_then(|bytes| {
-            decode_object("peer response", &bytes).map_err(|_| TransportError::Failed)
-        });
-        self.link.record_response(head.epoch, &response);
+        self.committer.record_event(head.epoch, Event::Call);
+        let response = self.call_peer(address, Lane::Commits, head, request).await;
+        if let Some(event) = Event::from_response(&response) {
+            self.committer.record_event(head.epoch, event);
+        }
+        if let Ok(PeerResponse::Reply { generation, .. }) = response {
+            self.committer.record_generation(head.epoch, generation);
+        }
         Some(response)
+    }
+
+    /// Calls the process at `address` about the epoch of `head`.
+    pub(crate) async fn call_peer(
+        &self,
+        address: &str,
+        lane: Lane,
+        head: &Head,
+        request: PeerRequest,
+    ) -> Result<PeerResponse, TransportError> {
+        let transport = self.scope.context.options.transport.as_ref();
+        let (branch, database_id) = (self.scope.name().to_string(), head.database_id);
+        let message = encode_object(&Envelope { branch, database_id, epoch: head.epoch, request });
+        let call = transport.ok_or(TransportError::Refused)?.call_in_lane(address, lane, message);
+        decode_object("peer response", &call.await?).map_err(|_| TransportError::Failed)
+    }
+
+    /// The newest roster, unless it arrived `max_age` ago or earlier.
+    pub(crate) fn find_roster(&self, max_age: Duration) -> Option<Arc<Roster>> {
+        let roster = self.roster.lock();
+        roster.as_ref().filter(|(_, time)| time.elapsed() < max_age).map(|(it, _)| it.clone())
+    }
+
+    pub(crate) fn record_roster(&self, roster: Roster) {
+        let mut newest = self.roster.lock();
+        if newest.as_ref().is_none_or(|(old, _)| old.revision <= roster.revision) {
+            *newest = Some((Arc::new(roster), Instant::now()));
+        }
+    }
+
+    /// Returns once the standby has told this process of a head after `head` in which the role has
+    /// moved, or at once if no standby answers. Until then the takeover is left to the standby.
+    pub(crate) async fn await_standby_takeover(&self, head: &Head) {
+        let Some(roster) = self.find_roster(Duration::MAX) else { return };
+        let Some(address) = roster.get_standby_address() else { return };
+        let is_standby = self.scope.context.options.address.as_deref() == Some(address);
+        if is_standby || matches!(&head.role, Role::Held { address: Some(it), .. } if it == address)
+        {
+            return;
+        }
+        let mut is_committer_responsive = false;
+        loop {
+            self.committer
+                .record_event(head.epoch, Event::StandbyWatch { is_committer_responsive });
+            let request = PeerRequest::AwaitRoleChange { sequence: head.sequence };
+            let call = self.call_peer(address, Lane::Commits, head, request);
+            match timeout(BASE_TIMEOUT * 4, call).await {
+                Ok(Ok(PeerResponse::Watching { is_committer_responsive: is_responsive })) => {
+                    is_committer_responsive = is_responsive;
+                }
+                Ok(Ok(PeerResponse::Head { stored: Some((bytes, etag)), .. })) => {
+                    // Damage reaches the caller through the head tracker.
+                    break drop(self.heads.observe_head_object(bytes, etag, 0));
+                }
+                _ => break,
+            }
+        }
+        self.committer.record_event(head.epoch, Event::StandbyLoss);
+    }
+
+    /// The event of having just read `head` from the store.
+    pub(crate) fn describe_head(&self, head: &Head) -> Event {
+        Event::Head {
+            sequence: head.sequence,
+            version: head.state.version,
+            read_latency: self.heads.get_last_read_latency(),
+            put_latency: self.scope.store().get_median_put_latency(),
+        }
     }
 
     /// Whether this process can call the committer that `head` names at all.
@@ -72,16 +144,16 @@ impl PeerClient {
         if !self.has_remote_committer(head) {
             return false;
         }
-        let is_failing = self.link.is_failing(head.epoch);
+        let is_failing = self.committer.is_unreachable(head.epoch);
         if is_failing {
             self.ping_committer(head);
         }
         !is_failing
     }
 
-    /// Updates the link in the background, unless that was done recently.
+    /// Updates the failure detector in the background, unless that was done recently.
     pub(crate) fn ping_committer(self: &Arc<Self>, head: &Head) {
-        if self.link.begin_ping(head.epoch) {
+        if self.committer.begin_ping(head.epoch) {
             let (client, head) = (self.clone(), head.clone());
             let ping = async move {
                 drop(timeout(PING_TIMEOUT, client.call_committer(&head, PeerRequest::Ping)).await);
@@ -121,7 +193,7 @@ impl PeerClient {
     }
 
     /// Records the heads that the committer of `known` reports; `None` if it reports none.
-    pub(super) async fn request_head(&self, known: &Head, reads_store: bool) -> Option<Result<()>> {
+    pub(crate) async fn request_head(&self, known: &Head, reads_store: bool) -> Option<Result<()>> {
         let published = self.heads.get_published_head().ok()??;
         let (known_sequence, known_position) = (known.sequence, published.head.state.position);
         let request = PeerRequest::ReadHead { known_sequence, known_position, reads_store };

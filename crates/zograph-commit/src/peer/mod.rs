@@ -1,26 +1,33 @@
 //! Messages between processes. They only make things faster: no commit depends on them.
 
 mod client;
-mod link;
+mod detector;
+mod monitor;
 mod publication;
+mod roster;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zograph_store::ETag;
 
 pub(crate) use client::PeerClient;
+pub(crate) use detector::{
+    BASE_TIMEOUT, Event, FailureDetector, Health, Heartbeat, Observer, scale_timeout,
+};
 pub(crate) use publication::EpochWatch;
+pub(crate) use roster::{Applicant, FollowerReport, Roster, StandbyBriefing};
 
-use crate::Result;
 use crate::flow::{Credit, Demand, SenderId, SizeClass};
 use crate::format::{EncodedBatch, Epoch, Head, Reply};
 use crate::operations::Attempt;
+use crate::{DatabaseId, Result, TransportError};
 
-/// Only the committer of `epoch` answers, so a process of another database that has taken over
-/// the address cannot be mistaken for it.
+/// Only a process of `database_id` answers, and as committer only that of `epoch`, so a process that
+/// has taken over the address cannot be mistaken for the intended one.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Envelope {
     pub(crate) branch: String,
+    pub(crate) database_id: DatabaseId,
     pub(crate) epoch: Epoch,
     pub(crate) request: PeerRequest,
 }
@@ -53,11 +60,20 @@ pub(crate) enum PeerRequest {
         bytes: Bytes,
         etag: ETag,
     },
-    /// Asks for the evaluator's answer on `version`, or on a state confirmed after this arrives.
+    /// Asks the committer for its followers, and offers to become one.
+    ReadRoster(Applicant),
+    /// Asks the committer for a heartbeat.
+    Heartbeat(FollowerReport),
+    /// Asks the committer or its standby for the first head after `sequence` in which the role has moved.
+    AwaitRoleChange {
+        sequence: u64,
+    },
+    /// Asks a follower to run a read that starts after this request arrives.
     Read {
-        version: Option<u64>,
+        affinity: u64,
         payload: Bytes,
     },
+    PingFollower,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -79,18 +95,38 @@ pub(crate) enum PeerResponse {
     Batches(Vec<EncodedBatch>),
     NotCommitter,
     Failed,
+    /// The briefing is for the standby.
+    Roster(Roster, Option<StandbyBriefing>),
+    /// The role has not moved yet.
+    Watching {
+        is_committer_responsive: bool,
+    },
     Read {
         answer: ReadAnswer,
-        /// The committer's latest position, from which the caller learns the rate of the log.
-        position: u64,
+        /// Whether the key's reads should be spread over more followers.
+        is_hot: bool,
     },
+    NotFollower,
 }
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum ReadAnswer {
     Answered(Result<Bytes>),
     /// The sender must run this read itself.
-    Declined,
-    /// The sender must run all its reads itself for a while.
+    TooLarge,
+    /// The cause is the follower's state, so another process may succeed.
+    Fault,
     Overloaded,
+}
+
+impl Event {
+    /// What `response` says about the peer. A broken connection says nothing.
+    pub(crate) fn from_response(response: &Result<PeerResponse, TransportError>) -> Option<Self> {
+        match response {
+            Err(TransportError::Failed) => None,
+            Err(TransportError::Refused)
+            | Ok(PeerResponse::NotCommitter | PeerResponse::NotFollower) => Some(Self::Refusal),
+            Ok(_) => Some(Self::Response),
+        }
+    }
 }

@@ -69,13 +69,15 @@ impl PeerClient {
         pending().await
     }
 
-    /// Returns a stored head that confirms `position`, or in which the epoch of `head` has ended.
+    /// Returns a stored head that confirms `position`, stages nothing, or in which the epoch of `head` has ended.
     async fn wait_for_confirmation(&self, head: &Head, position: u64) -> Result<Arc<StoredHead>> {
         let poll = async {
             let start = Instant::now();
             loop {
                 if let Some(stored) = self.heads.get_known_head()?
-                    && (stored.head.state.position >= position || stored.head.epoch != head.epoch)
+                    && (stored.head.state.position >= position
+                        || stored.head.staged.is_empty()
+                        || stored.head.epoch != head.epoch)
                 {
                     return Ok(stored);
                 }
@@ -86,7 +88,7 @@ impl PeerClient {
             }
         };
         let watch = async {
-            if !self.link.is_failing(head.epoch) {
+            if !self.committer.is_unreachable(head.epoch) {
                 sleep(WATCH_DELAY).await;
             }
             if let Some(watch) = self.epoch_watch.get().and_then(Weak::upgrade) {

@@ -1,59 +1,79 @@
-//! Answers the reads that other processes forward to this one as a branch's committer.
+//! Answers the reads that other processes send to this one as a follower.
 //!
-//! Such a read resolves its version as a local one does, so it is correct even if this process has
-//! lost the role and does not know that yet.
+//! Such a read resolves its version as a local one does, so it is correct even if this process is
+//! behind, cut off or no longer a follower.
 
+use std::future::poll_fn;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
+use tokio::time::Instant;
 
 use super::Reader;
-use crate::Snapshot;
-use crate::peer::ReadAnswer;
+use crate::peer::{PeerResponse, ReadAnswer};
+use crate::{Counter, ErrorCode, Result};
 
-/// A larger answer would delay the replies to commits on the same connection.
-const MAX_ANSWER_BYTES: usize = 1 << 20;
+/// A larger answer would delay the other answers on its connection until they time out.
+const MAX_ANSWER_BYTES: usize = 8 << 20;
+
+/// A read that has waited this long for a thread is refused, which keeps the queue short. The
+/// follower must be loaded too, since a pause of the process is no overload.
+const MAX_QUEUE_TIME: Duration = Duration::from_millis(50);
 
 impl Reader {
+    /// Runs `read` on the threads for reads, unless they are overloaded.
     pub(crate) async fn answer_forwarded_read(
-        self: Arc<Self>,
-        version: Option<u64>,
-        payload: Bytes,
-    ) -> ReadAnswer {
+        self: &Arc<Self>,
+        affinity: u64,
+        read: BoxFuture<'static, Result<Bytes>>,
+    ) -> PeerResponse {
         let context = &self.scope.context;
-        if !context.read_quota.try_reserve() {
-            return ReadAnswer::Overloaded;
-        }
-        let read = async {
-            let snapshot = self.find_recent_snapshot(version).await.filter(Snapshot::is_live);
-            let Some(snapshot) = snapshot else { return Ok(None) };
-            let _permit = context.read_quota.permits.acquire().await;
-            context.evaluator.answer_read(payload, snapshot).await
-        };
-        match self.scope.limit_read_time(read).await {
-            Ok(Some(answer)) if answer.len() <= MAX_ANSWER_BYTES => {
-                ReadAnswer::Answered(Ok(answer))
+        let (answer, cpu_time) = match context.read_quota.acquire_read_permit() {
+            Some(_permit) => {
+                context.pools.reads.spawn(self.clone().run_read(read, Instant::now())).await
             }
-            Ok(_) => ReadAnswer::Declined,
-            // A fault depends on this process, so the sender may well succeed.
-            Err(error) if error.code.is_fault() => ReadAnswer::Declined,
-            Err(error) => ReadAnswer::Answered(Err(error)),
+            None => (ReadAnswer::Overloaded, Duration::ZERO),
+        };
+        if matches!(answer, ReadAnswer::Answered(_)) {
+            self.scope.increment_counter(Counter::FollowerReads);
         }
+        let is_hot = self.record_load(affinity, cpu_time);
+        PeerResponse::Read { answer, is_hot }
     }
 
-    /// Reconstructing an earlier version would cost the committer more than it saves the sender.
-    async fn find_recent_snapshot(&self, version: Option<u64>) -> Option<Snapshot> {
-        let find_snapshot = |version| {
-            (self.find_cached_snapshot(version))
-                .or_else(|| self.view.find_replaced_snapshot(version))
+    /// Returns whether the key of `affinity` is hot.
+    pub(super) fn record_load(&self, affinity: u64, cpu_time: Duration) -> bool {
+        let thread_count = self.scope.context.pools.thread_count;
+        self.followers.load.lock().record_read(affinity, cpu_time, thread_count, Instant::now())
+    }
+
+    /// Returns the answer, and the time for which `read` has occupied a thread.
+    async fn run_read(
+        self: Arc<Self>,
+        mut read: BoxFuture<'static, Result<Bytes>>,
+        arrival: Instant,
+    ) -> (ReadAnswer, Duration) {
+        let mut cpu_time = Duration::ZERO;
+        let thread_count = self.scope.context.pools.thread_count;
+        if arrival.elapsed() > MAX_QUEUE_TIME
+            && self.followers.load.lock().is_loaded(thread_count, Instant::now())
+        {
+            return (ReadAnswer::Overloaded, cpu_time);
+        }
+        let metered_read = poll_fn(|task_context| {
+            let start = Instant::now();
+            let poll = read.as_mut().poll(task_context);
+            cpu_time += start.elapsed();
+            poll
+        });
+        let answer = match self.scope.limit_read_time(metered_read).await {
+            Ok(answer) if answer.len() > MAX_ANSWER_BYTES => ReadAnswer::TooLarge,
+            Err(error) if error.code == ErrorCode::Throttled => ReadAnswer::Overloaded,
+            Err(error) if error.code.is_fault() => ReadAnswer::Fault,
+            result => ReadAnswer::Answered(result),
         };
-        if let Some(snapshot) = version.and_then(find_snapshot) {
-            return Some(snapshot);
-        }
-        let latest = self.view.read_latest_state().await.ok()?.snapshot;
-        match version {
-            Some(version) => latest.rewind(version),
-            None => Some(latest),
-        }
+        (answer, cpu_time)
     }
 }

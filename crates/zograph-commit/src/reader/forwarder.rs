@@ -1,263 +1,332 @@
-//! Sends the reads of a busy branch to its committer, as long as that is cheaper than its log.
+//! Sends a read to a follower, and to another if that one fails or is overloaded.
 //!
 //! A process that answers a read itself must have applied the whole log. If hundreds of processes
 //! did, the traffic would be their number times the bandwidth of the writes, however few reads each
-//! has. `journal/read-forwarding.md` has the measurements.
+//! has. `journal/followers.md` has the measurements.
 
-use std::future::pending;
-use std::ops::ControlFlow;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Reader;
-use crate::format::{Head, Role, StoredHead};
+use super::affinity::{HotKeys, choose_affinity, rank_followers};
+use crate::followers::{MAX_ROSTER_AGE, ROSTER_INTERVAL};
+use crate::format::{Epoch, Head, Role};
 use crate::heads::POLL_INTERVAL;
-use crate::peer::{PeerRequest, PeerResponse, ReadAnswer};
-use crate::{Counter, Result};
+use crate::peer::{
+    BASE_TIMEOUT, Event, FailureDetector, Health, Observer, PeerRequest, PeerResponse, ReadAnswer,
+    Roster, scale_timeout,
+};
+use crate::{Counter, Error, ErrorCode, Lane, Result};
 
-/// Forwarding one read costs about as much traffic and CPU as applying this many records.
-const RECORDS_PER_READ: i64 = 4;
-/// A process changes between forwarding and following when the other would have saved this many
-/// records, which is about what the change costs.
-const MAX_BALANCE: i64 = 2048;
+/// A read goes to at most this many followers that are overloaded or have a fault.
+const MAX_TRY_COUNT: usize = 3;
 
-/// A branch whose head has advanced this recently, and whose log has outgrown the reads by this many
-/// records, has writers that will replace a failed committer. Its readers wait for that: hundreds of
-/// simultaneous loads of the branch would stall each successor in turn.
-const BUSY_PERIOD: Duration = Duration::from_secs(10);
-const BUSY_RECORD_COUNT: i64 = 64;
-/// Longer than a takeover, so a process that one committer has not answered for this long is cut off.
-const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(3);
-/// Over this window, processes that have waited in vain spread their loads.
-const FALLBACK_WINDOW: Duration = Duration::from_secs(1);
+/// The time between the pings of a follower whose answer is late.
+const PING_INTERVAL: Duration = scale_timeout(50);
 
-/// For a committer that answers pings and not the read. It exceeds a successor's warm-up.
-const ANSWER_TIMEOUT: Duration = Duration::from_secs(8);
+/// A follower that has refused a read gets none for this long.
+const OVERLOAD_SUSPENSION: Duration = scale_timeout(50);
 
-/// While the store is slow, a reader waits for a silent committer up to this long.
-const CONGESTION_TIMEOUT: Duration = Duration::from_secs(10);
+/// A process that no follower has answered for this long in one epoch is cut off, since a takeover and a new
+/// appointment take less. Such processes spread their loads of the branch over the window.
+const ISOLATION_TIMEOUT: Duration = scale_timeout(1250);
+const ISOLATION_WINDOW: Duration = scale_timeout(500);
+/// While the store is slow, loads of the branch would keep it so, and a reader waits this long.
+const CONGESTION_TIMEOUT: Duration = scale_timeout(5000);
 
-/// How long a process reads locally after a committer was overloaded, or did not answer.
-const OVERLOAD_SUSPENSION: Duration = Duration::from_secs(20);
-const TIMEOUT_SUSPENSION: Duration = Duration::from_secs(3);
+/// A follower that answers pings and not a short read within this time has a fault.
+const SHORT_READ_TIMEOUT: Duration = scale_timeout(4000);
 
-#[derive(Default)]
-struct State {
-    /// The cost of forwarding minus the cost of following, in records.
-    balance: i64,
-    is_following: bool,
-    /// The position up to which `balance` counts the log.
-    position: Option<u64>,
-    sequence: u64,
-    /// When this process last saw the head or the log advance.
-    last_advance: Option<Instant>,
-    /// A committer has answered a read, so the network is a route at all.
-    has_answer: bool,
-    suspended_until: Option<Instant>,
+/// What decides where a read runs.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ReadRoute {
+    /// The version that the read states. If this process has it in memory, the read stays here.
+    pub version: Option<u64>,
+    /// A hash of what the read accesses. Equal values go to the same follower.
+    pub affinity: u64,
+    /// Whether a healthy follower may need more than a few seconds.
+    pub may_be_long: bool,
+}
+
+/// What this process knows of one follower.
+struct Link {
+    detector: FailureDetector,
+    last_ping: Option<Instant>,
+    overloaded_until: Option<Instant>,
+}
+
+/// The newest epoch in which no follower answered.
+struct Outage {
+    epoch: Epoch,
+    start: Instant,
+    has_timed_out: bool,
 }
 
 #[derive(Default)]
-pub(crate) struct Forwarder(Mutex<State>);
-
-impl State {
-    fn record_head(&mut self, head: &Head) {
-        if head.sequence > self.sequence {
-            (self.sequence, self.last_advance) = (head.sequence, Some(Instant::now()));
-        }
-        self.record_position(head.state.position);
-    }
-
-    fn record_position(&mut self, position: u64) {
-        let previous = self.position.unwrap_or(position);
-        self.position = Some(previous.max(position));
-        if position > previous {
-            self.last_advance = Some(Instant::now());
-        }
-        self.add_cost(-(position.saturating_sub(previous).min(u32::MAX.into()) as i64));
-    }
-
-    fn add_cost(&mut self, record_count: i64) {
-        self.balance = (self.balance + record_count).clamp(-MAX_BALANCE, MAX_BALANCE);
-        if self.balance.abs() == MAX_BALANCE {
-            self.is_following = self.balance > 0;
-        }
-    }
-
-    /// Counts a read, and returns whether to forward it.
-    fn begin_read(&mut self, head: &Head) -> bool {
-        self.record_head(head);
-        self.add_cost(RECORDS_PER_READ);
-        !self.is_following && self.suspended_until.is_none_or(|end| Instant::now() > end)
-    }
-
-    fn is_busy(&self) -> bool {
-        self.has_answer
-            && self.balance <= -BUSY_RECORD_COUNT
-            && self.last_advance.is_some_and(|time| time.elapsed() < BUSY_PERIOD)
-    }
+pub(super) struct Forwarder {
+    links: Mutex<BTreeMap<String, Link>>,
+    hot_keys: Mutex<HotKeys>,
+    outage: Mutex<Option<Outage>>,
 }
 
 enum Outcome {
-    Answer(ReadAnswer),
-    /// No process can be asked.
-    NoCommitter,
-    TimedOut,
+    Answered(Result<Bytes>),
+    /// This process must run the read.
+    Local,
+    /// No follower is reachable.
+    Unreachable,
 }
 
-/// An outcome, or the head whose committer to ask next.
-type Step = ControlFlow<Outcome, Arc<StoredHead>>;
+impl Forwarder {
+    fn update_link<T>(&self, address: &str, update: impl FnOnce(&mut Link, Instant) -> T) -> T {
+        let mut links = self.links.lock();
+        if let Some(link) = links.get_mut(address) {
+            return update(link, Instant::now());
+        }
+        let detector = FailureDetector::new(Observer::Reader);
+        let link = Link { detector, last_ping: None, overloaded_until: None };
+        update(links.entry(address.to_owned()).or_insert(link), Instant::now())
+    }
+
+    fn has_failed(&self, address: &str) -> bool {
+        self.update_link(address, |link, now| link.detector.get_health(now) == Health::Failed)
+    }
+
+    fn remove_unlisted_links(&self, roster: &Roster) {
+        let mut links = self.links.lock();
+        if links.len() > roster.followers.len() {
+            links.retain(|address, _| roster.find_follower(address).is_some());
+        }
+    }
+}
 
 impl Reader {
     pub(crate) async fn forward_read(
-        &self,
-        version: Option<u64>,
+        self: &Arc<Self>,
+        route: ReadRoute,
         encode_payload: impl FnOnce() -> Option<Bytes>,
     ) -> Option<Result<Bytes>> {
         let options = &self.scope.context.options;
         if !options.forwards_reads
             || options.transport.is_none()
-            || version.is_some_and(|version| self.find_cached_snapshot(version).is_some())
+            || route.version.is_some_and(|version| self.find_cached_snapshot(version).is_some())
         {
             return None;
         }
-        let stored = self.heads.get_latest()?;
-        let is_forwarding = self.forwarder.0.lock().begin_read(&stored.head);
-        if !is_forwarding || !self.can_forward_to(&stored.head) {
-            return None;
-        }
-        let payload = encode_payload()?;
-        let exchange = async { Ok(self.ask_committers(stored, version, payload).await) };
-        let suspension = match Box::pin(self.scope.limit_read_time(exchange)).await {
-            Err(error) => return Some(Err(error)),
-            Ok(Outcome::Answer(ReadAnswer::Answered(result))) => {
-                self.scope.increment_counter(Counter::ForwardedReads);
-                return Some(result);
-            }
-            Ok(Outcome::NoCommitter) => return None,
-            Ok(Outcome::Answer(ReadAnswer::Declined)) => None,
-            Ok(Outcome::Answer(ReadAnswer::Overloaded)) => Some(OVERLOAD_SUSPENSION),
-            Ok(Outcome::TimedOut) => Some(TIMEOUT_SUSPENSION),
+        self.followers.record_request(true);
+        let roster = self.find_roster().await?;
+        let route = ReadRoute {
+            affinity: choose_affinity(&roster, route.version, route.affinity),
+            ..route
         };
-        if let Some(duration) = suspension {
-            self.forwarder.0.lock().suspended_until = Some(Instant::now() + duration);
+        let exchange = self.exchange_read(roster, route, encode_payload()?);
+        let result = Box::pin(self.scope.limit_read_time(async { Ok(exchange.await) })).await;
+        result.unwrap_or_else(|error| Some(Err(error)))
+    }
+
+    /// Returns a roster that has followers. An empty one is trusted only briefly, because the
+    /// alternative is to load the branch.
+    async fn find_roster(&self) -> Option<Arc<Roster>> {
+        let find_followers =
+            || self.peers.find_roster(MAX_ROSTER_AGE).filter(|roster| !roster.followers.is_empty());
+        let stored = self.heads.get_latest()?;
+        if let Some(roster) = find_followers() {
+            return Some(roster);
+        }
+        let is_loaded = self.view.get_published().is_some();
+        let max_age = if is_loaded { ROSTER_INTERVAL * 2 } else { Duration::ZERO };
+        if self.peers.find_roster(max_age).is_none() && self.peers.can_reach_committer(&stored.head)
+        {
+            Box::pin(self.followers.refresh_roster()).await;
+        }
+        find_followers()
+    }
+
+    async fn exchange_read(
+        self: &Arc<Self>,
+        mut roster: Arc<Roster>,
+        route: ReadRoute,
+        payload: Bytes,
+    ) -> Option<Result<Bytes>> {
+        let mut start = Instant::now();
+        loop {
+            let stored = self.heads.get_latest()?;
+            match self.ask_followers(&stored.head, &roster, route, &payload).await {
+                Outcome::Answered(result) => return Some(result),
+                Outcome::Local => return None,
+                Outcome::Unreachable if self.is_isolated(&stored.head, &roster, start) => break,
+                Outcome::Unreachable => {}
+            }
+            if self.peers.committer.is_unreachable(stored.head.epoch) {
+                // Any answer needs a successor if the head has staged intents, and this finds one.
+                let _ = self.peers.read_published_head().await;
+            }
+            // The committer replaces failed followers, possibly by this process.
+            let pause = sleep(PING_INTERVAL);
+            let _ = timeout(POLL_INTERVAL, self.followers.refresh_roster()).await;
+            match self.peers.find_roster(MAX_ROSTER_AGE).filter(|it| !it.followers.is_empty()) {
+                Some(latest) => roster = latest,
+                None => break,
+            }
+            let has_failed = |it: &crate::FollowerInfo| self.forwarder.has_failed(&it.address);
+            if roster.followers.iter().all(has_failed) {
+                pause.await;
+            }
+            start = Instant::now();
         }
         self.scope.increment_counter(Counter::FailedForwards);
         None
     }
 
-    fn is_busy(&self) -> bool {
-        self.forwarder.0.lock().is_busy()
-    }
-
-    fn can_forward_to(&self, head: &Head) -> bool {
-        match head.role {
-            Role::Vacant { is_contended } => is_contended && self.is_busy(),
-            Role::Held { .. } => {
-                let awaits_takeover =
-                    || self.is_busy() && !self.has_timed_out(head, Duration::ZERO);
-                self.peers.can_reach_committer(head)
-                    || self.peers.has_remote_committer(head) && awaits_takeover()
-            }
-        }
-    }
-
-    /// Asks the committer that `stored` names and then its successors, until one answers.
-    async fn ask_committers(
-        &self,
-        mut stored: Arc<StoredHead>,
-        version: Option<u64>,
-        payload: Bytes,
-    ) -> Outcome {
-        loop {
-            let request = PeerRequest::Read { version, payload: payload.clone() };
-            let step = tokio::select! {
-                biased;
-                step = self.ask_committer(&stored.head, request) => step,
-                step = self.watch_committer(&stored.head) => step,
-            };
-            match step {
-                ControlFlow::Break(outcome) => return outcome,
-                ControlFlow::Continue(next) if self.can_forward_to(&next.head) => stored = next,
-                ControlFlow::Continue(next) if next.head.is_held_by(stored.head.epoch) => {
-                    return Outcome::TimedOut;
-                }
-                ControlFlow::Continue(_) => return Outcome::NoCommitter,
-            }
-        }
-    }
-
-    async fn ask_committer(&self, head: &Head, request: PeerRequest) -> Step {
-        match self.peers.call_committer(head, request).await {
-            Some(Ok(PeerResponse::Read { answer, position })) => {
-                let mut state = self.forwarder.0.lock();
-                state.record_position(position);
-                state.has_answer = true;
-                return ControlFlow::Break(Outcome::Answer(answer));
-            }
-            // An earlier release does not know the request.
-            Some(Ok(PeerResponse::Failed)) => {
-                return ControlFlow::Break(Outcome::Answer(ReadAnswer::Overloaded));
-            }
-            _ => {}
-        }
-        if let Some(stored) = self.poll_role_change(head).await {
-            return ControlFlow::Continue(stored);
-        }
-        if !self.is_busy() {
-            return ControlFlow::Break(Outcome::NoCommitter);
-        }
-        if matches!(head.role, Role::Vacant { .. }) {
-            return pending().await;
-        }
-        // If only the connection has failed, nothing else would end the wait.
-        sleep(POLL_INTERVAL).await;
-        match self.heads.get_latest() {
-            Some(stored) => ControlFlow::Continue(stored),
-            None => ControlFlow::Break(Outcome::NoCommitter),
-        }
-    }
-
-    /// Returns when the role moves, or when waiting for the committer of `head` is of no more use.
-    async fn watch_committer(&self, head: &Head) -> Step {
-        let start = Instant::now();
-        while !self.has_timed_out(head, start.elapsed()) {
-            sleep(POLL_INTERVAL).await;
-            self.peers.ping_committer(head);
-            if let Some(stored) = self.poll_role_change(head).await {
-                return ControlFlow::Continue(stored);
-            }
-        }
-        ControlFlow::Break(Outcome::TimedOut)
-    }
-
-    /// Whether a read that has waited `elapsed` for the committer of `head` should run locally.
-    fn has_timed_out(&self, head: &Head, elapsed: Duration) -> bool {
-        let takeover_timeout =
-            TAKEOVER_TIMEOUT + self.scope.compute_stagger(head.epoch, FALLBACK_WINDOW);
-        let (wait_time, time_limit) = match head.role {
-            _ if !self.is_busy() => (elapsed, self.peers.get_peer_read_timeout() * 5),
-            Role::Vacant { .. } => (elapsed, takeover_timeout),
-            Role::Held { .. } => {
-                (self.peers.link.get_unanswered_time(head.epoch), takeover_timeout)
-            }
+    /// Whether waiting for the followers of `roster`, or for their replacements, is of no more use.
+    /// None has answered since `start`.
+    fn is_isolated(&self, head: &Head, roster: &Roster, start: Instant) -> bool {
+        // A successor shows that other processes are at work, and it will appoint followers.
+        let mut outage = self.forwarder.outage.lock();
+        outage.take_if(|outage| outage.epoch != head.epoch);
+        let outage =
+            outage.get_or_insert(Outage { epoch: head.epoch, start, has_timed_out: false });
+        let was_isolated = outage.has_timed_out;
+        let time_limit = match self.heads.get_last_read_latency() <= POLL_INTERVAL / 2
+            || was_isolated
+        {
+            true => ISOLATION_TIMEOUT + self.scope.compute_stagger(head.epoch, ISOLATION_WINDOW),
+            false => CONGESTION_TIMEOUT,
         };
-        // If a congested store is what delays the committer, local reads would keep it congested.
-        match self.heads.get_last_read_latency() <= POLL_INTERVAL / 2 {
-            true => wait_time >= time_limit || elapsed >= ANSWER_TIMEOUT,
-            false => wait_time >= CONGESTION_TIMEOUT,
+        let get_silence = |link: &mut Link, now| link.detector.get_silence(now);
+        outage.has_timed_out = outage.start.elapsed() >= time_limit
+            && (roster.followers.iter())
+                .all(|it| self.forwarder.update_link(&it.address, get_silence) >= time_limit);
+        outage.has_timed_out || head.role == (Role::Vacant { is_contended: false })
+    }
+
+    async fn ask_followers(
+        self: &Arc<Self>,
+        head: &Head,
+        roster: &Roster,
+        route: ReadRoute,
+        payload: &Bytes,
+    ) -> Outcome {
+        let forwarder = &self.forwarder;
+        forwarder.remove_unlisted_links(roster);
+        let spread = forwarder.hot_keys.lock().get_spread(route.affinity, Instant::now());
+        let random = if spread > 1 { self.scope.runtime().generate_u64() } else { 0 };
+        let (mut overload_count, mut fault_count) = (0, 0);
+        for address in rank_followers(roster, route.affinity, spread, random) {
+            let is_spare = || roster.find_follower(address).is_some_and(|it| !it.serves_reads);
+            if overload_count + fault_count >= MAX_TRY_COUNT || overload_count > 0 && is_spare() {
+                break;
+            }
+            if self.scope.context.options.address.as_deref() == Some(address) {
+                self.record_load(route.affinity, Duration::ZERO);
+                return Outcome::Local;
+            }
+            if forwarder.has_failed(address) {
+                self.ping_follower(head, address, POLL_INTERVAL);
+                continue;
+            }
+            let is_suspended = |link: &mut Link, now| link.overloaded_until > Some(now);
+            if forwarder.update_link(address, is_suspended) {
+                overload_count += 1;
+                continue;
+            }
+            match self.ask_follower(head, address, route, payload.clone()).await {
+                Some(ReadAnswer::Answered(result)) => {
+                    self.scope.increment_counter(Counter::ForwardedReads);
+                    return Outcome::Answered(result);
+                }
+                Some(ReadAnswer::TooLarge) => fault_count = MAX_TRY_COUNT,
+                Some(ReadAnswer::Fault) => fault_count += 1,
+                Some(ReadAnswer::Overloaded) => {
+                    let suspend = |link: &mut Link, now| {
+                        link.overloaded_until = Some(now + OVERLOAD_SUSPENSION);
+                    };
+                    forwarder.update_link(address, suspend);
+                    overload_count += 1;
+                }
+                None => {}
+            }
+        }
+        if overload_count > fault_count {
+            self.scope.increment_counter(Counter::RefusedReads);
+            let message =
+                format!("the followers of branch {:?} are overloaded", self.scope.name().as_str());
+            Outcome::Answered(Err(Error::new(ErrorCode::Throttled, message)))
+        } else if fault_count > 0 {
+            self.scope.increment_counter(Counter::FailedForwards);
+            Outcome::Local
+        } else {
+            Outcome::Unreachable
         }
     }
 
-    /// Returns the latest head if its role differs from that of `old`.
-    async fn poll_role_change(&self, old: &Head) -> Option<Arc<StoredHead>> {
-        let stored = self.heads.poll_head(POLL_INTERVAL).await.ok()??;
-        self.forwarder.0.lock().record_head(&stored.head);
-        let new = &stored.head;
-        (new.epoch != old.epoch || new.is_held_by(old.epoch) != old.is_held_by(old.epoch))
-            .then_some(stored)
+    /// Returns `None` if the follower at `address` has failed.
+    async fn ask_follower(
+        self: &Arc<Self>,
+        head: &Head,
+        address: &str,
+        route: ReadRoute,
+        payload: Bytes,
+    ) -> Option<ReadAnswer> {
+        let start = Instant::now();
+        let watch = async {
+            sleep(PING_INTERVAL).await;
+            while !self.forwarder.has_failed(address) {
+                if !route.may_be_long && start.elapsed() > SHORT_READ_TIMEOUT {
+                    return Some(ReadAnswer::Fault);
+                }
+                self.ping_follower(head, address, PING_INTERVAL);
+                sleep(PING_INTERVAL / 2).await;
+            }
+            None
+        };
+        let request = PeerRequest::Read { affinity: route.affinity, payload };
+        let response = tokio::select! {
+            biased;
+            response = self.call_follower(head, address, request) => response?,
+            answer = watch => return answer,
+        };
+        let PeerResponse::Read { answer, is_hot } = response else { return None };
+        if is_hot {
+            self.forwarder.hot_keys.lock().record_hot_key(route.affinity, Instant::now());
+        }
+        Some(answer)
+    }
+
+    async fn call_follower(
+        &self,
+        head: &Head,
+        address: &str,
+        request: PeerRequest,
+    ) -> Option<PeerResponse> {
+        let record_event = |event| {
+            self.forwarder.update_link(address, |link, now| link.detector.record_event(event, now));
+        };
+        record_event(Event::Call);
+        let response = self.peers.call_peer(address, Lane::Reads, head, request).await;
+        // Another follower is as good, so even a broken connection counts as a failure.
+        record_event(Event::from_response(&response).unwrap_or(Event::Refusal));
+        response.ok()
+    }
+
+    /// Tells a slow read from a failed follower, and finds out when a failed one is back.
+    fn ping_follower(self: &Arc<Self>, head: &Head, address: &str, interval: Duration) {
+        let begin_ping = |link: &mut Link, now| {
+            let is_due = link.last_ping.is_none_or(|time| now - time >= interval);
+            is_due.then(|| link.last_ping = Some(now)).is_some()
+        };
+        if self.forwarder.update_link(address, begin_ping) {
+            let (reader, head, address) = (self.clone(), head.clone(), address.to_owned());
+            let ping = async move {
+                let call = reader.call_follower(&head, &address, PeerRequest::PingFollower);
+                drop(timeout(BASE_TIMEOUT * 10, call).await);
+            };
+            self.scope.runtime().spawn(ping).detach();
+        }
     }
 }

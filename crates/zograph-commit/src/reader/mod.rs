@@ -1,5 +1,6 @@
 //! Reads: resolves a version to a snapshot, or has another process answer.
 
+mod affinity;
 mod commits;
 mod forwarded;
 mod forwarder;
@@ -9,8 +10,10 @@ use std::sync::Arc;
 
 pub use commits::Commit;
 use forwarder::Forwarder;
+pub use forwarder::ReadRoute;
 
 use crate::context::BranchScope;
+use crate::followers::Followers;
 use crate::heads::HeadTracker;
 use crate::log::{LogReader, View};
 use crate::peer::PeerClient;
@@ -21,6 +24,7 @@ pub(crate) struct Reader {
     peers: Arc<PeerClient>,
     log: Arc<LogReader>,
     view: Arc<View>,
+    followers: Arc<Followers>,
     forwarder: Forwarder,
     /// Held while an earlier version is reconstructed, so that concurrent readers share the work.
     history_lock: tokio::sync::Mutex<()>,
@@ -32,8 +36,9 @@ impl Reader {
         peers: Arc<PeerClient>,
         log: Arc<LogReader>,
         view: Arc<View>,
+        followers: Arc<Followers>,
     ) -> Arc<Self> {
         let (scope, (forwarder, history_lock)) = (heads.scope.clone(), Default::default());
-        Arc::new(Self { scope, heads, peers, log, view, forwarder, history_lock })
+        Arc::new(Self { scope, heads, peers, log, view, followers, forwarder, history_lock })
     }
 }

@@ -16,10 +16,10 @@ use crate::format::Reply;
 use crate::format::StoredHead;
 use crate::observable::Observable;
 use crate::operations::Attempt;
-use crate::peer::{PeerRequest, PeerResponse};
+use crate::peer::{FailureDetector, PeerRequest, PeerResponse, scale_timeout};
 
 /// Nearly every reply arrives before this, so a healthy branch is not watched at all.
-const WATCH_DELAY: Duration = Duration::from_millis(300);
+const WATCH_DELAY: Duration = scale_timeout(150);
 
 /// A connection loses no message silently, so this only covers a faulty transport or proxy.
 const FIRST_RESEND_DELAY: Duration = Duration::from_secs(4);
@@ -61,7 +61,7 @@ impl Router {
             return Reply::NotCommitter;
         }
         let fallback = async {
-            if !self.peers.link.is_unreachable(stored.head.epoch) {
+            if !self.peers.committer.query_detector(stored.head.epoch, FailureDetector::is_silent) {
                 let _ = timeout(WATCH_DELAY, delivery.wait_for_failure()).await;
             }
             Box::pin(delivery.run_fallback()).await
@@ -166,7 +166,8 @@ impl Delivery<'_> {
                 () = self.wait_for_failure() => {}
                 () = watcher.wait_for_store_route() => {}
             }
-            if self.router.peers.link.is_refused(self.attempt.epoch) {
+            let committer = &self.router.peers.committer;
+            if committer.query_detector(self.attempt.epoch, |detector, _| detector.is_refused()) {
                 // The usual cause is a stale head, which makes a submission pointless.
                 let _ = self.router.heads.read_head().await;
                 if self.has_epoch_ended() {

@@ -28,7 +28,7 @@ use crate::heads::HeadTracker;
 use crate::heads::POLL_INTERVAL;
 use crate::log::{LogReader, View};
 use crate::operations::{Attempt, Request};
-use crate::peer::PeerClient;
+use crate::peer::{BASE_TIMEOUT, FailureDetector, PeerClient};
 use crate::{Counter, Error, ErrorCode, Receipt, Result, Write, WriteError};
 
 const BASE_BACKOFF: Duration = Duration::from_millis(20);
@@ -73,6 +73,13 @@ impl Router {
         self.find_committer_head(true, &mut 0).await.map(drop)
     }
 
+    /// Tries once to replace `stored` by a head that names this process.
+    pub(crate) async fn take_over(self: &Arc<Self>, stored: Arc<StoredHead>) {
+        if let Err(error) = self.acquire_role(Some(stored)).await {
+            tracing::debug!(branch = %self.scope.name(), %error, "takeover failed");
+        }
+    }
+
     /// Sends `request` until it is decided, or until the request timeout.
     pub(crate) async fn send_request(
         self: &Arc<Self>,
@@ -115,7 +122,7 @@ impl Router {
                     let attempt = Attempt {
                         id: AttemptId::generate(self.scope.runtime()),
                         epoch: stored.head.epoch,
-                        generation: self.peers.link.get_generation(&stored.head),
+                        generation: self.peers.committer.get_generation(&stored.head),
                         sender: self.scope.get_sender_id(),
                         is_light_client,
                         request: request.clone(),
@@ -184,9 +191,15 @@ impl Router {
         if let Some(stored) = &latest
             && stored.head.role == (Role::Vacant { is_contended: true })
         {
-            let claim_delay = self.compute_claim_delay(&stored.head);
-            let _ = timeout(claim_delay, self.wait_for_claim(stored.head.sequence)).await;
-            latest = self.heads.read_head().await?;
+            let vacant = &stored.head;
+            if !vacant.has_replies() {
+                let _ = timeout(BASE_TIMEOUT * 2, self.peers.await_standby_takeover(vacant)).await;
+            }
+            let claim_delay = self.compute_claim_delay(vacant);
+            latest = match timeout(claim_delay, self.wait_for_claim(vacant.sequence)).await {
+                Ok(()) => self.heads.get_known_head()?,
+                Err(_) => self.heads.read_head().await?,
+            };
         }
         match &latest {
             None if !creates_head => return Err(self.scope.create_not_found_error()),
@@ -201,17 +214,20 @@ impl Router {
     /// the vacancy first, but as its successor would be just as unreachable.
     fn compute_claim_delay(&self, vacant: &Head) -> Duration {
         let stagger = self.scope.compute_stagger(vacant.epoch, HANDOVER_WINDOW);
-        match vacant.has_replies() && !self.peers.link.is_unreachable(vacant.epoch) {
+        let is_silent =
+            self.peers.committer.query_detector(vacant.epoch, FailureDetector::is_silent);
+        match vacant.has_replies() && !is_silent {
             true => RESIGNATION_PERIOD + stagger,
             false => stagger,
         }
     }
 
     /// Waits until the head has advanced beyond the vacancy at `sequence`.
-    async fn wait_for_claim(self: &Arc<Self>, sequence: u64) {
+    pub(crate) async fn wait_for_claim(self: &Arc<Self>, sequence: u64) {
         while !self.heads.has_advanced(sequence) {
-            sleep(POLL_INTERVAL).await;
-            let _ = self.heads.poll_head(POLL_INTERVAL).await;
+            if timeout(POLL_INTERVAL, self.heads.subscribe().changed()).await.is_err() {
+                let _ = self.heads.poll_head(POLL_INTERVAL).await;
+            }
         }
     }
 

@@ -1,4 +1,4 @@
-//! Watches whether the committer makes progress, and takes over if it does not.
+//! Feeds the failure detector while requests are late, and takes over if it says so.
 //!
 //! All slow requests of a process share one watcher. If each polled and retried by itself, a short
 //! stall at a high rate would cost enough CPU and store requests to make it permanent.
@@ -14,23 +14,12 @@ use super::outbox::Outbox;
 use crate::format::Head;
 use crate::heads::POLL_INTERVAL;
 use crate::observable::Observable;
+use crate::peer::{Event, FailureDetector, Health, scale_timeout};
 
-const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+const CHECK_INTERVAL: Duration = scale_timeout(50);
 /// A head read that is slower is overtaken by another. The limit doubles each time.
-const FIRST_POLL_TIMEOUT: Duration = Duration::from_millis(300);
-const MAX_POLL_TIMEOUT: Duration = Duration::from_secs(2);
-
-/// A committer with pending requests swaps at least every 250 ms plus one put.
-const MIN_STALL_TIMEOUT: Duration = Duration::from_millis(800);
-/// The stall timeout in median put latencies, for stores slower than S3.
-const STALL_PUT_COUNT: u32 = 13;
-/// The share of the stall timeout that suffices if the committer has also stopped answering pings.
-const UNREACHABLE_STALL_FACTOR: f64 = 0.625;
-/// The median put takes at most about this many times as long as a fast get.
-const READS_PER_PUT: u32 = 4;
-
-/// Over this window, waiting processes spread their takeovers.
-const TAKEOVER_WINDOW: Duration = Duration::from_millis(500);
+const FIRST_POLL_TIMEOUT: Duration = scale_timeout(150);
+const MAX_POLL_TIMEOUT: Duration = scale_timeout(1000);
 
 struct Shared {
     router: Arc<Router>,
@@ -51,7 +40,7 @@ impl Router {
     /// The watcher of the epoch of `head`, started if necessary; `None` if a later epoch is known.
     pub(super) fn join_watcher(self: &Arc<Self>, head: &Head) -> Option<Arc<Watcher>> {
         let mut current = self.watcher.lock();
-        if !self.peers.link.record_watch(head.epoch) {
+        if !self.peers.committer.record_event(head.epoch, Event::LateRequest) {
             return None;
         }
         let running = current.1.upgrade().filter(|_| current.0 == head.epoch);
@@ -87,12 +76,32 @@ impl Watcher {
     }
 }
 
+impl Drop for Watcher {
+    fn drop(&mut self) {
+        self.shared.record_event(Event::WatchEnd);
+    }
+}
+
 impl Shared {
+    fn record_event(&self, event: Event) {
+        self.router.peers.committer.record_event(self.head.epoch, event);
+    }
+
+    fn query_detector<T: Default>(&self, query: impl FnOnce(&FailureDetector, Instant) -> T) -> T {
+        self.router.peers.committer.query_detector(self.head.epoch, query)
+    }
+
     async fn run(self: Arc<Self>) {
         let epoch = self.head.epoch;
+        let await_standby = async {
+            self.router.peers.await_standby_takeover(&self.head).await;
+            std::future::pending().await
+        };
+        self.record_event(Event::WatchEnd);
         tokio::select! {
             biased;
             () = self.router.heads.wait_for_epoch_end(epoch) => {}
+            () = await_standby => {}
             () = self.check_link() => {}
             () = self.check_progress() => {}
             () = self.outbox.run(&self.router, epoch) => {}
@@ -105,7 +114,7 @@ impl Shared {
     }
 
     fn update_route(&self) {
-        let is_needed = self.router.peers.link.needs_store_route(self.head.epoch);
+        let is_needed = self.query_detector(FailureDetector::needs_store_route);
         self.needs_store_route
             .send_if_modified(|old| std::mem::replace(old, is_needed) != is_needed);
     }
@@ -121,17 +130,14 @@ impl Shared {
 
     async fn check_progress(&self) {
         let (router, epoch) = (&self.router, self.head.epoch);
-        let stagger = router.scope.compute_stagger(epoch, TAKEOVER_WINDOW);
-        // The newest sequence, and when this watcher first saw it.
-        let mut progress: Option<(u64, Instant)> = None;
-        let (mut poll_timeout, mut min_read_latency) = (FIRST_POLL_TIMEOUT, MAX_POLL_TIMEOUT);
+        let mut poll_timeout = FIRST_POLL_TIMEOUT;
         loop {
             let mut delay = POLL_INTERVAL;
             let read = timeout(poll_timeout, router.heads.poll_head(CHECK_INTERVAL)).await;
             poll_timeout = match read {
                 Ok(_) => FIRST_POLL_TIMEOUT,
                 Err(_) => {
-                    router.peers.link.record_slow_poll(epoch);
+                    self.record_event(Event::SlowHeadRead);
                     MAX_POLL_TIMEOUT.min(poll_timeout * 2)
                 }
             };
@@ -139,43 +145,21 @@ impl Shared {
                 if !stored.head.is_held_by(epoch) {
                     return;
                 }
-                let sequence = stored.head.sequence;
-                if progress.is_some_and(|(old, _)| old < sequence) && !self.outbox.is_ignored() {
-                    progress = None;
-                    router.peers.link.record_progress(epoch);
-                    self.update_route();
+                self.record_event(router.peers.describe_head(&stored.head));
+                if self.outbox.is_ignored() {
+                    self.record_event(Event::IgnoredSubmission);
                 }
-                let (_, since) = *progress.get_or_insert((sequence, Instant::now()));
-                min_read_latency = min_read_latency.min(router.heads.get_last_read_latency());
-                let remaining = (self.get_stall_timeout(min_read_latency) + stagger)
-                    .saturating_sub(since.elapsed());
-                delay = delay.min(remaining);
-                if remaining.is_zero() {
-                    if let Err(error) = router.acquire_role(Some(stored)).await {
-                        tracing::debug!(branch = %router.scope.name(), %error, "takeover failed");
-                    }
-                    (progress, delay) = (None, CHECK_INTERVAL);
+                self.update_route();
+                if self.query_detector(|detector, now| detector.get_health(now) == Health::Failed) {
+                    router.take_over(stored).await;
+                    self.record_event(Event::WatchEnd);
+                    delay = CHECK_INTERVAL;
+                } else if let Some(time) = self.query_detector(FailureDetector::get_failure_time) {
+                    // A timer's resolution, so that the loop always yields.
+                    delay = (time - Instant::now()).clamp(Duration::from_millis(1), delay);
                 }
             }
             sleep(delay).await;
-        }
-    }
-
-    /// `min_read_latency` is that of the fastest head read since this watcher started.
-    fn get_stall_timeout(&self, min_read_latency: Duration) -> Duration {
-        if self.router.peers.link.has_committer_exited(self.head.epoch) || self.outbox.is_ignored()
-        {
-            return Duration::ZERO;
-        }
-        // A waiting process makes few puts, so their median can date from a stall that has ended.
-        let max_put_latency = min_read_latency * READS_PER_PUT;
-        let put_latency = self.router.scope.store().get_median_put_latency().min(max_put_latency);
-        let stall_timeout = (MIN_STALL_TIMEOUT
-            * self.router.peers.link.get_timeout_factor(self.head.epoch))
-        .max(put_latency * STALL_PUT_COUNT);
-        match self.router.peers.link.has_stopped_responding(self.head.epoch) {
-            true => stall_timeout.mul_f64(UNREACHABLE_STALL_FACTOR),
-            false => stall_timeout,
         }
     }
 }

@@ -12,7 +12,7 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use tokio::time::{Instant, sleep};
 use zograph_commit::{
-    Branch, Counter, Error, ErrorCode, Evaluator, MAIN_BRANCH, Node, NodeOptions, Result, Snapshot,
+    Branch, Counter, Error, ErrorCode, Evaluator, MAIN_BRANCH, Node, NodeOptions, Result,
     Transaction, Transport, TransportError, Write,
 };
 use zograph_emulator::{Operation, Profile, ReadHistory};
@@ -24,7 +24,7 @@ use zograph_table::{KeyRange, TreeId};
 pub(crate) const COUNTER_TREE: TreeId = TreeId(100);
 
 /// Payloads are `create`, `add KEY`, `insert KEY`, `guard KEY EXPECTED_COUNT`, `fill PREFIX ROW_COUNT
-/// VALUE_BYTES`, and `sum PREFIX`, which takes 3 s. A read of the key `stalled` never ends.
+/// VALUE_BYTES`, and `sum PREFIX`, which takes 3 s.
 struct CounterEvaluator;
 
 struct Shared {
@@ -138,13 +138,6 @@ impl Evaluator for CounterEvaluator {
         let value = Bytes::copy_from_slice(&(count + 1).to_le_bytes());
         transaction.put(COUNTER_TREE, Bytes::copy_from_slice(key.as_bytes()), value);
         Ok(Bytes::new())
-    }
-
-    async fn answer_read(&self, key: Bytes, snapshot: Snapshot) -> Result<Option<Bytes>> {
-        if key == "stalled" {
-            return std::future::pending().await;
-        }
-        Ok(snapshot.get(COUNTER_TREE, &key).await?.and_then(|cell| cell.value))
     }
 }
 

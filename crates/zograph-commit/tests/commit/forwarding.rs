@@ -1,75 +1,193 @@
+//! Reads through followers, and takeovers by the standby.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tokio::time::sleep;
-use zograph_commit::{Branch, Counter, NodeOptions, Result};
+use futures::FutureExt;
+use futures::future::{BoxFuture, try_join_all};
+use tokio::time::{Instant, sleep};
+use zograph_commit::{
+    Branch, Counter, ErrorCode, FollowerInfo, MAIN_BRANCH, Node, NodeOptions, ReadRoute, Result,
+};
 use zograph_emulator::Profile;
 
-use crate::cluster::{Cluster, create_write, decode_count, run_increments};
+use crate::cluster::{COUNTER_TREE, Cluster, create_write, decode_count, run_increments};
 
-const READER: usize = 9;
+/// It starts to read when the others have the roles, and never writes again.
+const READER: usize = 11;
+
+/// Payloads are a key, with an optional `@VERSION`. A read of `stalled` never ends, and one of
+/// `throttled` finds the follower's memory in use.
+fn answer_read(node: Node, payload: Bytes) -> BoxFuture<'static, Result<Bytes>> {
+    async move {
+        let text = String::from_utf8_lossy(&payload);
+        let (key, version) = text.split_once('@').unwrap_or((&text, ""));
+        match key {
+            "stalled" => return std::future::pending().await,
+            "throttled" => return Err(zograph_commit::Error::new(ErrorCode::Throttled, "full")),
+            _ => {}
+        }
+        let snapshot = node.get_branch(MAIN_BRANCH)?.get_snapshot(version.parse().ok()).await?;
+        let cell = snapshot.get(COUNTER_TREE, key.as_bytes()).await?;
+        Ok(cell.and_then(|cell| cell.value).unwrap_or_default())
+    }
+    .boxed()
+}
 
 /// Node 0 is the committer, and the reader has seen its head.
-async fn start_cluster() -> Result<Cluster> {
-    let cluster = Cluster::start(7, Profile::S3, READER + 1, true, NodeOptions::default()).await?;
+async fn start_cluster(seed: u64) -> Result<Cluster> {
+    let cluster =
+        Cluster::start(seed, Profile::S3, READER + 1, true, NodeOptions::default()).await?;
+    (0..=READER).for_each(|index| cluster.get_node(index).set_read_handler(answer_read));
     cluster.get_main(READER)?.write(create_write("first", "add k0")).await?;
     Ok(cluster)
 }
 
-async fn forward_read(branch: &Branch, version: Option<u64>) -> Result<Option<u64>> {
-    let answer = branch.forward_read(version, || Some(Bytes::from_static(b"k0"))).await;
+async fn forward_read(branch: &Branch, payload: &str, affinity: u64) -> Result<Option<u64>> {
+    let route = ReadRoute { affinity, ..ReadRoute::default() };
+    let answer = branch.forward_read(route, || Some(payload.to_owned().into())).await;
     Ok(answer.transpose()?.map(|value| decode_count(Some(value))))
 }
 
-/// Alternates a write and a forwarded read, which must include that write.
-async fn check_reads_after_writes(cluster: &Cluster, read_count: usize) -> Result<()> {
-    let (writer, reader) = (cluster.get_main(1)?, cluster.get_main(READER)?);
+async fn list_followers(cluster: &Cluster) -> Result<Vec<FollowerInfo>> {
+    Ok(cluster.get_main(READER)?.read_roles().await?.followers.unwrap_or_default())
+}
+
+fn get_index(follower: &FollowerInfo) -> usize {
+    follower.address.parse().unwrap_or(usize::MAX)
+}
+
+fn get_count(cluster: &Cluster, index: usize, counter: Counter) -> u64 {
+    cluster.get_node(index).get_statistics().get_count(counter)
+}
+
+/// Runs `scenario` once the branch has a standby and a follower for reads, while `writers` commit
+/// 200 times a second.
+async fn run_under_load<T>(
+    cluster: &Cluster,
+    writers: Range<usize>,
+    scenario: impl Future<Output = Result<T>>,
+) -> Result<T> {
+    let prepared_scenario = async {
+        for _ in 0..30 {
+            sleep(Duration::from_millis(100)).await;
+            let route = ReadRoute::default();
+            cluster.get_main(1)?.forward_read(route, || Some("k0".into())).await;
+        }
+        assert_eq!(list_followers(cluster).await?.len(), 2);
+        scenario.await
+    };
+    tokio::select! {
+        biased;
+        result = prepared_scenario => result,
+        result = run_increments(cluster, writers, 200.0, 20_000, 1) => {
+            panic!("the writes ended first: {:?}", result.err())
+        }
+    }
+}
+
+/// Reads 20 times a second for `duration_s`. Returns the share of reads that a follower answered,
+/// and the longest latency. Each read must be as new as those that ended before it.
+async fn measure_reads(reader: &Branch, duration_s: u64) -> Result<(f64, Duration)> {
+    let max_count = &std::cell::Cell::new(0);
+    let reads = (0..duration_s * 20).map(|index| async move {
+        sleep(Duration::from_millis(index * 50)).await;
+        let (start, min_count) = (Instant::now(), max_count.get());
+        let count = forward_read(reader, "k0", index).await?;
+        assert!(count.is_none_or(|count| count >= min_count), "{count:?} < {min_count}");
+        max_count.update(|old| old.max(count.unwrap_or(0)));
+        Ok::<_, zograph_commit::Error>((count.is_some(), start.elapsed()))
+    });
+    let outcomes = try_join_all(reads).await?;
+    let share = outcomes.iter().filter(|outcome| outcome.0).count() as f64 / outcomes.len() as f64;
+    Ok((share, outcomes.iter().map(|outcome| outcome.1).max().unwrap_or_default()))
+}
+
+/// Alternates a write and a read, which must include that write. Only a reader that is itself a
+/// follower may run it locally.
+async fn check_reads_after_writes(cluster: &Cluster, read_count: u64) -> Result<()> {
+    let reader = cluster.get_main(READER)?;
     for index in 0..read_count {
-        let version = writer.write(create_write(&format!("w{index}"), "add k0")).await?.version;
-        assert!(forward_read(&reader, None).await? >= Some(version - 1), "read {index}");
+        let version = reader.write(create_write(&format!("w{index}"), "add k0")).await?.version;
+        let count = match forward_read(&reader, "k0", index).await? {
+            Some(count) => count,
+            None => {
+                assert!(get_count(cluster, READER, Counter::Appointments) > 0, "read {index}");
+                decode_count(Some(answer_read(cluster.get_node(READER), "k0".into()).await?))
+            }
+        };
+        assert!(count >= version - 1, "read {index}");
     }
     Ok(())
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_rare_reader_never_loads_the_branch_even_across_a_takeover() -> Result<()> {
-    let cluster = start_cluster().await?;
-    let reader = cluster.get_main(READER)?;
-    let read_steadily = async {
-        for _ in 0..40 {
-            assert!(forward_read(&reader, None).await?.is_some());
-            sleep(Duration::from_millis(100)).await;
-        }
-        Ok(())
-    };
-    let fault = async {
-        sleep(Duration::from_secs(2)).await;
-        cluster.disconnect(0, true, true);
-        Ok(())
-    };
-    let writes = run_increments(&cluster, 1..READER, 200.0, 2000, 1);
-    tokio::try_join!(writes, check_reads_after_writes(&cluster, 30), read_steadily, fault)?;
-    assert_eq!(cluster.sum_counter(Counter::Takeovers), 1);
-    assert_eq!(cluster.get_node(READER).get_statistics().get_count(Counter::StateLoads), 0);
+async fn a_quiet_branch_has_no_follower_and_a_busy_one_loses_them_when_it_is_idle() -> Result<()> {
+    let cluster = start_cluster(7).await?;
+    assert_eq!(forward_read(&cluster.get_main(READER)?, "k0", 0).await?, None);
+    run_increments(&cluster, 0..READER, 2.0, 20, 1).await?;
+    assert_eq!(cluster.sum_counter(Counter::Appointments), 0);
+
+    run_increments(&cluster, 0..READER, 100.0, 300, 1).await?;
+    let followers = list_followers(&cluster).await?;
+    assert!(matches!(&followers[..], [FollowerInfo { is_standby: true, lag: Some(..20), .. }]));
+    sleep(Duration::from_secs(10)).await;
+    cluster.take_request_counts();
+    sleep(Duration::from_secs(60)).await;
+    assert!(cluster.take_request_counts().is_empty());
+    assert!(
+        cluster.get_node(get_index(&followers[0])).get_statistics().followed_branches.is_empty()
+    );
     Ok(())
 }
 
-/// Reads ten times a second for `duration`, and returns the share of reads that were forwarded.
-async fn measure_forwarded_share(reader: &Branch, duration: Duration) -> Result<f64> {
-    let reads = (0..duration.as_millis() as u64 / 100).map(|index| async move {
-        sleep(Duration::from_millis(index * 100)).await;
-        forward_read(reader, None).await
-    });
-    let answers = futures::future::try_join_all(reads).await?;
-    Ok(answers.iter().flatten().count() as f64 / answers.len() as f64)
+#[tokio::test(start_paused = true)]
+async fn a_reader_never_loads_the_branch_even_across_a_takeover() -> Result<()> {
+    let unappointed_count = &std::cell::Cell::new(0);
+    for seed in 0..6 {
+        let cluster = start_cluster(seed).await?;
+        let reader = cluster.get_main(READER)?;
+        let fault = async {
+            sleep(Duration::from_secs(5)).await;
+            cluster.disconnect(0, true, true);
+            Ok(())
+        };
+        let scenario = async {
+            let standby = get_index(&list_followers(&cluster).await?[0]);
+            let ((share, max_latency), (), ()) = tokio::try_join!(
+                measure_reads(&reader, 7),
+                check_reads_after_writes(&cluster, 70),
+                fault
+            )?;
+            assert_eq!(
+                (
+                    get_count(&cluster, standby, Counter::Takeovers),
+                    cluster.sum_counter(Counter::Takeovers)
+                ),
+                (1, 1)
+            );
+            assert!(max_latency < Duration::from_millis(750), "seed {seed}: {max_latency:?}");
+            if get_count(&cluster, READER, Counter::Appointments) == 0 {
+                unappointed_count.update(|count| count + 1);
+                assert_eq!((share, get_count(&cluster, READER, Counter::StateLoads)), (1.0, 0));
+            }
+            assert_eq!(get_count(&cluster, 0, Counter::FollowerReads), 0);
+            Ok(())
+        };
+        run_under_load(&cluster, 1..READER, scenario).await?;
+    }
+    assert!(unappointed_count.get() > 0);
+    Ok(())
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_rare_reader_waits_through_several_failed_successors() -> Result<()> {
-    let cluster = start_cluster().await?;
+async fn a_reader_waits_through_several_failed_successors() -> Result<()> {
+    let cluster = start_cluster(7).await?;
     let reader = cluster.get_main(READER)?;
     let faults = async {
-        sleep(Duration::from_secs(2)).await;
+        sleep(Duration::from_secs(1)).await;
         while cluster.sum_counter(Counter::Takeovers) < 4 {
             for index in 0..READER {
                 if !cluster.get_node(index).get_statistics().committer_branches.is_empty() {
@@ -78,100 +196,181 @@ async fn a_rare_reader_waits_through_several_failed_successors() -> Result<()> {
             }
             sleep(Duration::from_millis(1)).await;
         }
+        Ok(())
     };
-    let reads =
-        async { tokio::join!(measure_forwarded_share(&reader, Duration::from_secs(4)), faults) };
-    tokio::select! {
-        biased;
-        (share, ()) = reads => assert_eq!(share?, 1.0),
-        _ = run_increments(&cluster, 1..READER, 200.0, 8000, 1) => panic!("the writes ended first"),
+    let scenario = async { tokio::try_join!(measure_reads(&reader, 4), faults) };
+    let ((share, _), ()) = run_under_load(&cluster, 1..READER, scenario).await?;
+    assert_eq!(get_count(&cluster, READER, Counter::FailedForwards), 0);
+    assert!(share == 1.0 || get_count(&cluster, READER, Counter::Appointments) > 0, "{share}");
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_moves_on_from_a_follower_that_is_cut_off() -> Result<()> {
+    for (from_store, from_peers) in [(true, true), (false, true), (true, false)] {
+        let cluster = start_cluster(7).await?;
+        let reader = cluster.get_main(READER)?;
+        let scenario = async {
+            measure_reads(&reader, 1).await?;
+            let follower = list_followers(&cluster).await?.swap_remove(1);
+            cluster.disconnect(get_index(&follower), from_store, from_peers);
+            let ((_, max_latency), ()) = tokio::try_join!(
+                measure_reads(&reader, 5),
+                check_reads_after_writes(&cluster, 30)
+            )?;
+            assert!(max_latency < Duration::from_millis(550), "{max_latency:?}");
+            let followers = list_followers(&cluster).await?;
+            assert!(
+                followers.len() == 2 && followers.iter().all(|it| it.address != follower.address)
+            );
+            assert_eq!(cluster.sum_counter(Counter::FailedForwards), 0);
+            assert_eq!(get_count(&cluster, 0, Counter::LostEpochs), 0);
+            Ok(())
+        };
+        run_under_load(&cluster, 0..READER, scenario).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_standby_that_is_cut_off_does_not_take_over() -> Result<()> {
+    for seed in 0..10 {
+        let cluster = start_cluster(seed).await?;
+        let scenario = async {
+            sleep(Duration::from_secs(3)).await;
+            let standby = get_index(&list_followers(&cluster).await?[0]);
+            cluster.partition_peers(standby..standby + 1);
+            sleep(Duration::from_secs(6)).await;
+            assert_eq!(cluster.sum_counter(Counter::Takeovers), 0, "seed {seed}");
+            assert_ne!(get_index(&list_followers(&cluster).await?[0]), standby);
+            Ok(())
+        };
+        run_under_load(&cluster, 0..READER, scenario).await?;
     }
     Ok(())
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_reader_that_is_cut_off_reads_locally_until_its_route_returns() -> Result<()> {
-    let cluster = start_cluster().await?;
+    let cluster = start_cluster(7).await?;
     let reader = cluster.get_main(READER)?;
-    let reads = async {
-        assert_eq!(measure_forwarded_share(&reader, Duration::from_secs(2)).await?, 1.0);
+    let scenario = async {
+        assert_eq!(measure_reads(&reader, 2).await?.0, 1.0);
         cluster.partition_peers(READER..READER + 1);
-        let start = tokio::time::Instant::now();
-        assert_eq!(measure_forwarded_share(&reader, Duration::from_secs(8)).await?, 0.0);
-        assert!(start.elapsed() < Duration::from_millis(8100), "the last reads did not wait");
+        let start = Instant::now();
+        assert_eq!(measure_reads(&reader, 8).await?.0, 0.0);
+        let moves = [Counter::Takeovers, Counter::Resignations].map(|it| cluster.sum_counter(it));
+        assert_eq!(moves, [0, 0], "a reader that is cut off moves no role");
+        assert!(
+            start.elapsed() < Duration::from_millis(8100),
+            "the last reads did not wait: {:?}",
+            start.elapsed()
+        );
         cluster.partition_peers(0..0);
-        measure_forwarded_share(&reader, Duration::from_secs(5)).await?;
-        assert_eq!(measure_forwarded_share(&reader, Duration::from_secs(1)).await?, 1.0);
+        measure_reads(&reader, 5).await?;
+        assert_eq!(measure_reads(&reader, 1).await?.0, 1.0);
         Ok(())
     };
-    tokio::try_join!(run_increments(&cluster, 1..READER, 200.0, 4000, 1), reads).map(drop)
+    run_under_load(&cluster, 1..READER, scenario).await
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_read_that_a_running_committer_does_not_answer_runs_locally() -> Result<()> {
-    let cluster = start_cluster().await?;
+async fn a_read_that_no_follower_answers_runs_locally_and_an_excess_is_refused() -> Result<()> {
+    let cluster = start_cluster(7).await?;
     let reader = cluster.get_main(READER)?;
-    let read = async {
-        measure_forwarded_share(&reader, Duration::from_secs(2)).await?;
-        let answer = reader.forward_read(None, || Some(Bytes::from_static(b"stalled"))).await;
-        assert!(answer.is_none(), "{answer:?}");
+    let scenario = async {
+        assert_eq!(forward_read(&reader, "stalled", 0).await?, None);
         assert_eq!(cluster.sum_counter(Counter::FailedForwards), 1);
+        let refusal = forward_read(&reader, "throttled", 0).await.map_err(|error| error.code);
+        assert_eq!(refusal, Err(ErrorCode::Throttled));
+        assert_eq!(get_count(&cluster, READER, Counter::StateLoads), 0);
+        assert_eq!(get_count(&cluster, 0, Counter::FollowerReads), 0);
         Ok(())
     };
-    tokio::try_join!(run_increments(&cluster, 1..READER, 200.0, 6000, 1), read).map(drop)
+    run_under_load(&cluster, 1..READER, scenario).await
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_committer_without_the_store_answers_no_read_of_the_latest_version() -> Result<()> {
-    let cluster = start_cluster().await?;
-    assert_eq!(forward_read(&cluster.get_main(READER)?, None).await?, Some(1));
-    cluster.disconnect(0, true, false);
-    check_reads_after_writes(&cluster, 3).await
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_stated_version_is_forwarded_only_while_the_committer_has_it_in_memory() -> Result<()> {
-    let cluster = start_cluster().await?;
-    let reader = cluster.get_main(READER)?;
-    run_increments(&cluster, 0..2, 100.0, 10, 1).await?;
-    assert_eq!(forward_read(&reader, Some(5)).await?, Some(4));
-    assert_eq!(forward_read(&reader, Some(500)).await?, None);
-    reader.checkpoint().await?;
-    assert_eq!(forward_read(&reader, Some(5)).await?, Some(4));
-
-    cluster.get_node(0).shut_down().await;
-    cluster.get_main(1)?.write(create_write("next", "add k0")).await?;
-    reader.write(create_write("last", "add k0")).await?;
-    assert_eq!(forward_read(&reader, None).await?, Some(13));
-    assert_eq!(forward_read(&reader, Some(5)).await?, None);
+async fn a_committer_without_the_store_causes_no_stale_read() -> Result<()> {
+    let cluster = start_cluster(7).await?;
+    let scenario = async {
+        cluster.disconnect(0, true, false);
+        check_reads_after_writes(&cluster, 10).await?;
+        assert!(get_count(&cluster, READER, Counter::ForwardedReads) > 0);
+        Ok(())
+    };
+    run_under_load(&cluster, 1..READER, scenario).await?;
+    assert_eq!(cluster.sum_counter(Counter::Takeovers), 1);
     Ok(())
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_frequent_reader_follows_the_log_until_the_writes_outnumber_its_reads() -> Result<()> {
-    let cluster = start_cluster().await?;
+async fn followers_answer_for_any_version() -> Result<()> {
+    let cluster = start_cluster(7).await?;
     let reader = cluster.get_main(READER)?;
-    let reads =
-        futures::future::try_join_all((0..600).map(|_| forward_read(&reader, None))).await?;
-    assert_eq!((reads[0], reads[599]), (Some(1), None));
-
-    run_increments(&cluster, 0..2, 2000.0, 5000, 1).await?;
-    reader.get_snapshot(None).await?;
-    reader.write(create_write("last", "add k0")).await?;
-    assert_eq!(forward_read(&reader, None).await?, Some(5002));
-    Ok(())
+    let scenario = async {
+        reader.checkpoint().await?;
+        for version in [2, 5, 300] {
+            assert_eq!(
+                forward_read(&reader, &format!("k0@{version}"), 0).await?,
+                Some(version - 1)
+            );
+        }
+        let missing = forward_read(&reader, "k0@99999", 0).await.map_err(|error| error.code);
+        assert_eq!(missing, Err(ErrorCode::NotFound));
+        Ok(())
+    };
+    run_under_load(&cluster, 1..READER, scenario).await
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_reader_stops_waiting_for_a_committer_that_nobody_replaces() -> Result<()> {
-    let cluster = start_cluster().await?;
+async fn one_hot_key_is_spread_over_a_growing_set_of_followers() -> Result<()> {
+    let cluster = start_cluster(7).await?;
     let reader = cluster.get_main(READER)?;
-    assert_eq!(forward_read(&reader, None).await?, Some(1));
-    cluster.disconnect(0, true, true);
+    // On the paused clock a read costs only its overhead, so it takes many to load a follower.
+    let scenario = async {
+        let mut reads = Vec::new();
+        for _ in 0..400 {
+            let reader = reader.clone();
+            reads.push(cluster.runtime().spawn(async move {
+                try_join_all((0..200).map(|_| forward_read(&reader, "k0", 7))).await
+            }));
+            sleep(Duration::from_millis(10)).await;
+        }
+        try_join_all(reads).await?;
+        let followers = list_followers(&cluster).await?;
+        let is_used = |index: &usize| get_count(&cluster, *index, Counter::FollowerReads) > 1000;
+        let used = BTreeSet::from_iter(followers.iter().map(get_index).filter(is_used));
+        assert!(followers.len() >= 4 && used.len() >= 2, "{used:?} of {followers:?}");
+        Ok(())
+    };
+    run_under_load(&cluster, 1..READER, scenario).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_graceful_exit_hands_the_role_to_the_standby() -> Result<()> {
+    let cluster = start_cluster(7).await?;
+    let scenario = async {
+        let standby = get_index(&list_followers(&cluster).await?[0]);
+        cluster.get_node(0).shut_down().await;
+        sleep(Duration::from_millis(150)).await;
+        assert_eq!(cluster.get_node(standby).get_statistics().committer_branches, [MAIN_BRANCH]);
+        assert_eq!(cluster.sum_counter(Counter::FailedSwaps), 0);
+        Ok(())
+    };
+    run_under_load(&cluster, 1..READER, scenario).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reader_stops_waiting_if_the_committer_and_all_followers_fail() -> Result<()> {
+    let cluster = start_cluster(7).await?;
+    let reader = cluster.get_main(READER)?;
+    run_under_load(&cluster, 1..READER, measure_reads(&reader, 1)).await?;
+    (0..READER).for_each(|index| cluster.disconnect(index, true, true));
+    let start = Instant::now();
     for _ in 0..3 {
-        assert_eq!(forward_read(&reader, None).await?, None);
+        assert_eq!(forward_read(&reader, "k0", 0).await?, None);
     }
-    assert_eq!(cluster.sum_counter(Counter::FailedForwards), 1);
-    assert_eq!(cluster.sum_counter(Counter::Takeovers), 0);
+    assert!(start.elapsed() < Duration::from_secs(5), "{:?}", start.elapsed());
     Ok(())
 }

@@ -1,4 +1,4 @@
-//! Cooperative yielding, and the limits of time and work.
+//! Cooperative yielding, and the time limit.
 //!
 //! A query shares its threads with commits. It counts its work, and after about a millisecond of
 //! it every part of the query returns `Pending` until the runtime has run other tasks.
@@ -53,17 +53,12 @@ impl Scheduler {
     /// Runs `query`, with a new time slice at each poll.
     pub(super) async fn run_query<T>(
         &self,
-        Limits { timeout, work_units, .. }: Limits,
+        Limits { timeout, .. }: Limits,
         query: impl Future<Output = Result<T>>,
     ) -> Result<T> {
         let mut query = pin!(query);
-        let mut total_work_units = 0usize;
         let sliced = poll_fn(|context| {
-            total_work_units = total_work_units.saturating_add(self.work_units.swap(0, Relaxed));
-            if total_work_units > work_units {
-                let message = format!("the query exceeded its limit of {work_units} work units");
-                return Poll::Ready(Reason::LimitExceeded.fail(message));
-            }
+            self.work_units.store(0, Relaxed);
             query.as_mut().poll(context)
         });
         tokio::time::timeout_at(Instant::now() + timeout, sliced).await.unwrap_or_else(|_| {

@@ -12,7 +12,7 @@ use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::{sleep, timeout};
-use zograph_commit::{Transport, TransportError};
+use zograph_commit::{Lane, Transport, TransportError};
 
 use super::frames::{
     Frame, FrameReader, MAX_FRAME_BYTES, QueuedFrame, check_payload_length, get_permit_count,
@@ -34,11 +34,12 @@ type Connections = Mutex<HashMap<Route, Arc<Connection>>>;
 #[derive(Clone, PartialEq, Eq, Hash)]
 struct Route {
     address: String,
+    lane: Lane,
     /// Large calls have a connection of their own, so that no small one waits for their transfer.
     is_for_large_calls: bool,
 }
 
-/// Calls peers over up to two connections each, opened on demand and again after a failure.
+/// Calls peers over up to two connections for each peer and lane, opened on demand and again after a failure.
 pub(crate) struct PeerTransport {
     secret: Arc<PeerSecret>,
     connections: Arc<Connections>,
@@ -196,11 +197,17 @@ impl ConnectionTask {
 #[async_trait]
 impl Transport for PeerTransport {
     async fn call(&self, address: &str, request: Bytes) -> Reply {
+        self.call_in_lane(address, Lane::Commits, request).await
+    }
+
+    async fn call_in_lane(&self, address: &str, lane: Lane, request: Bytes) -> Reply {
         check_payload_length(request.len()).map_err(|_| TransportError::Failed)?;
         let (reply_sender, reply) = oneshot::channel();
         let is_for_large_calls = request.len() > MAX_SMALL_CALL_BYTES;
-        let call = self
-            .register_call(Route { address: address.to_owned(), is_for_large_calls }, reply_sender);
+        let call = self.register_call(
+            Route { address: address.to_owned(), lane, is_for_large_calls },
+            reply_sender,
+        );
         let capacity = call.connection.queue_capacity.clone();
         let permit = capacity.acquire_many_owned(get_permit_count(&request)).await.ok();
         // If the queue is closed, the connection task has already sent its error to `reply`.

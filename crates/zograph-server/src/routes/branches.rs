@@ -4,13 +4,13 @@ use std::time::Duration;
 
 use axum::extract::{FromRequest, Request};
 use serde::de::DeserializeOwned;
-use zograph::WriteResponse;
 use zograph::branches::{
     ChangesRequest, ChangesResponse, CreateBranchRequest, CreateTagRequest, DeleteBranchRequest,
     DeleteTagRequest, DiffRequest, DiffResponse, ListBranchesRequest, ListBranchesResponse,
     ListTagsRequest, ListTagsResponse, MergeConflict, MergeRequest, MergeResponse, RestoreRequest,
     RevertRequest, RowHistoryRequest, RowHistoryResponse, TagInfo,
 };
+use zograph::{RoutedRead, WriteResponse};
 
 use super::{ApiError, Caller, Json, JsonResult, OpenApiRouter, Query, Right, routes};
 
@@ -175,7 +175,7 @@ async fn get_diff(caller: Caller, Query(request): Query<DiffRequest>) -> JsonRes
     let [old_branch, new_branch] = request.get_branches();
     caller.authorize_branch(Right::Read, old_branch)?;
     let database = caller.authorize_branch(Right::Read, new_branch)?;
-    let response = database.get_diff(request).await?;
+    let response = request.route_read(&database).await?;
     // The merge base of the two branches may be a version of a third.
     caller.authorize_branch(Right::Read, &response.from_branch)?;
     for base in &response.other_merge_bases {
@@ -192,7 +192,7 @@ async fn get_changes(
     Query(request): Query<ChangesRequest>,
 ) -> JsonResult<ChangesResponse> {
     let database = caller.authorize_branch(Right::Read, &request.branch)?;
-    Ok(Json(database.get_changes(request).await?))
+    Ok(Json(request.route_read(&database).await?))
 }
 
 /// List the commits that changed one row, newest first.
@@ -203,5 +203,5 @@ async fn get_row_history(
     Json(request): Json<RowHistoryRequest>,
 ) -> JsonResult<RowHistoryResponse> {
     let database = caller.authorize_branch(Right::Read, &request.branch)?;
-    Ok(Json(database.get_row_history(request).await?))
+    Ok(Json(request.route_read(&database).await?))
 }

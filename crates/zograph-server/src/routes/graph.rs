@@ -1,7 +1,7 @@
 //! Commits, reads, write status, the log and the list of tables.
 
 use zograph::{
-    CommitRequest, LogRequest, LogResponse, ReadRequest, ReadResponse, TablesRequest,
+    CommitRequest, LogRequest, LogResponse, ReadRequest, ReadResponse, RoutedRead, TablesRequest,
     TablesResponse, WriteReceiptRequest, WriteResponse, WriteStatus, WriteStatusRequest,
 };
 use zograph_commit::MAIN_BRANCH;
@@ -83,7 +83,7 @@ async fn get_write_receipt(
     Query(request): Query<WriteReceiptRequest>,
 ) -> JsonResult<WriteResponse> {
     let database = caller.authorize_branch(Right::Read, &request.branch)?;
-    Ok(Json(database.get_write_receipt(request).await?))
+    Ok(Json(request.route_read(&database).await?))
 }
 
 /// List the commits of a branch, newest first.
@@ -91,7 +91,7 @@ async fn get_write_receipt(
     responses((status = 200, description = "One page of commits", body = LogResponse)))]
 async fn get_log(caller: Caller, Query(request): Query<LogRequest>) -> JsonResult<LogResponse> {
     let database = caller.authorize_branch(Right::Read, &request.branch)?;
-    Ok(Json(database.get_log(request).await?))
+    Ok(Json(request.route_read(&database).await?))
 }
 
 /// List the tables of a branch with their schemas and sizes.
@@ -102,5 +102,5 @@ async fn list_tables(
     Query(request): Query<TablesRequest>,
 ) -> JsonResult<TablesResponse> {
     let database = caller.authorize_branch(Right::Read, &request.branch)?;
-    Ok(Json(database.list_tables(request).await?))
+    Ok(Json(request.route_read(&database).await?))
 }

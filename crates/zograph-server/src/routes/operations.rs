@@ -1,4 +1,4 @@
-//! Readiness, metrics and the OpenAPI document.
+//! Readiness, roles, metrics and the OpenAPI document.
 
 use std::sync::atomic::Ordering;
 
@@ -7,15 +7,20 @@ use axum::http::{Method, header};
 use axum::response::{IntoResponse, Response};
 use serde::Serialize;
 use utoipa::ToSchema;
+use zograph::RolesResponse;
+use zograph::maintenance::BranchRequest;
 use zograph_commit::{ErrorCode, MAIN_BRANCH};
 
-use super::{ApiError, Caller, Json, JsonResult, OpenApiRouter, routes};
+use super::{ApiError, Caller, Json, JsonResult, OpenApiRouter, Query, Right, routes};
 use crate::http::openapi::get_openapi_document;
 use crate::metrics;
 use crate::service::State;
 
 pub(super) fn build_router() -> OpenApiRouter {
-    OpenApiRouter::new().routes(routes!(get_readiness)).routes(routes!(get_metrics))
+    OpenApiRouter::new()
+        .routes(routes!(get_readiness))
+        .routes(routes!(get_metrics))
+        .routes(routes!(get_roles))
 }
 
 /// Answers the requests that need no token and are never throttled.
@@ -57,4 +62,15 @@ async fn get_metrics(caller: Caller) -> Result<Response, ApiError> {
         .map_err(|_| ApiError::new(ErrorCode::Unavailable, "cannot encode the metrics"))?;
     let content_type = "application/openmetrics-text; version=1.0.0; charset=utf-8";
     Ok(([(header::CONTENT_TYPE, content_type)], text).into_response())
+}
+
+/// Get the committer of a branch, its standby and its followers.
+#[utoipa::path(get, path = "/v1/roles", params(BranchRequest),
+    responses((status = 200, description = "The present roles", body = RolesResponse)))]
+async fn get_roles(
+    caller: Caller,
+    Query(request): Query<BranchRequest>,
+) -> JsonResult<RolesResponse> {
+    let database = caller.authorize_branch(Right::Read, &request.branch)?;
+    Ok(Json(database.get_roles(request).await?))
 }

@@ -11,98 +11,76 @@ fn build_upsert(path: &str) -> Value {
     json!({"mutations": [{"op": "upsert", "table": "File", "row": {"path": path}}]})
 }
 
-#[tokio::test]
-async fn forwarded_reads_have_the_answers_and_errors_of_local_ones() {
-    let committer = TestServer::start().await;
-    let reader = TestServer::start_with(committer.store.clone(), |_| {}).await;
-    committer
-        .post_json("/v1/commit", json!({"mutations": [build_file_table()]}))
-        .await
-        .into_success();
-    for path in ["a", "b \"é\"\n", "c"] {
-        reader.post_json("/v1/commit", build_upsert(path)).await.into_success();
-    }
-    let scan = |cursor: Value| json!({"requests": [{"op": "scan", "table": "File", "limit": 2, "cursor": cursor}]});
-    wait_until(async || {
-        // A committer that has been idle for seconds gives the role up.
-        committer.post_json("/v1/commit", build_upsert("a")).await.into_success();
-        let first_page = committer.post_json("/v1/read", scan(Value::Null)).await.into_success();
-        for request in [
-            scan(Value::Null),
-            scan(first_page["results"][0]["next_cursor"].clone()),
-            json!({"version": 3, "requests": [{"op": "get", "table": "File", "key": {"path": "a"}}]}),
-            json!({"requests": [{"op": "get", "table": "File", "key": {"path": 1.5}}]}),
-            json!({"requests": [{"op": "scan", "table": "Missing"}]}),
-        ] {
-            let forwarded = reader.post_json("/v1/read", request.clone()).await;
-            let local = committer.post_json("/v1/read", request).await;
-            assert_eq!((forwarded.status, forwarded.body), (local.status, local.body));
-        }
-        !reader.get_metrics().await.contains("zograph_forwarded_reads_total 0\n")
-    })
-    .await;
-    assert!(reader.get_metrics().await.contains("zograph_forwarded_reads_total"));
+async fn read_forwarded_count(server: &TestServer) -> usize {
+    let metrics = server.get_metrics().await;
+    let value = metrics.lines().find_map(|it| it.strip_prefix("zograph_forwarded_reads_total "));
+    value.unwrap().parse().unwrap()
 }
 
 #[tokio::test]
-async fn log_pages_and_cheap_queries_are_forwarded_and_expensive_queries_are_not() {
+async fn followers_give_the_answers_and_errors_of_local_reads_of_every_kind() {
     let committer = TestServer::start().await;
-    let table = json!({"mutations": [build_file_table()]});
-    committer.post_json("/v1/commit", table).await.into_success();
-    let cheap_query = json!({
-        "query": "MATCH (f:File) RETURN f.path, $x, $d, 0.1 + 0.2, 0.0 / 0.0",
-        "parameters": {"x": [1, 1.0, "é\n", null], "d": "2027-01-02"},
-        "parameter_types": {"d": "date"},
-        "typed_results": true,
-    });
-    let expensive_query = json!({"query": "UNWIND range(1, 50000) AS n RETURN sum(n)"});
+    let start_server = |forwards_reads: bool| {
+        TestServer::start_with(committer.store.clone(), move |options| {
+            options.service.node.forwards_reads = forwards_reads;
+        })
+    };
+    let upserts = ["b \"é\"\n".to_owned()].into_iter().chain((0..2_500).map(|it| it.to_string()));
+    let upserts = upserts.map(|path| build_upsert(&path)["mutations"][0].clone());
+    let mutations: Vec<_> = std::iter::once(build_file_table()).chain(upserts).collect();
+    let first_write = json!({"mutations": mutations, "write_id": "first"});
+    committer.post_json("/v1/commit", first_write).await.into_success();
+    // The only other process becomes the standby, and answers reads while it is alone.
+    let follower = start_server(false).await;
+    let scan = |limit: usize, cursor: &Value| json!({"requests": [{"op": "scan", "table": "File", "limit": limit, "cursor": cursor}]});
     // A committer that has been idle for seconds gives the role up, so one attempt may forward less.
     wait_until(async || {
         committer.post_json("/v1/commit", build_upsert("a")).await.into_success();
-        let reader = TestServer::start_with(committer.store.clone(), |_| {}).await;
-        let first_page = reader.get_json("/v1/log?limit=1").await.into_success();
-        assert_eq!(first_page, committer.get_json("/v1/log?limit=1").await.into_success());
-        let path = format!("/v1/log?cursor={}", first_page["next_cursor"].as_str().unwrap());
-        let last_page = reader.get_json(&path).await.into_success();
-        assert_eq!(last_page, committer.get_json(&path).await.into_success());
-        let invalid_query = json!({"query": "MATCH (f:Missing) RETURN f"});
-        for (request, status) in
-            [(&cheap_query, 200), (&expensive_query, 200), (&invalid_query, 400)]
-        {
-            let forwarded = reader.post_json("/v1/query", request.clone()).await;
-            let local = committer.post_json("/v1/query", request.clone()).await;
-            assert_eq!((forwarded.status, &forwarded.body), (local.status, &local.body));
-            assert_eq!(forwarded.status, status, "{}", forwarded.body);
+        join_all((0..16).map(|_| follower.post_json("/v1/commit", build_upsert("a")))).await;
+        let first_page = follower.post_json("/v1/read", scan(2, &Value::Null)).await.into_success();
+        let typed_query = json!({
+            "query": "MATCH (f:File {path: 'a'}) RETURN f.path, $x, $d, 0.1 + 0.2, 0.0 / 0.0",
+            "parameters": {"x": [1, 1.0, "é\n", null], "d": "2027-01-02"},
+            "parameter_types": {"d": "date"},
+            "typed_results": true,
+        });
+        let posts = [
+            ("/v1/read", scan(10_000, &Value::Null)),
+            ("/v1/read", scan(2, &first_page["results"][0]["next_cursor"])),
+            (
+                "/v1/read",
+                json!({"requests": [{"op": "get", "table": "File", "key": {"path": 1.5}}]}),
+            ),
+            ("/v1/read", json!({"requests": [{"op": "scan", "table": "Missing"}]})),
+            ("/v1/read", json!({"version": 999_999, "requests": []})),
+            ("/v1/query", typed_query),
+            ("/v1/query", json!({"query": "UNWIND range(1, 50000) AS n RETURN sum(n)"})),
+            ("/v1/query", json!({"query": "MATCH (f:Missing) RETURN f"})),
+            ("/v1/history", json!({"table": "File", "key": {"path": "a"}})),
+        ];
+        let paths = [
+            "/v1/log?limit=3",
+            "/v1/diff?from=1&limit=5",
+            "/v1/changes?limit=5&wait_s=5",
+            "/v1/writes?write_id=first",
+            "/v1/writes?write_id=absent",
+        ];
+        let expected_count = read_forwarded_count(&committer).await + posts.len() + paths.len();
+        for (path, request) in posts {
+            let forwarded = committer.post_json(path, request.clone()).await;
+            let local = follower.post_json(path, request).await;
+            assert_eq!((forwarded.status, forwarded.body), (local.status, local.body), "{path}");
         }
-        let metrics = reader.get_metrics().await;
-        metrics.contains("zograph_forwarded_reads_total 3\n")
-            && metrics.contains("zograph_failed_forwards_total 2\n")
-    })
-    .await;
-}
-
-#[tokio::test]
-async fn a_read_is_forwarded_by_its_row_count_and_not_by_its_limit() {
-    let committer = TestServer::start().await;
-    let upserts =
-        (0..2_500).map(|index| build_upsert(&format!("{index:04}"))["mutations"][0].clone());
-    let mutations: Vec<_> = std::iter::once(build_file_table()).chain(upserts).collect();
-    committer.post_json("/v1/commit", json!({"mutations": mutations})).await.into_success();
-    let scan = |limit: usize, cursor: &Value| json!({"requests": [{"op": "scan", "table": "File", "limit": limit, "cursor": cursor}]});
-    wait_until(async || {
-        committer.post_json("/v1/commit", build_upsert("0000")).await.into_success();
-        let reader = TestServer::start_with(committer.store.clone(), |_| {}).await;
-        let read_page = async |request, row_count| {
-            let response = reader.post_json("/v1/read", request).await.into_success();
-            assert_eq!(response["results"][0]["rows"].as_array().unwrap().len(), row_count);
-            response["results"][0]["next_cursor"].clone()
-        };
-        let cursor = read_page(scan(2_000, &Value::Null), 2_000).await;
-        assert!(read_page(scan(10_000, &cursor), 500).await.is_null());
-        assert!(read_page(scan(10_000, &Value::Null), 2_500).await.is_null());
-        let metrics = reader.get_metrics().await;
-        metrics.contains("zograph_forwarded_reads_total 2\n")
-            && metrics.contains("zograph_failed_forwards_total 1\n")
+        for path in paths {
+            let (forwarded, local) =
+                (committer.get_json(path).await, follower.get_json(path).await);
+            assert_eq!((forwarded.status, forwarded.body), (local.status, local.body), "{path}");
+        }
+        let roles = follower.get_json("/v1/roles").await.into_success();
+        read_forwarded_count(&committer).await == expected_count
+            && roles["followers"][0]["standby"] == true
+            && committer.get_metrics().await.contains("zograph_follower_lag{branch=\"main\"")
+            && follower.get_metrics().await.contains("zograph_followed_branches 1\n")
     })
     .await;
 }

@@ -125,7 +125,8 @@ fn a_committer_that_loses_its_peers_hands_the_role_over_within_seconds() {
             assert_ne!(cluster.find_committer(MAIN_BRANCH), Some(committer));
             let counts = [Counter::Resignations, Counter::Takeovers]
                 .map(|counter| cluster.sum_counter(counter));
-            assert_eq!(counts, [1, 0], "{partition:?}");
+            // The role moves exactly once: the standby may act before the committer resigns.
+            assert!(matches!(counts, [1, 0] | [0, 1]), "{partition:?}: {counts:?}");
         });
     }
 }

@@ -22,6 +22,7 @@ fn every_promise_holds_and_every_rare_path_runs() {
         Counter::ReservationWaits,
         Counter::MissingFileRetries,
         Counter::Resignations,
+        Counter::RefusedReads,
     ];
     let counters = Counter::ALL.iter().filter(|counter| !scripted.contains(counter));
     let counters = counters.map(|counter| format!("counter/{}", counter.get_name()));

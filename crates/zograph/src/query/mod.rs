@@ -1,6 +1,6 @@
 //! Graph queries.
 //!
-//! A read runs in this process, unless it is forwarded. A write is sent to the committer as
+//! A read runs in this process, unless a follower answers it. A write is sent to the committer as
 //! text and parameters, and runs there in a transaction: the committer validates its reads and runs
 //! it again after a conflict, so clients never see one.
 
@@ -12,7 +12,6 @@ mod payload;
 use std::sync::{Arc, LazyLock};
 
 pub use api::{QueryRequest, QueryResponse};
-use bytes::Bytes;
 pub use parameter::Parameter;
 pub(crate) use payload::evaluate;
 use payload::{QueryPayload, encode_statement};
@@ -25,7 +24,6 @@ use zograph_query::{
     Engine, EngineOptions, Limits, Parameters, QueryOutput, Statement, annotate_list,
 };
 
-use crate::forwarding::{MAX_FORWARDED_TEXT_BYTES, ReadKind};
 use crate::write::{WriteOptions, decode_result};
 use crate::{Database, Runtime, WriteResponse};
 
@@ -68,15 +66,15 @@ async fn run_read_query(
     statement: &Arc<Statement>,
     request: &QueryRequest,
     snapshot: Snapshot,
-    limits: Limits,
 ) -> Result<QueryResponse> {
     let (version, runtime) = (snapshot.version(), snapshot.tables().store().runtime().clone());
     let mut transaction = Transaction::read_only(snapshot);
     let mut graph = Graph::open(&mut transaction).await?;
     let parameters =
         Parameters { values: &request.parameters, types: Some(&request.parameter_types) };
-    let output =
-        ENGINE.execute(statement, parameters, &mut graph, limits, runtime.generate_u64()).await?;
+    let output = ENGINE
+        .execute(statement, parameters, &mut graph, Limits::READ, runtime.generate_u64())
+        .await?;
     let typed_results = request.typed_results;
     let StoredResult(columns, rows, column_types) = match output.rows.len() {
         ..=MAX_INLINE_RESULT_ROWS => convert_output(output, typed_results),
@@ -91,21 +89,6 @@ async fn run_read_query(
         replayed: None,
         counts: None,
     })
-}
-
-/// Answers a read that [`Database::query`] has forwarded, if it is cheap. Every error is left to the
-/// sender, whose limits are higher and whose release may differ.
-pub(crate) async fn answer_forwarded_query(
-    request: QueryRequest,
-    snapshot: Snapshot,
-) -> Option<Bytes> {
-    let runtime = snapshot.tables().store().runtime();
-    let statement = ENGINE.prepare(&request.query, runtime).await.ok()?;
-    if statement.is_write() {
-        return None;
-    }
-    let response = run_read_query(&statement, &request, snapshot, Limits::FORWARDED).await.ok()?;
-    serde_json::to_vec(&response).ok().map(Bytes::from)
 }
 
 impl Database {
@@ -147,19 +130,14 @@ impl Database {
         if request.expected_version.is_some() {
             return reject_request("`expected_version` guards a write; a read takes `version`");
         }
+        if let Some(response) = self.forward_and_decode(request).await {
+            return response;
+        }
         let (tag, time) = (request.tag.as_deref(), request.time.as_deref());
         let version =
             self.select_version(&request.branch, request.version, tag, time, None).await?;
         let branch = self.get_branch(&request.branch)?;
-        if request.query.len() <= MAX_FORWARDED_TEXT_BYTES
-            && let Some(answer) = ReadKind::Query.forward_request(&branch, version, request).await
-            && let Ok(response) = serde_json::from_slice(&answer?)
-        {
-            return Ok(response);
-        }
-        branch
-            .read(version, |snapshot| run_read_query(statement, request, snapshot, Limits::READ))
-            .await
+        branch.read(version, |snapshot| run_read_query(statement, request, snapshot)).await
     }
 
     async fn write_query(

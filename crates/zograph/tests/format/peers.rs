@@ -41,7 +41,9 @@ impl DamagingTransport {
         let transport =
             Arc::new(Self { peers, fuzzer, recomputes_checksums, has_damaged, is_partitioned });
         let open_peer = |index: usize| {
-            let (address, transport) = (Some(index.to_string()), Some(transport.clone() as _));
+            // The third has no address, so that it never becomes a follower itself.
+            let address = (index < 2).then(|| index.to_string());
+            let transport = Some(transport.clone() as _);
             let options = NodeOptions { address, transport, ..NodeOptions::default() };
             open_database(&store, Arc::new(PayloadEvaluator), options)
         };
@@ -114,11 +116,11 @@ fn a_malformed_peer_message_causes_no_panic() {
     fuzz_peer_messages(100, true);
 }
 
-/// One database increments a row, and another reads it through the committer, which then loses its
-/// peers and resigns. A case counts only if both a forwarded read and a resignation happen.
+/// One database increments a row, and another reads it through a follower. The committer then
+/// loses its peers. A case counts only if a read is forwarded and the role moves.
 fn fuzz_forwarding_and_resignation(case_count: u64, recomputes_checksums: bool) {
     const WRITER_COUNT: usize = 16;
-    const ROUND_COUNT: usize = 12;
+    const ROUND_COUNT: usize = 36;
     const ROUND_INTERVAL: Duration = Duration::from_millis(100);
     let key = json!({"path": "a.py"});
     let update = json!({"op": "update", "table": "File", "key": key, "increment": {"size": 1}});
@@ -150,7 +152,7 @@ fn fuzz_forwarding_and_resignation(case_count: u64, recomputes_checksums: bool) 
         };
         let run_reader = async {
             for round in 0..ROUND_COUNT {
-                transport.is_partitioned.store(round >= ROUND_COUNT / 2, Relaxed);
+                transport.is_partitioned.store(round >= ROUND_COUNT * 2 / 3, Relaxed);
                 for _ in 0..4 {
                     check_read().await;
                 }
@@ -162,7 +164,8 @@ fn fuzz_forwarding_and_resignation(case_count: u64, recomputes_checksums: bool) 
         transport.peers.lock().clear();
         let has_counted =
             |index: usize, counter| peers[index].node().get_statistics().get_count(counter) > 0;
-        has_counted(2, Counter::ForwardedReads) && has_counted(0, Counter::Resignations)
+        has_counted(2, Counter::ForwardedReads)
+            && (has_counted(0, Counter::Resignations) || has_counted(0, Counter::LostEpochs))
     });
 }
 

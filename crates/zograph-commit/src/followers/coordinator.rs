@@ -1,0 +1,114 @@
+//! The committer's side: answers requests for the roster and for heartbeats.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
+use tokio::time::Instant;
+
+use super::appointments::Appointments;
+use super::progress::ProgressMonitor;
+use crate::committer::Committer;
+use crate::heads::HeadTracker;
+use crate::operations::Attempt;
+use crate::peer::{Applicant, FollowerReport, PeerClient, Roster, StandbyBriefing};
+
+/// A larger write is no sample for the standby.
+const MAX_SAMPLE_BYTES: usize = 8 << 10;
+
+struct State {
+    appointments: Appointments,
+    progress: ProgressMonitor,
+    version: u64,
+}
+
+pub(crate) struct Coordinator {
+    heads: Arc<HeadTracker>,
+    peers: Arc<PeerClient>,
+    state: Mutex<Option<State>>,
+    sample_payload: Mutex<Option<Bytes>>,
+}
+
+impl Coordinator {
+    pub(super) fn new(heads: Arc<HeadTracker>, peers: Arc<PeerClient>) -> Self {
+        Self { heads, peers, state: Mutex::default(), sample_payload: Mutex::default() }
+    }
+
+    /// Locks the state of the epoch of `committer`, after sampling its progress.
+    fn lock_state(&self, committer: &Committer, now: Instant) -> MappedMutexGuard<'_, State> {
+        let published = self.heads.get_published_head().ok().flatten();
+        let version = published.map_or(0, |published| published.head.state.version);
+        let sequence = self.heads.get_latest().map_or(0, |stored| stored.head.sequence);
+        let (epoch, has_pending_requests) = (committer.get_epoch(), committer.count_pending() > 0);
+        let mut state = MutexGuard::map(self.state.lock(), |state| {
+            state.take_if(|state| state.appointments.get_epoch_sequence() < epoch.sequence);
+            state.get_or_insert_with(|| {
+                let address = self.heads.scope.context.options.address.as_deref().unwrap_or("");
+                let roster = self.peers.find_roster(super::MAX_ROSTER_AGE).unwrap_or_default();
+                State {
+                    appointments: Appointments::new(
+                        epoch.sequence,
+                        address,
+                        &roster.followers,
+                        now,
+                    ),
+                    progress: ProgressMonitor::new(version, now),
+                    version,
+                }
+            })
+        });
+        state.version = version;
+        if state.progress.record_sample((sequence, version), has_pending_requests, now) {
+            state.appointments.record_demand(now);
+        }
+        state
+    }
+
+    /// Returns the roster, which may now include `applicant`.
+    pub(crate) fn answer_applicant(
+        &self,
+        committer: &Committer,
+        applicant: Option<Applicant>,
+    ) -> Roster {
+        let now = Instant::now();
+        let State { appointments, version, .. } = &mut *self.lock_state(committer, now);
+        if let Some(applicant) = applicant {
+            let is_reading = applicant.is_reading;
+            appointments.record_applicant(applicant, now);
+            if is_reading && appointments.has_many_readers() {
+                committer.record_read_demand();
+            }
+        }
+        appointments.build_roster(*version, now)
+    }
+
+    /// Returns the roster, and a briefing if the sender of `report` is the standby.
+    pub(crate) fn answer_report(
+        &self,
+        committer: &Committer,
+        report: &FollowerReport,
+    ) -> (Roster, Option<StandbyBriefing>) {
+        let now = Instant::now();
+        let state = &mut *self.lock_state(committer, now);
+        state.appointments.record_report(report, state.version, now);
+        let roster = state.appointments.build_roster(state.version, now);
+        let briefing =
+            (roster.get_standby_address() == Some(&report.address)).then(|| StandbyBriefing {
+                heartbeat: state.progress.heartbeat,
+                witnesses: state.appointments.list_witnesses(&report.address),
+                sample_payload: self.sample_payload.lock().take(),
+            });
+        (roster, briefing)
+    }
+
+    /// Keeps the payload of one small write per heartbeat.
+    pub(crate) fn sample_attempt(&self, attempt: &Attempt) {
+        if let Some(write) = attempt.request.get_write()
+            && write.payload.len() <= MAX_SAMPLE_BYTES
+            && write.job.is_none()
+            && let Some(mut sample) = self.sample_payload.try_lock()
+        {
+            sample.get_or_insert_with(|| write.payload.clone());
+        }
+    }
+}

@@ -1,0 +1,247 @@
+//! The task of a follower: it exchanges heartbeats with the committer, and applies its log.
+
+use std::future::pending;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::Followers;
+use super::load::compute_target_millicores;
+use crate::format::{Head, Role, StoredHead};
+use crate::heads::POLL_INTERVAL;
+use crate::peer::{
+    BASE_TIMEOUT, Event, FailureDetector, FollowerReport, Health, Observer, PeerRequest,
+    PeerResponse, scale_timeout,
+};
+use crate::{Counter, Lane};
+
+/// The time between the standby's heartbeats, and between the log reads of any follower.
+const HEARTBEAT_INTERVAL: Duration = scale_timeout(20);
+
+/// A follower that no committer has answered for this long gives up the role. It exceeds a takeover
+/// without a standby.
+const ORPHAN_TIMEOUT: Duration = scale_timeout(2000);
+
+/// A follower is cut off from the store if its get is unanswered for the interval, while the
+/// committer makes this many swaps. It is then no candidate for the suspension.
+const STORE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const STORE_CHECK_SWAP_COUNT: u64 = 8;
+const SUSPENSION: Duration = Duration::from_secs(10);
+
+/// A follower's view of one epoch.
+pub(super) struct Term<'a> {
+    pub(super) followers: &'a Arc<Followers>,
+    pub(super) head: &'a Head,
+    address: &'a str,
+    pub(super) detector: Mutex<FailureDetector>,
+    /// Signals an event that may change the verdict of `detector`.
+    pub(super) wakeup: Notify,
+    pub(super) witnesses: Mutex<Vec<String>>,
+    pub(super) sample_payload: Mutex<Option<Bytes>>,
+}
+
+/// Gives up the role, also after a panic.
+struct RoleGuard(Arc<Followers>);
+
+impl Drop for RoleGuard {
+    fn drop(&mut self) {
+        *self.0.standby_status.lock() = None;
+        self.0.is_following.store(false, Ordering::Relaxed);
+    }
+}
+
+impl Followers {
+    /// Follows each committer in turn, until one dismisses this process or none remains.
+    pub(super) async fn run_follower(self: Arc<Self>) {
+        let _guard = RoleGuard(self.clone());
+        let context = &self.scope.context;
+        let (Some(address), Some(_slot)) =
+            (&context.options.address, context.read_quota.acquire_follower_slot())
+        else {
+            return;
+        };
+        self.scope.increment_counter(Counter::Appointments);
+        while let Some(stored) = self.heads.get_latest() {
+            let continues = match stored.head.role {
+                Role::Held { .. } if self.peers.has_remote_committer(&stored.head) => {
+                    Box::pin(self.follow_epoch(&stored.head, address)).await
+                }
+                Role::Vacant { is_contended: true } => Box::pin(self.await_successor(stored)).await,
+                _ => false,
+            };
+            if !continues {
+                break;
+            }
+        }
+    }
+
+    /// Returns false if this process is no longer a follower, and true if the epoch has ended.
+    async fn follow_epoch(self: &Arc<Self>, head: &Head, address: &str) -> bool {
+        *self.standby_status.lock() = None;
+        let (wakeup, witnesses, sample_payload) = Default::default();
+        let detector = Mutex::new(FailureDetector::new(Observer::Standby));
+        let term =
+            Term { followers: self, head, address, detector, wakeup, witnesses, sample_payload };
+        tokio::select! {
+            biased;
+            () = self.heads.wait_for_epoch_end(head.epoch) => true,
+            () = term.exchange_heartbeats() => false,
+            () = term.await_release() => true,
+            () = term.watch_committer() => false,
+            () = term.apply_log() => false,
+            () = self.prefetch_new_runs() => false,
+            () = term.check_store() => false,
+            () = term.evaluate_samples() => false,
+        }
+    }
+
+    /// Returns whether the role that is vacant in `stored` has a new holder.
+    async fn await_successor(self: &Arc<Self>, stored: Arc<StoredHead>) -> bool {
+        // A committer that leaves replies in the head has resigned for a partition, and its standby
+        // is on its side of that.
+        if self.get_standby_status().is_some() && !stored.head.has_replies() {
+            self.router.take_over(stored.clone()).await;
+        }
+        let wait = async {
+            self.peers.await_standby_takeover(&stored.head).await;
+            self.router.wait_for_claim(stored.head.sequence).await;
+        };
+        timeout(ORPHAN_TIMEOUT, wait).await.is_ok()
+    }
+}
+
+impl Term<'_> {
+    pub(super) fn record_event(&self, event: Event) {
+        self.detector.lock().record_event(event, Instant::now());
+        self.wakeup.notify_one();
+    }
+
+    pub(super) fn get_health(&self) -> Health {
+        self.detector.lock().get_health(Instant::now())
+    }
+
+    /// Calls the committer on the connection that carries nothing else, and records a refusal.
+    async fn call_committer(&self, request: PeerRequest) -> Option<PeerResponse> {
+        let Role::Held { address: Some(address), .. } = &self.head.role else { return None };
+        let peers = &self.followers.peers;
+        let response = peers.call_peer(address, Lane::Heartbeats, self.head, request).await;
+        if let Some(event @ Event::Refusal) = Event::from_response(&response) {
+            self.record_event(event);
+        }
+        response.ok()
+    }
+
+    /// Returns when this process has been dismissed, leaves, or has no committer.
+    async fn exchange_heartbeats(&self) {
+        let followers = self.followers;
+        let mut last_answer = Instant::now();
+        while last_answer.elapsed() < ORPHAN_TIMEOUT {
+            let is_leaving = !followers.is_available();
+            let published = followers.view.get_published();
+            let report = FollowerReport {
+                address: self.address.to_owned(),
+                version: published.map(|published| published.snapshot.version()),
+                load_millicores: followers.load.lock().get_millicores(Instant::now()),
+                target_millicores: compute_target_millicores(
+                    followers.scope.context.pools.thread_count,
+                ),
+                is_leaving,
+            };
+            self.detector.lock().record_event(Event::Call, Instant::now());
+            let call = self.call_committer(PeerRequest::Heartbeat(report));
+            let mut interval = HEARTBEAT_INTERVAL;
+            // Repeating a call that is only slow loses nothing, since any answer ends the silence.
+            if let Ok(Some(PeerResponse::Roster(roster, briefing))) =
+                timeout(BASE_TIMEOUT * 3, call).await
+            {
+                last_answer = Instant::now();
+                let is_member = roster.find_follower(self.address).is_some();
+                followers.peers.record_roster(roster);
+                if !is_member {
+                    return;
+                }
+                *followers.standby_status.lock() = briefing.as_ref().map(|_| true);
+                if briefing.is_none() {
+                    interval = BASE_TIMEOUT / 2;
+                }
+                let briefing = briefing.unwrap_or_default();
+                *self.witnesses.lock() = briefing.witnesses;
+                *self.sample_payload.lock() = briefing.sample_payload;
+                self.record_event(Event::Heartbeat(briefing.heartbeat));
+            } else if is_leaving {
+                return;
+            }
+            sleep(interval).await;
+        }
+    }
+
+    /// Keeps a call open, which ends at once if the committer releases the role or exits.
+    async fn await_release(&self) {
+        let mut is_retry = false;
+        loop {
+            let request = PeerRequest::AwaitRoleChange { sequence: self.head.sequence };
+            let response = timeout(BASE_TIMEOUT * 5, self.call_committer(request)).await;
+            match response {
+                Ok(Some(PeerResponse::Head { stored: Some((bytes, etag)), .. })) => {
+                    let _ = self.followers.heads.observe_head_object(bytes, etag, 0);
+                    sleep(HEARTBEAT_INTERVAL).await;
+                }
+                Ok(Some(PeerResponse::Watching { .. })) | Err(_) => is_retry = false,
+                // The first retry tells a broken connection from a closed port.
+                _ if !is_retry => is_retry = true,
+                _ => sleep(POLL_INTERVAL).await,
+            }
+        }
+    }
+
+    /// Keeps the state near the committer's, so that a read or a takeover has little to apply.
+    async fn apply_log(&self) {
+        let Followers { heads, peers, view, .. } = &**self.followers;
+        loop {
+            if self.get_health() == Health::Reachable {
+                let _ = timeout(BASE_TIMEOUT, peers.request_head(self.head, false)).await;
+                if let Ok(Some(published)) = heads.get_published_head()
+                    && let Err(error) = view.catch_up(published).await
+                {
+                    tracing::debug!(branch = %heads.scope.name(), %error, "cannot apply the log");
+                    sleep(POLL_INTERVAL).await;
+                }
+            }
+            sleep(HEARTBEAT_INTERVAL).await;
+        }
+    }
+
+    /// Leaves the role if this process has lost the store, since its cold reads would hang.
+    async fn check_store(&self) {
+        let heads = &self.followers.heads;
+        loop {
+            sleep(STORE_CHECK_INTERVAL).await;
+            let sequence = heads.get_latest().map_or(0, |stored| stored.head.sequence);
+            let wait_for_evidence = async {
+                sleep(STORE_CHECK_INTERVAL).await;
+                while !heads.has_advanced(sequence + STORE_CHECK_SWAP_COUNT) {
+                    sleep(POLL_INTERVAL).await;
+                }
+            };
+            let read_head = async {
+                while heads.read_head().await.is_err() {
+                    sleep(POLL_INTERVAL).await;
+                }
+            };
+            tokio::select! {
+                biased;
+                () = read_head => {}
+                () = wait_for_evidence => break,
+            }
+        }
+        tracing::warn!(branch = %heads.scope.name(), "the store does not answer this follower");
+        self.followers.activity.lock().unavailable_until = Some(Instant::now() + SUSPENSION);
+        // The next heartbeat tells the committer.
+        pending().await
+    }
+}

@@ -1,0 +1,65 @@
+//! Measures the CPU that forwarded reads take, in total and by affinity key.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+const WINDOW: Duration = Duration::from_millis(250);
+const BUCKET_COUNT: usize = 128;
+
+/// What a read costs outside its evaluation: its message, its task and its share of a head read.
+const READ_OVERHEAD: Duration = Duration::from_micros(50);
+
+/// A key is spread over more followers if it takes this share of one follower's target load.
+const HOT_KEY_PERCENT: u64 = 15;
+
+#[derive(Default)]
+pub(crate) struct LoadMeter {
+    window_start: Option<Instant>,
+    /// The microseconds of the present window, by affinity key.
+    buckets: Vec<u64>,
+    millicores: u32,
+}
+
+/// The load at which a follower with `thread_count` threads still answers without a queue.
+pub(super) fn compute_target_millicores(thread_count: usize) -> u32 {
+    (thread_count as u32 * 250).max(400)
+}
+
+impl LoadMeter {
+    /// Records a read that took `cpu_time`, and returns whether its key is hot.
+    pub(crate) fn record_read(
+        &mut self,
+        affinity: u64,
+        cpu_time: Duration,
+        thread_count: usize,
+        now: Instant,
+    ) -> bool {
+        self.get_millicores(now);
+        self.buckets.resize(BUCKET_COUNT, 0);
+        let bucket = &mut self.buckets[affinity as usize % BUCKET_COUNT];
+        *bucket += (cpu_time + READ_OVERHEAD).as_micros() as u64;
+        let target = u64::from(compute_target_millicores(thread_count));
+        *bucket * 100 > target * WINDOW.as_millis() as u64 * HOT_KEY_PERCENT
+    }
+
+    pub(super) fn has_recent_reads(&self) -> bool {
+        self.millicores > 0 || !self.buckets.is_empty()
+    }
+
+    pub(crate) fn is_loaded(&mut self, thread_count: usize, now: Instant) -> bool {
+        self.get_millicores(now) >= compute_target_millicores(thread_count) / 2
+    }
+
+    /// The load, smoothed over about a second.
+    pub(super) fn get_millicores(&mut self, now: Instant) -> u32 {
+        let elapsed = now - *self.window_start.get_or_insert(now);
+        if elapsed >= WINDOW {
+            let microseconds: u64 = self.buckets.drain(..).sum();
+            let millicores = microseconds / elapsed.as_millis() as u64;
+            self.millicores = ((u64::from(self.millicores) * 2 + millicores) / 3) as u32;
+            self.window_start = Some(now);
+        }
+        self.millicores
+    }
+}

@@ -1,0 +1,229 @@
+//! Followers: the processes that a committer appoints to apply its log and answer reads.
+//!
+//! ```text
+//! any process --ReadRoster, once a second--> committer <--Heartbeat, ReadHead, ReadBatches-- follower
+//!            \--Read--------------------------------------------------------------------> follower
+//! ```
+//!
+//! The role only makes things faster. A follower answers a read exactly as it would for its own
+//! client, after a head read, so one that is stale, cut off or dismissed gives no stale answer. The
+//! first follower is the standby, whose takeover is the ordinary swap.
+
+mod appointments;
+mod coordinator;
+mod follower;
+mod load;
+mod prefetch;
+mod progress;
+mod standby;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout};
+
+use coordinator::Coordinator;
+use load::LoadMeter;
+
+use crate::context::BranchScope;
+use crate::format::{Head, Role};
+use crate::heads::{Coalescer, HeadTracker, POLL_INTERVAL};
+use crate::log::View;
+use crate::peer::{
+    Applicant, BASE_TIMEOUT, PeerClient, PeerRequest, PeerResponse, Roster, scale_timeout,
+};
+use crate::routing::Router;
+use crate::{FollowerInfo, Result};
+
+/// A process that uses the branch asks for the roster this often.
+pub(crate) const ROSTER_INTERVAL: Duration = Duration::from_secs(1);
+/// An older roster is neither used for reads nor inherited.
+pub(crate) const MAX_ROSTER_AGE: Duration = Duration::from_secs(10);
+
+/// Longer than a sender's response timeout, so that an unanswered request marks the route.
+const ROSTER_TIMEOUT: Duration = scale_timeout(375);
+
+/// The processes that work for a branch at present.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct BranchRoles {
+    /// Whether any process has the committer role.
+    pub has_committer: bool,
+    /// `None` also if the committer is reachable only through the store.
+    pub committer_address: Option<String>,
+    /// The standby first; `None` if the committer does not answer this process.
+    pub followers: Option<Vec<FollowerInfo>>,
+}
+
+#[derive(Default)]
+struct Activity {
+    last_roster_request: Option<Instant>,
+    last_read: Option<Instant>,
+    /// This process is no candidate until then.
+    unavailable_until: Option<Instant>,
+}
+
+/// One process's part in the followers of one branch.
+pub(crate) struct Followers {
+    scope: BranchScope,
+    heads: Arc<HeadTracker>,
+    peers: Arc<PeerClient>,
+    view: Arc<View>,
+    router: Arc<Router>,
+    pub(crate) coordinator: Coordinator,
+    pub(crate) load: Mutex<LoadMeter>,
+    activity: Mutex<Activity>,
+    roster_requests: Coalescer,
+    is_following: AtomicBool,
+    /// While this process is the standby, whether the committer answers it.
+    standby_status: Mutex<Option<bool>>,
+}
+
+impl Followers {
+    pub(crate) fn new(
+        heads: Arc<HeadTracker>,
+        peers: Arc<PeerClient>,
+        view: Arc<View>,
+        router: Arc<Router>,
+    ) -> Arc<Self> {
+        let (load, activity, roster_requests, is_following, standby_status) = Default::default();
+        Arc::new(Self {
+            scope: heads.scope.clone(),
+            coordinator: Coordinator::new(heads.clone(), peers.clone()),
+            heads,
+            peers,
+            view,
+            router,
+            load,
+            activity,
+            roster_requests,
+            is_following,
+            standby_status,
+        })
+    }
+
+    pub(crate) fn is_following(&self) -> bool {
+        self.is_following.load(Ordering::Relaxed)
+    }
+
+    /// Whether the committer answers this process; `None` unless this process is the standby.
+    pub(crate) fn get_standby_status(&self) -> Option<bool> {
+        *self.standby_status.lock()
+    }
+
+    /// Whether other processes may send this one their reads. A dismissed follower still answers
+    /// those whose roster is old.
+    pub(crate) fn accepts_reads(&self) -> bool {
+        self.is_available() && self.router.role.get_committer().is_none()
+    }
+
+    fn is_available(&self) -> bool {
+        !self.scope.context.is_shut_down.load(Ordering::Relaxed)
+            && self.activity.lock().unavailable_until.is_none_or(|end| Instant::now() > end)
+    }
+
+    /// Records a read or a write of this process, and asks for the roster if that is due.
+    pub(crate) fn record_request(self: &Arc<Self>, is_read: bool) {
+        if self.scope.context.options.transport.is_none() {
+            return;
+        }
+        let (now, mut activity) = (Instant::now(), self.activity.lock());
+        if is_read {
+            activity.last_read = Some(now);
+        }
+        if activity.last_roster_request.is_none_or(|time| now - time >= ROSTER_INTERVAL) {
+            activity.last_roster_request = Some(now);
+            drop(activity);
+            let followers = self.clone();
+            self.scope.runtime().spawn(async move { followers.refresh_roster().await }).detach();
+        }
+    }
+
+    /// Asks the committer for the roster, unless that was done a moment ago.
+    pub(crate) async fn refresh_roster(self: &Arc<Self>) {
+        let requests = &self.roster_requests;
+        if requests.join_recent_refresh(BASE_TIMEOUT / 2).await.is_none() {
+            let create_request = || self.clone().fetch_roster();
+            let _ = requests.refresh(self.scope.runtime(), Duration::ZERO, create_request).await;
+        }
+    }
+
+    async fn fetch_roster(self: Arc<Self>) -> Result<()> {
+        let Some(mut stored) = self.heads.get_latest() else { return Ok(()) };
+        // The second round follows a stale head to the present committer.
+        for _ in 0..2 {
+            let head = &stored.head;
+            if let Some(roster) = self.request_roster(head).await {
+                self.adopt_roster(roster);
+                break;
+            }
+            if head.role == (Role::Vacant { is_contended: false }) {
+                let revision = (head.epoch.sequence, u64::MAX);
+                self.peers.record_roster(Roster { revision, ..Roster::default() });
+                break;
+            }
+            if self.peers.find_roster(MAX_ROSTER_AGE).is_none_or(|it| it.followers.is_empty())
+                && !self.peers.has_remote_committer(head)
+            {
+                break;
+            }
+            match timeout(ROSTER_TIMEOUT, self.heads.poll_head(POLL_INTERVAL)).await {
+                Ok(Ok(Some(latest)))
+                    if latest.head.epoch != head.epoch || latest.head.role != head.role =>
+                {
+                    stored = latest;
+                }
+                _ => break,
+            }
+        }
+        Ok(())
+    }
+
+    async fn request_roster(&self, head: &Head) -> Option<Roster> {
+        if let Some(committer) = self.router.role.find_committer(head.epoch).await {
+            return Some(self.coordinator.answer_applicant(&committer, None));
+        }
+        if !self.peers.has_remote_committer(head) {
+            return None;
+        }
+        let context = &self.scope.context;
+        let is_candidate =
+            self.is_available() && (self.is_following() || context.read_quota.has_follower_slot());
+        let last_read = self.activity.lock().last_read;
+        let applicant = Applicant {
+            id: self.scope.get_sender_id(),
+            address: context.options.address.clone().filter(|_| is_candidate),
+            is_reading: last_read.is_some_and(|time| time.elapsed() < ROSTER_INTERVAL * 2),
+        };
+        let call = self.peers.call_committer(head, PeerRequest::ReadRoster(applicant));
+        match timeout(ROSTER_TIMEOUT, call).await.ok()??.ok()? {
+            PeerResponse::Roster(roster, _) => Some(roster),
+            _ => None,
+        }
+    }
+
+    /// Records `roster`, and starts to follow the log if it names this process.
+    fn adopt_roster(self: &Arc<Self>, roster: Roster) {
+        let context = &self.scope.context;
+        let address = context.options.address.as_deref();
+        let is_appointed = address.is_some_and(|address| roster.find_follower(address).is_some());
+        self.peers.record_roster(roster);
+        if is_appointed && self.is_available() && !self.is_following.swap(true, Ordering::Relaxed) {
+            // The threads of the committers, because reads must not delay the heartbeats.
+            context.pools.commits.spawn(self.clone().run_follower()).detach();
+        }
+    }
+
+    pub(crate) async fn read_roles(self: &Arc<Self>) -> Result<BranchRoles> {
+        let stored = self.heads.read_head().await?;
+        let head = &stored.ok_or_else(|| self.scope.create_not_found_error())?.head;
+        let Role::Held { address, .. } = &head.role else {
+            return Ok(BranchRoles { followers: Some(Vec::new()), ..BranchRoles::default() });
+        };
+        let roster = self.request_roster(head).await;
+        let followers = roster.as_ref().map(|roster| roster.followers.clone());
+        roster.into_iter().for_each(|roster| self.adopt_roster(roster));
+        Ok(BranchRoles { has_committer: true, committer_address: address.clone(), followers })
+    }
+}

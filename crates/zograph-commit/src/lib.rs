@@ -85,7 +85,7 @@ pub use operations::{
 pub use options::{NodeOptions, PublishOptions, ThreadPools};
 pub use reader::{Commit, ReadRoute};
 pub use retention::{DEFAULT_RETENTION, Retention};
-pub use state::{MAX_COMMIT_BYTES, ScanPage, Snapshot, Transaction};
+pub use state::{HeldMemory, MAX_COMMIT_BYTES, Prefetcher, ScanPage, Snapshot, Transaction};
 pub use statistics::{BATCH_SIZE_BOUNDS, Counter, FollowerInfo, NodeStatistics};
 pub use transport::{Lane, Transport, TransportError};
 pub use verification::VerificationReport;

@@ -22,6 +22,7 @@ impl Graph<'_> {
             }
             let result = self.apply_mutation(&schema, mutation).await;
             result.map_err(|error| add_context(error, format_args!("mutations[{position}]")))?;
+            self.transaction.complete_step();
         }
         Ok(())
     }

@@ -39,6 +39,7 @@ impl Graph<'_> {
             let result = self.check_precondition(precondition).await;
             result
                 .map_err(|error| add_context(error, format_args!("preconditions[{position}]")))?;
+            self.transaction.complete_step();
         }
         Ok(())
     }

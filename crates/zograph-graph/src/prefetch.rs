@@ -1,23 +1,26 @@
-//! Evaluation of a whole commit, with all its cold reads in flight at once.
+//! Evaluation of a whole commit, with its cold reads in flight at once. See `journal/prefetch.md`.
 //!
 //! Mutations apply one after another, so 2,000 cold keys would cost 2,000 round trips to the
-//! store. The first read that has to wait starts a concurrent pass that loads every key of the
-//! commit into the cache. A commit whose data is cached never starts that pass.
+//! store. The first read that has to wait starts a concurrent pass, which stays up to two windows of
+//! reads ahead of the evaluation. A commit whose data is cached never starts that pass.
 
-use std::{future::pending, pin::pin};
+use std::future::{pending, poll_fn};
+use std::pin::pin;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::task::Poll;
 
 use bytes::Bytes;
 use futures::future::{Either, select};
-use zograph_commit::{Result, Transaction};
+use zograph_commit::{ErrorCode, Prefetcher, Result, Transaction};
 use zograph_table::{KeyRange, TreeId};
 
 use crate::{
-    Direction, Graph, Mutation, MutationBatch, Record, Schema, TableSchema, run_sorted_lookups,
-    sort_order::Selection,
+    Direction, Graph, Mutation, MutationBatch, Precondition, Record, Schema, SortOrder,
+    TableSchema, Value, run_sorted_lookups, sort_order::Selection,
 };
 
-/// The most entries that a range prefetch loads. A longer range is read ahead by its scanner.
-const PREFETCH_ROW_COUNT: usize = 64;
+/// The most reads of a window. They are sorted, so that a window loads each block once.
+const MAX_WINDOW_READ_COUNT: usize = 1 << 15;
 
 /// Applies the [`MutationBatch`] in `encoded_batch`, checks the constraints, and returns the names
 /// of the changed tables.
@@ -26,7 +29,7 @@ pub async fn evaluate_batch(
     transaction: &mut Transaction,
 ) -> Result<Vec<String>> {
     // It shares the time slice, so an evaluation that only yields does not start it.
-    let reader = transaction.create_reader();
+    let prefetcher = transaction.create_prefetcher();
     let evaluation = pin!(async {
         let mut graph = Graph::open(transaction).await?;
         graph.apply_batch(MutationBatch::decode(encoded_batch)?).await?;
@@ -34,7 +37,7 @@ pub async fn evaluate_batch(
     });
     let prefetch = pin!(async {
         // The evaluation repeats any read that fails here, and reports the error.
-        _ = Box::pin(prefetch_batch(encoded_batch, &reader)).await;
+        _ = Box::pin(prefetch_batch(encoded_batch, &prefetcher)).await;
         pending().await
     });
     // `select` polls its first argument first.
@@ -43,113 +46,235 @@ pub async fn evaluate_batch(
     result
 }
 
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-enum Read {
-    Key(TreeId, Bytes),
-    Range(TreeId, Bytes, Option<Bytes>),
+struct Read<'a> {
+    tree: TreeId,
+    /// A key, or the start of a range.
+    key: Bytes,
+    kind: ReadKind<'a>,
 }
 
-impl Read {
-    fn from_range(tree: TreeId, range: KeyRange) -> Self {
-        Self::Range(tree, range.start, range.end)
+enum ReadKind<'a> {
+    Value,
+    Existence,
+    Range { end: Option<Bytes>, table: &'a TableSchema, order: SortOrder<'a>, is_detached: bool },
+}
+
+impl Read<'_> {
+    /// Among the reads of one key, that of its value sorts first.
+    fn get_sort_key(&self) -> (TreeId, bool, &Bytes, bool) {
+        let is_range = matches!(self.kind, ReadKind::Range { .. });
+        (self.tree, is_range, &self.key, matches!(self.kind, ReadKind::Existence))
     }
 }
 
-async fn prefetch_batch(encoded_batch: &[u8], transaction: &Transaction) -> Result<()> {
-    let schema = Schema::read(transaction).await?;
-    let batch = MutationBatch::decode(encoded_batch)?;
-    let mut reads = Vec::new();
-    let guards = batch.preconditions.into_iter().map(|guard| Mutation::Update {
-        table: guard.table,
-        key: guard.key,
-        set: Record::default(),
-        increment: Record::default(),
-    });
-    for mutation in guards.chain(batch.mutations) {
-        // A mutation that fails against the initial schema may follow a schema change.
-        _ = list_reads(&schema, mutation, &mut reads);
-    }
-    reads.sort_unstable();
-    reads.dedup();
-    let reads = &reads;
-    let fetch = |position: usize| async move {
-        match &reads[position] {
-            Read::Key(tree, key) => transaction.get(*tree, key).await.map(drop),
-            Read::Range(tree, start, end) => {
-                let range = KeyRange { start: start.clone(), end: end.clone() };
-                transaction.scan(*tree, range, PREFETCH_ROW_COUNT).await.map(drop)
+async fn prefetch_batch(encoded_batch: &[u8], prefetcher: &Prefetcher) -> Result<()> {
+    let schema = Schema::read(prefetcher.reader()).await?;
+    let MutationBatch { preconditions, mutations, .. } = MutationBatch::decode(encoded_batch)?;
+    let (mut next_step, mut max_read_count) = (0, MAX_WINDOW_READ_COUNT);
+    let step_count = preconditions.len() + mutations.len();
+    while next_step < step_count {
+        let first_step = next_step.max(prefetcher.count_completed_steps());
+        let mut list = ReadList { schema: &schema, reads: Vec::new() };
+        next_step = first_step;
+        while next_step < step_count && list.reads.len() < max_read_count {
+            // A mutation that fails against the initial schema may follow a schema change.
+            _ = match preconditions.get(next_step) {
+                Some(guard) => list.add_guard(guard),
+                None => list.add_mutation(&mutations[next_step - preconditions.len()]),
+            };
+            next_step += 1;
+            prefetcher.reader().yield_if_due(1).await;
+        }
+        let (listed_count, fetched_count) = (list.reads.len(), AtomicUsize::new(0));
+        match fetch_reads(prefetcher, list, &fetched_count).await {
+            Err(error) if error.code != ErrorCode::LimitExceeded => return Err(error),
+            Err(_) if next_step > first_step + 1 => {
+                prefetcher.clear_window();
+                max_read_count = (fetched_count.into_inner().min(listed_count) / 2).max(1);
+                next_step = first_step;
+                continue;
             }
-        }
-    };
-    run_sorted_lookups(reads.len(), fetch).await.map(drop)
-}
-
-fn list_reads(schema: &Schema, mutation: Mutation, reads: &mut Vec<Read>) -> Result<()> {
-    match mutation {
-        Mutation::Upsert { table, row }
-        | Mutation::Insert { table, row }
-        | Mutation::InsertIfAbsent { table, row } => {
-            let table = schema.get_table(&table)?;
-            let key = table.encode_key(&table.convert_row(row)?)?;
-            list_endpoint_reads(table, &key, reads)?;
-            // Even an upsert needs to know whether the row exists, for the counts of the commit.
-            reads.push(Read::Key(table.get_primary_tree(), key));
-        }
-        Mutation::Update { table, key, .. } => {
-            let table = schema.get_table(&table)?;
-            reads.push(Read::Key(table.get_primary_tree(), table.convert_key(key)?));
-        }
-        Mutation::Delete { table, key, .. } => {
-            let table = schema.get_table(&table)?;
-            let key = table.convert_key(key)?;
-            for (edge_table, direction) in schema.list_incident_tables(table.id) {
-                let tree = edge_table.get_tree(direction);
-                reads.push(Read::from_range(tree, KeyRange::with_prefix(&key)));
+            _ if prefetcher.get_window_usage() < 0.25 => {
+                max_read_count = (2 * max_read_count).min(MAX_WINDOW_READ_COUNT);
             }
-            for owned in schema.list_owned_tables(table.id) {
-                if let Some(order) = owned.find_owner_order() {
-                    reads.push(Read::from_range(order.get_tree(owned), order.get_range(&key)));
-                }
-            }
-            reads.push(Read::Key(table.get_primary_tree(), key));
+            _ => {}
         }
-        Mutation::ReplaceEdges { table, from, to, rows } => {
-            let table = schema.get_table(&table)?;
-            list_replacement_reads(table, table.convert_endpoints(from, to)?, rows, reads)?;
-        }
-        Mutation::ReplaceRows { table, filter, rows } => {
-            list_replacement_reads(schema.get_table(&table)?, filter, rows, reads)?;
-        }
-        _ => {}
+        // This needs no waker, because it is polled whenever the evaluation waits.
+        let has_left_previous_window = || prefetcher.count_completed_steps() >= first_step;
+        poll_fn(|_| if has_left_previous_window() { Poll::Ready(()) } else { Poll::Pending }).await;
+        prefetcher.advance_window();
     }
     Ok(())
 }
 
-fn list_replacement_reads(
-    table: &TableSchema,
-    filter: Record,
-    rows: Vec<Record>,
-    reads: &mut Vec<Read>,
+/// Fetches the reads of `list`, and then those that their results lead to.
+async fn fetch_reads(
+    prefetcher: &Prefetcher,
+    list: ReadList<'_>,
+    fetched_count: &AtomicUsize,
 ) -> Result<()> {
-    let Selection { order, range, values } = table.select_rows(filter)?;
-    let tree = order.get_tree(table);
-    reads.push(Read::from_range(tree, range));
-    for key in table.encode_replacements(&values, rows)?.into_keys() {
-        list_endpoint_reads(table, &key, reads)?;
-        if let crate::SortOrder::Index(_) = order {
-            reads.push(Read::Key(table.get_primary_tree(), key));
-        }
+    let ReadList { schema, mut reads } = list;
+    while !reads.is_empty() {
+        reads.sort_unstable_by(|left, right| left.get_sort_key().cmp(&right.get_sort_key()));
+        reads.dedup_by(|right, left| {
+            let [left, right] = [left, right].map(|read| read.get_sort_key());
+            (left.0, left.1, left.2) == (right.0, right.1, right.2)
+        });
+        // The further reads count before they are fetched, so that they cannot fill the memory.
+        let (further_count, current_reads) = (&AtomicUsize::new(0), &reads);
+        let fetch = |position: usize| async move {
+            let Read { tree, key, kind } = &current_reads[position];
+            let mut further = ReadList { schema, reads: Vec::new() };
+            if let ReadKind::Range { end, table, order, is_detached } = kind {
+                let range = KeyRange { start: key.clone(), end: end.clone() };
+                for row in prefetcher.fetch_range(*tree, &range).await?.iter() {
+                    if further_count.load(Relaxed) + further.reads.len() < 8 * MAX_WINDOW_READ_COUNT
+                    {
+                        further.add_listed_row(table, *order, &row.key, *is_detached)?;
+                    }
+                }
+                further_count.fetch_add(further.reads.len(), Relaxed);
+            } else {
+                prefetcher.fetch_key(*tree, key, matches!(kind, ReadKind::Value)).await?;
+            }
+            fetched_count.fetch_add(1, Relaxed);
+            Ok(further.reads)
+        };
+        reads = run_sorted_lookups(reads.len(), fetch).await?.into_iter().flatten().collect();
     }
     Ok(())
 }
 
-fn list_endpoint_reads(table: &TableSchema, key: &Bytes, reads: &mut Vec<Read>) -> Result<()> {
-    if let Some(endpoints) = table.endpoints {
-        let [from, to, _] = table.split_edge_key(Direction::Outgoing, key)?;
-        for (node_table, node_key) in [(endpoints.from, from), (endpoints.to, to)] {
-            reads
-                .push(Read::Key(node_table.get_tree(Direction::Outgoing), key.slice_ref(node_key)));
+struct ReadList<'a> {
+    schema: &'a Schema,
+    reads: Vec<Read<'a>>,
+}
+
+impl<'a> ReadList<'a> {
+    fn add_guard(&mut self, guard: &Precondition) -> Result<()> {
+        let table = self.schema.get_table(&guard.table)?;
+        let needs_value = guard.equals.is_some() || guard.less_than.is_some();
+        self.add_row(table, table.convert_key(guard.key.clone())?, needs_value);
+        Ok(())
+    }
+
+    fn add_mutation(&mut self, mutation: &Mutation) -> Result<()> {
+        match mutation {
+            Mutation::Upsert { table, row }
+            | Mutation::Insert { table, row }
+            | Mutation::InsertIfAbsent { table, row } => {
+                let table = self.schema.get_table(table)?;
+                let key = encode_row_key(table, row, &[])?;
+                self.add_endpoints(table, &key)?;
+                // Even an upsert needs to know whether the row exists, for the counts of the commit.
+                let is_upsert = matches!(mutation, Mutation::Upsert { .. });
+                self.add_row(table, key, is_upsert && !table.indexes.is_empty());
+            }
+            Mutation::Update { table, key, .. } => {
+                let table = self.schema.get_table(table)?;
+                self.add_row(table, table.convert_key(key.clone())?, true);
+            }
+            Mutation::Delete { table, key, detach } => {
+                let table = self.schema.get_table(table)?;
+                let key = table.convert_key(key.clone())?;
+                self.add_edges(table, &key);
+                for owned in self.schema.list_owned_tables(table.id) {
+                    if let Some(order) = owned.find_owner_order() {
+                        self.add_range(owned, order, order.get_range(&key), *detach);
+                    }
+                }
+                self.add_row(table, key, !table.indexes.is_empty());
+            }
+            Mutation::ReplaceEdges { table, from, to, rows } => {
+                let table = self.schema.get_table(table)?;
+                let filter = table.convert_endpoints(from.clone(), to.clone())?;
+                self.add_replacement(table, filter, rows)?;
+            }
+            Mutation::ReplaceRows { table, filter, rows } => {
+                self.add_replacement(self.schema.get_table(table)?, filter.clone(), rows)?;
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn add_replacement(
+        &mut self,
+        table: &'a TableSchema,
+        filter: Record,
+        rows: &[Record],
+    ) -> Result<()> {
+        let Selection { order, range, values } = table.select_rows(filter)?;
+        self.add_range(table, order, range, false);
+        for row in rows {
+            let key = encode_row_key(table, row, &values)?;
+            self.add_endpoints(table, &key)?;
+            if let SortOrder::Index(_) = order {
+                self.add_row(table, key, true);
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds what a mutation reads of a row that it has found at `key` of `order`.
+    fn add_listed_row(
+        &mut self,
+        table: &'a TableSchema,
+        order: SortOrder<'_>,
+        key: &Bytes,
+        is_detached: bool,
+    ) -> Result<()> {
+        if is_detached || matches!(order, SortOrder::Index(_)) {
+            let key = order.to_primary_key(table, key)?;
+            if is_detached {
+                self.add_edges(table, &key);
+            }
+            self.add_row(table, key, true);
+        }
+        Ok(())
+    }
+
+    fn add_row(&mut self, table: &TableSchema, key: Bytes, needs_value: bool) {
+        let kind = if needs_value { ReadKind::Value } else { ReadKind::Existence };
+        self.reads.push(Read { tree: table.get_primary_tree(), key, kind });
+    }
+
+    fn add_range(
+        &mut self,
+        table: &'a TableSchema,
+        order: SortOrder<'a>,
+        KeyRange { start, end }: KeyRange,
+        is_detached: bool,
+    ) {
+        let kind = ReadKind::Range { end, table, order, is_detached };
+        self.reads.push(Read { tree: order.get_tree(table), key: start, kind });
+    }
+
+    fn add_edges(&mut self, nodes: &TableSchema, key: &[u8]) {
+        for (edges, direction) in self.schema.list_incident_tables(nodes.id) {
+            self.add_range(edges, SortOrder::Key(direction), KeyRange::with_prefix(key), false);
         }
     }
-    Ok(())
+
+    fn add_endpoints(&mut self, table: &TableSchema, key: &Bytes) -> Result<()> {
+        if let Some(endpoints) = table.endpoints {
+            let [from, to, _] = table.split_edge_key(Direction::Outgoing, key)?;
+            for (node_table, node_key) in [(endpoints.from, from), (endpoints.to, to)] {
+                let (tree, key) =
+                    (node_table.get_tree(Direction::Outgoing), key.slice_ref(node_key));
+                self.reads.push(Read { tree, key, kind: ReadKind::Existence });
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Encodes the key of `row`, which has the `selected` values, without converting its other columns.
+fn encode_row_key(table: &TableSchema, row: &Record, selected: &[(usize, Value)]) -> Result<Bytes> {
+    let values = table.get_key_columns().iter().enumerate().map(|(position, column)| {
+        let selected = selected.iter().find(|it| it.0 == position).map(|it| &it.1);
+        let value = selected.or_else(|| row.get(&column.name)).unwrap_or(&column.default);
+        table.convert_value(position, value.clone())
+    });
+    table.encode_key(&values.collect::<Result<Vec<_>>>()?)
 }

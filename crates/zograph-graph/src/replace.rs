@@ -33,6 +33,13 @@ impl Graph<'_> {
     ) -> Result<()> {
         let Selection { order, range, values } = table.select_rows(filter)?;
         let rows = table.encode_replacements(&values, rows)?;
+        let measure_row = |key: &Bytes, value: &Bytes| key.len() + value.len();
+        let byte_count = rows.iter().map(|(key, value)| measure_row(key, value)).sum();
+        let mut memory = self.transaction.hold_memory(byte_count)?;
+        let rows = rows.into_iter().map(move |(key, value)| {
+            memory.release_bytes(measure_row(&key, &value));
+            (key, value)
+        });
         let is_selected_by_key =
             values.iter().all(|(position, _)| *position < table.key_column_count);
         self.replace_range(table, (order, range), rows, is_selected_by_key).await.map(drop)

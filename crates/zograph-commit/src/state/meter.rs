@@ -158,6 +158,43 @@ impl Drop for Meter {
     }
 }
 
+/// Memory that an evaluation holds besides its writes. It counts until this is dropped.
+#[derive(Default)]
+pub struct HeldMemory {
+    meter: Option<Arc<Meter>>,
+    byte_count: usize,
+}
+
+impl HeldMemory {
+    pub(super) fn get_byte_count(&self) -> usize {
+        self.byte_count
+    }
+
+    pub(super) fn add_bytes(
+        &mut self,
+        meter: Option<&Arc<Meter>>,
+        byte_count: usize,
+    ) -> Result<()> {
+        self.byte_count += byte_count;
+        let Some(meter) = meter else { return Ok(()) };
+        self.meter.get_or_insert_with(|| meter.clone()).add_memory(byte_count);
+        meter.reserve_memory()
+    }
+
+    /// Stops counting `byte_count` of it.
+    pub fn release_bytes(&mut self, byte_count: usize) {
+        let byte_count = byte_count.min(self.byte_count);
+        self.byte_count -= byte_count;
+        self.meter.iter().for_each(|meter| meter.subtract_memory(byte_count));
+    }
+}
+
+impl Drop for HeldMemory {
+    fn drop(&mut self) {
+        self.release_bytes(self.byte_count);
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -10,7 +10,8 @@ use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 use zograph_table::{Cell, Entry, KeyRange, Layer, Run, ScanOptions, Scanner, TreeId};
 
-use super::{GuardCheck, Meter, ReadSet, Snapshot};
+use super::prefetched::PrefetchedReads;
+use super::{GuardCheck, HeldMemory, Meter, Prefetcher, ReadSet, Snapshot};
 use crate::format::{BulkEdit, Changes, CommitInfo, Edit, Record, decode_row};
 use crate::{Error, ErrorCode, Result};
 
@@ -54,6 +55,7 @@ pub struct Transaction {
     read_set: Option<Mutex<ReadSet>>,
     /// Present in the committer's evaluation of a write.
     meter: Option<Arc<Meter>>,
+    prefetched: OnceLock<Arc<PrefetchedReads>>,
     /// Set by the first write that exceeds a limit. No later write is kept, and every read fails.
     size_error: Option<Error>,
     writes: BTreeMap<TreeId, Rows>,
@@ -78,9 +80,25 @@ impl Transaction {
         Self { meter, ..Self::new(snapshot) }
     }
 
-    /// Starts a read-only transaction on the same snapshot, whose work counts as this one's.
-    pub fn create_reader(&self) -> Self {
-        Self { meter: self.meter.clone(), ..Self::read_only(self.snapshot.clone()) }
+    pub(super) fn read_only_with_meter(snapshot: Snapshot, meter: Option<Arc<Meter>>) -> Self {
+        Self { meter, ..Self::read_only(snapshot) }
+    }
+
+    /// Returns a handle that makes reads ahead of this transaction.
+    pub fn create_prefetcher(&self) -> Prefetcher {
+        let results = self.prefetched.get_or_init(Arc::default).clone();
+        Prefetcher::new(self.snapshot.clone(), self.meter.clone(), results)
+    }
+
+    /// Tells the prefetcher that one more guard or mutation is evaluated.
+    pub fn complete_step(&self) {
+        self.prefetched.get().iter().for_each(|results| results.complete_step());
+    }
+
+    /// Counts `byte_count` that the evaluator holds, or fails if the committer has no such memory.
+    pub fn hold_memory(&self, byte_count: usize) -> Result<HeldMemory> {
+        let mut memory = HeldMemory::default();
+        memory.add_bytes(self.meter.as_ref(), byte_count).map(|()| memory)
     }
 
     /// Counts `work_units` of computation, of about a microsecond each, and yields if the committer
@@ -99,6 +117,7 @@ impl Transaction {
             snapshot,
             read_set: None,
             meter: None,
+            prefetched: OnceLock::new(),
             size_error: None,
             writes: BTreeMap::new(),
             written_bytes: 0,
@@ -124,7 +143,7 @@ impl Transaction {
             return Ok(value.clone());
         }
         self.record_read(|reads| reads.add_key(tree, key, None));
-        Ok(self.read_cell(tree, key).await?.and_then(|cell| cell.value))
+        Ok(self.read_cell(tree, key, true).await?.and_then(|cell| cell.value))
     }
 
     /// Whether `key` exists. Concurrent changes to its value do not invalidate the transaction.
@@ -133,7 +152,8 @@ impl Transaction {
         if let Some(value) = self.find_write(tree, key) {
             return Ok(value.is_some());
         }
-        let exists = self.read_cell(tree, key).await?.is_some_and(|cell| cell.value.is_some());
+        let exists =
+            self.read_cell(tree, key, false).await?.is_some_and(|cell| cell.value.is_some());
         self.record_read(|reads| reads.add_key(tree, key, Some(exists)));
         Ok(exists)
     }
@@ -141,7 +161,8 @@ impl Transaction {
     /// Like [`Self::contains`], for the state before this transaction.
     pub async fn contained_before(&self, tree: TreeId, key: &[u8]) -> Result<bool> {
         self.begin_read().await?;
-        let existed = self.snapshot.get(tree, key).await?.is_some_and(|cell| cell.value.is_some());
+        let existed =
+            self.read_stored_cell(tree, key, false).await?.is_some_and(|cell| cell.value.is_some());
         self.record_read(|reads| reads.add_key(tree, key, Some(existed)));
         Ok(existed)
     }
@@ -151,7 +172,7 @@ impl Transaction {
     pub async fn get_change_version(&self, tree: TreeId, key: &[u8]) -> Result<u64> {
         self.begin_read().await?;
         self.record_read(|reads| reads.add_key(tree, key, None));
-        let cell = self.snapshot.get(tree, key).await?;
+        let cell = self.read_stored_cell(tree, key, false).await?;
         Ok(cell.map_or_else(|| self.snapshot.get_purged_version(tree), |cell| cell.version))
     }
 
@@ -192,12 +213,18 @@ impl Transaction {
             ..ScanOptions::default()
         };
         let snapshot = &self.snapshot;
-        let mut scanner = match self.edited_layers.get(&tree) {
-            Some(layers) => {
-                snapshot.tables().scan(layers, range.clone(), snapshot.get_stamp(tree), options)
+        let prefetched = self.prefetched.get().and_then(|results| results.find_rows(tree, &range));
+        let (mut scanner, mut prefetched_rows) = (None, [].iter());
+        match (self.edited_layers.get(&tree), &prefetched) {
+            (Some(layers), _) => {
+                let stamp = snapshot.get_stamp(tree);
+                scanner = Some(snapshot.tables().scan(layers, range.clone(), stamp, options));
             }
-            None => snapshot.scan_past_tombstones(tree, range.clone(), options),
-        };
+            (None, Some(rows)) => prefetched_rows = rows.iter(),
+            (None, None) => {
+                scanner = Some(snapshot.scan_past_tombstones(tree, range.clone(), options));
+            }
+        }
         let end = range.end.clone().map_or(Bound::Unbounded, Bound::Excluded);
         let bounds = (Bound::Included(range.start.clone()), end);
         let writes = self.writes.get(&tree).map(|rows| rows.range(bounds));
@@ -211,7 +238,10 @@ impl Transaction {
             }
         };
         while !page.is_full {
-            let stored = self.read_next_row(&mut scanner).await?;
+            let stored = match &mut scanner {
+                Some(scanner) => self.read_next_row(scanner).await?,
+                None => prefetched_rows.next().cloned(),
+            };
             let mut is_overridden = false;
             while !page.is_full
                 && let Some((key, value)) = writes
@@ -235,7 +265,7 @@ impl Transaction {
     }
 
     /// Returns the next entry that has a value. Tombstones count as work too.
-    async fn read_next_row(&self, scanner: &mut Scanner) -> Result<Option<Entry>> {
+    pub(super) async fn read_next_row(&self, scanner: &mut Scanner) -> Result<Option<Entry>> {
         loop {
             self.yield_if_due(1).await;
             match scanner.next().await? {
@@ -473,10 +503,33 @@ impl Transaction {
         self.edited_layers.get(&tree).map_or_else(|| self.snapshot.get_layers(tree), Vec::as_slice)
     }
 
-    async fn read_cell(&self, tree: TreeId, key: &[u8]) -> Result<Option<Cell>> {
-        let stamp = self.snapshot.get_stamp(tree);
-        let cell = self.snapshot.tables().get(self.get_layers(tree), key, stamp).await?;
+    /// Reads `key` beneath the transaction's puts. Unless `needs_value`, a value may be empty.
+    async fn read_cell(&self, tree: TreeId, key: &[u8], needs_value: bool) -> Result<Option<Cell>> {
+        let cell = match self.edited_layers.get(&tree) {
+            Some(layers) => {
+                self.snapshot.tables().get(layers, key, self.snapshot.get_stamp(tree)).await?
+            }
+            None => self.read_stored_cell(tree, key, needs_value).await?,
+        };
         self.count_entry(cell.as_ref().and_then(|it| it.value.as_ref()).map_or(0, Bytes::len));
         Ok(cell)
+    }
+
+    /// Like [`Self::read_cell`], in the snapshot.
+    async fn read_stored_cell(
+        &self,
+        tree: TreeId,
+        key: &[u8],
+        needs_value: bool,
+    ) -> Result<Option<Cell>> {
+        match self.prefetched.get().and_then(|results| results.find_cell(tree, key, needs_value)) {
+            Some(cell) => Ok(cell),
+            None => self.snapshot.get(tree, key).await,
+        }
+    }
+
+    pub(super) async fn get_stored_cell(&self, tree: TreeId, key: &[u8]) -> Result<Option<Cell>> {
+        self.begin_read().await?;
+        self.read_cell(tree, key, true).await
     }
 }

@@ -4,6 +4,7 @@ mod cluster;
 mod forwarding;
 mod isolation;
 mod layers;
+mod memory;
 mod names;
 mod overload;
 mod protocol;

@@ -64,9 +64,9 @@ impl<'a> Execution<'a> {
         let trees: Vec<_> =
             orders.iter().map(|(edges, direction)| edges.get_tree(*direction)).collect();
         self.state.scheduler.add_work_and_yield(16 * trees.len()).await;
-        let probes = trees
-            .into_iter()
-            .map(|tree| self.transaction.scan(tree, KeyRange::with_prefix(&entity.key), 1));
+        let (prefetcher, range) =
+            (self.transaction.create_prefetcher(), KeyRange::with_prefix(&entity.key));
+        let probes = trees.into_iter().map(|tree| prefetcher.fetch_range(tree, &range));
         zograph_graph::run_concurrently(probes.collect::<Vec<_>>()).await?;
         Ok(())
     }

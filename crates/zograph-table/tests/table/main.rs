@@ -4,8 +4,10 @@
 mod damage;
 mod disk_cache;
 mod fixture;
+mod memory;
 mod memtable;
 mod model;
 mod requests;
 mod responses;
 mod runs;
+mod tombstones;

@@ -153,7 +153,7 @@ impl BuiltIndex {
         let mut scanner = self.scan_changes(snapshot, &*Schema::read_snapshot(snapshot).await?)?;
         let (mut runs, mut changes, mut byte_count, mut row_count) = (Vec::new(), Vec::new(), 0, 0);
         loop {
-            let (rows, first_new) = (scanner.next_page(PAGE_ROWS).await?, changes.len());
+            let (rows, first_new) = (scanner.next_batch(PAGE_ROWS).await?, changes.len());
             self.list_entry_changes(snapshot, &rows, &mut changes).await?;
             byte_count += changes[first_new..].iter().map(|(key, _)| key.len() + 96).sum::<usize>();
             row_count += rows.len();

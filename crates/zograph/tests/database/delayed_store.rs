@@ -12,7 +12,7 @@ use zograph_store::{Backend, ETag, ListPage, MemoryBackend, Object, Result, Swap
 
 use crate::harness::*;
 
-const READ_LATENCY: Duration = Duration::from_millis(20);
+pub(crate) const READ_LATENCY: Duration = Duration::from_millis(20);
 const WRITE_LATENCY: Duration = Duration::from_millis(50);
 
 struct DelayedBackend(MemoryBackend);

@@ -9,6 +9,7 @@ mod delayed_store;
 mod deletions;
 mod diffs;
 mod harness;
+mod large_rows;
 mod load;
 mod maintenance;
 mod merge_conflicts;

@@ -175,7 +175,10 @@ impl ChangePages<'_> {
             self.listed_hashes.extend(decided.map(|(key, _)| xxh3_128(key)));
             return Ok(Some(changes));
         }
-        let mut keys = match (self.decided_keys.read_page(key_count).await?, &mut self.unit_keys) {
+        let mut keys = match (
+            self.decided_keys.read_batch(key_count, &side.list_table_states(plan)).await?,
+            &mut self.unit_keys,
+        ) {
             (Some(page), _) => page.keys,
             (None, Some(unit_keys)) => {
                 let Some(keys) = unit_keys.read_page().await? else { return Ok(None) };

@@ -1,0 +1,67 @@
+//! Logs of large records.
+
+use std::io::Write;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use zograph_commit::format::{EncodedBatch, encode_row};
+use zograph_commit::{Counter, NodeOptions, Result};
+use zograph_emulator::Profile;
+use zograph_table::encoding::write_varint;
+
+use crate::cluster::{COUNTER_TREE, Cluster, create_write};
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_readers_of_a_log_larger_than_their_memory_all_finish() -> Result<()> {
+    let cluster = Cluster::start(1, Profile::S3, 2, false, NodeOptions::default()).await?;
+    for index in 0..24 {
+        cluster.get_main(0)?.write(create_write(&index.to_string(), "fill row 3 1000000")).await?;
+    }
+    let branch = cluster.get_main(1)?;
+    let count_commits = async |_| Result::<_>::Ok(branch.read_commits(1, 100).await?.len());
+    assert_eq!(try_join_all((0..6).map(count_commits)).await?, [24; 6]);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn branches_whose_memtables_are_large_only_together_are_checkpointed() -> Result<()> {
+    let cluster = Cluster::start(1, Profile::S3, 1, false, NodeOptions::default()).await?;
+    let fill_branch = async |name: &str| {
+        let branch = cluster.get_node(0).get_branch(name)?;
+        branch.write(create_write("create", "create")).await?;
+        for index in 0..16 {
+            branch.write(create_write(&index.to_string(), "fill row 3 1000000")).await?;
+        }
+        Result::<()>::Ok(())
+    };
+    try_join_all(["a", "b", "c"].map(fill_branch)).await?;
+    // Shorter than the time after which an idle committer takes a checkpoint.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    assert!(cluster.sum_counter(Counter::Checkpoints) > 0);
+    Ok(())
+}
+
+/// Format 1 wrote batches of any size, but decoded only up to 1 GiB.
+#[test]
+fn a_batch_of_format_1_decodes_at_any_size() -> Result<()> {
+    const ROW_COUNT: usize = 1_025;
+    let row = encode_row(&(&b"key"[..], Some(&vec![0u8; 1 << 20][..])));
+    // One record without a commit and edits, with the changes of one tree.
+    let mut prefix = encode_row(&(1u8, None::<u8>, 0u8, 1u8, COUNTER_TREE)).to_vec();
+    write_varint(&mut prefix, (ROW_COUNT * row.len()) as u64);
+    let no_reply = [0];
+    let parts = || [&prefix[..]].into_iter().chain([&row[..]; ROW_COUNT]).chain([&no_reply[..]]);
+    let compress = || {
+        let mut encoder = zstd::Encoder::new(Vec::new(), 1)?;
+        encoder.set_pledged_src_size(Some(parts().map(|part| part.len() as u64).sum()))?;
+        parts().try_for_each(|part| encoder.write_all(part))?;
+        encoder.finish()
+    };
+    let body = compress().unwrap_or_else(|error| panic!("{error}")).into();
+    let batch = EncodedBatch { previous_position: 0, last_position: 1, body }.decode("intent")?;
+    let mut value_bytes = 0;
+    batch.records[0].changes[0]
+        .visit_rows(|_, value| value_bytes += value.map_or(0, |it| it.len()))?;
+    assert_eq!(value_bytes, ROW_COUNT << 20);
+    Ok(())
+}

@@ -43,6 +43,8 @@ impl Graph<'_> {
                 let row = table.convert_row(row)?;
                 let key = table.encode_key(&row)?;
                 if self.contains_row(table, &key).await? {
+                    // Copying the defaults was work, although nothing is written.
+                    self.transaction.yield_if_due(table.estimate_default_bytes() >> 10).await;
                     return Ok(());
                 }
                 self.put_row(table, key, &row).await

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use zograph_commit::{Error, ErrorCode, Result, Transaction};
-use zograph_table::KeyRange;
+use zograph_table::{KeyRange, count_batch_rows};
 
 use crate::{
     Direction, Graph, Ownership, Schema, SortOrder, TableId, TableSchema, create_row_error,
@@ -260,9 +260,17 @@ impl Graph<'_> {
         let schema = Arc::clone(&self.schema);
         for owned in schema.list_owned_tables(table.id) {
             let limit = self.count_allowed_changes() + 1;
-            let keys = owned.list_owned_keys(self.transaction, &owners, limit).await?;
+            let mut keys = owned.list_owned_keys(self.transaction, &owners, limit).await?;
             self.check_change_count(owned, keys.len())?;
-            for keys in keys.chunks(LOOKUP_GROUP_LENGTH) {
+            keys.sort_unstable();
+            let snapshot = self.transaction.snapshot();
+            let sizes = snapshot.estimate_row_bytes(owned.get_primary_tree(), &keys).await?;
+            let mut start = 0;
+            while let length @ 1.. =
+                count_batch_rows(sizes[start..].iter().copied().take(LOOKUP_GROUP_LENGTH))
+            {
+                let keys = &keys[start..start + length];
+                start += length;
                 let read =
                     |index: usize| self.transaction.get(owned.get_primary_tree(), &keys[index]);
                 for (key, value) in

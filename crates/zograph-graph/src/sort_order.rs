@@ -1,5 +1,7 @@
 //! Selection of rows by the leading columns of a key or an index.
 
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
 use bytes::Bytes;
 use zograph_commit::{MAX_COMMIT_BYTES, Result, Transaction};
 use zograph_table::{KeyRange, TreeId};
@@ -115,15 +117,19 @@ impl TableSchema {
         }
         // The value of an index entry is empty, like that of a row with only key columns.
         if matches!(order, SortOrder::Index(_)) && !self.get_value_columns().is_empty() {
-            let mut byte_count = 0;
+            let byte_count = &AtomicUsize::new(0);
             for rows in rows.chunks_mut(LOOKUP_GROUP_LENGTH) {
-                let read = |index: usize| transaction.get(self.get_primary_tree(), &rows[index].0);
+                let keys = &*rows;
+                let read = |index: usize| async move {
+                    let value = transaction.get(self.get_primary_tree(), &keys[index].0).await?;
+                    let value = value.ok_or_else(|| self.create_damage_error("index entry"))?;
+                    self.check_listed_bytes(
+                        byte_count.fetch_add(value.len(), Relaxed) + value.len(),
+                    )?;
+                    Ok(value)
+                };
                 let values = run_concurrently((0..rows.len()).map(read)).await?;
-                for (row, value) in rows.iter_mut().zip(values) {
-                    row.1 = value.ok_or_else(|| self.create_damage_error("index entry"))?;
-                    byte_count += row.1.len();
-                }
-                self.check_listed_bytes(byte_count)?;
+                rows.iter_mut().zip(values).for_each(|(row, value)| row.1 = value);
             }
         }
         Ok(rows)

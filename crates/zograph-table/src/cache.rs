@@ -23,7 +23,7 @@ use zograph_store::StoreError;
 
 use crate::entry::RowRef;
 use crate::format::{Block, BloomFilter, Extent, FragmentIndex};
-use crate::memory::Reservation;
+use crate::memory::Handover;
 use crate::response_cache::ResponseCache;
 use crate::run::Manifest;
 use crate::{Cell, FileId, Result, RunId};
@@ -77,8 +77,8 @@ impl Cacheable for Manifest {
 }
 
 type Item = Arc<dyn Cacheable>;
-/// The result of a load. Its reservation lasts until every waiter has taken the item.
-type Loaded = (Item, Option<Arc<Reservation>>);
+/// The result of a load. It is dropped when every waiter has taken the item.
+type Loaded = (Item, Option<Arc<Handover>>);
 type Flight = Shared<oneshot::Receiver<Result<Loaded>>>;
 /// A file and the offset of an extent. Files are immutable, so entries never become stale.
 type ExtentKey = (FileId, u64);
@@ -295,7 +295,7 @@ pub(crate) struct Promise {
 impl Promise {
     /// Caches a successful result and wakes the waiters. Errors are not cached.
     pub(crate) fn complete<T: Cacheable>(self, result: Result<T>) {
-        self.complete_reserved(result, None);
+        self.hand_over(result, None);
     }
 
     /// Ends the load, and returns true, if nobody waits for it.
@@ -309,11 +309,11 @@ impl Promise {
         !*is_active
     }
 
-    /// Like [`complete`](Self::complete), for a result whose memory `reservation` counts.
-    pub(crate) fn complete_reserved<T: Cacheable>(
+    /// Like [`complete`](Self::complete), for a result whose memory `handover` counts.
+    pub(crate) fn hand_over<T: Cacheable>(
         self,
         result: Result<T>,
-        reservation: Option<Arc<Reservation>>,
+        handover: Option<Arc<Handover>>,
     ) {
         let Self { registration, sender } = self;
         let result = result.map(|value| Arc::new(value) as Item);
@@ -322,7 +322,7 @@ impl Promise {
         }
         drop(registration);
         // Sending fails if every waiter has gone, which is not an error.
-        let _ = sender.send(result.map(|item| (item, reservation)));
+        let _ = sender.send(result.map(|item| (item, handover)));
     }
 }
 

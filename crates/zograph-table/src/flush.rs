@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::future::{try_join, try_join_all};
 
 use crate::memtable::prefetch_entries;
@@ -44,13 +45,23 @@ impl TableStore {
         cache_fill_bytes: u64,
     ) -> Result<Option<Run>> {
         let mut writer = self.create_filling_writer(namer, cache_fill_bytes);
-        let encode = move || {
-            let entries = memtable.sort_entries(&KeyRange::all(), None, version);
-            prefetch_entries(&entries)
-                .try_for_each(|entry| writer.push_row(entry.as_row()))
-                .map(|()| writer)
-        };
-        self.runtime().run_blocking(encode).await?.finish().await
+        let mut next_key = Some(Bytes::new());
+        while let Some(start) = next_key {
+            writer.wait_for_uploads().await?;
+            let memtable = memtable.clone();
+            let encode = move || -> Result<_> {
+                let entries = memtable.sort_entries(&KeyRange { start, end: None }, None, version);
+                for entry in prefetch_entries(&entries) {
+                    if writer.has_upload_backlog() {
+                        return Ok((writer, Some(entry.key.clone())));
+                    }
+                    writer.push_row(entry.as_row())?;
+                }
+                Ok((writer, None))
+            };
+            (writer, next_key) = self.runtime().run_blocking(encode).await?;
+        }
+        writer.finish().await
     }
 
     /// Writes one file with a fragment per non-empty input. Each result has its input's index.

@@ -5,10 +5,11 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::runtime::Handle;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use zograph_store::StoreError;
 
 use crate::Result;
@@ -22,6 +23,10 @@ const MAX_PREFERRED_VALUE_BYTES: usize = 64 << 10;
 
 /// The decoded size of the large blocks that are being loaded.
 const MAX_LOADING_BYTES: usize = 48 << 20;
+
+/// A loaded block holds back further loads until its readers take it, but at most this long: a
+/// reader may wait for another load first.
+const MAX_HANDOVER_DURATION: Duration = Duration::from_millis(250);
 
 /// The buffers of all merges: this much for each thread, but at least the minimum.
 const MERGE_BYTES_PER_THREAD: usize = 48 << 20;
@@ -92,6 +97,21 @@ impl MemoryQueue {
     pub async fn wait_for_bytes(&self, byte_count: usize) -> Option<OwnedSemaphorePermit> {
         let kibibytes = (byte_count.min(self.capacity_bytes) >> 10) as u32;
         self.kibibytes.clone().acquire_many_owned(kibibytes).await.ok()
+    }
+}
+
+/// The memory of loaded blocks, until every reader has taken them.
+pub(crate) struct Handover {
+    _reservation: Reservation,
+    _sender: oneshot::Sender<()>,
+}
+
+impl Handover {
+    /// Also returns a future that ends when the handover is dropped or overdue.
+    pub(crate) fn new(reservation: Reservation) -> (Arc<Self>, impl Future<Output = ()>) {
+        let (sender, receiver) = oneshot::channel();
+        let end = async { drop(tokio::time::timeout(MAX_HANDOVER_DURATION, receiver).await) };
+        (Arc::new(Self { _reservation: reservation, _sender: sender }), end)
     }
 }
 

@@ -7,7 +7,7 @@ use zograph_store::{Runtime, Store, decode_object};
 
 use crate::cache::{Cache, CacheFill, Cacheable, Load, Promise};
 use crate::format::{Block, BlockHandle, BloomFilter, Extent, FileSlice, Fragment, FragmentIndex};
-use crate::memory::{MIN_COUNTED_BLOCK_BYTES, TableMemory};
+use crate::memory::{Handover, MIN_COUNTED_BLOCK_BYTES, TableMemory};
 use crate::run::{Manifest, ManifestLocation};
 use crate::{CacheStatistics, DiskCache, FileId, Result, Run};
 
@@ -232,9 +232,9 @@ impl TableStore {
                 _permit = memory.loads.wait_for_bytes(large_bytes).await;
                 blocks.retain_mut(|(_, promise)| !promise.cancel_if_abandoned());
             }
-            let reservation = match memory.reserve_block(large_bytes) {
+            let (handover, handover_end) = match memory.reserve_block(large_bytes) {
                 _ if blocks.is_empty() => return,
-                Ok(reservation) => reservation.map(Arc::new),
+                Ok(reservation) => reservation.map(Handover::new).unzip(),
                 Err(error) => {
                     let promises = blocks.into_iter().map(|(_, promise)| promise);
                     return promises.for_each(|it| it.complete::<Block>(Err(error.clone())));
@@ -246,13 +246,16 @@ impl TableStore {
             let decode = move || {
                 for (handle, promise) in blocks {
                     let block = slice.clone().and_then(|it| Block::decode(&it, &handle));
-                    promise.complete_reserved(block, reservation.clone());
+                    promise.hand_over(block, handover.clone());
                 }
             };
             if memory_bytes <= MAX_INLINE_DECODE_BYTES {
                 decode();
             } else {
                 tables.runtime().run_blocking(decode).await;
+            }
+            if let Some(handover_end) = handover_end {
+                handover_end.await;
             }
         };
         self.runtime().spawn(task).detach();

@@ -53,7 +53,7 @@ impl<'a> Cascade<'a> {
                 && !nodes.is_empty()
             {
                 let keys: Vec<_> = nodes.iter().map(|node| &*node.key).collect();
-                let entries = remaining.get_entries(&keys).await?;
+                let entries = remaining.probe_entries(&keys).await?;
                 let removed = nodes.into_iter().zip(entries).filter(|(_, entry)| entry.is_none());
                 let removed: Vec<_> = removed.map(|(node, _)| node.key).collect();
                 self.delete_owned_rows(plan, id, &removed).await?;

@@ -203,7 +203,7 @@ impl<'a> Reconciler<'a> {
             let mut scanner = checked.scan(tree, KeyRange::all(), options);
             let current = TreeView::from_snapshot(self.snapshot, tree);
             while let Some(rows) = self.read_page(&mut scanner).await? {
-                let entries = current.get_entries(&list_keys(&rows)).await?;
+                let entries = current.probe_entries(&list_keys(&rows)).await?;
                 let removed = rows
                     .into_iter()
                     .zip(entries)
@@ -216,6 +216,15 @@ impl<'a> Reconciler<'a> {
     }
 
     async fn check_page(&mut self, table: &TablePlan, mut changes: Vec<Entry>) -> Result<()> {
+        let loaded = self.plan.view_loaded_rows(self.snapshot, table.schema.get_primary_tree());
+        while !changes.is_empty() {
+            let later = changes.split_off(loaded.count_batch_keys(&list_keys(&changes)).await?);
+            self.check_batch(table, std::mem::replace(&mut changes, later)).await?;
+        }
+        Ok(())
+    }
+
+    async fn check_batch(&mut self, table: &TablePlan, mut changes: Vec<Entry>) -> Result<()> {
         let (schema, tree) = (&*table.schema, table.schema.get_primary_tree());
         if let Some(scope) = self.plan.import.as_ref().filter(|_| table.mode == TableMode::Imported)
         {
@@ -449,7 +458,7 @@ impl<'a> Reconciler<'a> {
             references.sort_by(|left, right| left.0.cmp(&right.0));
             let groups: Vec<_> = references.chunk_by(|left, right| left.0 == right.0).collect();
             let node_keys: Vec<_> = groups.iter().map(|group| &*group[0].0).collect();
-            let entries = remaining_nodes.get_entries(&node_keys).await?;
+            let entries = remaining_nodes.probe_entries(&node_keys).await?;
             let patch = self.patch.get(&nodes.schema.get_primary_tree());
             for (group, entry) in groups.into_iter().zip(entries) {
                 let patched = patch.and_then(|rows| rows.get(&group[0].0)).cloned();

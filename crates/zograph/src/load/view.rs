@@ -4,7 +4,8 @@ use bytes::Bytes;
 use zograph_commit::{Result, Snapshot};
 use zograph_graph::run_concurrently;
 use zograph_table::{
-    KeyRange, Layer, Run, ScanOptions, Scanner, TableStore, TreeId, count_batch_rows,
+    KeyRange, Layer, MAX_BATCH_BYTES, Run, ScanOptions, Scanner, TableStore, TreeId,
+    count_batch_rows,
 };
 
 /// The keys that are looked up at once when a scan does not pay.
@@ -78,6 +79,16 @@ impl TreeView {
         self.get_first_entries(keys, usize::MAX).await
     }
 
+    /// Like [`Self::get_entries`], with empty values in place of the rows.
+    pub(super) async fn probe_entries(&self, keys: &[&[u8]]) -> Result<Vec<StoredEntry>> {
+        let mut entries = Vec::with_capacity(keys.len());
+        while entries.len() < keys.len() {
+            let batch = self.get_first_entries(&keys[entries.len()..], MAX_BATCH_BYTES).await?;
+            entries.extend(batch.into_iter().map(|it| it.map(|row| row.map(|_| Bytes::new()))));
+        }
+        Ok(entries)
+    }
+
     /// Like [`Self::get_entries`], but stops soon after the values have reached `max_bytes`.
     ///
     /// Where the keys are dense among the tree's rows this is a merge join, and elsewhere
@@ -98,7 +109,8 @@ impl TreeView {
             }
             if found.free_bytes > 0 {
                 let start = found.entries.len();
-                let group = start..start + self.choose_group_length(&keys[start..]).await?;
+                let end = keys.len().min(start + LOOKUP_GROUP_LENGTH);
+                let group = start..start + self.count_batch_keys(&keys[start..end]).await?;
                 let entries =
                     run_concurrently(group.map(|index| self.get_entry(keys[index]))).await?;
                 entries.into_iter().for_each(|entry| found.push_entry(entry));
@@ -107,9 +119,8 @@ impl TreeView {
         Ok(found.entries)
     }
 
-    /// Returns how many of `keys` to look up at once, which is fewer if their rows are large.
-    async fn choose_group_length(&self, keys: &[&[u8]]) -> Result<usize> {
-        let keys = &keys[..keys.len().min(LOOKUP_GROUP_LENGTH)];
+    /// Returns how many of the ascending `keys` to read at once, which is fewer if rows are large.
+    pub(super) async fn count_batch_keys(&self, keys: &[&[u8]]) -> Result<usize> {
         let sizes = self.tables.estimate_row_bytes(&self.layers, keys, self.version).await?;
         Ok(count_batch_rows(sizes))
     }

@@ -170,7 +170,11 @@ async fn a_cold_commit_that_reads_more_than_the_cache_holds_takes_few_round_trip
     let deleted = Vec::from_iter((0..NODE_COUNT).step_by(7).map(get_neighbor));
     let deletes = deleted.iter().map(|&index| delete_file(&format_path(index)));
     let round_trip_count = count_cold_round_trips(&store, deletes.collect()).await;
-    assert!(round_trip_count < 200, "{round_trip_count} round trips for {} deletes", deleted.len());
+    assert!(
+        round_trip_count < deleted.len() as u128 / 40,
+        "{round_trip_count} round trips for {} deletes",
+        deleted.len()
+    );
 
     let deleted = std::collections::BTreeSet::from_iter(deleted);
     let is_kept =

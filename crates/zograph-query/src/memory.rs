@@ -112,6 +112,11 @@ impl Memory {
         Reservation { account: Arc::clone(&self.account), byte_count: 0 }
     }
 
+    /// Returns whether the query holds half of its limit, which ends the growth of optional data.
+    pub(crate) fn is_half_used(&self) -> bool {
+        self.account.used_bytes.load(Relaxed) > self.account.limit_bytes / 2
+    }
+
     /// Counts `value` if it is large. Returns the bytes that each holder must count besides.
     pub(crate) fn track_value(&self, value: &Value) -> Result<usize> {
         match value.get_size() {

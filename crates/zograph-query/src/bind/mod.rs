@@ -96,8 +96,11 @@ pub(crate) fn bind_plan(
         has_delete: false,
     };
     let query = binder.bind_query(query, false)?;
-    let Binder { allocator, parameters, row_counts, .. } = binder;
-    Ok(Plan { catalog: Arc::clone(catalog), query, allocator, parameters, row_counts })
+    let Binder { mut allocator, parameters, row_counts, read_slots, .. } = binder;
+    read_slots.into_iter().for_each(|slot| allocator.slots[slot].is_referenced = true);
+    let mut operators = query.branches.iter().flat_map(|branch| &branch.operators);
+    let is_write = operators.any(|operator| matches!(operator.step, Step::Write(_)));
+    Ok(Plan { catalog: Arc::clone(catalog), query, allocator, parameters, row_counts, is_write })
 }
 
 fn reject_unsupported<T>(span: Span, feature: &str) -> Result<T> {

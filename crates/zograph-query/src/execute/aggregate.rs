@@ -13,13 +13,20 @@ use crate::error::{Result, WithSpan};
 use crate::function::aggregate::Accumulator;
 use crate::memory::Reservation;
 use crate::plan::{Aggregate, Slot};
-use crate::value::{GroupKey, Value};
+use crate::value::{CompactId, GroupKey, Value};
 
 /// The bytes of a hash table entry besides its values.
 const ENTRY_BYTES: usize = 64;
 
 pub(super) fn copy_slots(row: &Row, slots: &[Slot]) -> GroupKey {
     GroupKey(slots.iter().map(|&slot| row[slot].clone()).collect())
+}
+
+/// The values that a `DISTINCT` aggregate has had, each with the position of its group.
+#[derive(Default)]
+struct SeenValues {
+    entities: IndexSet<(usize, CompactId)>,
+    others: IndexSet<GroupKey>,
 }
 
 impl<'a> Execution<'a> {
@@ -38,6 +45,25 @@ impl<'a> Execution<'a> {
     ) -> Result<bool> {
         let byte_count = self.measure_key(&key)?;
         let is_new = seen.insert(key);
+        reservation.grow(if is_new { byte_count } else { 0 })?;
+        Ok(is_new)
+    }
+
+    /// Adds `value` to the values of `group`, and returns whether it is new.
+    fn insert_value(
+        self,
+        seen: &mut SeenValues,
+        group: usize,
+        value: &Value,
+        reservation: &mut Reservation,
+    ) -> Result<bool> {
+        let Some(entity) = value.as_entity() else {
+            let key = GroupKey(vec![group.into(), value.clone()]);
+            return self.insert_key(&mut seen.others, key, reservation);
+        };
+        let id = CompactId::new(entity);
+        let byte_count = id.get_entry_size();
+        let is_new = seen.entities.insert((group, id));
         reservation.grow(if is_new { byte_count } else { 0 })?;
         Ok(is_new)
     }
@@ -71,8 +97,7 @@ impl<'a> Execution<'a> {
             if keys.is_empty() {
                 groups.insert(GroupKey(Vec::new()), create_group());
             }
-            // Per aggregate, the pairs of a group position and a value.
-            let mut seen: Vec<_> = aggregates.iter().map(|_| IndexSet::new()).collect();
+            let mut seen: Vec<_> = aggregates.iter().map(|_| SeenValues::default()).collect();
             while let Some(row) = input.try_next().await? {
                 let mut position = 0;
                 if !keys.is_empty() {
@@ -92,10 +117,9 @@ impl<'a> Execution<'a> {
                     let arguments: SmallVec<[Value; 2]> =
                         aggregate.arguments.iter().map(|&slot| row[slot].clone()).collect();
                     if let Some(value) = arguments.first() {
-                        let create_key = || GroupKey(vec![position.into(), value.clone()]);
                         if value.is_null()
                             || aggregate.is_distinct
-                                && !self.insert_key(seen, create_key(), &mut reservation)?
+                                && !self.insert_value(seen, position, value, &mut reservation)?
                         {
                             continue;
                         }

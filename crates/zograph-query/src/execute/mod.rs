@@ -5,6 +5,7 @@ mod concurrent;
 mod evaluate;
 mod expand;
 mod index_scan;
+mod join;
 mod loops;
 mod operation;
 mod pipeline;
@@ -12,6 +13,7 @@ mod prefetch;
 mod profile;
 mod properties;
 mod ranges;
+mod reach;
 mod regex_match;
 mod result;
 mod scan;
@@ -27,6 +29,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
 use concurrent::{Items, stream_items};
+use join::JoinTables;
 use parking_lot::Mutex;
 use profile::Profiler;
 use regex::Regex;
@@ -59,6 +62,7 @@ pub(crate) struct State {
     random_count: AtomicU64,
     /// The most recently compiled regular expressions.
     patterns: Mutex<Vec<(Arc<str>, Regex)>>,
+    join_tables: JoinTables,
     profiler: Option<Profiler>,
     /// The wall clock at the start of the run, which every call of `datetime()` returns.
     start_time_ms: u64,
@@ -92,6 +96,7 @@ impl State {
             seed,
             random_count: AtomicU64::new(0),
             patterns: Mutex::default(),
+            join_tables: JoinTables::default(),
             profiler: profiled_operator_count.map(Profiler::new),
             start_time_ms,
         }
@@ -132,8 +137,7 @@ impl State {
                 if position > 0 {
                     let execution = writer.get_execution();
                     let mut reservation = self.memory.create_reservation();
-                    let input =
-                        execution.build_pipeline(&operators[..position], stream_items(rows), None);
+                    let input = execution.build_outermost_pipeline(&operators[..position], rows);
                     rows = execution.collect_rows(input, &mut reservation).await?;
                     _reservation = Some(reservation);
                 }
@@ -155,7 +159,7 @@ impl State {
             result
                 .add_rows(
                     execution,
-                    execution.build_pipeline(operators, stream_items(rows), None),
+                    execution.build_outermost_pipeline(operators, rows),
                     &branch.outputs,
                 )
                 .await?;
@@ -210,9 +214,13 @@ impl Execution<'_> {
         if let Some(row) = self.find_change(entity).or_else(|| entity.row.get().map(Some)) {
             return Ok(row.cloned());
         }
-        self.state.scheduler.add_work(8);
-        let value =
-            Box::pin(self.transaction.get(entity.table.get_primary_tree(), &entity.key)).await?;
+        let value = match &entity.encoded_row {
+            Some(row) => Some(row.value.clone()),
+            None => {
+                self.state.scheduler.add_work(8);
+                Box::pin(self.transaction.get(entity.table.get_primary_tree(), &entity.key)).await?
+            }
+        };
         let row = value.map(|value| self.decode_row(entity, &value)).transpose()?;
         Ok(row.map(|row| Arc::clone(entity.row.get_or_init(|| row))))
     }

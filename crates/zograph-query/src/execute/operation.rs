@@ -55,14 +55,15 @@ impl Execution<'_> {
                 }))
             }
             (None, None) => Some(Ok(Value::Null)),
-            (None, Some(position)) if position < entity.table.key_column_count => Some(
-                entity
-                    .table
-                    .decode_column(position, &entity.key, &[])
-                    .map_err(Into::into)
-                    .and_then(Value::from_stored),
-            ),
-            (None, Some(_)) => None,
+            (None, Some(position)) => {
+                let value = match &entity.encoded_row {
+                    Some(row) => &row.value[..],
+                    None if position < entity.table.key_column_count => &[],
+                    None => return None,
+                };
+                let column = entity.table.decode_column(position, &entity.key, value);
+                Some(column.map_err(Into::into).and_then(Value::from_stored))
+            }
         }
     }
 

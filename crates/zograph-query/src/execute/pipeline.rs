@@ -14,6 +14,15 @@ use crate::value::Value;
 const SAMPLE_ROW_COUNTS: [usize; 3] = [16, 256, 4_096];
 
 impl<'a> Execution<'a> {
+    /// Chains the `operators` of a branch that are between two writes.
+    pub(super) fn build_outermost_pipeline(
+        self,
+        operators: &'a [Operator],
+        input: Vec<Row>,
+    ) -> Rows<'a> {
+        self.attach_join_tables(self.build_pipeline(operators, stream_items(input), None))
+    }
+
     /// Chains `operators`, none of which writes. `outer` is the row of the enclosing query.
     pub(super) fn build_pipeline(
         self,
@@ -76,12 +85,16 @@ impl<'a> Execution<'a> {
                 .flat_map_items(input, move |row| {
                     self.open_scan(*slot, accesses, *checks_existence, row)
                 }),
+            Step::HashJoin(join) => {
+                self.flat_map_items(input, move |row| self.open_join(join, row))
+            }
             Step::Expand(hop) => {
                 self.flat_map_items(input, move |row| self.open_expansion(hop, row))
             }
             Step::Traverse(traversal) => {
                 self.flat_map_items(input, move |row| self.open_traversal(traversal, row))
             }
+            Step::Endpoints(endpoints) if endpoints.is_unused(self.plan) => input,
             Step::Endpoints(endpoints) => self.flat_map_items(input, move |row| {
                 std::future::ready(
                     self.resolve_endpoints(endpoints, &row).with_span(span).map(stream_items),

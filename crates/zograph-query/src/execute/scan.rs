@@ -20,6 +20,8 @@ use crate::value::Entity;
 const FIRST_PAGE_ROWS: (usize, usize) = (8, 128);
 const MAX_PAGE_ROWS: usize = 4_096;
 const MAX_PAGE_BYTES: usize = 4 * MEBIBYTE;
+/// A larger row is decoded at once, so that an expression shares its values instead of copying them.
+const MAX_ENCODED_ROW_BYTES: usize = 2_048;
 
 impl<'a> Execution<'a> {
     /// Streams the rows in one range of the tree of `access`. With `decodes_rows`, they get their columns.
@@ -44,8 +46,13 @@ impl<'a> Execution<'a> {
                     table.extract_primary_key(&table.indexes[position], &key)?
                 }
             };
+            let has_row = decodes_rows && matches!(access.order, KeyOrder::Table(_));
+            // A write decodes the rows that it changes, and would then hold them twice.
+            if has_row && value.len() <= MAX_ENCODED_ROW_BYTES && !self.plan.is_write {
+                return Entity::with_encoded_row(table, key, value, &self.state.memory).map(Some);
+            }
             let entity = Entity::new(table, key, None);
-            if decodes_rows && matches!(access.order, KeyOrder::Table(_)) {
+            if has_row {
                 let _ = entity.row.set(self.decode_row(&entity, &value)?);
             }
             Ok(Some(entity))

@@ -120,7 +120,7 @@ impl<'a> Execution<'a> {
 impl ShortestPathFinder<'_> {
     /// Returns whether the first path found to a node is the only one needed.
     fn needs_one_path(&self) -> bool {
-        self.traversal.shortest == Some(Shortest::One) && self.traversal.path_filters.is_empty()
+        self.traversal.shortest != Some(Shortest::All) && self.traversal.path_filters.is_empty()
     }
 
     /// Adds a level to `search`. If one path is enough, it stops at the first node that `other` has.
@@ -259,7 +259,7 @@ impl ShortestPathFinder<'_> {
         }
         let (origin, target) = (Arc::clone(&self.origin), Some(Arc::clone(end)));
         let mut paths =
-            self.execution.enumerate_paths(self.traversal, origin, target, self.row.clone(), false);
+            self.execution.enumerate_paths(self.traversal, origin, target, self.row.clone());
         while let Some((row, length)) = paths.try_next().await? {
             if accepted_length.is_some_and(|accepted_length| length > accepted_length) {
                 break;

@@ -1,10 +1,11 @@
 //! Variable-length paths, breadth first: shorter paths come first, and the reads of one level are
 //! concurrent.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use async_fn_stream::try_fn_stream;
-use futures::{StreamExt, TryStreamExt};
+use futures::{Stream, StreamExt, TryStreamExt};
 use indexmap::IndexSet;
 
 use super::expand::{Edge, EdgeSelection};
@@ -12,7 +13,7 @@ use super::operation::list_relationships;
 use super::{Execution, Items, Row, Rows, stream_items};
 use crate::error::Result;
 use crate::plan::{Expression, KeyAccess, Slot, Traversal};
-use crate::value::{Entity, Value};
+use crate::value::{Entity, EntityId, Value};
 
 /// The bytes of a visited node or relationship besides its key.
 pub(super) const VISIT_BYTES: usize = 192;
@@ -24,6 +25,19 @@ type Step = Option<(Arc<Entity>, usize)>;
 fn list_steps<'s>(steps: &'s [Step], step: &'s Step) -> impl Iterator<Item = &'s Arc<Entity>> {
     let chain = std::iter::successors(step.as_ref(), |(_, parent)| steps[*parent].as_ref());
     chain.map(|(relationship, _)| relationship)
+}
+
+pub(super) struct FoundPath {
+    /// From the origin on; empty unless they are needed.
+    pub(super) relationships: Vec<Value>,
+    pub(super) end: Arc<Entity>,
+    length: usize,
+}
+
+/// Lists the relationships that other links of the pattern have matched in `row`.
+pub(super) fn list_excluded(traversal: &Traversal, row: &Row) -> IndexSet<EntityId> {
+    let excluded = traversal.excluded.iter().flat_map(|&slot| list_relationships(&row[slot]));
+    excluded.filter_map(|value| Some(value.as_entity()?.get_id())).collect()
 }
 
 impl<'a> Execution<'a> {
@@ -117,48 +131,55 @@ impl<'a> Execution<'a> {
         if traversal.shortest.is_some() {
             return Ok(self.find_shortest_paths(traversal, origin, target, row));
         }
-        let paths = self.enumerate_paths(
-            traversal,
-            origin,
-            target,
-            row,
-            traversal.visits_nodes_once(self.plan),
-        );
-        Ok(paths.map_ok(|(row, _)| row).boxed())
+        if traversal.visits_nodes_once(self.plan) {
+            return Ok(self.find_reachable_nodes(traversal, origin, target, row));
+        }
+        Ok(self.enumerate_paths(traversal, origin, target, row).map_ok(|(row, _)| row).boxed())
     }
 
-    /// Streams the paths that repeat no relationship, each with its length. With
-    /// `visits_nodes_once`, only the first path to each node is returned and extended.
+    /// Streams `row` with each path of `traversal` bound, and the length of the path.
     pub(super) fn enumerate_paths(
         self,
         traversal: &'a Traversal,
         origin: Arc<Entity>,
         target: Option<Arc<Entity>>,
         row: Row,
-        visits_nodes_once: bool,
-    ) -> Items<'a, (Row, usize)> {
+    ) -> impl Stream<Item = Result<(Row, usize)>> + Unpin + Send + 'a {
+        let lengths = traversal.min_length..=traversal.max_length;
+        let needs_relationships = traversal.needs_relationships(self.plan);
+        let paths =
+            self.search_paths(traversal, origin, target, row.clone(), lengths, needs_relationships);
+        paths.map(move |path| {
+            let FoundPath { relationships, end, length } = path?;
+            Ok((self.bind_path(traversal, &row, relationships, &end)?, length))
+        })
+    }
+
+    /// Streams the paths with one of `lengths` that repeat no relationship.
+    pub(super) fn search_paths(
+        self,
+        traversal: &'a Traversal,
+        origin: Arc<Entity>,
+        target: Option<Arc<Entity>>,
+        row: Row,
+        lengths: RangeInclusive<usize>,
+        needs_relationships: bool,
+    ) -> Items<'a, FoundPath> {
         try_fn_stream(move |output| async move {
             let is_target =
                 |node: &Entity| target.as_ref().is_none_or(|target| target.is_same(node));
-            let needs_relationships = traversal.needs_relationships(self.plan);
-            let excluded =
-                traversal.excluded.iter().flat_map(|&slot| list_relationships(&row[slot]));
-            let excluded: IndexSet<_> =
-                excluded.filter_map(|value| Some(value.as_entity()?.get_id())).collect();
-            let mut visited = IndexSet::new();
-            if traversal.min_length == 0 {
-                visited.insert(origin.get_id());
-                if is_target(&origin) {
-                    output.emit((self.bind_path(traversal, &row, Vec::new(), &origin)?, 0)).await;
-                }
+            let excluded = list_excluded(traversal, &row);
+            if lengths.contains(&0) && is_target(&origin) {
+                let end = Arc::clone(&origin);
+                output.emit(FoundPath { relationships: Vec::new(), end, length: 0 }).await;
             }
             let mut reservation = self.state.memory.create_reservation();
             let (mut steps, mut frontier) = (vec![None], vec![(0, origin)]);
-            for length in 1..=traversal.max_length {
+            for length in 1..=*lengths.end() {
                 if frontier.is_empty() {
                     break;
                 }
-                let is_last = length == traversal.max_length;
+                let is_last = length == *lengths.end();
                 let last_target = target.clone().filter(|_| is_last);
                 let mut edges = self.expand_frontier(
                     traversal,
@@ -168,34 +189,23 @@ impl<'a> Execution<'a> {
                     &row,
                 );
                 while let Some((parent, (relationship, node))) = edges.try_next().await? {
-                    let is_repeated = if !excluded.is_empty()
-                        && excluded.contains(&relationship.get_id())
+                    self.state.scheduler.add_work(length / 16);
+                    if !excluded.is_empty() && excluded.contains(&relationship.get_id())
+                        || list_steps(&steps, &steps[parent]).any(|it| it.is_same(&relationship))
                     {
-                        true
-                    } else if visits_nodes_once {
-                        !visited.insert(node.get_id())
-                    } else {
-                        self.state.scheduler.add_work(length / 16);
-                        list_steps(&steps, &steps[parent]).any(|other| other.is_same(&relationship))
-                    };
-                    if is_repeated {
                         continue;
                     }
-                    if visits_nodes_once || !is_last {
+                    if !is_last {
                         reservation.grow(2 * VISIT_BYTES + relationship.key.len())?;
                     }
                     let step = Some((relationship, parent));
-                    if length >= traversal.min_length && is_target(&node) {
+                    if lengths.contains(&length) && is_target(&node) {
                         let path = list_steps(&steps, &step).take_while(|_| needs_relationships);
                         let mut relationships: Vec<_> =
                             path.cloned().map(Value::Relationship).collect();
                         relationships.reverse();
-                        output
-                            .emit((self.bind_path(traversal, &row, relationships, &node)?, length))
-                            .await;
-                        if visits_nodes_once && target.is_some() {
-                            return Ok(());
-                        }
+                        let end = Arc::clone(&node);
+                        output.emit(FoundPath { relationships, end, length }).await;
                     }
                     if !is_last {
                         frontier.push((steps.len(), node));

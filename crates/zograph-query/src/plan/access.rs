@@ -205,6 +205,12 @@ impl KeyAccess {
         conditions.any(|(_, condition)| condition.value.reads_slot(|other| other == slot))
     }
 
+    /// Returns whether the conditions read no variable.
+    pub(super) fn is_constant(&self) -> bool {
+        let mut conditions = self.equalities.iter().chain(&self.range);
+        conditions.all(|(_, condition)| !condition.value.reads_slot(|_| true))
+    }
+
     pub(crate) fn has_list(&self) -> bool {
         self.equalities.iter().any(|(_, condition)| condition.operator == BinaryOperator::In)
     }

@@ -184,6 +184,15 @@ impl Explainer<'_> {
                 };
                 (name, format!("{}: {}", self.format_slot(*slot), self.describe_accesses(accesses)))
             }
+            Step::HashJoin(join) => {
+                let keys = join.keys.iter().map(|key| {
+                    let operands = [&key.build, &key.probe].map(|it| self.quote_expression(it));
+                    operands.join(" = ")
+                });
+                let (slot, keys) = (self.format_slot(join.slot), keys.collect::<Vec<_>>());
+                let accesses = self.describe_accesses(&join.accesses);
+                ("HashJoin", format!("{slot}: {accesses} on {}", keys.join(", ")))
+            }
             Step::Expand(hop) => {
                 (if hop.is_target_bound { "ExpandInto" } else { "Expand" }, self.describe_hop(hop))
             }
@@ -194,6 +203,9 @@ impl Explainer<'_> {
                     None => "TraversePaths",
                 };
                 (name, self.describe_hop(&traversal.hop))
+            }
+            Step::Endpoints(endpoints) if endpoints.is_unused(self.plan) => {
+                ("Endpoints", format!("{}: unused", self.format_slot(endpoints.relationship)))
             }
             Step::Endpoints(endpoints) => ("Endpoints", self.format_slot(endpoints.relationship)),
             Step::Choose(_) => {

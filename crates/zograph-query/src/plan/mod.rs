@@ -26,6 +26,7 @@ use crate::function::procedure::Procedure;
 use crate::parameters::ParameterUse;
 pub(crate) use crate::parse::ast::Shortest;
 use crate::parse::ast::Span;
+use crate::value::Coercion;
 
 /// The position of a variable in a row. All rows of a plan have the same length.
 pub(crate) type Slot = usize;
@@ -35,6 +36,8 @@ pub(crate) struct SlotUsage {
     pub(crate) name: Option<String>,
     /// The expressions that read the slot. Without any, its row or path is never built.
     pub(crate) read_count: usize,
+    /// An expression reads the slot, or a pattern repeats its variable.
+    pub(crate) is_referenced: bool,
 }
 
 /// The slots and operator IDs that a plan has used so far.
@@ -42,11 +45,13 @@ pub(crate) struct SlotUsage {
 pub(crate) struct Allocator {
     pub(crate) slots: Vec<SlotUsage>,
     pub(crate) operator_count: usize,
+    pub(crate) has_join: bool,
 }
 
 impl Allocator {
     pub(crate) fn create_slot(&mut self, name: Option<&str>) -> Slot {
-        self.slots.push(SlotUsage { name: name.map(str::to_owned), read_count: 0 });
+        let name = name.map(str::to_owned);
+        self.slots.push(SlotUsage { name, read_count: 0, is_referenced: false });
         self.slots.len() - 1
     }
 
@@ -63,6 +68,7 @@ pub(crate) struct Plan {
     pub(crate) parameters: Vec<ParameterUse>,
     /// The `SKIP` and `LIMIT` values, which are evaluated once, before any row.
     pub(crate) row_counts: Vec<Expression>,
+    pub(crate) is_write: bool,
 }
 
 impl Plan {
@@ -98,6 +104,8 @@ pub(crate) enum Step {
         accesses: Vec<KeyAccess>,
         checks_existence: bool,
     },
+    /// A scan that leaves out rows which fail the equalities of the next filter.
+    HashJoin(Arc<Join>),
     /// Follows one relationship.
     Expand(Hop),
     /// Follows a variable number of relationships.
@@ -133,6 +141,21 @@ pub(crate) enum Step {
         limit: Option<usize>,
     },
     Write(Write),
+}
+
+pub(crate) struct Join {
+    pub(crate) slot: Slot,
+    /// They return the same rows for every input row.
+    pub(crate) accesses: Vec<KeyAccess>,
+    pub(crate) keys: Vec<JoinKey>,
+}
+
+/// `build = probe`, where `build` reads only the scanned row and `probe` only the input row.
+pub(crate) struct JoinKey {
+    pub(crate) build: Expression,
+    pub(crate) probe: Expression,
+    /// With `build` on the left.
+    pub(crate) coercion: Coercion,
 }
 
 pub(crate) struct Hop {
@@ -174,11 +197,11 @@ impl Traversal {
     }
 
     /// Returns whether a breadth-first search of nodes can replace the enumeration of paths.
-    /// Without a direction, it cannot tell whether a cycle returns to the origin.
+    /// A lower bound above 1 takes several searches, which pays only if the paths are much longer.
     pub(crate) fn visits_nodes_once(&self, plan: &Plan) -> bool {
         self.ignores_duplicates
             && !self.needs_relationships(plan)
-            && self.min_length <= usize::from(!self.hop.is_undirected)
+            && (self.min_length <= 1 || self.max_length.saturating_sub(self.min_length) >= 3)
     }
 }
 
@@ -191,6 +214,17 @@ pub(crate) struct Endpoints {
     pub(crate) tables: TableSet,
     /// The bounds on the length of a list.
     pub(crate) length: Option<(usize, usize)>,
+    /// Every input row gives one output row, and no other operator of the pattern needs the nodes.
+    pub(crate) is_optional: bool,
+}
+
+impl Endpoints {
+    /// Returns whether the input rows can be passed on unchanged.
+    pub(crate) fn is_unused(&self, plan: &Plan) -> bool {
+        self.is_optional
+            && !plan.is_write
+            && self.nodes.iter().all(|&(slot, _)| !plan.allocator.slots[slot].is_referenced)
+    }
 }
 
 pub(crate) struct Aggregate {

@@ -22,6 +22,7 @@ pub(crate) fn is_sorted_by(
                 continue;
             }
             Step::Scan { accesses, .. } => accesses,
+            Step::HashJoin(join) => &join.accesses,
             Step::Expand(hop) => &hop.accesses,
             _ => return false,
         };

@@ -183,7 +183,8 @@ impl Hash for GroupKey {
     }
 }
 
-fn hash_value<H: Hasher>(value: &Value, hasher: &mut H) {
+/// Hashes `value` consistently with the equivalence of [`order_values`].
+pub(crate) fn hash_value<H: Hasher>(value: &Value, hasher: &mut H) {
     hasher.write_u8(get_type_rank(value));
     match value {
         Value::Null => {}

@@ -4,6 +4,7 @@ use std::fmt;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
+use smallvec::SmallVec;
 use zograph_graph::{Direction, Row};
 
 use super::{Entries, Value};
@@ -13,6 +14,32 @@ use crate::memory::{Memory, Reservation};
 
 /// The position of a table in the catalog and a primary key.
 pub(crate) type EntityId = (usize, Bytes);
+
+/// An [`EntityId`] for large sets: a short key needs no allocation, and none keeps a page alive.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub(crate) struct CompactId {
+    table: u32,
+    key: SmallVec<[u8; 16]>,
+}
+
+impl CompactId {
+    pub(crate) fn new(entity: &Entity) -> Self {
+        Self { table: entity.table.position as u32, key: SmallVec::from_slice(&entity.key) }
+    }
+
+    pub(crate) fn get_table(&self) -> usize {
+        self.table as usize
+    }
+
+    pub(crate) fn get_key(&self) -> &[u8] {
+        &self.key
+    }
+
+    /// Returns the bytes of a hash table entry that has the ID and one more word.
+    pub(crate) fn get_entry_size(&self) -> usize {
+        size_of::<Self>() + 32 + if self.key.spilled() { self.key.len() + 16 } else { 0 }
+    }
+}
 
 /// A node or a relationship.
 ///
@@ -24,6 +51,14 @@ pub struct Entity {
     /// The primary key.
     pub(crate) key: Bytes,
     pub(crate) row: OnceLock<Arc<EntityRow>>,
+    /// The row as a scan found it, from which single columns are decoded until `row` is set.
+    pub(crate) encoded_row: Option<Box<EncodedRow>>,
+}
+
+/// The stored value of an entity, counted against the memory of the query that read it.
+pub(crate) struct EncodedRow {
+    pub(crate) value: Bytes,
+    _reservation: Reservation,
 }
 
 /// The columns of an entity, counted against the memory of the query that read them.
@@ -58,7 +93,19 @@ impl EntityRow {
 impl Entity {
     pub(crate) fn new(table: &Arc<Table>, key: Bytes, row: Option<Arc<EntityRow>>) -> Arc<Self> {
         let row = row.map_or_else(OnceLock::new, OnceLock::from);
-        Arc::new(Self { table: Arc::clone(table), key, row })
+        Arc::new(Self { table: Arc::clone(table), key, row, encoded_row: None })
+    }
+
+    pub(crate) fn with_encoded_row(
+        table: &Arc<Table>,
+        key: Bytes,
+        value: Bytes,
+        memory: &Memory,
+    ) -> Result<Arc<Self>> {
+        let mut reservation = memory.create_reservation();
+        reservation.grow(size_of::<EncodedRow>() + value.len())?;
+        let encoded_row = Some(Box::new(EncodedRow { value, _reservation: reservation }));
+        Ok(Arc::new(Self { table: Arc::clone(table), key, row: OnceLock::new(), encoded_row }))
     }
 
     pub(crate) fn into_value(self: Arc<Self>) -> Value {

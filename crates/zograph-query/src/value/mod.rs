@@ -15,12 +15,12 @@ use std::sync::Arc;
 
 pub use annotation::annotate_list;
 pub(crate) use coercion::{Coercion, Domain};
-pub(crate) use compare::{GroupKey, order_values};
+pub(crate) use compare::{GroupKey, hash_value, order_values};
 pub use datetime::DateTime;
 pub(crate) use datetime::{Zone, create_range_error, parse_instant};
 pub use duration::Duration;
+pub(crate) use entity::{CompactId, EntityId, EntityRow};
 pub use entity::{Entity, Path};
-pub(crate) use entity::{EntityId, EntityRow};
 
 use crate::error::{QueryError, Reason, Result};
 use crate::limits::{MAX_NESTING, MAX_VALUE_BYTES, MEBIBYTE};

@@ -5,6 +5,7 @@
 mod comparisons;
 mod expressions;
 mod harness;
+mod joins;
 mod limits;
 mod plans;
 mod reference;

@@ -12,7 +12,7 @@ const SCRIPT: &str = "
     MATCH (a:Symbol), (b:Symbol) WHERE a.id > 0 AND b.id IN [0, a.id + 1, a.id + 2] CREATE (a)-[:Calls]->(b);";
 
 /// Returns the most rows that an operator returns.
-async fn measure_max_row_count(session: &mut Session, text: &str) -> u64 {
+pub(crate) async fn measure_max_row_count(session: &mut Session, text: &str) -> u64 {
     let profile = session.get_rows(&format!("PROFILE {text}")).await;
     profile.as_array().unwrap().iter().filter_map(|row| row[2].as_u64()).max().unwrap()
 }
@@ -150,4 +150,36 @@ async fn profile_has_the_times_of_reading_and_writing_operators() {
     let slowest = rows.iter().max_by_key(|row| (row[3].as_f64().unwrap() * 1000.0) as u64).unwrap();
     assert!(slowest[3].as_f64() > Some(0.0), "{profile}");
     assert_eq!(session.get_rows("EXPLAIN RETURN 1").await[0].as_array().unwrap().len(), 2);
+}
+
+/// The paths are exponentially many, so an enumeration would exceed the memory limit.
+#[tokio::test]
+async fn reachability_does_not_enumerate_paths() {
+    let mut session = Session::create(SCRIPT).await;
+    for (pattern, expected) in
+        [("-[*]->", 3000), ("-[*]-", 3001), ("-[*2..]->", 2999), ("-[*3..]->", 2998)]
+    {
+        let text = format!("MATCH (:Symbol {{id: 1}}){pattern}(b) RETURN count(DISTINCT b)");
+        assert_eq!(session.get_rows(&text).await, json!([[expected]]), "{text}");
+    }
+    let text = "MATCH (a:Symbol {id: 5}), (b:Symbol {id: 2500})
+                RETURN EXISTS { (a)-[*]->(b) }, EXISTS { (b)-[*]->(a) }, EXISTS { (a)-[*]->(a) },
+                       EXISTS { (a)-[*]-(a) }, EXISTS { (b)-[*2..]->(a) }";
+    assert_eq!(session.get_rows(text).await, json!([[true, false, false, true, false]]));
+}
+
+#[tokio::test]
+async fn endpoints_are_skipped_only_if_nothing_uses_them() {
+    let mut session = Session::create(SCRIPT).await;
+    for (ending, expected, is_skipped) in [
+        ("RETURN count(r)", 8997, true),
+        ("RETURN count(DISTINCT a)", 3000, false),
+        ("WHERE EXISTS { (b)-->() } RETURN count(*)", 5997, false),
+        ("MERGE (b)-[:Calls]->(b) RETURN count(*)", 8997, false),
+    ] {
+        let text = format!("MATCH (a)-[r:Calls]->(b) {ending}");
+        assert_eq!(session.get_rows(&text).await, json!([[expected]]), "{text}");
+        let plan = session.get_rows(&format!("EXPLAIN {text}")).await;
+        assert_eq!(plan.to_string().contains("r: unused"), is_skipped, "{plan}");
+    }
 }

@@ -1,12 +1,13 @@
 //! Orders the elements of a pattern: always the step with the fewest estimated rows next.
 
+mod joins;
 mod steps;
 
 use zograph_graph::Direction;
 
 use super::access::{Conditions, cost};
 use super::{
-    Allocator, Expression, KeyAccess, KeyOrder, Kind, Link, Operator, Pattern, Slot, Step,
+    Allocator, Expression, JoinKey, KeyAccess, KeyOrder, Kind, Link, Operator, Pattern, Slot, Step,
 };
 use crate::catalog::Catalog;
 use crate::parse::ast::Span;
@@ -47,8 +48,8 @@ struct Planner<'a> {
 }
 
 enum Action {
-    /// Binds the slot of a node or link from tables.
-    Scan(Slot, Span, Vec<KeyAccess>),
+    /// Binds the slot of a node or link from tables, by a hash join if there are keys.
+    Scan(Slot, Span, Vec<KeyAccess>, Vec<JoinKey>),
     /// Follows the link at a position from one of its ends.
     Follow(usize, usize),
     /// Finds the ends of the bound link at a position.
@@ -60,6 +61,12 @@ struct Candidate {
     /// The position of the node at which the action starts.
     anchor: usize,
     action: Action,
+}
+
+impl Candidate {
+    fn is_join(&self) -> bool {
+        matches!(&self.action, Action::Scan(.., keys) if !keys.is_empty())
+    }
 }
 
 impl Planner<'_> {
@@ -83,7 +90,7 @@ impl Planner<'_> {
         loop {
             self.add_filters(allocator, &mut operators, false);
             let mut candidates = self.list_candidates();
-            candidates.sort_by_key(|candidate| candidate.cost);
+            candidates.sort_by_key(|candidate| (candidate.cost, !candidate.is_join()));
             let mut candidates = candidates.into_iter();
             let Some(best) = candidates.next() else { break };
             let Some(alternative) =
@@ -93,7 +100,11 @@ impl Planner<'_> {
                 continue;
             };
             let span = self.pattern.nodes[best.anchor].span;
-            let alternatives = [best, alternative].map(|candidate| {
+            let alternatives = [best, alternative].map(|mut candidate| {
+                // A choice must be repeatable, and the row count of a join depends on its memory.
+                if let Action::Scan(.., keys) = &mut candidate.action {
+                    keys.clear();
+                }
                 let mut planner = Self { has_choice: true, ..self.clone() };
                 let mut operators = Vec::new();
                 planner.apply_action(candidate.action, allocator, &mut operators);
@@ -114,7 +125,7 @@ impl Planner<'_> {
         };
         // Edges are sorted by the key of their far end, so they serve a range of it as well.
         let is_redundant = match (&best.action, &alternative.action) {
-            (Action::Follow(link, side), Action::Scan(_, _, accesses)) => {
+            (Action::Follow(link, side), Action::Scan(_, _, accesses, _)) => {
                 self.pattern.links[*link].ends[1 - side] == alternative.anchor
                     && accesses.iter().all(|access| matches!(access.order, KeyOrder::Table(_)))
             }
@@ -122,6 +133,7 @@ impl Planner<'_> {
         };
         !self.has_choice
             && !is_redundant
+            && (best.cost < cost::FILTERED_SCAN || !best.is_join())
             && best.cost >= cost::OUTGOING_EDGES
             && best.cost != cost::EDGE_SCAN
             && alternative.cost < cost::EDGE_SCAN
@@ -191,7 +203,7 @@ impl Planner<'_> {
     fn list_candidates(&self) -> Vec<Candidate> {
         let conditions = Conditions::new(&self.predicates, |value| self.is_known(value));
         let create_scan = |slot: Slot, span: Span, tables: &[usize], anchor: usize| {
-            let (costs, accesses): (Vec<_>, _) = tables
+            let (costs, accesses): (Vec<_>, Vec<_>) = tables
                 .iter()
                 .map(|&table| conditions.choose_access(&self.catalog.tables[table], slot))
                 .unzip();
@@ -204,7 +216,8 @@ impl Planner<'_> {
             {
                 cost = cost.min(cost::FILTERED_SCAN);
             }
-            Candidate { cost, anchor, action: Action::Scan(slot, span, accesses) }
+            let keys = self.list_join_keys(slot, &accesses);
+            Candidate { cost, anchor, action: Action::Scan(slot, span, accesses, keys) }
         };
         let mut candidates = Vec::new();
         for (position, link) in self.list_open_links() {

@@ -1,11 +1,13 @@
 //! The operators for one chosen step of a pattern.
 
+use std::sync::Arc;
+
 use super::{Action, Planner, add_filter};
 use crate::parse::ast::Quantifier;
 use crate::plan::access::Conditions;
 use crate::plan::{
-    Allocator, Endpoints, Expression, Hop, KeyAccess, KeyOrder, Kind, Link, Operation, Operator,
-    Slot, Step, Traversal,
+    Allocator, Endpoints, Expression, Hop, Join, KeyAccess, KeyOrder, Kind, Link, Operation,
+    Operator, Slot, Step, Traversal,
 };
 use crate::types::Type;
 
@@ -17,10 +19,14 @@ impl Planner<'_> {
         operators: &mut Vec<Operator>,
     ) {
         let (position, step) = match action {
-            Action::Scan(slot, span, accesses) => {
+            Action::Scan(slot, span, accesses, keys) => {
                 self.remove_enforced_predicates(&accesses, allocator);
                 self.unbound.retain(|&other| other != slot);
-                let step = Step::Scan { slot, accesses, checks_existence: true };
+                allocator.has_join |= !keys.is_empty();
+                let step = match keys.is_empty() {
+                    true => Step::Scan { slot, accesses, checks_existence: true },
+                    false => Step::HashJoin(Arc::new(Join { slot, accesses, keys })),
+                };
                 return operators.push(allocator.create_operator(step, span));
             }
             Action::Resolve(position) => {
@@ -35,6 +41,7 @@ impl Planner<'_> {
                         direction,
                         tables: link.tables.clone(),
                         length,
+                        is_optional: self.has_optional_ends(link),
                     }),
                 )
             }
@@ -56,11 +63,8 @@ impl Planner<'_> {
         operators.push(allocator.create_operator(step, link.span));
         for (side, end) in link.ends.into_iter().enumerate() {
             let node = &self.pattern.nodes[end];
-            let can_reach_other_tables = link.length.is_some_and(|(min_length, _)| min_length == 0)
-                || (link.list_sides(side).into_iter()).any(|(table, direction)| {
-                    !node.tables.contains(&self.catalog.tables[table].get_origin(direction))
-                });
-            if !self.is_bound(node.slot) && !is_expansion && can_reach_other_tables {
+            if !self.is_bound(node.slot) && !is_expansion && self.can_reach_other_tables(link, side)
+            {
                 add_filter(
                     Expression::from_label_test(node.slot, node.tables.clone(), node.span),
                     allocator,
@@ -83,6 +87,31 @@ impl Planner<'_> {
         }
         self.unbound.retain(|&slot| slot != link.slot);
         self.planned_links.push(position);
+    }
+
+    /// Returns whether the end `side` of `link` can be in a table that its node rules out.
+    fn can_reach_other_tables(&self, link: &Link, side: usize) -> bool {
+        let node = &self.pattern.nodes[link.ends[side]];
+        link.length.is_some_and(|(min_length, _)| min_length == 0)
+            || (link.list_sides(side).into_iter()).any(|(table, direction)| {
+                !node.tables.contains(&self.catalog.tables[table].get_origin(direction))
+            })
+    }
+
+    /// Returns whether the ends of every scanned relationship match `link` in exactly one way, and
+    /// no path or other link has them.
+    fn has_optional_ends(&self, link: &Link) -> bool {
+        let is_optional = |side: usize| {
+            let (end, slot) = (link.ends[side], self.get_end_slots(link)[side]);
+            let ends = self.pattern.links.iter().flat_map(|other| other.ends);
+            !self.is_bound(slot)
+                && !self.can_reach_other_tables(link, side)
+                && ends.filter(|&other| other == end).count() == 1
+        };
+        !link.is_bound
+            && link.direction.is_some()
+            && self.pattern.paths.is_empty()
+            && (0..2).all(is_optional)
     }
 
     /// Lists the planned links that could match a relationship of `link`, which a pattern forbids.

@@ -212,6 +212,110 @@ impl Generator {
         }
     }
 
+    /// Returns a chain of new variables, with a hop for each of `lengths`.
+    fn generate_chain(&mut self, lengths: &[Option<(usize, usize)>]) -> Chain {
+        let (first, mut steps) = (self.generate_node(0.0), Vec::new());
+        for &length in lengths {
+            let edge = self.generate_edge(length.is_some(), &mut Vec::new());
+            self.variables.retain(|name| length.is_none() || *name != edge.name);
+            steps.push((EdgePattern { length, ..edge }, self.generate_node(0.0)));
+        }
+        Chain { first, steps, shortest: None }
+    }
+
+    fn generate_join_term(&mut self, chain: &Chain, property: &'static str) -> Term {
+        let Some((edge, last)) = chain.steps.first().filter(|_| self.random.random()) else {
+            return self.generate_node_term(&chain.first, property);
+        };
+        match property {
+            "v" if self.random.random() => Term::Property(edge.name.clone(), "w"),
+            _ => self.generate_node_term(last, property),
+        }
+    }
+
+    fn generate_node_term(&mut self, node: &NodePattern, property: &'static str) -> Term {
+        match property {
+            "t" => Term::Time(node.name.clone(), self.random.random_range(0..TIME_ROUTES.len())),
+            _ => Term::Property(node.name.clone(), property),
+        }
+    }
+
+    /// Returns two chains without a common variable, and one or two equalities between them.
+    fn generate_join(&mut self) -> (Chain, Chain, Predicate, usize) {
+        let generate_side = |generator: &mut Self| {
+            let hop_count = generator.choose(&[0, 0, 1]);
+            (generator.generate_chain(&vec![None; hop_count]), generator.variables.len())
+        };
+        let ((left, left_variable_count), (right, _)) = (generate_side(self), generate_side(self));
+        let generate_equality = |generator: &mut Self| {
+            let pairs = [["v", "v"], ["v", "v"], ["s", "s"], ["t", "t"], ["id", "v"], ["id", "s"]];
+            let [first, second] = generator.choose(&pairs);
+            let mut terms = [(&left, first), (&right, second)]
+                .map(|(chain, property)| generator.generate_join_term(chain, property));
+            terms.rotate_left(generator.random.random_range(0..2));
+            let [first, second] = terms;
+            Predicate::Comparison(first, "=", second)
+        };
+        let equality = generate_equality(self);
+        let conjunct = match self.random.random_range(0..4) {
+            0 => generate_equality(self),
+            1 => self.generate_predicate(1),
+            _ => return (left, right, equality, left_variable_count),
+        };
+        let predicate = Predicate::Connective(true, Box::new([equality, conjunct]));
+        (left, right, predicate, left_variable_count)
+    }
+
+    /// Returns a query that joins on values, in one clause, in two, or with a subquery.
+    pub(super) fn generate_join_query(&mut self) -> Query {
+        self.variables.clear();
+        let (left, right, predicate, left_variable_count) = self.generate_join();
+        let create = |is_optional, chains, predicate| Match { is_optional, chains, predicate };
+        let matches = match self.random.random_range(0..4) {
+            0 => vec![create(false, vec![left, right], Some(predicate))],
+            1 => {
+                self.variables.truncate(left_variable_count);
+                let inner = create(false, vec![right], Some(predicate));
+                vec![create(false, vec![left], Some(Predicate::Exists(Box::new(inner))))]
+            }
+            choice => vec![
+                create(false, vec![left], None),
+                create(choice == 2, vec![right], Some(predicate)),
+            ],
+        };
+        self.complete_query(matches)
+    }
+
+    /// Returns a query for the distinct ends of long paths, which can be cycles, have bound ends,
+    /// or share their pattern with a single hop.
+    pub(super) fn generate_reachability_query(&mut self) -> Query {
+        self.variables.clear();
+        let length = self.choose(&[(0, 2), (1, 1), (1, 2), (1, 3), (1, 4), (1, 5), (2, 5), (3, 6)]);
+        let lengths = [None, Some(length)];
+        let first_index = self.choose(&[0, 1, 1]);
+        let mut chain = self.generate_chain(&lengths[first_index..]);
+        let (first, last) = (chain.first.name.clone(), &mut chain.steps[1 - first_index].1);
+        if self.random.random_bool(0.2) {
+            last.name = first.clone();
+            self.variables.pop();
+        }
+        let ends = [first, last.name.clone()];
+        let columns = ends.clone().map(|name| Term::Property(name, "id")).into();
+        let bind_node = |name| Chain {
+            first: NodePattern { name, label: None },
+            steps: vec![],
+            shortest: None,
+        };
+        let create = |chains, predicate| Match { is_optional: false, chains, predicate };
+        let (nodes, path) = (ends.map(bind_node).into(), create(vec![chain], None));
+        let matches = match self.random.random_range(0..4) {
+            0 => vec![create(nodes, None), path],
+            1 => vec![create(nodes, Some(Predicate::Exists(Box::new(path))))],
+            _ => vec![path],
+        };
+        Query { matches, columns, grouping: Grouping::Distinct, limit: None }
+    }
+
     pub(super) fn generate_query(&mut self) -> Query {
         self.variables.clear();
         let mut matches = vec![self.generate_match(0)];
@@ -220,6 +324,10 @@ impl Generator {
             3 | 4 => matches.push(self.generate_shortest_match()),
             _ => {}
         }
+        self.complete_query(matches)
+    }
+
+    fn complete_query(&mut self, matches: Vec<Match>) -> Query {
         Query {
             matches,
             columns: (0..self.random.random_range(1..4)).map(|_| self.generate_term()).collect(),

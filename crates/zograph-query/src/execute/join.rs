@@ -1,0 +1,223 @@
+//! Hash joins.
+//!
+//! A hash table only narrows a scan to the rows that can match, in the order of the scan. A filter
+//! after it checks the equalities. So an input row can always scan instead, with the same result,
+//! and does if it is the first, if the table does not fit in memory, or if the comparison would
+//! convert the scanned values or fail.
+
+use std::collections::HashMap;
+use std::hash::{BuildHasher, Hash, Hasher, RandomState};
+use std::sync::Arc;
+use std::task::Poll;
+
+use bytes::Bytes;
+use futures::channel::oneshot;
+use futures::future::Shared;
+use futures::stream::{self, FuturesUnordered};
+use futures::{FutureExt, StreamExt, TryStreamExt};
+use indexmap::IndexMap;
+use parking_lot::Mutex;
+
+use super::{Execution, Row, Rows};
+use crate::error::Result;
+use crate::memory::Reservation;
+use crate::plan::Join;
+use crate::value::{CompactId, Domain, Entity, Value, hash_value};
+
+/// The bytes of a distinct hash in [`JoinTable::chains`].
+const CHAIN_BYTES: usize = 32;
+
+struct JoinTable {
+    hasher: RandomState,
+    /// The domain of all values of each key; `None` if all are null.
+    domains: Vec<Option<Domain>>,
+    /// The indexes of the first and the last entry with a hash.
+    chains: IndexMap<u64, (u32, u32)>,
+    /// Each scanned row, with the index of the next one that has its hash.
+    entries: Vec<(CompactId, Option<u32>)>,
+    reservation: Reservation,
+}
+
+/// The sender is dropped if there can be no table.
+type TableSender = oneshot::Sender<Arc<JoinTable>>;
+type PendingTable = Shared<oneshot::Receiver<Arc<JoinTable>>>;
+
+/// The hash tables of the running pipeline. They are absent while a clause writes.
+#[derive(Default)]
+pub(super) struct JoinTables(Mutex<Option<Registry>>);
+
+#[derive(Default)]
+struct Registry {
+    /// By the address of the join; `None` after the first input row.
+    tables: HashMap<usize, Option<PendingTable>>,
+    requests: Vec<(Arc<Join>, TableSender)>,
+}
+
+impl JoinTables {
+    /// Returns the table of `join`, except to its first input row, which may be the only one.
+    fn request_table(&self, join: &Arc<Join>) -> Option<PendingTable> {
+        let mut registry = self.0.lock();
+        let Registry { tables, requests } = registry.as_mut()?;
+        let start_build = || {
+            let (sender, receiver) = oneshot::channel();
+            requests.push((Arc::clone(join), sender));
+            receiver.shared()
+        };
+        let entry = tables.entry(Arc::as_ptr(join).addr());
+        entry.and_modify(|table| _ = table.get_or_insert_with(start_build)).or_default().clone()
+    }
+}
+
+/// Discards the tables with their pipeline, before a write can outdate them.
+struct RegistryGuard<'a>(&'a JoinTables);
+
+impl RegistryGuard<'_> {
+    fn take_requests(&self) -> Vec<(Arc<Join>, TableSender)> {
+        self.0.0.lock().as_mut().map(|it| std::mem::take(&mut it.requests)).unwrap_or_default()
+    }
+}
+
+impl Drop for RegistryGuard<'_> {
+    fn drop(&mut self) {
+        self.0.0.lock().take();
+    }
+}
+
+/// Hashes `value` so that the values of one domain that are equal have one hash. Returns false if
+/// `value` equals nothing.
+fn hash_key(value: &Value, hasher: &mut impl Hasher) -> bool {
+    match value.get_instant() {
+        Some(instant) => instant.hash(hasher),
+        None => hash_value(value, hasher),
+    }
+    !value.is_null() && !matches!(value, Value::Float(float) if float.is_nan())
+}
+
+impl<'a> Execution<'a> {
+    /// Builds the hash tables that the operators of the outermost pipeline `rows` request. No
+    /// operator builds one itself: it might not be polled again while others wait for the table.
+    pub(super) fn attach_join_tables(self, mut rows: Rows<'a>) -> Rows<'a> {
+        if !self.plan.allocator.has_join {
+            return rows;
+        }
+        let guard = RegistryGuard(&self.state.join_tables);
+        *guard.0.0.lock() = Some(Registry::default());
+        let mut builds = FuturesUnordered::new();
+        let build = move |(join, sender): (Arc<Join>, TableSender)| async move {
+            // After a failure the input rows scan, and meet the error only if it concerns them.
+            if let Ok(Some(table)) = self.build_join_table(&join).await {
+                let _ = sender.send(Arc::new(table));
+            }
+        };
+        let poll_row = stream::poll_fn(move |context| {
+            let row = rows.poll_next_unpin(context);
+            // The conditions of a build can have a subquery that requests another table.
+            let mut has_polled = false;
+            while row.is_pending() {
+                let requests = guard.take_requests();
+                if std::mem::replace(&mut has_polled, true) && requests.is_empty() {
+                    break;
+                }
+                builds.extend(requests.into_iter().map(build));
+                while let Poll::Ready(Some(())) = builds.poll_next_unpin(context) {}
+            }
+            row
+        });
+        poll_row.boxed()
+    }
+
+    /// Returns `None` if the keys cannot be hashed, or the query has too little memory left.
+    async fn build_join_table(self, join: &'a Join) -> Result<Option<JoinTable>> {
+        let mut table = JoinTable {
+            hasher: RandomState::new(),
+            domains: vec![None; join.keys.len()],
+            chains: IndexMap::new(),
+            entries: Vec::new(),
+            reservation: self.state.memory.create_reservation(),
+        };
+        let execution = self.with_demand(usize::MAX);
+        let rows = execution.open_scan(join.slot, &join.accesses, true, self.create_row()).await?;
+        let mut rows = execution.map_items(rows, move |mut row| async move {
+            let mut values = Vec::with_capacity(join.keys.len());
+            for key in &join.keys {
+                values.push(self.evaluate(&key.build, &mut row).await?);
+            }
+            Ok(Some((CompactId::new(row[join.slot].to_entity()?), values)))
+        });
+        while let Some((id, values)) = rows.try_next().await? {
+            let (mut hasher, mut can_match) = (table.hasher.build_hasher(), true);
+            for (value, domain) in values.iter().zip(&mut table.domains) {
+                // The comparison of lists and maps converts each pair of elements separately.
+                let is_nested = matches!(value, Value::List(_) | Value::Map(_));
+                let own_domain = Domain::from_value(value);
+                if is_nested || !value.is_null() && *domain.get_or_insert(own_domain) != own_domain
+                {
+                    return Ok(None);
+                }
+                self.state.scheduler.add_bytes(value.get_size());
+                can_match &= hash_key(value, &mut hasher);
+            }
+            if !can_match {
+                continue;
+            }
+            if self.state.memory.is_half_used() {
+                return Ok(None);
+            }
+            let index = table.entries.len() as u32;
+            let (_, last) = table.chains.entry(hasher.finish()).or_insert((index, index));
+            table
+                .reservation
+                .grow(id.get_entry_size() + CHAIN_BYTES * usize::from(*last == index))?;
+            if *last != index {
+                table.entries[std::mem::replace(last, index) as usize].1 = Some(index);
+            }
+            table.entries.push((id, None));
+        }
+        Ok(Some(table))
+    }
+
+    /// Returns the index of the first entry that can match `row`, if any. The outer `None` says
+    /// that only a comparison with every row gives the result or the error.
+    async fn probe_table(
+        self,
+        join: &'a Join,
+        table: &JoinTable,
+        row: &mut Row,
+    ) -> Option<Option<u32>> {
+        let (mut hasher, mut can_match) = (table.hasher.build_hasher(), true);
+        for (key, &domain) in join.keys.iter().zip(&table.domains) {
+            let value = self.evaluate(&key.probe, row).await.ok()?;
+            let Some(domain) = domain.filter(|_| !value.is_null()) else {
+                can_match = false;
+                continue;
+            };
+            self.state.scheduler.add_bytes(value.get_size());
+            let value = key.coercion.convert_operand(1, &value, domain).ok()?;
+            if Domain::from_value(&value) != domain {
+                return None;
+            }
+            can_match &= hash_key(&value, &mut hasher);
+        }
+        Some(table.chains.get(&hasher.finish()).filter(|_| can_match).map(|&(first, _)| first))
+    }
+
+    /// Returns a copy of `row` for each scanned row that can match it.
+    pub(super) async fn open_join(self, join: &'a Arc<Join>, mut row: Row) -> Result<Rows<'a>> {
+        if let Some(table) = self.state.join_tables.request_table(join)
+            && let Ok(table) = table.await
+            && let Some(mut next_index) = self.probe_table(join, &table, &mut row).await
+        {
+            let list_matches = std::iter::from_fn(move || {
+                let id;
+                (id, next_index) = table.entries[next_index? as usize].clone();
+                let table = &self.plan.catalog.tables[id.get_table()];
+                let mut output = row.clone();
+                output[join.slot] =
+                    Entity::new(table, Bytes::copy_from_slice(id.get_key()), None).into_value();
+                Some(Ok(output))
+            });
+            return Ok(stream::iter(list_matches).boxed());
+        }
+        self.open_scan(join.slot, &join.accesses, true, row).await
+    }
+}

@@ -14,7 +14,8 @@ The weakness is the default: an unnamed wait counts as `store_ms`. That includes
 `yield_now`, which defers its wake-up. The query scheduler therefore names its yields; merges and diffs do not.
 
 The committer's three times travel in the peer reply and not in `Reply`, which records store. A write that takes the store's
-route has none.
+route has none. A follower measures a forwarded read in the same way, and its phases replace that much of the sender's wait. Otherwise every
+forwarded long poll would count as slow.
 
 ## The timeout
 

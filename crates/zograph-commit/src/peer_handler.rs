@@ -97,9 +97,12 @@ async fn answer_as_committer(
             committer.record_network_request();
             coordinator.sample_attempt(&attempt);
             match committer.submit(attempt).await {
-                Some((reply, credit)) => {
-                    PeerResponse::Reply { reply, generation: committer.get_generation(), credit }
-                }
+                Some(((reply, credit), times)) => PeerResponse::Reply {
+                    reply,
+                    generation: committer.get_generation(),
+                    credit,
+                    times,
+                },
                 None => PeerResponse::NotCommitter,
             }
         }

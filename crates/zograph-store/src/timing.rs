@@ -28,6 +28,8 @@ pub enum Phase {
     Evaluation,
     /// It waits for a branch's committer.
     Committer,
+    /// It waits for a forwarded read, apart from the time that the follower has reported.
+    Forwarding,
     /// It waits for its client's body, or for a commit in a long poll.
     Idle,
     /// It waits for the store, or for a task that uses the store.
@@ -46,7 +48,7 @@ pub struct CommitterTimes {
 }
 
 /// The durations of a request's phases, whose sum is its whole duration.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct RequestTimes {
     durations: [Duration; Phase::Store as usize + 1],
     /// The sum over the replies of committers; `None` if none came by the network or this process.
@@ -186,6 +188,19 @@ pub fn record_committer_times(times: CommitterTimes) {
     });
 }
 
+/// Moves the time that a follower has spent on the current request from [`Phase::Forwarding`] to
+/// the phases in which it was spent.
+pub fn record_follower_times(times: RequestTimes) {
+    let _ = TIMER.try_with(|shared| {
+        let durations = &mut shared.state.lock().times.durations;
+        for (index, duration) in times.durations.into_iter().enumerate() {
+            let moved = duration.min(durations[Phase::Forwarding as usize]);
+            durations[Phase::Forwarding as usize] -= moved;
+            durations[index] += moved;
+        }
+    });
+}
+
 #[cfg(test)]
 mod tests {
     use futures::FutureExt;
@@ -205,7 +220,24 @@ mod tests {
             wait_in_phase(Phase::Idle, std::future::pending::<()>()).await;
         });
         assert!(timeout(13 * SECOND, timer.measure_future(request)).await.is_err());
-        assert_eq!(timer.read_times().durations.map(|time| time.as_secs()), [0, 0, 2, 7, 4]);
+        assert_eq!(timer.read_times().durations.map(|time| time.as_secs()), [0, 0, 2, 0, 7, 4]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn phases_of_a_follower_replace_their_part_of_the_forwarding() {
+        let timer = RequestTimer::default();
+        let request = pin!(async {
+            let forwarded = pin!(async {
+                let follower_timer = RequestTimer::default();
+                follower_timer.measure_future(pin!(sleep(5 * SECOND))).await;
+                let times = follower_timer.read_times();
+                sleep(SECOND).await;
+                times
+            });
+            record_follower_times(wait_in_phase(Phase::Forwarding, forwarded).await);
+        });
+        timer.measure_future(request).await;
+        assert_eq!(timer.read_times().durations.map(|time| time.as_secs()), [0, 0, 0, 1, 0, 5]);
     }
 
     #[tokio::test(start_paused = true)]
@@ -218,6 +250,6 @@ mod tests {
         sender.send(()).unwrap();
         advance(3 * SECOND).await;
         request.await.unwrap();
-        assert_eq!(timer.read_times().durations.map(|time| time.as_secs()), [3, 0, 0, 0, 1]);
+        assert_eq!(timer.read_times().durations.map(|time| time.as_secs()), [3, 0, 0, 0, 0, 1]);
     }
 }

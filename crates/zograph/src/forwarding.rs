@@ -4,6 +4,7 @@
 //! would run its own client's, so both give the same answer.
 
 use std::collections::BTreeSet;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,6 +18,7 @@ use tokio::sync::Semaphore;
 use tokio::time::Instant;
 use zograph_commit::format::{decode_row, encode_row};
 use zograph_commit::{Error, ErrorCode, Node, ReadRoute, Result};
+use zograph_store::{Phase, RequestTimer, RequestTimes, record_follower_times, wait_in_phase};
 
 use crate::branches::{
     ChangesRequest, ChangesResponse, DiffRequest, DiffResponse, RowHistoryRequest,
@@ -37,8 +39,9 @@ const MAX_WAIT_S: u64 = 20;
 /// The memory of the answers that this process is building for others.
 static ANSWER_MEMORY: Semaphore = Semaphore::const_new(128 << 20);
 
-/// The branches whose read right the answer depends on, and the JSON of the response.
-type Answer = (BTreeSet<String>, Result<Bytes>);
+/// The branches whose read right the answer depends on, the JSON of the response, and where the
+/// follower's time went.
+type Answer = (BTreeSet<String>, Result<Bytes>, RequestTimes);
 
 /// A request that a follower can answer.
 pub(crate) trait FollowerRead: Serialize + DeserializeOwned {
@@ -162,9 +165,12 @@ pub(crate) fn answer_read(node: Node, payload: Bytes) -> BoxFuture<'static, Resu
             let error = |_| Error::new(ErrorCode::Throttled, "the follower's memory is in use");
             permit.map(|permit| permits.lock().push(permit)).map_err(error)
         });
-        match run_with_memory_budget(reserve_bytes, answer_payload(&database, &payload)).await {
+        let timer = RequestTimer::default();
+        let answer =
+            pin!(run_with_memory_budget(reserve_bytes, answer_payload(&database, &payload)));
+        match timer.measure_future(answer).await {
             Err(error) if error.code.is_fault() => Err(error),
-            result => Ok(encode_row(&(&*branches.lock(), result))),
+            result => Ok(encode_row(&(&*branches.lock(), result, timer.read_times()))),
         }
     }
     .boxed()
@@ -185,9 +191,13 @@ impl Database {
             serde_json::to_writer(&mut payload, request).ok()?;
             (payload.len() <= MAX_PAYLOAD_BYTES).then(|| payload.into())
         };
-        match self.get_branch(branch).ok()?.forward_read(route, encode_payload).await? {
+        let handle = self.get_branch(branch).ok()?;
+        let answer = pin!(handle.forward_read(route, encode_payload));
+        match wait_in_phase(Phase::Forwarding, answer).await? {
             Ok(answer) => {
-                let (branches, result): Answer = decode_row("forwarded read", &answer).ok()?;
+                let (branches, result, times): Answer =
+                    decode_row("forwarded read", &answer).ok()?;
+                record_follower_times(times);
                 branches.iter().all(|branch| self.is_readable(branch)).then_some(result)
             }
             Err(error) => Some(Err(error)),

@@ -37,7 +37,7 @@ async fn log_names_write_ids_and_authors_but_no_secret() {
 /// Starts a server on the store in `directory` that logs every request to the file `log_name`.
 async fn start_logging_server(directory: &Path, log_name: &str, format: &str) -> ServerProcess {
     let mut command = create_command(&["serve", "--listen", "127.0.0.1:0", "--log-format", format]);
-    command.current_dir(directory).args(["--slow-request-ms", "0"]);
+    command.current_dir(directory).args(["--slow-request-ms", "0", "--no-read-forwarding"]);
     command.stderr(std::fs::File::create(directory.join(log_name)).unwrap());
     ServerProcess::start(command).await.unwrap()
 }
@@ -72,10 +72,18 @@ async fn slow_log_has_the_escaped_query_and_phases_that_add_up() {
         names.iter().map(|name| event[format!("{prefix}{name}_ms")].as_f64().unwrap()).sum()
     };
     for event in [write, endless, &endless_write].map(find_event) {
-        let total_ms =
-            sum_fields(event, "", &["queue", "evaluation", "store", "committer", "idle"]);
+        let total_ms = sum_fields(
+            event,
+            "",
+            &["queue", "evaluation", "store", "committer", "forwarding", "idle"],
+        );
         assert!((total_ms - event["duration_ms"].as_f64().unwrap()).abs() < 2.0, "{event}");
         assert_eq!(event["branch"], "main");
     }
     assert!(find_event(endless)["evaluation_ms"].as_f64() > Some(0.0));
+    // The other server is the committer, so these have come in its reply.
+    let event = find_event(write);
+    assert!(sum_fields(event, "committer_", &["publication"]) > 0.0, "{event}");
+    let committer_ms = sum_fields(event, "committer_", &["queue", "evaluation", "publication"]);
+    assert!(committer_ms < event["duration_ms"].as_f64().unwrap() + 1.0, "{event}");
 }

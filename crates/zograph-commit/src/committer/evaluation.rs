@@ -7,6 +7,7 @@ use futures::FutureExt;
 use tokio::time::{Instant, timeout_at};
 use zograph_table::TreeId;
 
+use super::attempt_timer::AttemptTimer;
 use super::reservations::Ticket;
 use super::{Committer, spill};
 use crate::format::AttemptId;
@@ -29,6 +30,7 @@ pub(super) struct QueuedRequest {
     pub(super) request: Arc<Request>,
     /// Whether the reply must travel through the log.
     pub(super) came_through_store: bool,
+    pub(super) timer: Arc<AttemptTimer>,
     /// After this time its sender no longer waits.
     pub(super) deadline: Instant,
     /// The number of evaluations that other records invalidated.

@@ -8,6 +8,7 @@
 //! replaced committer therefore never answers from a state that did not become history.
 
 mod admission;
+mod attempt_timer;
 mod checkpointer;
 mod credits;
 mod decisions;
@@ -36,6 +37,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio::time::Instant;
+use zograph_store::CommitterTimes;
 
 pub(crate) use tombstones::{create_tombstone_policy, get_max_version};
 
@@ -49,6 +51,7 @@ use crate::observable::Observable;
 use crate::operations::{Attempt, Request};
 use crate::{Counter, Error, ErrorCode, PublishOptions, Receipt, Result, Snapshot};
 use admission::{Admission, Answer, AttemptTable};
+use attempt_timer::AttemptTimer;
 use evaluation::{Evaluation, QueuedRequest};
 use fairness::Fairness;
 use publisher::EndReason;
@@ -207,25 +210,39 @@ impl Committer {
     }
 
     /// Returns the published outcome of `attempt`, or `None` if the epoch has ended.
-    pub(crate) async fn submit(self: &Arc<Self>, attempt: Attempt) -> Option<Answer> {
+    pub(crate) async fn submit(
+        self: &Arc<Self>,
+        attempt: Attempt,
+    ) -> Option<(Answer, CommitterTimes)> {
+        let (timer, admitted_at) = (Arc::<AttemptTimer>::default(), Instant::now());
         let (id, write_id) =
             (attempt.id, attempt.request.get_write().map(|write| write.write_id.clone()));
-        let answer = match self.admit_attempt(attempt, false) {
+        let answer = match self.admit_timed_attempt(attempt, false, timer.clone()) {
             Admission::New(receiver, _) | Admission::Duplicate(receiver) => receiver.await.ok(),
             Admission::Settled(answer) => Some(answer),
             Admission::Closed => None,
         };
+        let published_at = Instant::now();
         if answer.is_none() {
             // The sender reads the head next, and should find the role vacant.
             self.wait_for_end().await;
         } else if let Some(write_id) = write_id {
             self.wait_for_turn(id, &write_id).await;
         }
-        answer
+        Some((answer?, timer.compute_times(admitted_at, published_at)))
     }
 
     /// Starts the evaluation of `attempt` if it is new. `came_through_store` puts its reply in the log.
     fn admit_attempt(self: &Arc<Self>, attempt: Attempt, came_through_store: bool) -> Admission {
+        self.admit_timed_attempt(attempt, came_through_store, Arc::default())
+    }
+
+    fn admit_timed_attempt(
+        self: &Arc<Self>,
+        attempt: Attempt,
+        came_through_store: bool,
+        timer: Arc<AttemptTimer>,
+    ) -> Admission {
         if attempt.epoch != self.epoch {
             return Admission::Closed;
         }
@@ -238,6 +255,7 @@ impl Committer {
                     ticket: Ticket(self.next_ticket.fetch_add(1, Ordering::Relaxed)),
                     request: attempt.request,
                     came_through_store,
+                    timer,
                     deadline: now + EVALUATION_TIMEOUT,
                     loss_count: 0,
                     retry_count: 0,
@@ -271,7 +289,7 @@ impl Committer {
             is_light_client: false,
             request: Arc::new(request),
         };
-        match self.submit(attempt).await.map_or(Reply::NotCommitter, |(reply, _)| reply) {
+        match self.submit(attempt).await.map_or(Reply::NotCommitter, |((reply, _), _)| reply) {
             Reply::Decided(outcome) => outcome,
             Reply::Declined(error) | Reply::NeedsNewPlan(error) => Err(error),
             Reply::Expired | Reply::NotCommitter => {

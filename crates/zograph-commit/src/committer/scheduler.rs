@@ -130,6 +130,8 @@ impl Committer {
         }
         let (request, deadline) = (queued.request.clone(), queued.deadline);
         let future = evaluate_request(self.clone(), request, snapshot, meter.clone(), deadline);
+        let (timer, start) = (queued.timer.clone(), Instant::now());
+        let future = future.inspect(move |_| timer.record_evaluation(start));
         Evaluating { future: Box::pin(future), meter, start_permit: None }
     }
 

@@ -238,6 +238,7 @@ impl Sequencer {
     }
 
     fn finish_request(&mut self, queued: QueuedRequest, evaluation: Evaluation) {
+        queued.timer.record_sequenced();
         let Evaluation { mut outcome, mut record, rows, reads, meter, .. } = evaluation;
         match &mut outcome {
             Ok(receipt) if record.commit.is_some() => {

@@ -83,6 +83,7 @@ pub(crate) enum PeerResponse {
         generation: u64,
         /// For the class of the request.
         credit: Credit,
+        times: zograph_store::CommitterTimes,
     },
     Credit(Credit),
     Acknowledged,

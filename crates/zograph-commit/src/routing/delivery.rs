@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
+use zograph_store::record_committer_times;
 
 use super::Router;
 use super::flow_control::Permit;
@@ -101,7 +102,8 @@ impl Delivery<'_> {
             () = committer.wait_for_end() => return None,
         };
         let attempt = Attempt { generation: committer.get_generation(), ..self.attempt.clone() };
-        let (reply, credit) = committer.submit(attempt).await?;
+        let ((reply, credit), times) = committer.submit(attempt).await?;
+        record_committer_times(times);
         self.router.flow.apply_credit(
             self.attempt.epoch,
             self.attempt.request.get_cost().class,
@@ -137,7 +139,8 @@ impl Delivery<'_> {
         loop {
             let request = PeerRequest::Submit(self.attempt.clone());
             match timeout(resend_delay, router.peers.call_committer(head, request)).await {
-                Ok(Some(Ok(PeerResponse::Reply { reply, credit, .. }))) => {
+                Ok(Some(Ok(PeerResponse::Reply { reply, credit, times, .. }))) => {
+                    record_committer_times(times);
                     router.flow.apply_credit(
                         head.epoch,
                         self.attempt.request.get_cost().class,

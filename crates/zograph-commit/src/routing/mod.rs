@@ -8,13 +8,14 @@ mod takeover;
 mod watcher;
 mod window;
 
+use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
-use zograph_store::compute_backoff;
+use zograph_store::{Phase, compute_backoff, wait_in_phase};
 
 use flow_control::FlowControl;
 use role::RoleSlot;
@@ -127,7 +128,8 @@ impl Router {
                         is_light_client,
                         request: request.clone(),
                     };
-                    match self.deliver(&stored, attempt, may_have_effect).await {
+                    let delivery = pin!(self.deliver(&stored, attempt, may_have_effect));
+                    match wait_in_phase(Phase::Committer, delivery).await {
                         Reply::Decided(outcome) => return outcome,
                         Reply::NeedsNewPlan(error) => return Err(error.with_new_plan_request()),
                         Reply::Declined(error) => error,

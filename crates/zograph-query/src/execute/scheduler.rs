@@ -41,6 +41,7 @@ impl Scheduler {
         }
         // Unlike an immediate wake-up, `yield_now` lets the runtime poll its sockets and timers.
         let _ = pin!(tokio::task::yield_now()).poll(context);
+        zograph_store::record_wait(zograph_store::Phase::Queue);
         Poll::Pending
     }
 

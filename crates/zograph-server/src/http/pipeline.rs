@@ -103,6 +103,7 @@ pub(crate) async fn run_request(
                 evaluation_ms = get_phase_ms(Phase::Evaluation),
                 store_ms = get_phase_ms(Phase::Store),
                 committer_ms = get_phase_ms(Phase::Committer),
+                forwarding_ms = get_phase_ms(Phase::Forwarding),
                 idle_ms = get_phase_ms(Phase::Idle),
                 committer_queue_ms = times.committer.map(|it| convert_to_ms(it.queue)),
                 committer_evaluation_ms = times.committer.map(|it| convert_to_ms(it.evaluation)),

@@ -1,5 +1,10 @@
 # Throughput and overload of one branch
 
+The committer was rebuilt around credits and reservations; [isolation.md](isolation.md) has that design, and
+[the last section](#the-rebuilt-committer) its measurements. The sections before it record the first release (5d7754a).
+Its senders' limits, pings, queue limits and exclusive evaluation no longer exist. The evaluation workers, the commit pool,
+the early refusal and the changes to the memtables remain.
+
 ## The first limit: a collapse
 
 The baseline took 12,000 commits/s at a p99 of 290 ms on one 8-core machine that also ran the
@@ -16,10 +21,10 @@ find this, because CPU is free there. Three mechanisms fed each other:
 The fixes were made together, so their gains are not separated:
 
 - All late requests of a process share one watcher, and one outbox that puts up to 256 attempts in
-  an object. A process refuses new writes while 4,096 of its requests are late.
+  an object. A process refused new writes while 4,096 of its requests were late.
 - At most 16 workers evaluate small requests, and they wait when 1,024 results are queued for the
   sequencer.
-- The committer's queue holds 600 ms of its measured throughput, instead of a fixed count. A fixed
+- The committer's queue held 600 ms of its measured throughput, instead of a fixed count. A fixed
   count is 0.5 s on a large machine and several seconds on a small one.
 
 | 8 cores, 4 servers, one run each | Before | After |
@@ -44,12 +49,12 @@ committer cannot see it, and the limit of 4,096 late requests per process was no
 With the first and third change, 2,000 commits/s with faults and the history checker reading through
 all 400 servers still failed: 7% of the writes never committed in 90 s, and the p50 was 53 s. No
 promise was violated. With all four, the same set-up saturated the store's tunnel at about 40 MB/s
-before the measurement began, and was stopped. The cause is in the design: every server that reads a
-branch fetches its whole log, so the traffic is the number of reading servers times the write
+before the measurement began, and was stopped. The cause was in the design: every server that read a
+branch fetched its whole log, so the traffic was the number of reading servers times the write
 bandwidth. `docs/performance.md` has the run in which the checker read through 16 servers.
 
 The 2.5 s were too close to a takeover, which takes up to 2.4 s: with a paused committer, 1,010
-writes were refused and the slowest took 3.5 s. The delay is now 4 s.
+writes were refused and the slowest took 3.5 s. The delay became 4 s.
 
 The third change was a mistake. With 400 servers on one 8-core machine and a paused or isolated
 committer, four of five runs then collapsed, where two of two had passed. In one, the takeover came
@@ -129,8 +134,8 @@ and is offered just over its own ceiling.
 
 **The probes of the senders.** A sender's limit ended 500 ms after a refusal, and its whole offered load
 then reached the committer until the next refusal came back: about 16,000 refusals a second at 131,000
-offered, more than the commits. The limit now grows with the cube of its age, and under a lasting overload
-is set again before it ends.
+offered, more than the commits. The limit then grew with the cube of its age, and under a lasting overload
+was set again before it ended.
 
 | Offered | Limit that ends | Limit that grows |
 |--:|--:|--:|
@@ -192,7 +197,7 @@ The committer's limit fell below what the first client held, all waited in one q
 | Two lists served in turn, one for small shares | None refused, p99 0.3 s with two cores | At most 0.6 s |
 
 The independent check found the fault of the second design. A window per client is no use against thousands of clients with one write
-each, so a refusal now says whether its cause is the client or the sum, and the sender has a window for each.
+each, so a refusal then said whether its cause was the client or the sum, and the sender had a window for each.
 
 **A takeover under overload.** A sender's limit ended after 1 s without a refusal, and a paused committer refuses nothing. The whole load
 piled up, and none of it could be refused afterwards, because its outcome was unknown. Each of those writes then retried on a timer of its own.
@@ -204,12 +209,12 @@ piled up, and none of it could be refused afterwards, because its outcome was un
 | With that, a pause just before the overload | 2,200/s | 19 s | 0 |
 | An answer releases the next retry | 5,400/s | 10 s | 0 |
 
-A limit that did not even grow without answers failed a test on a store that takes one write a second. It now grows for 1 s after each answer.
+A limit that did not even grow without answers failed a test on a store that takes one write a second. It then grew for 1 s after each answer.
 
 **The first second.** With all of that, 64 machines of one core still collapsed at 32,000/s, 16 times their ceiling: nothing committed for
 20 s, and 124,000 outcomes were unknown. Senders had no limit before their first refusal. The likely cause, which was not measured, is
-that the burst filled the committer's tunnel, through which its store requests pass too. A sender now pings when it has more
-in flight than its recent commits justify, and stops growing while the ping is late. The same run then had no unknown outcome
+that the burst filled the committer's tunnel, through which its store requests pass too. A sender then pinged when it had more
+in flight than its recent commits justified, and stopped growing while the ping was late. The same run then had no unknown outcome
 and no takeover. Rejected without a run: a fixed initial window, which makes a burst on a healthy branch take five commit latencies, and a
 limit on late requests, which refuses 200 workers whose large commits are merely slow.
 
@@ -247,7 +252,7 @@ hundreds of 15 ms each ran ahead of every step of a swap, and the queue held 192
 
 Three further runs each committed 54, 57 and 51/s at 80/s offered, 67, 48 and 67/s at 125/s, and 52, 56
 and 55/s at 630/s. Latency was normal 1.9 to 7 s afterwards; with 5 commits in each second, that figure is noisy.
-The minimum of 32 MiB is 2.5 s of this work. A smaller one would let a single write of 16 MiB displace all other large ones.
+The minimum of 32 MiB was 2.5 s of this work. A smaller one would let a single write of 16 MiB displace all other large ones.
 
 ## 50,000 commits a second
 
@@ -287,10 +292,60 @@ durations of log, at about 5 KB per commit, and the cache 256 MiB. The remainder
 - Applying a group of records to the memtables of different trees in parallel. Validation needs each
   record's rows before the next record, so it would need a second, per-group index.
 - Flushing one memtable on several threads, and a smaller record than 96 bytes. Both would cut the memory at the ceiling.
-- A hint in each reply that the queue is nearly full, in place of refusals. It needs new peer messages.
+- A hint in each reply that the queue is nearly full, in place of refusals. The rebuilt committer's credits are that.
 
 ## Requests that keep conflicting
 
-A request that three optimistic evaluations could not commit runs alone, so a job or a query that
-reads a busy table cannot starve. At first each had 2 s, and one client could stall a branch for as
-long as it liked. Now each has 1 s, and they share a tenth of the branch's time.
+A request that three optimistic evaluations could not commit ran alone, so a job or a query that
+read a busy table could not starve. At first each had 2 s, and one client could stall a branch for as
+long as it liked. Then each had 1 s, and they shared a tenth of the branch's time. Reservations have replaced this.
+
+## The rebuilt committer
+
+The figures are from a 32-core virtual machine that ran nothing else, on the `s3` profile, and are single runs unless
+three are given. Every answer was verified. "Two puts" is commit `e71362f`, before staged commits.
+
+### Neighbours
+
+`zograph-bench neighbours --servers 4 --duration 10` with two puts, as two runs on 16 cores each. Alone, the p99 was 192 and
+194 ms. No small commit was refused, and the committer never changed.
+
+| Neighbour | p99 ratio | The neighbour's successes per second | Their p99 |
+|---|--:|--:|--:|
+| `large-commits` | 1.05 | 2.4 | 1.6 s |
+| `wide-rows` | 1.17 | 7.4 | 0.8 s |
+| `same-tables` | 1.11 | 4.6 | 0.6 s |
+| `heavy-tail` | 1.04 | 52 | 0.2 s |
+| `files`, 20/s | 1.11 | 20 | 0.3 s |
+| `hub-deletes` | 1.31 | 3.1 | 0.7 s |
+| `queue` | 1.01 | **2.9** | **12.5 s** |
+| `job-claims` | 1.09 | 191 | 0.3 s |
+| `guarded-row` | 1.00 | 6.1 | 0.5 s |
+| `scanning-write` | 1.02 | 3 scans in all | 5.7 s |
+| `slow-write` | 1.01 | 0.4 | 2.7 s |
+| `slow-write-flood` | 1.01 | **0** | |
+| `read-queries` | 1.07 | 10 | 6.9 s |
+| `schema-changes` | 1.11 | 8.3 | 0.3 s |
+| `stalled-uploads` | 1.17 | | |
+| `unread-responses` | 1.04 | | |
+
+The guarded row had about 66 wins for 64 clients: 63 of them won once or twice. In the flood, 32 queries of 1 s share two threads,
+so each passes its limit of 5 s of wall time and none commits. Running the oldest first would commit some, but would put
+a short heavy request behind the long ones. That was not built.
+
+### Files that conflict
+
+200 replaced files a second have Zipf keys, so a tenth of them and of the small commits write the same file. With 16 threads, 51 files
+a second committed, and the **small** commits' p99 was 17 s. Three faults made that convoy:
+
+| Fault | Change |
+|---|---|
+| A small write to the hot file waited for every earlier replacement of it, one after another | When a reservation ends, light waiters go first. They can commit at once, and the heavy ones must be evaluated again anyway |
+| A request that lost to an earlier one, which no reservation stops, was taken for one that reads other keys each time, and reserved the whole tree. It also kept its reservation while it waited | Only a loss under a reservation that nothing has overtaken widens it. A waiter reserves nothing |
+| A large request took its snapshot when it was admitted, and then queued in the evaluation pool. The holder of a reservation queued behind all of those | A large request waits for a free thread first, and takes its snapshot then |
+
+They were measured only together. On a machine with twice as many busy threads as cores, at 150 files a second and 8 threads, the small
+commits' p99 fell from 28 s to 1.2 s and their refusals from 55 to 0.
+
+The first guess for the remaining limit was the backlog of the checkpoints. At `--scale 0.01` it was wrong: the pending requests grew to
+300 with 3 reservations and no refusal, so the evaluations were waiting for cold blocks.

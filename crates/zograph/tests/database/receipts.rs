@@ -55,6 +55,25 @@ async fn a_replay_and_a_lookup_return_the_first_receipt() {
     assert_error(get_receipt(&peer, "fenced").await, ErrorCode::NotFound, "fenced");
 }
 
+#[tokio::test(start_paused = true)]
+async fn replacements_count_by_the_state_before_the_commit() {
+    let harness = Harness::create(1).await;
+    let commit = async |mutations: Vec<Json>| {
+        harness.database.commit(parse(json!({"mutations": mutations}))).await.unwrap().counts
+    };
+    let replace_imports = |targets: &[&str]| {
+        let rows: Vec<_> = targets.iter().map(|target| json!({"to": target})).collect();
+        json!({"op": "replace_edges", "table": "Imports", "from": "a", "rows": rows})
+    };
+    commit(["a", "b", "c", "d", "e"].map(|path| upsert_file(path, 1)).into()).await;
+    assert_eq!(commit(vec![replace_imports(&["b", "c"])]).await, create_counts(2, 0, 0));
+    assert_eq!(commit(vec![replace_imports(&["c", "d"])]).await, create_counts(1, 0, 1));
+    // The edge to b exists only within the commit, and that to c is deleted and written again.
+    let mutations =
+        vec![upsert_import("a", "b"), replace_imports(&["e"]), replace_imports(&["c"])];
+    assert_eq!(commit(mutations).await, create_counts(0, 1, 1));
+}
+
 /// Returns the rows of `File` on `main` by path.
 async fn read_files(harness: &Harness, version: u64) -> BTreeMap<String, Json> {
     let request = json!({"version": version, "requests": [{"op": "scan", "table": "File"}]});

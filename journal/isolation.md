@@ -44,7 +44,8 @@ as queries of 3 s that took up to 7 s; that this was their cause is likely, and 
 A request that loses, and cannot be repeated within a light slice, reserves what it read. Only later records that would change those
 keys wait. A request waits only for earlier ones, so there is no deadlock and no starvation. Waiters are not evaluated again until
 their turn, so 32 consumers of a queue cost about three evaluations per commit. A claim query reads a longer range each
-time; if it loses despite its reservation, it reserves that tree whole.
+time; if it loses despite its reservation, and not to an earlier request, it reserves that tree whole. Light waiters go before heavy
+ones ([overload.md](overload.md#files-that-conflict)).
 
 The price is that writers of a scanned table wait for the second evaluation, up to its limit of 5 s.
 

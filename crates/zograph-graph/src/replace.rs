@@ -59,12 +59,13 @@ impl Graph<'_> {
             old_rows.sort_by(|left, right| left.0.cmp(&right.0));
         }
         let (mut old_rows, mut removed_rows) = (old_rows.into_iter().peekable(), Vec::new());
-        let mut replaced = ReplacedRows::default();
+        let (mut replaced, tree) = (ReplacedRows::default(), table.get_primary_tree());
         for (key, value) in rows {
             removed_rows
                 .extend(std::iter::from_fn(|| old_rows.next_if(|(old_key, _)| *old_key < key)));
             if let Some((_, previous)) = old_rows.next_if(|(old_key, _)| *old_key == key) {
                 if !table.are_values_equal(&key, &previous, &value)? {
+                    self.transaction.record_existence(tree, &key, true);
                     self.update_entry(table, key, &previous, value)?;
                     replaced.updated_count += 1;
                 }
@@ -72,12 +73,18 @@ impl Graph<'_> {
             }
             replaced.added_keys.push(key.clone());
             match is_selected_by_key {
-                true => self.replace_entry(table, key, None, Some(value))?,
+                true => {
+                    if matches!(order, SortOrder::Key(_)) {
+                        self.transaction.record_existence(tree, &key, false);
+                    }
+                    self.replace_entry(table, key, None, Some(value))?;
+                }
                 false => self.write_entry(table, key, Some(value)).await?,
             }
         }
         let mut deleted_keys = Vec::new();
         for (key, previous) in removed_rows.into_iter().chain(old_rows) {
+            self.transaction.record_existence(tree, &key, true);
             self.replace_entry(table, key.clone(), Some(&previous), None)?;
             deleted_keys.push(key);
         }

@@ -1,6 +1,6 @@
 //! A snapshot, the writes made on top of it, and the reads that they depend on.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::ops::Bound;
 use std::sync::{Arc, OnceLock};
 
@@ -60,6 +60,8 @@ pub struct Transaction {
     size_error: Option<Error>,
     writes: BTreeMap<TreeId, Rows>,
     written_bytes: usize,
+    /// Whether keys existed before this transaction, as far as its recorded reads have shown.
+    prior_existence: BTreeMap<TreeId, HashMap<Bytes, bool>>,
     /// The layers of the trees that have bulk edits.
     edited_layers: BTreeMap<TreeId, Vec<Layer>>,
     pub(crate) edits: Vec<Edit>,
@@ -121,6 +123,7 @@ impl Transaction {
             size_error: None,
             writes: BTreeMap::new(),
             written_bytes: 0,
+            prior_existence: BTreeMap::new(),
             edited_layers: BTreeMap::new(),
             edits: Vec::new(),
             commit: None,
@@ -160,11 +163,22 @@ impl Transaction {
 
     /// Like [`Self::contains`], for the state before this transaction.
     pub async fn contained_before(&self, tree: TreeId, key: &[u8]) -> Result<bool> {
+        if let Some(&existed) = self.prior_existence.get(&tree).and_then(|keys| keys.get(key)) {
+            return Ok(existed);
+        }
         self.begin_read().await?;
         let existed =
             self.read_stored_cell(tree, key, false).await?.is_some_and(|cell| cell.value.is_some());
         self.record_read(|reads| reads.add_key(tree, key, Some(existed)));
         Ok(existed)
+    }
+
+    /// Spares [`Self::contained_before`] the lookup of `key`, which is about to be written. An
+    /// earlier read of this transaction must have shown whether it `exists` now.
+    pub fn record_existence(&mut self, tree: TreeId, key: &Bytes, exists: bool) {
+        if !self.edited_layers.contains_key(&tree) && self.find_write(tree, key).is_none() {
+            self.prior_existence.entry(tree).or_default().insert(key.clone(), exists);
+        }
     }
 
     /// The version of the last change to `key` before this transaction. For a key without a row

@@ -69,8 +69,7 @@ async fn replacements_count_by_the_state_before_the_commit() {
     assert_eq!(commit(vec![replace_imports(&["b", "c"])]).await, create_counts(2, 0, 0));
     assert_eq!(commit(vec![replace_imports(&["c", "d"])]).await, create_counts(1, 0, 1));
     // The edge to b exists only within the commit, and that to c is deleted and written again.
-    let mutations =
-        vec![upsert_import("a", "b"), replace_imports(&["e"]), replace_imports(&["c"])];
+    let mutations = vec![upsert_import("a", "b"), replace_imports(&["e"]), replace_imports(&["c"])];
     assert_eq!(commit(mutations).await, create_counts(0, 1, 1));
 }
 

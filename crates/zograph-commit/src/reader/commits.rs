@@ -1,15 +1,21 @@
 //! Reads what individual commits changed.
 
-use zograph_table::{Entry, KeyRange, TreeId};
+use std::sync::Arc;
+
+use zograph_table::{Entry, MAX_BATCH_BYTES, TreeId};
 
 use super::Reader;
-use crate::Result;
-use crate::format::{BulkEdit, Edit, LOG_TREE, LogEntry, Record, is_system_tree};
+use super::history::LogRange;
+use crate::format::{Batch, BulkEdit, Edit, LOG_TREE, LogEntry, Record, is_system_tree};
+use crate::log::Published;
+use crate::{Branch, Result};
 
 /// One commit and its changes to user trees.
 #[derive(Clone, Debug)]
 pub struct Commit {
     pub entry: LogEntry,
+    /// The version of the checkpoint that the commit's state is reconstructed from.
+    pub checkpoint_version: u64,
     /// Present if the commit created the branch (true) or deleted it with all its trees (false).
     pub liveness: Option<bool>,
     /// In order, and applied before `changes`.
@@ -19,10 +25,15 @@ pub struct Commit {
 }
 
 impl Commit {
-    fn from_record(entry: LogEntry, record: &Record) -> Result<Self> {
+    fn from_record(entry: LogEntry, checkpoint_version: u64, record: &Record) -> Result<Self> {
         let version = entry.version;
-        let mut commit =
-            Self { entry, liveness: None, bulk_edits: Vec::new(), changes: Vec::new() };
+        let mut commit = Self {
+            entry,
+            checkpoint_version,
+            liveness: None,
+            bulk_edits: Vec::new(),
+            changes: Vec::new(),
+        };
         for edit in &record.edits {
             match edit {
                 Edit::Bulk(bulk) => commit.bulk_edits.push(bulk.clone()),
@@ -39,9 +50,38 @@ impl Commit {
     }
 }
 
+impl Branch {
+    /// Returns the log entry of `version`, with no request if a cached state has it in memory.
+    pub async fn read_log_entry(&self, version: u64) -> Result<LogEntry> {
+        self.retry_read(|| self.0.reader.read_log_entry(None, version)).await
+    }
+
+    /// Starts to reconstruct the commits that a reader of the commit `first_version` needs on its
+    /// way to `last_version`, which may be lower, as far as the cache has room. It reports no error.
+    pub fn prefetch_commits(&self, first_version: u64, last_version: u64) {
+        self.0.reader.start_prefetch(first_version, last_version);
+    }
+
+    /// Reconstructs the commit `version` unless it is cached, so that the snapshots before and
+    /// after it have its rows in memory.
+    pub async fn load_commit(&self, version: u64) -> Result<()> {
+        self.retry_read(|| self.0.reader.load_commit(version)).await
+    }
+}
+
 impl Reader {
+    async fn read_log_entry(&self, latest: Option<&Published>, version: u64) -> Result<LogEntry> {
+        let snapshot = match (self.find_commit_snapshot(version), latest) {
+            (Some(snapshot), _) => snapshot,
+            (None, Some(latest)) => latest.snapshot.clone(),
+            (None, None) => self.read_state_with(version).await?.snapshot,
+        };
+        let entry = snapshot.get_row(LOG_TREE, &LogEntry::encode_key(version)).await?;
+        self.check_version(entry, version)
+    }
+
     pub(crate) async fn fetch_commits(
-        &self,
+        self: &Arc<Self>,
         after_version: u64,
         limit: usize,
     ) -> Result<Vec<Commit>> {
@@ -54,24 +94,63 @@ impl Reader {
         if after_version < latest.snapshot.control().bounds.min_version {
             return Err(self.create_expired_error(&latest, after_version));
         }
-        let keys = KeyRange { start: LogEntry::encode_key(last_version), end: None };
-        let entry_count = (last_version - after_version) as usize;
-        let (mut entries, range) = futures::try_join!(
-            latest.snapshot.scan_rows::<LogEntry>(LOG_TREE, keys, entry_count),
-            self.locate_range(&latest, after_version + 1, 0),
-        )?;
-        entries.retain(|entry| entry.position <= range.last_position);
-        let (Some(newest), Some(oldest)) = (entries.first(), entries.last()) else {
-            return Ok(Vec::new());
-        };
-        let batches =
-            self.log.read_batches(&range.intents, oldest.position - 1, newest.position).await?;
-        let mut commits = Vec::with_capacity(entries.len());
-        for (position, record) in batches.iter().flat_map(|batch| batch.list_records_after(0)) {
-            if let Some(entry) = entries.pop_if(|entry| entry.position == position) {
-                commits.push(Commit::from_record(entry, record)?);
+        let (mut commits, mut byte_count) = (Vec::<Commit>::new(), 0);
+        let mut version = after_version + 1;
+        while version <= last_version {
+            let range = self.locate_range(&latest, version, 0).await?;
+            if range.last_version < last_version {
+                self.start_prefetch(version, last_version);
+            }
+            let end_version = last_version.min(range.last_version);
+            let (batches, mut position) =
+                self.read_commit_batches(&latest, &range, version, end_version).await?;
+            for batch in batches.iter() {
+                for (record_position, record) in batch.list_records_after(position) {
+                    position = record_position;
+                    if record.commit.is_none() || version > end_version {
+                        continue;
+                    }
+                    let entry = self.read_log_entry(Some(&latest), version).await?;
+                    let entry = Some(entry).filter(|entry| entry.position == position);
+                    let entry = self.check_version(entry, version)?;
+                    let commit = Commit::from_record(entry, range.get_base_version(), record)?;
+                    let row_count: usize = commit.changes.iter().map(|it| it.1.len()).sum();
+                    byte_count += record.estimate_bytes() + row_count * size_of::<Entry>();
+                    commits.push(commit);
+                    if byte_count >= MAX_BATCH_BYTES {
+                        return Ok(commits);
+                    }
+                    version += 1;
+                }
+            }
+            self.check_version((version > end_version).then_some(()), version)?;
+            // The rows of the commits hold the buffers of the range, which the cache may have left.
+            if self.scope.context.history.find_batches(self.get_range_key(&range)).is_none() {
+                break;
             }
         }
         Ok(commits)
+    }
+
+    /// Returns batches that hold the commits from `first_version` to `last_version` of `range`,
+    /// and the position before the first.
+    async fn read_commit_batches(
+        &self,
+        latest: &Published,
+        range: &LogRange,
+        first_version: u64,
+        last_version: u64,
+    ) -> Result<(Arc<[Batch]>, u64)> {
+        // The reader of a commit needs its snapshot next, and one fetch serves both.
+        let batches = match range.is_tail && self.is_commit_cached(first_version) {
+            true => None,
+            false => self.reconstruct_commit(range, first_version).await?,
+        };
+        let position = self.read_log_entry(Some(latest), first_version).await?.position - 1;
+        if let Some(batches) = batches {
+            return Ok((batches, position));
+        }
+        let last_position = self.read_log_entry(Some(latest), last_version).await?.position;
+        Ok((self.log.read_batches(&range.intents, position, last_position).await?.into(), position))
     }
 }

@@ -1,7 +1,10 @@
 //! Resolves a version to a snapshot, reconstructing it from a segment of the log if necessary.
 
+use std::sync::Arc;
+
+use futures::future::join_all;
 use zograph_store::StoreError;
-use zograph_table::KeyRange;
+use zograph_table::{KeyRange, OwnerId};
 
 use super::Reader;
 use crate::format::{Batch, CheckpointRef, IntentIndex, SEGMENT_TREE, Segment};
@@ -13,7 +16,20 @@ use crate::{Counter, Error, ErrorCode, Result, Snapshot};
 pub(super) struct LogRange {
     base: Option<CheckpointRef>,
     pub(super) intents: IntentIndex,
-    pub(super) last_position: u64,
+    last_position: u64,
+    pub(super) last_version: u64,
+    /// Whether the range follows the latest checkpoint, and so is still growing.
+    pub(super) is_tail: bool,
+}
+
+impl LogRange {
+    pub(super) fn get_base_version(&self) -> u64 {
+        self.base.map_or(0, |base| base.version)
+    }
+
+    fn get_base_position(&self) -> u64 {
+        self.base.map_or(0, |base| base.position)
+    }
 }
 
 impl Reader {
@@ -69,18 +85,139 @@ impl Reader {
         }
         let (range, _) = self.locate_version(&latest, version).await?;
         let _guard = self.history_lock.lock().await;
+        let lock = self.scope.context.history.get_range_lock(self.get_range_key(&range));
+        let _range_guard = lock.lock().await;
         if let Some(snapshot) = self.find_cached_snapshot(version) {
             return Ok(snapshot);
         }
-        let (mut snapshot, batches) = self.fetch_range(&range).await?;
+        let (snapshot, _) = self.replay_range(&range, version).await?;
+        self.check_version(snapshot.rewind(version), version)
+    }
+
+    /// Builds and caches a snapshot that answers for `version`. The caller holds the range's lock.
+    async fn replay_range(
+        &self,
+        range: &LogRange,
+        version: u64,
+    ) -> Result<(Snapshot, Arc<[Batch]>)> {
+        let (mut snapshot, batches) = self.fetch_range(range).await?;
         // Continue beyond `version` while the layers can still answer for it, so that the cached
         // snapshot serves the following versions too.
         let bulk_position =
             find_commit_position(&snapshot, &batches, |other, is_bulk| is_bulk && other > version);
         let last_position = bulk_position.map_or(u64::MAX, |position| position - 1);
         snapshot.replay(&batches, last_position.min(range.last_position))?;
-        self.scope.context.history.insert(self.scope.name().owner(), snapshot.clone());
-        self.check_version(snapshot.rewind(version), version)
+        let history = &self.scope.context.history;
+        history.insert_range(self.get_range_key(range), snapshot.clone(), batches.clone());
+        Ok((snapshot, batches))
+    }
+
+    pub(super) fn get_range_key(&self, range: &LogRange) -> (OwnerId, u64, u64) {
+        (self.scope.name().owner(), range.get_base_position(), range.last_position)
+    }
+
+    /// A cached snapshot whose memtables hold the commit `version`.
+    pub(super) fn find_commit_snapshot(&self, version: u64) -> Option<Snapshot> {
+        self.find_cached_snapshot(version).filter(|snapshot| snapshot.layout.min_version < version)
+    }
+
+    /// Whether the snapshots before and after the commit `version` are cached.
+    pub(super) fn is_commit_cached(&self, version: u64) -> bool {
+        [version, version.saturating_sub(1)]
+            .iter()
+            .all(|&it| self.find_cached_snapshot(it).is_some())
+    }
+
+    /// Reconstructs the commit `version` of `range` unless it is cached. Returns the batches of
+    /// `range` if they are in memory.
+    pub(super) async fn reconstruct_commit(
+        &self,
+        range: &LogRange,
+        version: u64,
+    ) -> Result<Option<Arc<[Batch]>>> {
+        let (history, key) = (&self.scope.context.history, self.get_range_key(range));
+        let lock = history.get_range_lock(key);
+        let _guard = lock.lock().await;
+        if self.is_commit_cached(version) {
+            return Ok(history.find_batches(key));
+        }
+        Ok(Some(self.replay_range(range, version).await?.1))
+    }
+
+    pub(super) async fn load_commit(&self, version: u64) -> Result<()> {
+        if self.is_commit_cached(version) {
+            return Ok(());
+        }
+        let loading = async {
+            let latest = self.read_state_with(version).await?;
+            self.check_version_exists(&latest, version)?;
+            if version > latest.snapshot.control().bounds.min_version {
+                let range = self.locate_range(&latest, version, 0).await?;
+                self.reconstruct_commit(&range, version).await?;
+            }
+            Ok(())
+        };
+        Box::pin(self.scope.limit_read_time(loading)).await
+    }
+
+    /// A published state that has `version` if the branch has it, without a request if possible.
+    pub(super) async fn read_state_with(&self, version: u64) -> Result<Published> {
+        self.heads.check_head_integrity()?;
+        match self.view.get_published() {
+            Some(published)
+                if published.snapshot.version() >= version
+                    && self.heads.guard.is_trusted(&published.head) =>
+            {
+                Ok(published)
+            }
+            _ => Box::pin(self.view.read_latest_state()).await,
+        }
+    }
+
+    /// Loads the segments that follow the one of `first_version` in the direction of `last_version`.
+    pub(super) fn start_prefetch(self: &Arc<Self>, first_version: u64, last_version: u64) {
+        let reader = self.clone();
+        // The read that needs a segment repeats a failed load, and reports its error.
+        let prefetch = async move {
+            let loading = reader.prefetch_ranges(first_version, last_version);
+            let _ = reader.scope.limit_read_time(loading).await;
+        };
+        self.scope.runtime().spawn(prefetch).detach();
+    }
+
+    async fn prefetch_ranges(&self, first_version: u64, last_version: u64) -> Result<()> {
+        let latest = self.read_state_with(first_version).await?;
+        let (history, control) = (&self.scope.context.history, latest.snapshot.control());
+        let is_ascending = first_version < last_version;
+        let checkpoint_version = control.checkpoint.map_or(0, |checkpoint| checkpoint.version);
+        let versions = first_version.min(last_version).max(control.bounds.min_version + 1)
+            ..=first_version.max(last_version).min(checkpoint_version);
+        let get_next_version = |range: &LogRange| match is_ascending {
+            true => range.last_version + 1,
+            false => range.get_base_version(),
+        };
+        let mut version = get_next_version(&self.locate_range(&latest, first_version, 0).await?);
+        let mut loads = Vec::new();
+        for _ in 0..history.count_prefetchable_ranges(self.scope.name().owner()) {
+            if !versions.contains(&version) {
+                break;
+            }
+            let range = self.locate_range(&latest, version, 0).await?;
+            let (next_version, key) = (get_next_version(&range), self.get_range_key(&range));
+            // A reader that ascends lists the commits, for which it needs the batches too.
+            if let Ok(guard) = history.get_range_lock(key).try_lock_owned()
+                && history.find_batches(key).is_none()
+                && (is_ascending || !self.is_commit_cached(version))
+            {
+                loads.push(async move {
+                    let _guard = guard;
+                    let _ = self.replay_range(&range, version).await;
+                });
+            }
+            version = next_version;
+        }
+        join_all(loads).await;
+        Ok(())
     }
 
     /// Finds the range of the log that reconstructs `version`, and the position of the pin that
@@ -113,21 +250,38 @@ impl Reader {
                 base: checkpoint,
                 intents,
                 last_position: latest.snapshot.position(),
+                last_version: latest.snapshot.version(),
+                is_tail: true,
             });
         }
         let range = KeyRange { start: Segment::encode_key(version, position), end: None };
         let segment = latest.snapshot.scan_rows::<Segment>(SEGMENT_TREE, range, 1).await?.pop();
         let Segment { base, end, intents, .. } = self.check_version(segment, version)?;
-        Ok(LogRange { base, intents, last_position: end.position })
+        Ok(LogRange {
+            base,
+            intents,
+            last_position: end.position,
+            last_version: end.version,
+            is_tail: false,
+        })
     }
 
-    async fn fetch_range(&self, range: &LogRange) -> Result<(Snapshot, Vec<Batch>)> {
+    async fn fetch_range(&self, range: &LogRange) -> Result<(Snapshot, Arc<[Batch]>)> {
         self.scope.increment_counter(Counter::HistoryLoads);
-        let base_position = range.base.map_or(0, |base| base.position);
-        futures::try_join!(
-            self.log.load_checkpoint(range.base),
-            self.log.read_batches(&range.intents, base_position, range.last_position),
-        )
+        let read_batches = async {
+            if let Some(batches) =
+                self.scope.context.history.find_batches(self.get_range_key(range))
+            {
+                return Ok(batches);
+            }
+            let base_position = range.get_base_position();
+            Ok(self
+                .log
+                .read_batches(&range.intents, base_position, range.last_position)
+                .await?
+                .into())
+        };
+        futures::try_join!(self.log.load_checkpoint(range.base), read_batches)
     }
 
     fn check_version_exists(&self, latest: &Published, version: u64) -> Result<()> {
@@ -151,7 +305,7 @@ impl Reader {
             .with_details(serde_json::json!({ "min_retained_version": min_version }))
     }
 
-    fn check_version<T>(&self, found: Option<T>, version: u64) -> Result<T> {
+    pub(super) fn check_version<T>(&self, found: Option<T>, version: u64) -> Result<T> {
         let reason = || format!("its history does not contain version {version}");
         Ok(found.ok_or_else(|| StoreError::damaged(self.scope.name().head_key(), reason()))?)
     }

@@ -1,18 +1,19 @@
 //! The change feed: every commit of a branch once, in order.
 
-use std::{pin::pin, time::Duration};
+use std::{collections::BTreeMap, pin::pin, time::Duration};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
-use zograph_commit::{Commit, Error, ErrorCode, Result};
-use zograph_graph::Direction;
+use zograph_commit::{Commit, Error, ErrorCode, Result, Snapshot};
+use zograph_graph::{Direction, run_concurrently};
 use zograph_store::{Phase, wait_in_phase};
+use zograph_table::{TreeId, count_batch_rows};
 
 use super::{
     ChangesRequest, ChangesResponse, FeedCommit,
     candidates::KeyScanner,
-    diff::{DiffPosition, DiffReader, PageBudget, StatePair},
+    diff::{DiffPosition, DiffReader, PageBudget, StatePair, estimate_read_length},
     state::State,
 };
 use crate::{
@@ -27,7 +28,10 @@ use crate::{
 const MAX_WAIT_S: u64 = 20;
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// The most commits that one page reads.
-const MAX_COMMIT_COUNT: usize = 1_000;
+const MAX_COMMIT_COUNT: usize = 10_000;
+
+/// The most keys of one table and commit whose old rows are read ahead.
+const MAX_PREFETCHED_KEY_COUNT: usize = 512;
 
 #[derive(Default, Serialize, Deserialize)]
 struct FeedPosition {
@@ -38,6 +42,25 @@ struct FeedPosition {
     /// Whether `version` deleted the branch. The cursor does not continue into a new branch of
     /// the same name.
     is_deleted: bool,
+}
+
+/// Returns whether the log has all changes of `commit` as rows.
+fn is_logged(commit: &Commit) -> bool {
+    commit.liveness.is_none() && commit.bulk_edits.is_empty()
+}
+
+/// Returns whether the states before two consecutive commits have the same runs. The state at a
+/// checkpoint can have those of either side.
+fn has_same_runs(first: &Commit, second: &Commit) -> bool {
+    first.checkpoint_version == second.checkpoint_version
+        && first.entry.version - 1 > first.checkpoint_version
+        && is_logged(first)
+        && is_logged(second)
+}
+
+/// Returns the most keys that `commit` writes in one tree, which estimates its changed rows.
+fn count_written_keys(commit: &Commit) -> usize {
+    commit.changes.iter().map(|(_, entries)| entries.len()).max().unwrap_or(0)
 }
 
 impl Database {
@@ -71,6 +94,18 @@ impl Database {
             }
             wait_in_phase(Phase::Idle, pin!(sleep(POLL_INTERVAL))).await;
         };
+        // The commits that the page is expected to reach, given its `limit` of rows.
+        let mut row_count = 0;
+        let is_in_page = |commit: &&Commit| {
+            let is_in_page = row_count < limit;
+            row_count += count_written_keys(commit);
+            is_in_page
+        };
+        let expected_count = commits.iter().take_while(is_in_page).count();
+        if let Some(last) = commits[..expected_count].last() {
+            let length = estimate_read_length(expected_count, request.cursor.is_some());
+            branch.prefetch_commits(last.entry.version, position.version + length);
+        }
         // The entries share the buffers of the log, and the page reads its rows from snapshots.
         let mut key_bytes = 0;
         for entry in commits.iter_mut().flat_map(|it| &mut it.changes).flat_map(|it| &mut it.1) {
@@ -83,13 +118,76 @@ impl Database {
             commits: Vec::new(),
             next_cursor: String::new(),
         };
+        let mut previous = None;
+        if expected_count > 1 {
+            // The same reads follow in commit order, and report any error.
+            let _ = self.prefetch_old_rows(request, &commits[..expected_count]).await;
+        }
         for commit in commits {
-            self.read_commit_changes(request, commit, &mut position, budget, &mut response).await?;
+            let state = self
+                .read_commit_changes(
+                    request,
+                    commit,
+                    previous,
+                    &mut position,
+                    budget,
+                    &mut response,
+                )
+                .await?;
+            previous = Some(state);
             if position.is_deleted || budget.is_exhausted() {
                 break;
             }
         }
         Ok(ChangesResponse { next_cursor: encode_cursor(&scope, &position), ..response })
+    }
+
+    /// Loads the blocks of the rows that `commits` replace, concurrently and up to a batch's size.
+    async fn prefetch_old_rows(&self, request: &ChangesRequest, commits: &[Commit]) -> Result<()> {
+        let groups = commits.chunk_by(has_same_runs).filter(|commits| is_logged(&commits[0]));
+        let listings: Vec<_> = groups.map(|commits| self.list_old_rows(request, commits)).collect();
+        let groups = run_concurrently(listings).await?;
+        let mut reads = Vec::new();
+        for (snapshot, keys) in &groups {
+            reads.extend(keys.iter().map(|((tree, key), size)| (snapshot, *tree, key, *size)));
+        }
+        reads.truncate(count_batch_rows(reads.iter().map(|read| read.3)));
+        let read_row = |index: usize| {
+            let (snapshot, tree, key, _) = reads[index];
+            async move { snapshot.get(tree, key).await.map(drop) }
+        };
+        run_concurrently((0..reads.len()).map(read_row)).await.map(drop)
+    }
+
+    /// Returns the snapshot before `commits`, and the keys that they write with the estimated size
+    /// of each row in it.
+    async fn list_old_rows(
+        &self,
+        request: &ChangesRequest,
+        commits: &[Commit],
+    ) -> Result<(Snapshot, Vec<((TreeId, Bytes), usize)>)> {
+        let version = commits[0].entry.version - 1;
+        let state = self.open_state(&request.branch, Some(version)).await?;
+        let tables = state.schema.list_tables().iter();
+        let mut keys: BTreeMap<TreeId, Vec<Bytes>> = tables
+            .filter(|table| request.table.as_ref().is_none_or(|name| table.name == *name))
+            .map(|table| (table.id.get_tree(Direction::Outgoing), Vec::new()))
+            .collect();
+        for (tree, entries) in commits.iter().flat_map(|commit| &commit.changes) {
+            let entries = entries.iter().take(MAX_PREFETCHED_KEY_COUNT);
+            if let Some(keys) = keys.get_mut(tree) {
+                keys.extend(entries.map(|entry| entry.key.clone()));
+            }
+        }
+        let mut estimates = Vec::new();
+        for (&tree, keys) in keys.iter_mut().filter(|(_, keys)| !keys.is_empty()) {
+            keys.sort_unstable();
+            keys.dedup();
+            estimates.push(state.snapshot.estimate_row_bytes(tree, keys));
+        }
+        let sizes = run_concurrently(estimates).await?.into_iter().flatten();
+        let keys = keys.into_iter().flat_map(|(tree, keys)| std::iter::repeat(tree).zip(keys));
+        Ok((state.snapshot, keys.zip(sizes).collect::<Vec<_>>()))
     }
 
     async fn find_feed_start(&self, request: &ChangesRequest) -> Result<FeedPosition> {
@@ -110,14 +208,16 @@ impl Database {
     }
 
     /// Adds to `response` as much of `commit` as `budget` allows, and advances `position`.
+    /// Returns the state after `commit`; `previous` is the state before it, if that is open.
     async fn read_commit_changes(
         &self,
         request: &ChangesRequest,
         commit: Commit,
+        previous: Option<State>,
         position: &mut FeedPosition,
         budget: &mut PageBudget,
         response: &mut ChangesResponse,
-    ) -> Result<()> {
+    ) -> Result<State> {
         let (branch, version) = (request.branch.as_str(), commit.entry.version);
         let open = |version, is_live| async move {
             let revision = Revision { branch: branch.to_owned(), version };
@@ -127,7 +227,10 @@ impl Database {
                 Ok(State::create_empty(self, revision))
             }
         };
-        let old = open(version - 1, commit.liveness != Some(true)).await?;
+        let old = match previous.filter(|_| commit.liveness != Some(true)) {
+            Some(state) => state,
+            None => open(version - 1, commit.liveness != Some(true)).await?,
+        };
         let new = open(version, commit.liveness != Some(false)).await?;
         let states = StatePair { old: &old, new: &new };
         let mut pairs = states.list_table_pairs();
@@ -172,6 +275,6 @@ impl Database {
             budget.charge_bytes(serde_json::to_vec(&commit).map_or(0, |json| json.len()))?;
             response.commits.push(commit);
         }
-        Ok(())
+        Ok(new)
     }
 }

@@ -8,15 +8,20 @@ use zograph_graph::{Direction, Record, TableId};
 
 use super::{
     RowHistoryEntry, RowHistoryRequest, RowHistoryResponse,
-    diff::{PageBudget, StatePair, TablePair},
+    diff::{PageBudget, StatePair, TablePair, estimate_read_length},
     state::State,
 };
 use crate::{
     Database,
     cursor::{decode_cursor, encode_cursor},
-    history::Revision,
+    history::{Revision, describe_commit},
     limits::{DEFAULT_LIST_PAGE_LENGTH, resolve_page_length},
 };
+
+/// The log is read ahead after every this many changes.
+const PREFETCH_INTERVAL: u64 = 16;
+/// If a row's changes are further apart on average, much of the log between them is not needed.
+const MAX_PREFETCHED_VERSION_GAP: u64 = 128;
 
 /// The row whose history is read, as one state knows it. Tables are followed as a diff pairs them.
 #[derive(Serialize, Deserialize)]
@@ -74,8 +79,8 @@ impl Database {
     async fn read_history_page(&self, request: &RowHistoryRequest) -> Result<RowHistoryResponse> {
         let mut response =
             RowHistoryResponse { changes: Vec::new(), is_truncated: true, next_cursor: None };
-        let mut budget =
-            PageBudget::new(resolve_page_length(request.limit, DEFAULT_LIST_PAGE_LENGTH)?);
+        let limit = resolve_page_length(request.limit, DEFAULT_LIST_PAGE_LENGTH)?;
+        let mut budget = PageBudget::new(limit);
         let scope =
             ("row history", &request.branch, &request.table, request.key.to_json().to_string());
         let scope = self.create_cursor_scope(scope).await?;
@@ -92,12 +97,28 @@ impl Database {
                     (TrackedRow { table: table.id, table_name, has_table: true, key }, state)
                 }
             };
+        let expected_count = estimate_read_length(limit, request.cursor.is_some());
+        let (mut step_count, mut interval_start, mut is_dense) = (0, state.revision.clone(), false);
         while self.is_readable(&state.revision.branch) {
             if budget.is_exhausted() {
                 let next_cursor = Some(encode_cursor(&scope, &(row, state.revision)));
                 return Ok(RowHistoryResponse { is_truncated: false, next_cursor, ..response });
             }
-            match self.read_last_change(&state, &mut row, &request.key, &mut budget).await {
+            if step_count > 0 && step_count % PREFETCH_INTERVAL == 0 {
+                let start = std::mem::replace(&mut interval_start, state.revision.clone());
+                let Revision { branch, version } = &state.revision;
+                let gap = start.version.saturating_sub(*version).div_ceil(PREFETCH_INTERVAL);
+                is_dense = start.branch == *branch && gap <= MAX_PREFETCHED_VERSION_GAP;
+                if is_dense {
+                    let distance = gap * expected_count.saturating_sub(step_count);
+                    let last_version =
+                        version.saturating_sub(distance).max(state.lineage.created_version);
+                    self.get_branch(branch)?.prefetch_commits(*version, last_version);
+                }
+            }
+            step_count += 1;
+            let key = &request.key;
+            match self.read_last_change(&state, &mut row, key, is_dense, &mut budget).await {
                 Ok(Some((change, parent))) => {
                     response.changes.extend(change);
                     state = parent;
@@ -112,18 +133,25 @@ impl Database {
     }
 
     /// Finds the last commit up to `state` that may have changed `row`, and moves `row` before it.
-    /// Returns its change, if it made one, and the state before it.
+    /// Returns its change, if it made one, and the state before it. `is_dense` says that the
+    /// commits just before that one will probably be read too.
     async fn read_last_change(
         &self,
         state: &State,
         row: &mut TrackedRow,
         key: &Record,
+        is_dense: bool,
         budget: &mut PageBudget,
     ) -> Result<Option<(Option<RowHistoryEntry>, State)>> {
         let (branch, version) = (&state.revision.branch, row.find_change_version(state).await?);
         let version = version.max(state.lineage.created_version).clamp(1, state.revision.version);
-        let commit = self.read_commit_info(branch, version).await?;
+        let handle = self.get_branch(branch)?;
+        let commit = describe_commit(branch, handle.read_log_entry(version).await?)?;
         let Some(parent) = commit.get_parent(true) else { return Ok(None) };
+        if is_dense && parent.branch == *branch {
+            // At a checkpoint this gives `parent` from memtables, not from runs that are not cached.
+            handle.load_commit(parent.version).await?;
+        }
         let revision = Revision { branch: branch.clone(), version };
         let (old, new) =
             futures::try_join!(self.open_revision(&parent), self.open_revision(&revision))?;

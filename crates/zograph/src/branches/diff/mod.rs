@@ -26,6 +26,13 @@ use crate::{
 /// After this time a page ends early, so that its response beats a proxy's timeout.
 const MAX_PAGE_DURATION: Duration = Duration::from_secs(10);
 
+/// Returns how many items a client is expected to read, from a page of `page_length` on. One that
+/// has followed a cursor will probably follow the next ones.
+pub(super) fn estimate_read_length(page_length: usize, has_cursor: bool) -> u64 {
+    const EXPECTED_PAGE_COUNT: u64 = 8;
+    page_length as u64 * if has_cursor { EXPECTED_PAGE_COUNT } else { 1 }
+}
+
 /// What remains of one page's rows, bytes and time.
 pub(super) struct PageBudget {
     row_count: usize,

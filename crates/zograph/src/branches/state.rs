@@ -71,7 +71,15 @@ impl State {
     /// Returns the encoded row `key` of the table `id`. A table that does not exist has no rows.
     pub(super) async fn get_value(&self, id: TableId, key: &[u8]) -> Result<Option<Bytes>> {
         let tree = self.get_stored_id(id).get_tree(Direction::Outgoing);
-        let value = self.snapshot.get(tree, key).await?.and_then(|cell| cell.value);
+        self.translate_value(id, self.snapshot.get(tree, key).await?.and_then(|cell| cell.value))
+    }
+
+    /// Gives a stored row of the table `id` the IDs of `schema`.
+    pub(super) fn translate_value(
+        &self,
+        id: TableId,
+        value: Option<Bytes>,
+    ) -> Result<Option<Bytes>> {
         match (&self.translation, value) {
             (Some(translation), Some(value)) => translation.translate_row(id, value).map(Some),
             (_, value) => Ok(value),

@@ -9,6 +9,7 @@ mod delayed_store;
 mod deletions;
 mod diffs;
 mod harness;
+mod history_reads;
 mod large_rows;
 mod load;
 mod maintenance;

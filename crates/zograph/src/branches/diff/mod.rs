@@ -1,6 +1,7 @@
 //! Diffs between any two states.
 
 mod pairs;
+mod rows;
 
 use std::time::Duration;
 
@@ -8,9 +9,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use zograph_commit::{Error, ErrorCode, Result};
-use zograph_graph::{IdTranslator, Row, TableId, run_concurrently};
+use zograph_graph::{IdTranslator, Row, TableId};
 
 pub(super) use self::pairs::{OldState, StatePair, TablePair};
+use self::rows::PairReader;
 use super::{
     DiffRequest, DiffResponse, MergeBaseInfo, PAGE_KEY_COUNT, RowChange, TableChangeCounts,
     candidates::KeyScanner, state::State,
@@ -107,8 +109,10 @@ impl DiffReader<'_> {
             // A short page does not pay for the lookups of a long one.
             let page_length = self.budget.row_count.clamp(16, PAGE_KEY_COUNT);
             let tables = pair.list_table_states();
+            let mut rows = PairReader::new(pair);
             while let Some(page) = scanner.read_batch(page_length, &tables).await? {
-                let last_key = self.read_keys(pair, &page.keys).await?;
+                let values = rows.read_values(&page.keys).await?;
+                let last_key = self.add_changes(pair, &page.keys, values)?;
                 if self.budget.is_exhausted() {
                     return Ok(Some(DiffPosition {
                         pair_id: pair.get_cursor_id(),
@@ -122,9 +126,13 @@ impl DiffReader<'_> {
     }
 
     /// Adds the changes at `keys`. Returns the key at which the page became full, if it did.
-    async fn read_keys(&mut self, pair: &TablePair<'_>, keys: &[Bytes]) -> Result<Option<Bytes>> {
-        let reads = (0..keys.len()).map(|position| pair.read_values(&keys[position]));
-        for (key, values) in keys.iter().zip(run_concurrently(reads).await?) {
+    fn add_changes(
+        &mut self,
+        pair: &TablePair<'_>,
+        keys: &[Bytes],
+        values: Vec<[Option<Bytes>; 2]>,
+    ) -> Result<Option<Bytes>> {
+        for (key, values) in keys.iter().zip(values) {
             let Some(rows) = pair.decode_change(key, values)? else { continue };
             self.count_change(&pair.table.name, &rows);
             if !self.is_summary {

@@ -189,6 +189,12 @@ impl<'a> TablePair<'a> {
         sides.flat_map(|(table, states)| states.into_iter().map(|it| (it, table.id))).collect()
     }
 
+    /// Returns the old and the new state, unless the old one is the merge of several.
+    pub(super) fn find_stored_states(&self) -> Option<[&'a State; 2]> {
+        let [old] = self.states.old.list_states()[..] else { return None };
+        Some([old, self.states.new])
+    }
+
     /// Returns the old and the new encoded row of `key`.
     pub(in crate::branches) async fn read_values(&self, key: &[u8]) -> Result<[Option<Bytes>; 2]> {
         let [old_table, new_table] = self.sides;

@@ -123,6 +123,7 @@ impl TableStore {
                     skip_up_to_version: None,
                     bypass_cache: true,
                     first_row_count: u64::MAX,
+                    preceding_bytes: 0,
                     read_ahead_bytes: share_bytes.max(MIN_READ_AHEAD_BYTES),
                 };
                 Cursor::from_run(self, run, &range, policy)

@@ -198,7 +198,7 @@ impl Transaction {
         range: KeyRange,
         limit: usize,
     ) -> Result<Vec<(Bytes, Bytes)>> {
-        let page = self.scan_within(tree, range, limit, MAX_COMMIT_BYTES).await?;
+        let page = self.scan_within(tree, range, limit, MAX_COMMIT_BYTES, 0).await?;
         if page.is_full && page.rows.len() < limit {
             return Err(create_size_error("the rows that one mutation reads"));
         }
@@ -207,7 +207,18 @@ impl Transaction {
 
     /// Returns the first `limit` keys of `range` with their values, or fewer if they are large.
     pub async fn scan_page(&self, tree: TreeId, range: KeyRange, limit: usize) -> Result<ScanPage> {
-        self.scan_within(tree, range, limit, MAX_PAGE_BYTES).await
+        self.scan_next_page(tree, range, limit, 0).await
+    }
+
+    /// Like [`Self::scan_page`], with the read-ahead that `preceding_bytes` of earlier pages earn.
+    pub async fn scan_next_page(
+        &self,
+        tree: TreeId,
+        range: KeyRange,
+        limit: usize,
+        preceding_bytes: u64,
+    ) -> Result<ScanPage> {
+        self.scan_within(tree, range, limit, MAX_PAGE_BYTES, preceding_bytes).await
     }
 
     async fn scan_within(
@@ -216,6 +227,7 @@ impl Transaction {
         mut range: KeyRange,
         limit: usize,
         max_bytes: usize,
+        preceding_bytes: u64,
     ) -> Result<ScanPage> {
         self.begin_read().await?;
         if limit == 0 || range.is_empty() {
@@ -223,6 +235,7 @@ impl Transaction {
         }
         let options = ScanOptions {
             limit_hint: Some(limit),
+            preceding_bytes,
             include_tombstones: true,
             ..ScanOptions::default()
         };

@@ -68,12 +68,17 @@ impl<'a> Execution<'a> {
     ) -> Items<'a, Arc<Entity>> {
         let mut page_rows = self.demand.clamp(FIRST_PAGE_ROWS.0, FIRST_PAGE_ROWS.1);
         try_fn_stream(move |output| async move {
+            let mut preceding_bytes = 0;
             loop {
                 self.state.scheduler.add_work_and_yield(16).await;
-                let ScanPage { rows: page, is_full } =
-                    self.transaction.scan_page(tree, range.clone(), page_rows).await?;
-                let page_bytes: usize =
-                    page.iter().map(|(key, value)| key.len() + value.len() + 64).sum();
+                let ScanPage { rows: page, is_full } = self
+                    .transaction
+                    .scan_next_page(tree, range.clone(), page_rows, preceding_bytes)
+                    .await?;
+                let byte_count: usize =
+                    page.iter().map(|(key, value)| key.len() + value.len()).sum();
+                preceding_bytes += byte_count as u64;
+                let page_bytes = byte_count + 64 * page.len();
                 let mut reservation = self.state.memory.create_reservation();
                 reservation.grow(page_bytes)?;
                 let last_key = page.last().filter(|_| is_full).map(|(key, _)| key.clone());

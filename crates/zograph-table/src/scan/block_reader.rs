@@ -20,7 +20,7 @@ const MAX_REQUEST_BYTES: u64 = 2 << 20;
 /// A scan reads ahead of cached blocks only after this many, so a short warm scan sends no request.
 const LONG_SCAN_BLOCK_COUNT: u64 = 4;
 /// Read-ahead is this multiple of what the scan has consumed.
-const READ_AHEAD_FACTOR: u64 = 8;
+pub(super) const READ_AHEAD_FACTOR: u64 = 8;
 
 /// How one layer of a scan or merge is read.
 #[derive(Clone, Copy)]
@@ -30,6 +30,8 @@ pub(crate) struct ReadPolicy {
     pub bypass_cache: bool,
     /// The first request covers at least this many rows, wherever in a block the range starts.
     pub first_row_count: u64,
+    /// Counts as consumed from the start.
+    pub preceding_bytes: u64,
     /// Bounds the memory held by blocks that were requested and not yet consumed.
     pub read_ahead_bytes: u64,
 }
@@ -109,7 +111,7 @@ impl BlockReader {
             fragment: None,
             queue: VecDeque::new(),
             queued_bytes: 0,
-            consumed_bytes: 0,
+            consumed_bytes: policy.preceding_bytes,
             consumed_block_count: 0,
         }
     }
@@ -147,7 +149,8 @@ impl BlockReader {
     fn poll_read_ahead(&mut self, context: &mut Context<'_>) -> Poll<Result<()>> {
         let window_bytes = (self.consumed_bytes.saturating_mul(READ_AHEAD_FACTOR))
             .min(self.policy.read_ahead_bytes);
-        let is_long_scan = self.consumed_block_count >= LONG_SCAN_BLOCK_COUNT;
+        let is_long_scan =
+            self.consumed_block_count >= LONG_SCAN_BLOCK_COUNT || self.policy.preceding_bytes > 0;
         while self.queue.is_empty() || (is_long_scan && self.queued_bytes < window_bytes / 2) {
             if self.fragment.as_ref().is_some_and(|it| !it.remaining_blocks.is_empty()) {
                 self.queue_blocks(window_bytes.saturating_sub(self.queued_bytes));
@@ -212,7 +215,9 @@ impl BlockReader {
             return;
         }
         let is_cached = |it: &BlockHandle| tables.0.cache.contains(fragment.file, &it.extent);
-        let cached_block = match policy.bypass_cache {
+        // Each page of a continued scan queues the same blocks again, which must not make them hot.
+        let is_repeated = policy.preceding_bytes > 0 && !self.queue.is_empty();
+        let cached_block = match policy.bypass_cache || is_repeated {
             true => tables.0.cache.peek(fragment.file, &blocks[0].extent),
             false => tables.0.cache.get(fragment.file, &blocks[0].extent),
         };
@@ -235,7 +240,7 @@ impl BlockReader {
             }
             requested_blocks =
                 request_blocks(tables, fragment.file, &blocks[..block_count], policy.bypass_cache);
-        } else if !policy.bypass_cache {
+        } else if !policy.bypass_cache && !is_repeated {
             tables.0.cache.count_hit();
         }
         let cached_source = cached_block.map(|block| BlockSource::Cache(Load::Ready(block)));

@@ -12,19 +12,26 @@ use std::task::{Context, Poll, ready};
 
 use bytes::{Bytes, BytesMut};
 
+use self::block_reader::READ_AHEAD_FACTOR;
 pub(crate) use self::block_reader::ReadPolicy;
 pub(crate) use self::cursor::Cursor;
 pub use self::empty_ranges::EmptyRanges;
 use self::empty_ranges::{EmptyRange, TombstoneTracker};
 pub(crate) use self::merger::Merger;
 use crate::entry::RowRef;
-use crate::{Entry, KeyRange, Layer, MAX_BATCH_BYTES, Result, TableStore};
+use crate::{Entry, KeyRange, Layer, MAX_BATCH_BYTES, Result, Run, TableStore};
 
 /// Entries are copied into shared buffers of this size, which bounds what one entry can pin.
 const OUTPUT_BUFFER_BYTES: usize = 4096;
 const DEFAULT_LIMIT_HINT: usize = 100;
 const CACHED_READ_AHEAD_BYTES: u64 = 2 << 20;
 const UNCACHED_READ_AHEAD_BYTES: u64 = 8 << 20;
+/// The read-ahead, over all runs, of a scan that continues others. At least half is in flight.
+const CONTINUED_READ_AHEAD_BYTES: u64 = 32 << 20;
+/// A scan is continued only after this many bytes, so that a short one reads little that is unused.
+const MIN_PRECEDING_BYTES: u64 = 256 << 10;
+/// Between two scans only the cache holds those blocks, so they get at most one part in this many.
+const CACHE_BYTES_PER_READ_AHEAD_BYTE: u64 = 16;
 
 /// Options of [`TableStore::scan`].
 #[derive(Clone, Debug, Default)]
@@ -37,6 +44,9 @@ pub struct ScanOptions {
     pub bypass_cache: bool,
     /// The expected number of entries to be read; sizes the first request. It is not a limit.
     pub limit_hint: Option<usize>,
+    /// The bytes that earlier scans returned from the keys just before the range. Read-ahead
+    /// continues at the size that it had reached, so a range can be read in pages without stalls.
+    pub preceding_bytes: u64,
 }
 
 impl TableStore {
@@ -70,6 +80,7 @@ impl TableStore {
             skip_up_to_version: None,
             bypass_cache,
             first_row_count: limit_hint.unwrap_or(DEFAULT_LIMIT_HINT) as u64,
+            preceding_bytes: 0,
             read_ahead_bytes: if bypass_cache {
                 UNCACHED_READ_AHEAD_BYTES
             } else {
@@ -88,6 +99,7 @@ impl TableStore {
                     memtable.get_last_version().min(max_version)
                 }
                 Layer::Run(run) => {
+                    let policy = self.continue_read_ahead(policy, run, layers, options);
                     cursors.extend(Cursor::from_run(self, run, range, policy));
                     run.max_version()
                 }
@@ -96,6 +108,36 @@ impl TableStore {
         }
         cursors.reverse();
         Merger::new(cursors)
+    }
+
+    /// Gives `run` its part, by size, of the read-ahead that [`ScanOptions::preceding_bytes`] earn.
+    fn continue_read_ahead(
+        &self,
+        policy: ReadPolicy,
+        run: &Run,
+        layers: &[Layer],
+        options: &ScanOptions,
+    ) -> ReadPolicy {
+        if options.preceding_bytes < MIN_PRECEDING_BYTES {
+            return policy;
+        }
+        let cache_bytes = self.0.cache.get_extent_capacity() / CACHE_BYTES_PER_READ_AHEAD_BYTE;
+        if cache_bytes < CACHED_READ_AHEAD_BYTES / 2 {
+            return policy;
+        }
+        let sizes = layers.iter().map(|layer| match layer {
+            Layer::Run(run) => run.stored_bytes(),
+            Layer::Memory(_) => 0,
+        });
+        let share = run.stored_bytes() as f64 / sizes.sum::<u64>().max(1) as f64;
+        let window_bytes = (options.preceding_bytes.saturating_mul(READ_AHEAD_FACTOR))
+            .min(CONTINUED_READ_AHEAD_BYTES.min(cache_bytes));
+        let share_bytes = (share * window_bytes as f64) as u64;
+        ReadPolicy {
+            preceding_bytes: share_bytes / READ_AHEAD_FACTOR,
+            read_ahead_bytes: policy.read_ahead_bytes.max(share_bytes),
+            ..policy
+        }
     }
 }
 

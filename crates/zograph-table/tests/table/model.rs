@@ -81,12 +81,16 @@ fn generate_fixture_options() -> impl Strategy<Value = (TableOptions, u64)> {
 }
 
 fn generate_scan_options() -> impl Strategy<Value = ScanOptions> {
-    (any::<(bool, bool)>(), option::of(0..=MAX_VERSION), option::of(0..100usize)).prop_map(
-        |((include_tombstones, bypass_cache), changed_after, limit_hint)| ScanOptions {
-            include_tombstones,
-            changed_after,
-            bypass_cache,
-            limit_hint,
+    let hints = (option::of(0..100usize), option::of(0..1u64 << 20));
+    (any::<(bool, bool)>(), option::of(0..=MAX_VERSION), hints).prop_map(
+        |((include_tombstones, bypass_cache), changed_after, (limit_hint, preceding_bytes))| {
+            ScanOptions {
+                include_tombstones,
+                changed_after,
+                bypass_cache,
+                limit_hint,
+                preceding_bytes: preceding_bytes.unwrap_or(0),
+            }
         },
     )
 }

@@ -133,3 +133,38 @@ async fn long_scan_reads_ahead_and_may_bypass_the_cache() {
         assert_eq!(tables.get_cache_statistics().entry_count, expected_entry_count);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn scan_in_pages_keeps_its_read_ahead() {
+    const ROW_COUNT: u64 = 800_000;
+    let fixture = Fixture::new(TableOptions::default());
+    let layers = [Layer::Run(fixture.write_run(&create_entries(0..ROW_COUNT)).await)];
+    let scan_in_pages = async |cache_bytes: u64, is_continued: bool| {
+        let (tables, start) = (fixture.open_tables(cache_bytes), Instant::now());
+        let (mut range, mut row_count, mut byte_count) = (KeyRange::all(), 0, 0);
+        loop {
+            let options = ScanOptions {
+                include_tombstones: true,
+                limit_hint: Some(4_096),
+                preceding_bytes: if is_continued { byte_count } else { 0 },
+                ..Default::default()
+            };
+            let page = tables.scan(&layers, range.clone(), 0, options).next_page(4_096).await;
+            let page = page.unwrap();
+            let Some(last) = page.last() else { break };
+            range = range.after(&last.key);
+            row_count += page.len() as u64;
+            let sizes = page.iter().map(|it| it.key.len() + it.value.iter().flatten().count());
+            byte_count += sizes.sum::<usize>() as u64;
+        }
+        assert_eq!(row_count, ROW_COUNT);
+        let round_trip_count = start.elapsed().as_millis() / READ_LATENCY.as_millis();
+        (round_trip_count, tables.get_cache_statistics().miss_count)
+    };
+    for (cache_bytes, min_speedup) in [(4 << 20, 1), (32 << 20, 4), (LARGE_CACHE_BYTES, 10)] {
+        let (restarted_count, block_count) = scan_in_pages(cache_bytes, false).await;
+        let (continued_count, loaded_count) = scan_in_pages(cache_bytes, true).await;
+        assert!(continued_count * min_speedup <= restarted_count, "{continued_count} round trips");
+        assert_eq!(loaded_count, block_count, "a cache of {cache_bytes} bytes evicts read-ahead");
+    }
+}

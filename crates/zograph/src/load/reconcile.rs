@@ -162,6 +162,7 @@ impl<'a> Reconciler<'a> {
             changed_after: Some(version),
             bypass_cache: matches!(self.site, Site::Loader { .. }),
             limit_hint: Some(PAGE_LENGTH),
+            ..ScanOptions::default()
         };
         let has_changes = self.snapshot.get_tree_version(tree) > version;
         has_changes.then(|| self.snapshot.scan(tree, KeyRange::all(), options))

@@ -104,6 +104,7 @@ impl BuiltIndex {
             changed_after: self.version,
             bypass_cache: self.version.is_none(),
             limit_hint: None,
+            ..ScanOptions::default()
         };
         Ok(snapshot.scan(tree, KeyRange::all(), options))
     }

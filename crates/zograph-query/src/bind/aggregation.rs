@@ -7,6 +7,7 @@ use super::{Binder, Scope, Variable};
 use crate::error::{Reason, Result};
 use crate::function::aggregate::AggregateFunction;
 use crate::parse::ast::{self, Expr, ExprKind, Span};
+use crate::plan::counting::count_last_hop;
 use crate::plan::order::ignore_duplicates;
 use crate::plan::{Aggregate, Expression, Operator, Slot, Step};
 use crate::types::Type;
@@ -61,7 +62,7 @@ impl Binder<'_> {
         self.aggregation =
             Some(Aggregation { input_scope: Some(input_scope.clone()), ..Aggregation::default() });
         let results = self.bind_items(expressions, true, items)?;
-        let Aggregation { arguments, aggregates, computed, .. } =
+        let Aggregation { arguments, mut aggregates, computed, .. } =
             self.aggregation.take().unwrap_or_default();
         self.scope = input_scope;
         items.computed.extend(computed);
@@ -72,6 +73,9 @@ impl Binder<'_> {
             .all(|aggregate| aggregate.is_distinct || aggregate.function.ignores_duplicates())
         {
             ignore_duplicates(operators);
+        }
+        if !self.has_delete {
+            count_last_hop(operators, &keys, &mut aggregates, &mut self.allocator);
         }
         self.add_operator(operators, Step::Aggregate { keys, aggregates }, span);
         self.add_projection(results, span, operators);
@@ -128,6 +132,7 @@ impl Binder<'_> {
             function,
             is_distinct: call.is_distinct,
             arguments,
+            weight: None,
             output: variable.slot,
             span,
         });

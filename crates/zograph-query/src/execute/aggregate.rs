@@ -129,9 +129,14 @@ impl<'a> Execution<'a> {
                             reservation.grow(self.state.memory.track_value(value)?)?;
                         }
                     }
-                    accumulator
-                        .add_row(aggregate.function, &arguments)
-                        .with_span(aggregate.span)?;
+                    match (accumulator, aggregate.weight) {
+                        (Accumulator::Count(count), Some(slot)) => {
+                            *count += row[slot].to_integer()? as usize;
+                        }
+                        (accumulator, _) => accumulator
+                            .add_row(aggregate.function, &arguments)
+                            .with_span(aggregate.span)?,
+                    }
                 }
             }
             drop(seen);

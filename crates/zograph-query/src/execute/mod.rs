@@ -2,6 +2,7 @@
 
 mod aggregate;
 mod concurrent;
+mod degree;
 mod evaluate;
 mod expand;
 mod index_scan;

@@ -91,6 +91,7 @@ impl<'a> Execution<'a> {
             Step::Expand(hop) => {
                 self.flat_map_items(input, move |row| self.open_expansion(hop, row))
             }
+            Step::CountEdges(count) => self.count_edges(input, count),
             Step::Traverse(traversal) => {
                 self.flat_map_items(input, move |row| self.open_traversal(traversal, row))
             }

@@ -196,6 +196,7 @@ impl Explainer<'_> {
             Step::Expand(hop) => {
                 (if hop.is_target_bound { "ExpandInto" } else { "Expand" }, self.describe_hop(hop))
             }
+            Step::CountEdges(count) => ("CountEdges", self.describe_hop(&count.hop)),
             Step::Traverse(traversal) => {
                 let name = match traversal.shortest {
                     Some(_) => "ShortestPath",

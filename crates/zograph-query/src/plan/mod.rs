@@ -5,6 +5,7 @@
 //! changes those, and the same query on the same version must return rows in the same order.
 
 mod access;
+pub(crate) mod counting;
 pub(crate) mod explain;
 mod expression;
 pub(crate) mod order;
@@ -108,6 +109,8 @@ pub(crate) enum Step {
     HashJoin(Arc<Join>),
     /// Follows one relationship.
     Expand(Hop),
+    /// Counts the rows that an expansion would return.
+    CountEdges(EdgeCount),
     /// Follows a variable number of relationships.
     Traverse(Box<Traversal>),
     /// Binds or checks the nodes at the ends of a bound relationship or list of relationships.
@@ -158,6 +161,15 @@ pub(crate) struct JoinKey {
     pub(crate) coercion: Coercion,
 }
 
+pub(crate) struct EdgeCount {
+    /// Its accesses have no conditions, and neither its relationship nor its target gets bound.
+    pub(crate) hop: Hop,
+    /// Relationships, or lists of them, that are not counted.
+    pub(crate) excluded: Vec<Slot>,
+    pub(crate) output: Slot,
+}
+
+#[derive(Clone)]
 pub(crate) struct Hop {
     pub(crate) origin: Slot,
     pub(crate) relationship: Slot,
@@ -231,6 +243,8 @@ pub(crate) struct Aggregate {
     pub(crate) function: AggregateFunction,
     pub(crate) is_distinct: bool,
     pub(crate) arguments: Vec<Slot>,
+    /// For a count: the slot with the number of rows that each row stands for.
+    pub(crate) weight: Option<Slot>,
     pub(crate) output: Slot,
     pub(crate) span: Span,
 }

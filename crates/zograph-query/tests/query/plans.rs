@@ -183,3 +183,30 @@ async fn endpoints_are_skipped_only_if_nothing_uses_them() {
         assert_eq!(plan.to_string().contains("r: unused"), is_skipped, "{plan}");
     }
 }
+
+/// Each count is compared with a sum, which enumerates the paths.
+#[tokio::test]
+async fn a_count_of_paths_does_not_enumerate_the_last_hop() {
+    let mut session = Session::create(SCRIPT).await;
+    let text = "MATCH ()-[:Calls]->()<-[:Calls]-() RETURN count(*)";
+    assert_eq!(session.get_rows(text).await, json!([[3000 * 2999 + 2998 * 2]]));
+    assert_eq!(measure_max_row_count(&mut session, text).await, 8997);
+    let pattern = "MATCH (a:Symbol)-[r]->(b)-[s]-(c) WHERE a.id IN [1, 2, 3000]";
+    for (prefix, key, argument, is_counted) in [
+        (pattern.to_owned(), "a.id", "c", true),
+        (pattern.to_owned(), "b", "s", true),
+        (pattern.to_owned(), "0", "nullIf(b.id, 0)", true),
+        (pattern.to_owned(), "c.id % 2", "c", false),
+        (pattern.to_owned(), "0", "nullIf(c.id, 0)", false),
+        (format!("{pattern} AND c.id > 5"), "0", "c", false),
+        (format!("{pattern} WITH a, c LIMIT 7"), "0", "c", false),
+        ("MATCH (a:Symbol) WHERE a.id < 3 OPTIONAL MATCH (a)-->(c)".to_owned(), "a.id", "c", false),
+    ] {
+        let sum = format!("sum(CASE WHEN {argument} IS NULL THEN 0 ELSE 1 END)");
+        let [text, enumeration] = [format!("count({argument})"), sum]
+            .map(|aggregate| format!("{prefix} RETURN {key}, {aggregate}"));
+        assert_eq!(session.get_rows(&text).await, session.get_rows(&enumeration).await, "{text}");
+        let plan = session.get_rows(&format!("EXPLAIN {text}")).await;
+        assert_eq!(plan.to_string().contains("CountEdges"), is_counted, "{text}");
+    }
+}

@@ -316,6 +316,27 @@ impl Generator {
         Query { matches, columns, grouping: Grouping::Distinct, limit: None }
     }
 
+    /// Returns a query that counts paths, mostly by a property of their first node.
+    pub(super) fn generate_count_query(&mut self) -> Query {
+        self.variables.clear();
+        let lengths = [self.choose(&[None, None, Some((0, 2))]), None, None];
+        let hop_count = self.random.random_range(1..4);
+        let chain = self.generate_chain(&lengths[..hop_count]);
+        let get_id = Term::Property(chain.first.name.clone(), "id");
+        let column = match self.random.random_range(0..5) {
+            0 => self.generate_term(),
+            1 => Term::Constant(json!(0)),
+            _ => get_id.clone(),
+        };
+        let predicate = match self.random.random_range(0..4) {
+            0 => Some(self.generate_predicate(1)),
+            1 => Some(Predicate::Comparison(get_id, "IN", Term::Constant(json!([0, 1, "b"])))),
+            _ => None,
+        };
+        let matches = vec![Match { is_optional: false, chains: vec![chain], predicate }];
+        Query { matches, columns: vec![column], grouping: Grouping::Count, limit: None }
+    }
+
     pub(super) fn generate_query(&mut self) -> Query {
         self.variables.clear();
         let mut matches = vec![self.generate_match(0)];

@@ -76,6 +76,13 @@ async fn random_reachability_queries_agree_with_the_reference_evaluator() {
 }
 
 #[tokio::test]
+async fn random_path_counts_agree_with_the_reference_evaluator() {
+    let Coverage { query_count, operators, .. } =
+        compare_with_reference(Generator::generate_count_query).await;
+    assert!(operators["CountEdges"] * 5 > query_count, "{operators:?}");
+}
+
+#[tokio::test]
 async fn random_queries_agree_with_the_reference_evaluator() {
     let Coverage { operators, unused_endpoints_count, .. } =
         compare_with_reference(Generator::generate_query).await;

@@ -202,16 +202,15 @@ impl Branch {
     /// Lists the running jobs, after aborting those that have missed their heartbeats.
     pub async fn list_running_jobs(&self) -> Result<Vec<(JobId, JobStatus)>> {
         let stored = self.read_head().await?.ok_or_else(|| self.create_not_found_error())?;
-        let jobs = stored
-            .head
-            .state
-            .control
-            .jobs
-            .iter()
-            .map(|job| async move { Ok::<_, Error>((job.id, self.get_job(job.id).await?)) });
-        let mut jobs = try_join_all(jobs).await?;
-        jobs.retain(|(_, status)| status.state == JobState::Running);
-        Ok(jobs)
+        let statuses = stored.head.state.control.jobs.iter().map(|job| async move {
+            match self.get_job(job.id).await {
+                Ok(status) => Ok((status.state == JobState::Running).then_some((job.id, status))),
+                // An expiry leaves no status, and a collector deletes those of other ended jobs.
+                Err(error) if error.code == ErrorCode::NotFound => Ok(None),
+                Err(error) => Err(error),
+            }
+        });
+        Ok(try_join_all(statuses).await?.into_iter().flatten().collect())
     }
 
     /// Opens a job that has no write ID, and so cannot be committed already.

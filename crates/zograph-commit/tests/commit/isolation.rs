@@ -178,8 +178,10 @@ async fn every_client_of_a_guarded_row_wins_in_turn() -> Result<()> {
     };
     let win_counts: Vec<u64> =
         check_isolation(&cluster, 15, try_join_all((0..64).map(run_client))).await?;
-    assert!(win_counts.iter().all(|count| (1..=4).contains(count)), "{win_counts:?}");
-    assert_eq!(read_count(&cluster.get_main(1)?, "row").await?, win_counts.iter().sum::<u64>());
+    let total_count: u64 = win_counts.iter().sum();
+    let allowed_counts = 1..=total_count * 3 / 64;
+    assert!(win_counts.iter().all(|count| allowed_counts.contains(count)), "{win_counts:?}");
+    assert_eq!(read_count(&cluster.get_main(1)?, "row").await?, total_count);
     Ok(())
 }
 

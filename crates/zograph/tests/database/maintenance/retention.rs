@@ -180,6 +180,37 @@ async fn time_resolves_to_the_last_version_committed_by_then() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn job_listing_omits_an_expiry_that_ends_meanwhile() {
+    for request_count in 1.. {
+        let (cluster, writer) = Cluster::create(request_count).await;
+        writer.set_retention("main", 0).await;
+        writer.commit_fragment("main", json!([upsert_file("a", 1)])).await;
+        cluster.advance_time(Duration::ZERO).await;
+        let (collector, lister) = (cluster.start_process(), cluster.start_process());
+        lister.database.list_jobs(Default::default()).await.unwrap();
+        let mut collection = Box::pin(collector.try_collect_all());
+        if !collector.pause_during(request_count, &mut collection).await {
+            break;
+        }
+        let mut listing = Box::pin(lister.database.list_jobs(Default::default()));
+        // The first request reads the head.
+        let is_paused = lister.pause_during(1, &mut listing).await;
+        let listing = async {
+            if is_paused {
+                listing.await.unwrap();
+            }
+        };
+        let end_collection = async {
+            sleep(Duration::from_millis(500)).await;
+            collector.resume();
+            collection.await.unwrap();
+            lister.resume();
+        };
+        tokio::join!(listing, end_collection);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn pin_paused_at_any_request_is_readable_or_refused() {
     let mut outcome_counts = [0; 2];
     for request_count in 1.. {

@@ -6,7 +6,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 const MAX_FOLLOWED_BRANCHES: usize = 4;
 
 /// Has room for the reads that wait for a takeover.
-const MAX_CONCURRENT_READS: usize = 8192;
+const MAX_CONCURRENT_READS: usize = 4096;
 
 pub(crate) struct ReadQuota {
     follower_slots: Semaphore,

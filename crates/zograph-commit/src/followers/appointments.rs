@@ -16,6 +16,8 @@ use crate::peer::{Applicant, FollowerReport, Roster, scale_timeout};
 const MAX_FOLLOWER_COUNT: usize = 32;
 /// A branch with few writes gets followers once this many processes read it.
 const MIN_READER_COUNT: usize = 4;
+/// About one core. The measured load shows neither refused reads nor those that wait for a load.
+const READS_PER_FOLLOWER: u64 = 3000;
 const WITNESS_COUNT: usize = 3;
 
 /// A follower without a heartbeat for this long is replaced.
@@ -40,6 +42,7 @@ pub(super) struct Appointments {
     peers: BTreeMap<SenderId, (Applicant, Instant)>,
     next_review: Instant,
     reader_count: usize,
+    reads_per_s: u64,
     /// Until when the branch needs a standby, and a follower for reads.
     busy_until: Instant,
     read_until: Instant,
@@ -75,6 +78,7 @@ impl Appointments {
             peers: BTreeMap::new(),
             next_review: now,
             reader_count: 0,
+            reads_per_s: 0,
             busy_until: get_end(!inherited.is_empty()),
             read_until: get_end(inherited.len() > 1),
             last_balance: now,
@@ -98,11 +102,14 @@ impl Appointments {
     /// Appoints `applicant` if a follower is missing and no better process is about to call.
     pub(super) fn record_applicant(&mut self, applicant: Applicant, now: Instant) {
         self.review_roster(now);
-        let (address, is_reading) = (applicant.address.clone(), applicant.is_reading);
+        let (address, rate) = (applicant.address.clone(), applicant.reads_per_s);
         let previous = self.peers.insert(applicant.id, (applicant, now));
-        if is_reading {
+        let previous_rate = previous.map_or(0, |(old, _)| old.reads_per_s);
+        self.reads_per_s =
+            (self.reads_per_s + u64::from(rate)).saturating_sub(previous_rate.into());
+        if rate > 0 {
             self.read_until = now + DEMAND_PERIOD;
-            self.reader_count += usize::from(previous.is_none_or(|(old, _)| !old.is_reading));
+            self.reader_count += usize::from(previous_rate == 0);
         }
         if self.has_many_readers() {
             self.record_demand(now);
@@ -148,7 +155,7 @@ impl Appointments {
         }
         self.revision.1 += 1;
         let followers = self.members.iter().map(|member| member.info.clone()).collect();
-        Roster { revision: self.revision, version, followers }
+        Roster { revision: self.revision, version, reads_per_s: self.reads_per_s, followers }
     }
 
     /// The processes that share the least with the committer and the standby.
@@ -174,7 +181,9 @@ impl Appointments {
         }
         self.next_review = now + PEER_TIMEOUT / 8;
         self.peers.retain(|_, (_, last_call)| now - *last_call < PEER_TIMEOUT);
-        self.reader_count = self.peers.values().filter(|(peer, _)| peer.is_reading).count();
+        let rates = self.peers.values().map(|(peer, _)| u64::from(peer.reads_per_s));
+        self.reader_count = rates.clone().filter(|rate| *rate > 0).count();
+        self.reads_per_s = rates.sum();
         let required_count = self.count_required(now);
         if required_count == 0 {
             self.members.clear();
@@ -195,7 +204,9 @@ impl Appointments {
         let load: f64 = reporting
             .map(|it| f64::from(it.info.load_millicores) / f64::from(it.target_millicores))
             .sum();
-        let reading_count = (load.ceil() as usize).max(usize::from(now < self.read_until));
+        let reading_count = (load.ceil() as usize)
+            .max(self.reads_per_s.div_ceil(READS_PER_FOLLOWER) as usize)
+            .max(usize::from(now < self.read_until));
         reading_count.saturating_add(1).min(MAX_FOLLOWER_COUNT)
     }
 
@@ -234,7 +245,7 @@ mod tests {
         for step in 0..seconds * 16 {
             *now += Duration::from_secs(1) / 16;
             let address = Some(format!("https://host{}:{}", step % 16 / 4, step % 4));
-            let applicant = Applicant { id: SenderId(step % 16), address, is_reading: true };
+            let applicant = Applicant { id: SenderId(step % 16), address, reads_per_s: 1 };
             appointments.record_applicant(applicant, *now);
             let followers = appointments.build_roster(1, *now).followers;
             let serving_count = followers.iter().filter(|it| it.serves_reads).count() as u32;

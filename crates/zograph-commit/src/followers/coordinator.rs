@@ -73,7 +73,7 @@ impl Coordinator {
         let now = Instant::now();
         let State { appointments, version, .. } = &mut *self.lock_state(committer, now);
         if let Some(applicant) = applicant {
-            let is_reading = applicant.is_reading;
+            let is_reading = applicant.reads_per_s > 0;
             appointments.record_applicant(applicant, now);
             if is_reading && appointments.has_many_readers() {
                 committer.record_read_demand();

@@ -170,7 +170,11 @@ impl Term<'_> {
                     interval = BASE_TIMEOUT / 2;
                 }
                 let briefing = briefing.unwrap_or_default();
-                *self.witnesses.lock() = briefing.witnesses;
+                let known =
+                    std::mem::replace(&mut *self.witnesses.lock(), briefing.witnesses.clone());
+                for address in briefing.witnesses.iter().filter(|it| !known.contains(it)) {
+                    followers.open_connection(self.head, address, Lane::Heartbeats);
+                }
                 *self.sample_payload.lock() = briefing.sample_payload;
                 self.record_event(Event::Heartbeat(briefing.heartbeat));
             } else if is_leaving {

@@ -35,15 +35,18 @@ use crate::peer::{
     Applicant, BASE_TIMEOUT, PeerClient, PeerRequest, PeerResponse, Roster, scale_timeout,
 };
 use crate::routing::Router;
-use crate::{FollowerInfo, Result};
+use crate::{FollowerInfo, Lane, Result};
 
 /// A process that uses the branch asks for the roster this often.
-pub(crate) const ROSTER_INTERVAL: Duration = Duration::from_secs(1);
+const ROSTER_INTERVAL: Duration = Duration::from_secs(1);
 /// An older roster is neither used for reads nor inherited.
 pub(crate) const MAX_ROSTER_AGE: Duration = Duration::from_secs(10);
 
 /// Longer than a sender's response timeout, so that an unanswered request marks the route.
 const ROSTER_TIMEOUT: Duration = scale_timeout(375);
+
+/// Shorter than the time after which a transport closes an idle connection.
+const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(60);
 
 /// The processes that work for a branch at present.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -60,8 +63,22 @@ pub struct BranchRoles {
 struct Activity {
     last_roster_request: Option<Instant>,
     last_read: Option<Instant>,
+    /// The reads since `last_roster_request`, and the rate before it.
+    read_count: u32,
+    previous_reads_per_s: u32,
+    /// The standby that this process last called, and when.
+    standby_connection: Option<(String, Instant)>,
     /// This process is no candidate until then.
     unavailable_until: Option<Instant>,
+}
+
+impl Activity {
+    fn estimate_reads_per_s(&self) -> u32 {
+        match self.last_read.is_some_and(|time| time.elapsed() < ROSTER_INTERVAL * 2) {
+            true => self.previous_reads_per_s.max(self.read_count).max(1),
+            false => 0,
+        }
+    }
 }
 
 /// One process's part in the followers of one branch.
@@ -130,10 +147,13 @@ impl Followers {
         }
         let (now, mut activity) = (Instant::now(), self.activity.lock());
         if is_read {
-            activity.last_read = Some(now);
+            (activity.last_read, activity.read_count) = (Some(now), activity.read_count + 1);
         }
         if activity.last_roster_request.is_none_or(|time| now - time >= ROSTER_INTERVAL) {
-            activity.last_roster_request = Some(now);
+            let elapsed = activity.last_roster_request.replace(now).map(|time| now - time);
+            let elapsed_s = elapsed.unwrap_or(ROSTER_INTERVAL).as_secs_f64();
+            activity.previous_reads_per_s =
+                (f64::from(std::mem::take(&mut activity.read_count)) / elapsed_s) as u32;
             drop(activity);
             let followers = self.clone();
             self.scope.runtime().spawn(async move { followers.refresh_roster().await }).detach();
@@ -155,6 +175,7 @@ impl Followers {
         for _ in 0..2 {
             let head = &stored.head;
             if let Some(roster) = self.request_roster(head).await {
+                self.connect_to_standby(head, &roster);
                 self.adopt_roster(roster);
                 break;
             }
@@ -190,17 +211,39 @@ impl Followers {
         let context = &self.scope.context;
         let is_candidate =
             self.is_available() && (self.is_following() || context.read_quota.has_follower_slot());
-        let last_read = self.activity.lock().last_read;
+        let reads_per_s = self.activity.lock().estimate_reads_per_s();
         let applicant = Applicant {
             id: self.scope.get_sender_id(),
             address: context.options.address.clone().filter(|_| is_candidate),
-            is_reading: last_read.is_some_and(|time| time.elapsed() < ROSTER_INTERVAL * 2),
+            reads_per_s,
         };
         let call = self.peers.call_committer(head, PeerRequest::ReadRoster(applicant));
         match timeout(ROSTER_TIMEOUT, call).await.ok()??.ok()? {
             PeerResponse::Roster(roster, _) => Some(roster),
             _ => None,
         }
+    }
+
+    /// Opens the connection that a takeover needs, before hundreds of processes all need it at once.
+    fn connect_to_standby(&self, head: &Head, roster: &Roster) {
+        let Some(address) = roster.get_standby_address() else { return };
+        let (now, mut activity) = (Instant::now(), self.activity.lock());
+        let is_connected = (activity.standby_connection.as_ref())
+            .is_some_and(|(old, time)| old == address && now - *time < KEEP_ALIVE_INTERVAL);
+        if !is_connected && self.scope.context.options.address.as_deref() != Some(address) {
+            activity.standby_connection = Some((address.to_owned(), now));
+            drop(activity);
+            self.open_connection(head, address, Lane::Commits);
+        }
+    }
+
+    fn open_connection(&self, head: &Head, address: &str, lane: Lane) {
+        let (peers, head, address) = (self.peers.clone(), head.clone(), address.to_owned());
+        let ping = async move {
+            let call = peers.call_peer(&address, lane, &head, PeerRequest::Ping);
+            drop(timeout(ROSTER_TIMEOUT, call).await);
+        };
+        self.scope.runtime().spawn(ping).detach();
     }
 
     /// Records `roster`, and starts to follow the log if it names this process.

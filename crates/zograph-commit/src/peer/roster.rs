@@ -12,6 +12,8 @@ pub(crate) struct Roster {
     pub(crate) revision: (u64, u64),
     /// The latest version of the branch.
     pub(crate) version: u64,
+    /// The reads that all processes receive, including those that they refuse.
+    pub(crate) reads_per_s: u64,
     pub(crate) followers: Vec<FollowerInfo>,
 }
 
@@ -21,7 +23,8 @@ pub(crate) struct Applicant {
     pub(crate) id: SenderId,
     /// Present if it can become a follower.
     pub(crate) address: Option<String>,
-    pub(crate) is_reading: bool,
+    /// At least 1 if it has read the branch recently.
+    pub(crate) reads_per_s: u32,
 }
 
 /// What a follower tells the committer when it asks for a heartbeat.

@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::Reader;
 use super::affinity::{HotKeys, choose_affinity, rank_followers};
-use crate::followers::{MAX_ROSTER_AGE, ROSTER_INTERVAL};
+use crate::followers::MAX_ROSTER_AGE;
 use crate::format::{Epoch, Head, Role};
 use crate::heads::POLL_INTERVAL;
 use crate::peer::{
@@ -41,6 +41,10 @@ const CONGESTION_TIMEOUT: Duration = scale_timeout(5000);
 
 /// A follower that answers pings and not a short read within this time has a fault.
 const SHORT_READ_TIMEOUT: Duration = scale_timeout(4000);
+
+/// Above this rate, the reads of all processes would saturate the store if they ran locally, and
+/// silent followers are more likely overloaded than cut off. Their reads are refused instead.
+const MAX_LOCAL_READS_PER_S: u64 = 4000;
 
 /// What decides where a read runs.
 #[derive(Clone, Copy, Debug, Default)]
@@ -138,9 +142,11 @@ impl Reader {
         if let Some(roster) = find_followers() {
             return Some(roster);
         }
-        let is_loaded = self.view.get_published().is_some();
-        let max_age = if is_loaded { ROSTER_INTERVAL * 2 } else { Duration::ZERO };
-        if self.peers.find_roster(max_age).is_none() && self.peers.can_reach_committer(&stored.head)
+        let max_age =
+            if self.view.get_published().is_some() { BASE_TIMEOUT } else { Duration::ZERO };
+        let is_current = |roster: Arc<Roster>| roster.revision.0 == stored.head.epoch.sequence;
+        if !self.peers.find_roster(max_age).is_some_and(is_current)
+            && self.peers.can_reach_committer(&stored.head)
         {
             Box::pin(self.followers.refresh_roster()).await;
         }
@@ -159,7 +165,12 @@ impl Reader {
             match self.ask_followers(&stored.head, &roster, route, &payload).await {
                 Outcome::Answered(result) => return Some(result),
                 Outcome::Local => return None,
-                Outcome::Unreachable if self.is_isolated(&stored.head, &roster, start) => break,
+                Outcome::Unreachable if self.is_isolated(&stored.head, &roster, start) => {
+                    if roster.reads_per_s > MAX_LOCAL_READS_PER_S {
+                        return Some(Err(self.refuse_read()));
+                    }
+                    break;
+                }
                 Outcome::Unreachable => {}
             }
             if self.peers.committer.is_unreachable(stored.head.epoch) {
@@ -240,7 +251,10 @@ impl Reader {
                     self.scope.increment_counter(Counter::ForwardedReads);
                     return Outcome::Answered(result);
                 }
-                Some(ReadAnswer::TooLarge) => fault_count = MAX_TRY_COUNT,
+                Some(ReadAnswer::TooLarge) => {
+                    self.scope.increment_counter(Counter::FailedForwards);
+                    return Outcome::Local;
+                }
                 Some(ReadAnswer::Fault) => fault_count += 1,
                 Some(ReadAnswer::Overloaded) => {
                     let suspend = |link: &mut Link, now| {
@@ -252,17 +266,22 @@ impl Reader {
                 None => {}
             }
         }
-        if overload_count > fault_count {
-            self.scope.increment_counter(Counter::RefusedReads);
-            let message =
-                format!("the followers of branch {:?} are overloaded", self.scope.name().as_str());
-            Outcome::Answered(Err(Error::new(ErrorCode::Throttled, message)))
+        if overload_count > fault_count
+            || fault_count > 0 && roster.reads_per_s > MAX_LOCAL_READS_PER_S
+        {
+            Outcome::Answered(Err(self.refuse_read()))
         } else if fault_count > 0 {
             self.scope.increment_counter(Counter::FailedForwards);
             Outcome::Local
         } else {
             Outcome::Unreachable
         }
+    }
+
+    fn refuse_read(&self) -> Error {
+        self.scope.increment_counter(Counter::RefusedReads);
+        let name = self.scope.name().as_str();
+        Error::new(ErrorCode::Throttled, format!("the followers of branch {name:?} are overloaded"))
     }
 
     /// Returns `None` if the follower at `address` has failed.

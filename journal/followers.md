@@ -34,7 +34,7 @@ the log, and costs the committer a copy of it (about 1.5 MB/s at 1,000 commits/s
 | Appointment | The committer adds a caller to the list that it returns | A call to the candidate needs one more message, and a candidate that has just called is known to be reachable |
 | The log | Followers pull it every 40 ms, and when a read needs it | A push saves one LAN round trip of a 25 ms read, and needs flow control and data keyed by epoch |
 | Freshness | The committer reads the stored head for all followers, and each falls back to its own read | Each follower reading the store makes 225 gets/s; 25 followers exceed S3's 5,500 a second for one prefix. With staged intents each must call the committer anyway |
-| Size | By the time that reads occupy threads | By read count: 0.5% of the reads can be 70% of the CPU |
+| Size | By the time that reads occupy threads, and at least one per 3,000 offered reads/s | By read count alone: 0.5% of the reads can be 70% of the CPU. By time alone: see the collapse below |
 | A hot key | The follower reports a key that takes 15% of its target load, and senders double its spread | Spilling only on refusal makes the key wait in a 50 ms queue first. Replicating all keys divides the total cache |
 | Old versions | By version, in groups of 2,048 | By key, every follower reconstructs every segment |
 | Rights | The follower assumes all rights and lists the branches whose right it used; the sender runs the read itself if its client lacks one | Sending grants would put the token model into the peer protocol |
@@ -55,8 +55,48 @@ Silence alone is not enough: a standby that is itself cut off would take the rol
 
 Senders leave the takeover to a standby that answers them, for at most 1.6 s.
 
+## Measured
+
+In the simulator (8 servers, 100 commits/s, 50 reads/s, before staged intents), the slowest request of three seeds:
+
+| Fault | Write | Read |
+|---|--:|--:|
+| Committer exits gracefully | 322 ms | 198 ms |
+| Killed | 493 ms | 170 ms |
+| Paused | 692 ms | 490 ms |
+| Partitioned | 617 ms | 443 ms |
+| Loses the store | 982 ms | 227 ms |
+| Paused with its standby | 1,531 ms | 1,145 ms |
+| A follower is paused or partitioned (two seeds) | 209 ms | 450 ms |
+
+400 servers on 16 virtual machines of 4 cores, with round trips of at least 2 ms through tunnels, and processors that differ by up
+to a factor of 2. 9.6 M rows, 1,000 commits/s, staged intents, a release build without LTO. One run each, of 12 to 42 s,
+with `zograph-bench commits --server-urls`. No completed run had a wrong answer. The reads are points and pages of the latest version.
+
+| Reads/s | Commit p50 / p99 | Read p50 / p99 | Followers |
+|--:|--:|--:|--:|
+| 0 | 86 / 150 ms | | 2 |
+| 6,000, the first reads | 84 / 146 ms | 44 / 169 ms | 4 |
+| 6,000, and 12,000 more during part of the run | 89 / 164 ms | 47 / 124 and 56 / 137 ms | 11 |
+| 30,000 at once, on an idle branch | Collapse, twice | | |
+
+A read makes up to five round trips besides the get, which explains much of its median here. Its tail was not profiled;
+cold blocks of new followers are the guess.
+
+| Faults, 2,000 reads/s, resends after 0.3 s | Fault to swap | Longest stall | Slowest write | Slowest read |
+|---|--:|--:|--:|--:|
+| Kill, pause, graceful exit, paused follower | 631 ms (kill), 457 ms (pause) | 1,075 ms | 1,554 ms | 991 ms |
+| Kill and pause, with connections opened beforehand | 308 and 353 ms | 618 ms | 1,151 ms | 554 ms |
+
+The swap is at its roofline. The rest is not: the successor needs about 0.5 s for its backlog, which was not profiled.
+
 ## What failed
 
+- **A step to 30,000 reads/s still collapses.** For the first moments the branch has no followers, so 400 servers read cold
+  blocks; then new followers do, thousands at a time. The store's link fills, and the committer's requests and the handshakes
+  of new connections time out with the rest. Sizing by the offered rate, noticing followers within 0.2 s and refusing instead of
+  falling back cut one machine's fallbacks from about 11,000 to 135, but not the collapse. What is missing is a limit on the
+  concurrent gets of reads that shrinks when the store slows, with refusal beyond it.
 - A follower refused reads that had waited 50 ms for a thread. The simulator found that a pause of the process then
   looks like overload. It now also needs a measured load.
 - A reader gave up on its followers after a fixed time. When successors failed in turn, none had appointed new ones by then,

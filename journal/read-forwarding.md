@@ -1,5 +1,7 @@
 # Forwarding reads to the committer
 
+This design has been replaced by [followers](followers.md).
+
 ## Problem
 
 A process that answers a read needs the branch's memtables, so it fetches and applies the whole log,

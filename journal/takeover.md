@@ -1,5 +1,8 @@
 # Takeover
 
+The standby, which now takes over on a busy branch, is in [followers.md](followers.md). This entry is about the takeover
+by any waiter, which remains. Its timers are now multiples of the base timeout in `peer/detector.rs`, with the same values.
+
 ## Problem
 
 When a committer dies, up to 400 processes are waiting for it with stale heads. One must take the

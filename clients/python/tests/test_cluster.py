@@ -255,6 +255,8 @@ def test_maintenance(client):
     assert pin.pin_id not in [listed.pin_id for listed in client.list_pins()]
     client.set_retention(None)
     assert client.get_retention().inherited
+    roles = client.get_roles()
+    assert roles.has_committer == (roles.committer is not None)
     assert job.job_id not in [running.job_id for running in client.list_jobs()]
 
 

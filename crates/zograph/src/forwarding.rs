@@ -21,7 +21,7 @@ use zograph_commit::{Error, ErrorCode, Node, ReadRoute, Result};
 use zograph_store::{Phase, RequestTimer, RequestTimes, record_follower_times, wait_in_phase};
 
 use crate::branches::{
-    ChangesRequest, ChangesResponse, DiffRequest, DiffResponse, RowHistoryRequest,
+    ChangesRequest, ChangesResponse, DiffRequest, DiffResponse, MAX_WAIT_S, RowHistoryRequest,
     RowHistoryResponse,
 };
 use crate::query::QueryRequest;
@@ -32,9 +32,6 @@ use crate::{
 
 /// A larger request takes longer to send than its sender would take to run it.
 const MAX_PAYLOAD_BYTES: usize = 1 << 20;
-
-/// The longest wait of a long poll of the change feed.
-const MAX_WAIT_S: u64 = 20;
 
 /// The memory of the answers that this process is building for others.
 static ANSWER_MEMORY: Semaphore = Semaphore::const_new(128 << 20);

@@ -9,7 +9,7 @@ from ._dispatch import Request
 from ._jobs import JobOperations
 from ._json import encode_json
 from ._session import build_request
-from .models import PinInfo, RetentionInfo, TokenInfo
+from .models import PinInfo, RetentionInfo, Roles, TokenInfo
 from .options import BranchOptions, CompactionOptions, VersionOptions
 
 
@@ -62,6 +62,11 @@ class AdministrationOperations(JobOperations):
         fields = self._build_fields(options)
         pages = self._session.iterate_pages("GET", "/v1/pins", fields, _PinPage)
         return [pin async for page in pages for pin in page.pins]
+
+    async def get_roles(self, **options: Unpack[BranchOptions]) -> Roles:
+        """Returns the present committer of a branch, its standby and its followers."""
+        fields = self._build_fields(options)
+        return await self._session.fetch_json("GET", "/v1/roles", fields, Roles)
 
     async def get_retention(self, **options: Unpack[BranchOptions]) -> RetentionInfo:
         """Returns how long a superseded version stays readable."""

@@ -298,6 +298,24 @@ class RetentionInfo(Struct, frozen=True):
     min_retained_version: int
 
 
+class FollowerRole(Struct, frozen=True):
+    """One follower of a branch, as of its last heartbeat. `lag` is None while it loads."""
+
+    address: str
+    standby: bool
+    serves_reads: bool
+    lag: int | None
+    load_millicores: int
+
+
+class Roles(Struct, frozen=True):
+    """The processes that work for a branch. `followers` is None if the committer is unreachable."""
+
+    has_committer: bool
+    committer: str | None
+    followers: list[FollowerRole] | None
+
+
 class Grants(Struct, frozen=True):
     """The branch patterns of each right."""
 

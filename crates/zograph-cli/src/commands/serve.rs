@@ -55,7 +55,7 @@ pub(super) struct ServeArguments {
     #[arg(long, env = "ZOGRAPH_SLOW_REQUEST_MS", value_name = "MILLISECONDS",
         default_value_t = Limits::default().slow_request_duration.as_millis() as u64)]
     slow_request_ms: u64,
-    /// Answer every read here, even if this server rarely reads a busy branch
+    /// Answer every read here, instead of sending it to the branch's followers
     #[arg(long, env = "ZOGRAPH_NO_READ_FORWARDING", value_parser = BoolishValueParser::new())]
     no_read_forwarding: bool,
     /// Also cache table blocks in an unnamed file in this directory, which must be on a local disk

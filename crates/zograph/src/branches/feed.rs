@@ -25,7 +25,7 @@ use crate::{
 };
 
 /// The longest wait of a long poll, which leaves time to answer before a proxy's 30 s timeout.
-const MAX_WAIT_S: u64 = 20;
+pub(crate) const MAX_WAIT_S: u64 = 20;
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// The most commits that one page reads.
 const MAX_COMMIT_COUNT: usize = 10_000;

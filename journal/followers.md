@@ -95,7 +95,7 @@ The swap is at its roofline. The rest is not: the successor needs about 0.5 s fo
 - **A step to 30,000 reads/s still collapses.** For the first moments the branch has no followers, so 400 servers read cold
   blocks; then new followers do, thousands at a time. The store's link fills, and the committer's requests and the handshakes
   of new connections time out with the rest. Sizing by the offered rate, noticing followers within 0.2 s and refusing instead of
-  falling back cut one machine's fallbacks from about 11,000 to 135, but not the collapse. What is missing is a limit on the
+  falling back left few fallbacks (135 on one machine in 30 s), but did not stop the collapse. What is missing is a limit on the
   concurrent gets of reads that shrinks when the store slows, with refusal beyond it.
 - A follower refused reads that had waited 50 ms for a thread. The simulator found that a pause of the process then
   looks like overload. It now also needs a measured load.

@@ -1,6 +1,7 @@
 //! Commit latency of the real protocol in simulated time, where CPU and network cost nothing.
 //!
-//! It compares the settings of `PublishOptions` one at a time, and then the cost of a takeover.
+//! It compares the settings of `PublishOptions` one at a time, for commits, reads and lone commits,
+//! and then the cost of a takeover.
 //! Run it with `cargo run --release -p zograph-commit --example latency_model`.
 
 #[path = "../tests/commit/cluster.rs"]
@@ -9,12 +10,16 @@ mod cluster;
 
 use std::time::Duration;
 
-use cluster::{Cluster, run_increments};
-use zograph_commit::{Counter, NodeOptions, PublishOptions, Result};
+use cluster::{Cluster, create_write, run_increments};
+use tokio::time::{Instant, sleep};
+use zograph_commit::{Counter, Error, NodeOptions, PublishOptions, Result};
 use zograph_emulator::Profile;
 
 const PROCESS_COUNT: usize = 400;
 const COMMIT_COUNT: usize = 20_000;
+const READ_COUNT: usize = 2000;
+const LONE_COMMIT_COUNT: usize = 2000;
+const LONE_COMMIT_INTERVAL: Duration = Duration::from_secs(10);
 
 fn compute_percentile_ms(outcomes: &mut [(u64, Duration)], percent: f64) -> u128 {
     outcomes.sort_by_key(|outcome| outcome.1);
@@ -33,14 +38,21 @@ async fn start_cluster(
 async fn report_latency(label: &str, cluster: Cluster) -> Result<()> {
     run_increments(&cluster, 0..PROCESS_COUNT, 100.0, 2000, 1000).await?;
     cluster.take_request_counts();
-    let mut outcomes =
-        run_increments(&cluster, 0..PROCESS_COUNT, 100.0, COMMIT_COUNT, 1000).await?;
+    let outcomes = run_increments(&cluster, 0..PROCESS_COUNT, 100.0, COMMIT_COUNT, 1000).await?;
+    print_outcomes(label, &cluster, outcomes);
+    Ok(())
+}
+
+fn print_outcomes(label: &str, cluster: &Cluster, mut outcomes: Vec<(u64, Duration)>) {
     let latencies = [50.0, 99.0, 99.9].map(|percent| compute_percentile_ms(&mut outcomes, percent));
     let counts = cluster.take_request_counts();
-    let requests = ["put", "get", "list"]
-        .map(|name| format!("{name} {:.2}", counts[name] as f64 / COMMIT_COUNT as f64));
+    let requests = ["put", "get", "list"].map(|name| {
+        format!(
+            "{name} {:.2}",
+            counts.get(name).map_or(0.0, |&it| it as f64) / outcomes.len() as f64
+        )
+    });
     println!("{label:28} p50/p99/p99.9 {latencies:?} ms; per commit: {}", requests.join(", "));
-    Ok(())
 }
 
 async fn report_takeover(label: &str, from_store: bool, from_peers: bool) -> Result<()> {
@@ -49,7 +61,7 @@ async fn report_takeover(label: &str, from_store: bool, from_peers: bool) -> Res
         let cluster =
             Cluster::start(seed, Profile::S3, PROCESS_COUNT, true, NodeOptions::default()).await?;
         let fault = async {
-            tokio::time::sleep(Duration::from_secs(2)).await;
+            sleep(Duration::from_secs(2)).await;
             cluster.disconnect(0, from_store, from_peers);
             cluster.get_node(0).get_statistics().committer_branches.len()
         };
@@ -63,43 +75,74 @@ async fn report_takeover(label: &str, from_store: bool, from_peers: bool) -> Res
     Ok(())
 }
 
+/// Default reads beside 100 commits/s: through node 1, and through node 2, which has no route.
+async fn report_reads(label: &str, cluster: Cluster) -> Result<()> {
+    cluster.disconnect(2, false, true);
+    let read_repeatedly = async |index| {
+        let (branch, mut latencies) = (cluster.get_main(index)?, Vec::new());
+        for _ in 0..READ_COUNT {
+            sleep(Duration::from_millis(cluster.runtime().generate_u64() % 20)).await;
+            let start = Instant::now();
+            branch.get_snapshot(None).await?;
+            latencies.push((0, start.elapsed()));
+        }
+        Ok::<_, Error>([50.0, 99.0].map(|percent| compute_percentile_ms(&mut latencies, percent)))
+    };
+    tokio::select! {
+        biased;
+        result = run_increments(&cluster, 3..PROCESS_COUNT, 100.0, usize::MAX, 1000) => result.map(drop),
+        latencies = async { tokio::try_join!(read_repeatedly(1), read_repeatedly(2)) } => {
+            let (routed, direct) = latencies?;
+            println!("{label:28} read p50/p99 {routed:?} ms; without a route {direct:?} ms");
+            Ok(())
+        }
+    }
+}
+
+/// Each commit finds the role vacant, on a node that has not used the branch for over an hour.
+async fn report_lone_commits(label: &str, cluster: Cluster) -> Result<()> {
+    let mut outcomes = Vec::new();
+    sleep(LONE_COMMIT_INTERVAL).await;
+    cluster.take_request_counts();
+    for index in 0..LONE_COMMIT_COUNT {
+        let (branch, start) = (cluster.get_main(index % PROCESS_COUNT)?, Instant::now());
+        let receipt = branch.write(create_write(&index.to_string(), "add k")).await?;
+        outcomes.push((receipt.version, start.elapsed()));
+        sleep(LONE_COMMIT_INTERVAL).await;
+    }
+    print_outcomes(label, &cluster, outcomes);
+    Ok(())
+}
+
 #[tokio::main(flavor = "current_thread", start_paused = true)]
 async fn main() -> Result<()> {
     let default = PublishOptions::default();
-    let unhedged = PublishOptions { swap_hedge_delay: 100.0, ..default };
-    let plain = PublishOptions { repeats_batches: false, probes_head: false, ..unhedged };
+    let fixed = PublishOptions { adapts_delays: false, ..default };
+    let orders =
+        [("staged", default), ("sequential", PublishOptions { stages_intents: false, ..default })];
     let settings = [
-        ("defaults", default),
+        ("fixed delays", fixed),
         ("no repeated batches", PublishOptions { repeats_batches: false, ..default }),
         ("no probes", PublishOptions { probes_head: false, ..default }),
-        ("no hedged swaps", unhedged),
-        ("none of the three", plain),
-        ("only repeated batches", PublishOptions { repeats_batches: true, ..plain }),
-        ("only probes", PublishOptions { probes_head: true, ..plain }),
-        (
-            "only hedged swaps",
-            PublishOptions { swap_hedge_delay: default.swap_hedge_delay, ..plain },
-        ),
+        ("no hedged swaps", PublishOptions { swap_hedge_delay: 100.0, ..default }),
         ("swap hedge delay 0.3", PublishOptions { swap_hedge_delay: 0.3, ..default }),
         ("swap hedge delay 1", PublishOptions { swap_hedge_delay: 1.0, ..default }),
-        ("swap hedge delay 1.5", PublishOptions { swap_hedge_delay: 1.5, ..default }),
-        ("intent spacing 0.2", PublishOptions { intent_spacing: 0.2, ..default }),
-        ("intent spacing 0.8", PublishOptions { intent_spacing: 0.8, ..default }),
-        ("intent spacing 1.6", PublishOptions { intent_spacing: 1.6, ..default }),
     ];
-    for profile in [Profile::S3, Profile::S3Express, Profile::OneWritePerSecond] {
+    for profile in
+        [Profile::S3, Profile::S3Measured, Profile::S3Express, Profile::OneWritePerSecond]
+    {
         println!("{profile:?}, 100 commits/s through {PROCESS_COUNT} nodes");
-        for (label, publishing) in settings {
+        for (label, publishing) in orders.into_iter().chain(settings) {
             report_latency(label, start_cluster(profile, true, publishing).await?).await?;
         }
-        report_latency("defaults, store only", start_cluster(profile, false, default).await?)
-            .await?;
-        println!("{profile:?}, the same with a 409 for all overlapping swaps");
-        for swap_hedge_delay in [default.swap_hedge_delay, 100.0] {
-            let publishing = PublishOptions { swap_hedge_delay, ..default };
+        report_latency("store only", start_cluster(profile, false, default).await?).await?;
+        let cluster = start_cluster(profile, true, default).await?;
+        cluster.fail_overlapping_swaps();
+        report_latency("409 for overlapping swaps", cluster).await?;
+        for (label, publishing) in orders {
+            report_reads(label, start_cluster(profile, true, publishing).await?).await?;
             let cluster = start_cluster(profile, true, publishing).await?;
-            cluster.fail_overlapping_swaps();
-            report_latency(&format!("swap hedge delay {swap_hedge_delay}"), cluster).await?;
+            report_lone_commits(&format!("{label}, lone commits"), cluster).await?;
         }
     }
     println!("S3, 1,000 commits/s, committer cut off");

@@ -122,11 +122,6 @@ async fn main() -> Result<()> {
         [("staged", default), ("sequential", PublishOptions { stages_intents: false, ..default })];
     let settings = [
         ("fixed delays", fixed),
-        ("rows inside the head", PublishOptions { replies_after_swap: true, ..default }),
-        (
-            "reply after the intent",
-            PublishOptions { replies_after_intent: true, stages_intents: false, ..default },
-        ),
         ("no repeated batches", PublishOptions { repeats_batches: false, ..default }),
         ("no probes", PublishOptions { probes_head: false, ..default }),
         ("no hedged swaps", PublishOptions { swap_hedge_delay: 100.0, ..default }),

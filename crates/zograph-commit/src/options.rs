@@ -70,10 +70,6 @@ pub struct PublishOptions {
     pub probe_delay: f64,
     /// Whether `swap_hedge_delay` and `probe_delay` then follow how often hedges and probes pay off.
     pub adapts_delays: bool,
-    /// Unsafe experiment: replies once a head names the records, as if it held their rows.
-    pub replies_after_swap: bool,
-    /// Unsafe experiment: replies once an intent is durable, although no head names it.
-    pub replies_after_intent: bool,
 }
 
 impl Default for PublishOptions {
@@ -86,8 +82,6 @@ impl Default for PublishOptions {
             probes_head: true,
             probe_delay: 0.4,
             adapts_delays: true,
-            replies_after_swap: false,
-            replies_after_intent: false,
         }
     }
 }

@@ -291,9 +291,7 @@ impl IntentPipeline {
     /// `next_intent_number` stays, because a later head may confirm any of the staged intents.
     pub(super) fn acknowledge_intents(&self, stored: &Head, position: u64) -> Option<Head> {
         let is_usable = |intent: &&StartedIntent| {
-            let options = self.committer.get_publish_options();
-            (intent.state == PutState::Durable || options.replies_after_swap)
-                && (stored.staged.contains(&intent.extent) || options.replies_after_intent)
+            intent.state == PutState::Durable && stored.staged.contains(&intent.extent)
         };
         let chain = find_chain(self.intents.iter().filter(is_usable), stored.state.position);
         (chain.last()?.extent.last_position > position).then(|| {

@@ -1,5 +1,8 @@
 # Commit latency
 
+This entry is about the sequential order, which is now a switch. [staged-commits.md](staged-commits.md) continues it,
+and has the present delays.
+
 ## Problem
 
 A commit needs two puts in sequence: the intent, then the swap that publishes it. With a put at

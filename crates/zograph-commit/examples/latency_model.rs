@@ -117,11 +117,11 @@ async fn report_lone_commits(label: &str, cluster: Cluster) -> Result<()> {
 #[tokio::main(flavor = "current_thread", start_paused = true)]
 async fn main() -> Result<()> {
     let default = PublishOptions::default();
-    let fixed = PublishOptions { adapts_delays: false, ..default };
+    let fixed = PublishOptions { adapts_hedge_delay: false, ..default };
     let orders =
         [("staged", default), ("sequential", PublishOptions { stages_intents: false, ..default })];
     let settings = [
-        ("fixed delays", fixed),
+        ("fixed hedge delay", fixed),
         ("no repeated batches", PublishOptions { repeats_batches: false, ..default }),
         ("no probes", PublishOptions { probes_head: false, ..default }),
         ("no hedged swaps", PublishOptions { swap_hedge_delay: 100.0, ..default }),

@@ -13,7 +13,7 @@ use tokio::time::Instant;
 use zograph_store::Store;
 use zograph_table::{TableOptions, TableStore};
 
-use crate::context::{Context, LogBudget, REQUEST_TIMEOUT, ReadQuota, SwapDelays};
+use crate::context::{AdaptiveDelay, Context, LogBudget, REQUEST_TIMEOUT, ReadQuota};
 use crate::heads::{read_database_id, upgrade_database};
 use crate::identity::{Identity, create_missing_database_error};
 use crate::log::retry_after_missing_file;
@@ -76,7 +76,7 @@ impl Node {
         let context = Context {
             pools: options.thread_pools.clone().unwrap_or_else(shared_pools),
             read_quota: ReadQuota::default(),
-            swap_delays: SwapDelays::new(options.publishing),
+            swap_hedge_delay: AdaptiveDelay::new(options.publishing),
             evaluation_memory: Arc::default(),
             log_budget: LogBudget::new(Box::new(evict_branches)),
             nonce: store.runtime().generate_u64(),

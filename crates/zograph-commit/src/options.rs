@@ -51,7 +51,7 @@ pub struct ThreadPools {
 }
 
 /// How a committer spends store requests to cut latency. The defaults spend under one put a commit;
-/// `journal/commit-latency.md` has the gain and the cost of each setting.
+/// `journal/staged-commits.md` has the gain and the cost of each setting.
 #[derive(Clone, Copy, Debug)]
 pub struct PublishOptions {
     /// Whether a swap names intents whose puts are still in flight, which saves a round trip. Without
@@ -68,8 +68,8 @@ pub struct PublishOptions {
     pub probes_head: bool,
     /// When that read first starts, in median put latencies.
     pub probe_delay: f64,
-    /// Whether `swap_hedge_delay` and `probe_delay` then follow how often hedges and probes pay off.
-    pub adapts_delays: bool,
+    /// Whether `swap_hedge_delay` grows on a store where hedges do not pay off.
+    pub adapts_hedge_delay: bool,
 }
 
 impl Default for PublishOptions {
@@ -81,7 +81,7 @@ impl Default for PublishOptions {
             swap_hedge_delay: 0.5,
             probes_head: true,
             probe_delay: 0.4,
-            adapts_delays: true,
+            adapts_hedge_delay: true,
         }
     }
 }

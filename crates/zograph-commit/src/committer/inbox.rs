@@ -21,7 +21,7 @@ use crate::operations::Attempt;
 const IDLE_LIST_INTERVAL: Duration = Duration::from_millis(250);
 const MIN_LIST_INTERVAL: Duration = Duration::from_millis(5);
 /// The time between listings of a busy inbox, in median put latencies.
-const LIST_SPACING: f64 = 0.4;
+const LIST_SPACING: f64 = 0.25;
 const BUSY_PERIOD: Duration = Duration::from_secs(5);
 const MAX_CONCURRENT_LISTINGS: usize = 8;
 

@@ -5,7 +5,6 @@
 //! it safe to race several swaps, with different contents, on one ETag.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
@@ -40,7 +39,6 @@ struct Round {
     /// When the next swap is due if all earlier ones have failed.
     retry_at: Instant,
     next_probe_at: Instant,
-    has_probed: Arc<AtomicBool>,
 }
 
 pub(super) struct SwapSender {
@@ -107,9 +105,9 @@ impl SwapSender {
     ) {
         let committer = self.committer.clone();
         let (scope, put_latency) = (&committer.scope, committer.scope.estimate_put_latency());
-        let delays = &scope.context.swap_delays;
-        let probe_delay = match is_urgent && committer.get_publish_options().probes_head {
-            true => delays.probe.get_delay(put_latency),
+        let options = committer.get_publish_options();
+        let probe_delay = match is_urgent && options.probes_head {
+            true => put_latency.mul_f64(options.probe_delay),
             false => MAX_RETRY_DELAY,
         };
         let round = self.round.get_or_insert_with(|| Round {
@@ -121,27 +119,26 @@ impl SwapSender {
             next_swap_at: now,
             retry_at: now,
             next_probe_at: now + probe_delay,
-            has_probed: Arc::default(),
         });
         if round.swap_count > 0 {
             scope.increment_counter(Counter::HedgedSwaps);
         }
         let is_hedge = round.swap_count > round.failure_count;
         round.swap_count += 1;
-        let hedge_delay = delays.hedge.get_delay(put_latency) * round.swap_count;
+        let hedge_delay = scope.context.swap_hedge_delay.get_delay(put_latency) * round.swap_count;
         round.retry_at = now + hedge_delay.min(MAX_RETRY_DELAY);
         let is_hedging = is_urgent && now >= self.hedging_resumes_at;
         round.next_swap_at = if is_hedging { round.retry_at } else { now + MAX_RETRY_DELAY };
-        let swap = send_swap(committer.clone(), current, head, is_hedge, round.has_probed.clone());
+        let swap = send_swap(committer.clone(), current, head, is_hedge);
         self.requests.push(scope.runtime().spawn(swap));
     }
 
     /// Hedges and probes a swap that nothing waited for when it was sent.
     pub(super) fn expedite_round(&mut self, now: Instant) {
         let Some(round) = &mut self.round else { return };
-        let scope = &self.committer.scope;
-        if self.committer.get_publish_options().probes_head && !round.has_probed.load(Relaxed) {
-            let delay = scope.context.swap_delays.probe.get_delay(scope.estimate_put_latency());
+        let options = self.committer.get_publish_options();
+        if options.probes_head {
+            let delay = self.committer.scope.estimate_put_latency().mul_f64(options.probe_delay);
             round.next_probe_at = round.next_probe_at.min(round.start + delay);
         }
         if now >= self.hedging_resumes_at && round.failure_count == 0 {
@@ -150,12 +147,12 @@ impl SwapSender {
     }
 
     /// Starts a probe if one is due, and returns when the next request may be. A get is faster than
-    /// a put, so it can reveal a swap's success before the response does.
+    /// a put, so it can reveal a swap's success before the response does. Where it cannot, it still
+    /// takes the slow first read of the new head from the readers.
     pub(super) fn start_probe(&mut self, now: Instant) -> Option<Instant> {
         let (round, scope) = (self.round.as_mut()?, &self.committer.scope);
         if now >= round.next_probe_at {
             round.next_probe_at = now + self.committer.heads.get_probe_interval(now - round.start);
-            round.has_probed.store(true, Relaxed);
             let probe = self.committer.heads.clone().fetch_head(false);
             self.requests.push(scope.runtime().spawn(async move { probe.await.ok().and(None) }));
         }
@@ -194,21 +191,16 @@ async fn send_swap(
     current: Arc<StoredHead>,
     head: Head,
     is_hedge: bool,
-    has_probed: Arc<AtomicBool>,
 ) -> Option<(u64, SwapOutcome)> {
     let Committer { scope, heads, .. } = &*committer;
     heads.ensure_marker(&current.head).await.ok()?;
     let (bytes, sequence) = (encode_object(&head), current.head.sequence);
     let key = scope.name().head_key();
     let outcome = scope.store().swap(key, bytes.clone(), Some(&current.etag)).await;
-    let delays = &scope.context.swap_delays;
     if is_hedge {
-        delays.hedge.record_outcome(matches!(outcome, SwapOutcome::Applied(_)));
+        scope.context.swap_hedge_delay.record_outcome(matches!(outcome, SwapOutcome::Applied(_)));
     }
     if let SwapOutcome::Applied(etag) = &outcome {
-        if has_probed.load(Relaxed) {
-            delays.probe.record_outcome(heads.has_advanced(sequence));
-        }
         // Damage reaches the publisher through the head tracker.
         let _ = heads.observe_head(Arc::new(StoredHead { head, etag: etag.clone(), bytes }), 0);
     }

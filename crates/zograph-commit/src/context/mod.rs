@@ -15,7 +15,7 @@ use zograph_store::{Runtime, Store};
 use zograph_table::TableStore;
 
 pub(crate) use self::log_budget::{LogBudget, LogReservation, Purpose};
-pub(crate) use adaptive_delay::SwapDelays;
+pub(crate) use adaptive_delay::AdaptiveDelay;
 pub(crate) use read_quota::ReadQuota;
 
 use crate::flow::SenderId;
@@ -44,7 +44,7 @@ pub(crate) struct Context {
     pub(crate) evaluator: Arc<dyn Evaluator>,
     pub(crate) options: NodeOptions,
     pub(crate) counters: Counters,
-    pub(crate) swap_delays: SwapDelays,
+    pub(crate) swap_hedge_delay: AdaptiveDelay,
     pub(crate) history: HistoryCache,
     pub(crate) identity: Identity,
     pub(crate) pools: ThreadPools,

@@ -202,19 +202,20 @@ impl Router {
             scope.runtime().spawn(swap).detach();
         };
         start_swap();
-        let (delays, put_latency) = (&scope.context.swap_delays, scope.estimate_put_latency());
+        let (options, put_latency) =
+            (scope.context.options.publishing, scope.estimate_put_latency());
         let start = Instant::now();
         let hedge = async {
-            sleep(delays.hedge.get_delay(put_latency).max(put_latency)).await;
+            sleep(scope.context.swap_hedge_delay.get_delay(put_latency).max(put_latency)).await;
             if scope.store().try_acquire_swap_hedge() {
                 start_swap();
             }
             std::future::pending().await
         };
         let probes = async {
-            sleep(delays.probe.get_delay(put_latency)).await;
+            sleep(put_latency.mul_f64(options.probe_delay)).await;
             // A name without a head is not probed: reading a missing head takes several requests.
-            while scope.context.options.publishing.probes_head && expected.is_some() {
+            while options.probes_head && expected.is_some() {
                 let probe = self.heads.clone().fetch_head(false);
                 scope.runtime().spawn(probe).detach();
                 sleep(self.heads.get_probe_interval(start.elapsed())).await;

@@ -30,8 +30,8 @@ pub struct NodeOptions {
     pub max_logged_commit_bytes: usize,
     /// Trades store requests against commit latency.
     pub publishing: PublishOptions,
-    /// Whether a process that rarely reads a busy branch sends its reads to the committer instead
-    /// of following the log. `journal/read-forwarding.md` has the gains and the costs.
+    /// Whether this process sends its reads to the branch's followers instead of applying the log.
+    /// `journal/followers.md` has the gains and the costs.
     pub forwards_reads: bool,
     /// Where committers, heavy evaluations and forwarded reads run. Without it, they use the runtime of the store.
     pub thread_pools: Option<ThreadPools>,

@@ -184,11 +184,23 @@ async fn a_reader_never_loads_the_branch_even_across_a_takeover() -> Result<()> 
 
 #[tokio::test(start_paused = true)]
 async fn a_reader_waits_through_several_failed_successors() -> Result<()> {
-    let cluster = start_cluster(7).await?;
+    let mut takeover_counts = Vec::new();
+    for seed in 7..11 {
+        takeover_counts.push(read_through_failed_successors(seed).await?);
+    }
+    assert!(takeover_counts.iter().any(|&count| count >= 4), "{takeover_counts:?}");
+    Ok(())
+}
+
+/// Returns the number of takeovers. The failures end early if the reader itself takes over.
+async fn read_through_failed_successors(seed: u64) -> Result<u64> {
+    let cluster = start_cluster(seed).await?;
     let reader = cluster.get_main(READER)?;
     let faults = async {
         sleep(Duration::from_secs(1)).await;
-        while cluster.sum_counter(Counter::Takeovers) < 4 {
+        while cluster.sum_counter(Counter::Takeovers) < 4
+            && get_count(&cluster, READER, Counter::Takeovers) == 0
+        {
             for index in 0..READER {
                 if !cluster.get_node(index).get_statistics().committer_branches.is_empty() {
                     cluster.disconnect(index, true, true);
@@ -202,7 +214,7 @@ async fn a_reader_waits_through_several_failed_successors() -> Result<()> {
     let ((share, _), ()) = run_under_load(&cluster, 1..READER, scenario).await?;
     assert_eq!(get_count(&cluster, READER, Counter::FailedForwards), 0);
     assert!(share == 1.0 || get_count(&cluster, READER, Counter::Appointments) > 0, "{share}");
-    Ok(())
+    Ok(cluster.sum_counter(Counter::Takeovers))
 }
 
 #[tokio::test(start_paused = true)]

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use zograph_commit::BranchName;
-use zograph_commit::format::{Head, Intent, MAX_HEAD_BYTES, encode_void_marker};
+use zograph_commit::format::{Head, Intent, LogState, MAX_HEAD_BYTES, Record, encode_void_marker};
 use zograph_store::decode_object;
 
 /// What the store has ever held.
@@ -14,12 +14,12 @@ pub(super) struct Audit {
     pub(super) heads: BTreeMap<String, Head>,
     /// When each version of each branch name was published, from version 1 on.
     pub(super) publication_times_ms: BTreeMap<String, Vec<u64>>,
-    /// The published position of each branch name.
-    published_positions: BTreeMap<String, u64>,
+    /// The published state of each branch name.
+    pub(super) published_states: BTreeMap<String, LogState>,
     /// The highest version of each branch name that a client has been told.
     pub(super) observed_versions: BTreeMap<String, u64>,
-    /// The positions of the commits in each stored intent.
-    commit_positions: BTreeMap<String, Vec<u64>>,
+    /// The records of each stored intent by position, without their rows.
+    intent_records: BTreeMap<String, BTreeMap<u64, Record>>,
     pub(super) void_marker_keys: BTreeSet<String>,
     /// The staged intents that a committer has promised not to put.
     dropped_keys: BTreeSet<String>,
@@ -64,7 +64,7 @@ impl Audit {
         if BranchName::parse_head_key(key).is_some() {
             return Err(format!("{key} was deleted"));
         }
-        if self.commit_positions.remove(key).is_none() && !self.void_marker_keys.contains(key) {
+        if self.intent_records.remove(key).is_none() && !self.void_marker_keys.contains(key) {
             return Ok(());
         }
         let is_staged = self
@@ -90,13 +90,13 @@ impl Audit {
         }
         self.record_content(key, bytes)?;
         let intent: Intent = decode_object(key, bytes).map_err(|error| error.to_string())?;
-        let mut positions = Vec::new();
+        let mut records = BTreeMap::new();
         for batch in intent.batches {
             let batch = batch.decode(key).map_err(|error| error.to_string())?;
-            let commits = batch.list_records_after(0).filter(|(_, it)| it.commit.is_some());
-            positions.extend(commits.map(|(position, _)| position));
+            records.extend((batch.previous_position + 1..).zip(batch.records));
         }
-        self.commit_positions.insert(key.to_owned(), positions);
+        records.values_mut().for_each(|record| record.changes.clear());
+        self.intent_records.insert(key.to_owned(), records);
         let owner = self.heads.iter().find(|(_, head)| head.epoch == intent.epoch);
         owner
             .map(|(name, _)| name.clone())
@@ -106,18 +106,16 @@ impl Audit {
     /// What a head confirms, or stages in a chain of stored intents, is published and stays so.
     fn update_publication(&mut self, name: String, time_ms: u64) -> Result<(), String> {
         let head = &self.heads[&name];
-        let (mut position, mut version) = (head.state.position, head.state.version);
-        let keys = list_staged_keys(&name, head);
-        while let Some((intent, commits)) = (head.staged.iter().zip(&keys))
-            .filter(|(intent, _)| intent.extends(position))
-            .find_map(|(intent, key)| Some((intent, self.commit_positions.get(key)?)))
+        let (mut state, keys) = (head.state.clone(), list_staged_keys(&name, head));
+        while let Some(record) =
+            keys.iter().find_map(|key| self.intent_records.get(key)?.get(&(state.position + 1)))
         {
-            version += commits.iter().filter(|&&commit| commit > position).count() as u64;
-            position = intent.last_position;
+            state.advance(record);
         }
         let times_ms = self.publication_times_ms.entry(name.clone()).or_default();
-        times_ms.resize(version as usize, time_ms);
-        match self.published_positions.insert(name.clone(), position) {
+        times_ms.resize(state.version as usize, time_ms);
+        let position = state.position;
+        match self.published_states.insert(name.clone(), state).map(|it| it.position) {
             Some(previous) if previous > position => {
                 Err(format!("the published position of {name} went from {previous} to {position}"))
             }

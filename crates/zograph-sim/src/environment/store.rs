@@ -204,6 +204,12 @@ impl SimulatedStore {
         self.state.lock().audit.publication_times_ms.get(branch).map_or(0, Vec::len) as u64
     }
 
+    /// Returns the published lower bound of the versions of `branch`, or 0.
+    pub fn get_min_version(&self, branch: &str) -> u64 {
+        let states = &self.state.lock().audit.published_states;
+        states.get(branch).map_or(0, |state| state.control.bounds.min_version)
+    }
+
     /// Returns the keys of the void markers, without a request.
     pub fn list_void_marker_keys(&self) -> BTreeSet<String> {
         self.state.lock().audit.void_marker_keys.clone()

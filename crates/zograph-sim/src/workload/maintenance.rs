@@ -59,13 +59,7 @@ impl Session {
             return;
         }
         let (store, simulator) = (&self.cluster.store, &self.cluster.simulator);
-        let list_min_versions = || {
-            BRANCHES.map(|branch| {
-                store
-                    .inspect_head(branch, |head| head.state.control.bounds.min_version)
-                    .unwrap_or(0)
-            })
-        };
+        let list_min_versions = || BRANCHES.map(|branch| store.get_min_version(branch));
         if self.set_retention(&self.cluster.choose_server(), Some(DAY_S / 2)).await {
             let expected = list_min_versions();
             sleep(Duration::from_secs(self.random().choose_item(&[2, 20]))).await;

@@ -111,7 +111,8 @@ unknown; that mode stages nothing.
 
 ## Checks
 
-The model has 1.2 million states with a collector and 2.3 million with readers. Omitting any of its 16 safeguards
+The model has 1.2 million states with a collector and 2.3 million with readers; both at once did not finish in 8 minutes.
+Omitting any of its 16 safeguards
 breaks a property within 11 steps. It has one branch, so the order of a pin and its fork is left to the collection model and
 the simulator, whose audit checks at every write that the published position never falls, that no staged intent or void
 marker is deleted, and that a takeover undoes only what it has made void.

@@ -434,12 +434,6 @@ fn direct_readers_and_followers_see_every_revealed_record() {
 }
 
 #[test]
-#[ignore = "it explores millions of states"]
-fn readers_and_collection_are_safe_together() {
-    verify_model(StagingModel { has_collector: true, has_reader: true, omitted: None });
-}
-
-#[test]
 fn each_staging_safeguard_is_necessary() {
     use Safeguard::*;
     let (loss, stale_read) =

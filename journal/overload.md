@@ -349,3 +349,37 @@ commits' p99 fell from 28 s to 1.2 s and their refusals from 55 to 0.
 
 The first guess for the remaining limit was the backlog of the checkpoints. At `--scale 0.01` it was wrong: the pending requests grew to
 300 with 3 reservations and no refusal, so the evaluations were waiting for cold blocks.
+
+### After those changes
+
+Commit `e2cb758` also has staged commits, and [counts](write-counts.md) a replacement's rows without lookups. No change was timed by itself.
+Each period lasted 4 to 7 s. Nine neighbours were run again: their ratios were 0.76 to 1.29, with no refusal and no takeover.
+
+| `neighbours --servers 4 --server-threads 16 --only files` | Files per second | Their p50 and p99 | The small commits' p99 |
+|---|--:|--:|--:|
+| `--file-rate 100` | 96 | 155 and 791 ms | 236 ms, 1.72 times |
+| `--file-rate 200` | 92, until the last had committed | 196 ms and **10 s** | 223 ms, 1.37 times |
+
+So 200 files a second at a p99 of 500 ms is missed. The likely cause, which was not confirmed on that machine: the hottest file gets 25 replacements
+a second, which are evaluated one after another, and its queue grows. These runs used the default scale, and the one with 17 s used 0.01.
+
+The one-core committer, `commits --servers 16 --server-threads 1 --committer-cores 1`, never lost its role:
+
+| Offered per second | Build | Committed per second | The second client's refused writes | Its p99 | Normal after |
+|---|---|---|---|--:|--:|
+| 10,000, 16,000 and 80,000 small | Two puts | 6,490, 6,560 and 3,350 | 0 | 1.2 to 1.4 s | Under 2 s |
+| 10,000, 16,000 and 70,000 small | `e2cb758` | 6,290, 5,280 and 3,310 | 0 | 1.1 to 2.2 s | 1 s |
+| 80, 120 and 600 files | Two puts | 25, 24 and 18 | 10, 13 and 17 | 4.3 to 5.6 s | Under 5 s |
+| 50, 80 and 400 files | `e2cb758` | 35, 26 and 25 | 1, 3 and 16 | 1.8 to 5.4 s | 2.5 to 3.9 s |
+
+With files, the second client sends files too. 90% of the ceiling is missed at 10 times the load. The committer's core also refuses a sixteenth
+of the HTTP requests, which took about a quarter of it in the first release; that share was not measured again. The cases of 64 machines were not repeated.
+
+The ceiling on 32 cores, in three alternating runs, was 48,800, 49,300 and 53,900 commits/s for the first release, and 46,900, 42,500 and 47,600
+with two puts. Every upsert now looks up its key for the counts, and the sequencer validates that read; that this is the cause was not confirmed.
+
+### The first scans of a queue
+
+32 consumers that start together each pass the same 3 M tombstones. A scan recorded its progress every 16,384 of them, which is two time slices, so
+none could continue from another. With 1,024, the slowest consumer took 1.5 s instead of 3.4 s, and 287 jobs a second were taken instead of 150
+(8 s, one run each at the same time on a busy machine; the builds also differ by other commits of those minutes).

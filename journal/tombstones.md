@@ -25,7 +25,7 @@ Only the last was built. The others were rejected by the arguments given, withou
 checkpoints and merges, and a row that reappears inside the range is found.
 
 - A scan consults the cache after every 32 consecutive tombstones, and records a series of 128 or more. Other scans
-  take no lock. A long scan records its progress every 16,384, so a query that times out helps its retry.
+  take no lock. A long scan records its progress every 1,024, which helps concurrent scans and the retry of a query that times out.
 - The cache belongs to a tree of one in-memory history, like the memtables. Versions of undone commits are reused, so
   a cache keyed by branch and version would be wrong after a takeover.
 - The committer's speculative state is ahead of the published one, and a record is useless to an older reader.

@@ -17,8 +17,9 @@ use crate::KeyRange;
 const LOOKUP_INTERVAL: u64 = 32;
 /// Fewer tombstones cost less to pass than to skip.
 const MIN_TOMBSTONE_COUNT: u64 = 128;
-/// A long scan records its progress this often, for others and in case it is cancelled.
-const RECORD_INTERVAL: u64 = 1 << 14;
+/// A long scan records its progress this often, for others and in case it is cancelled. That is
+/// several times in one time slice, so scans that share a thread continue from each other.
+const RECORD_INTERVAL: u64 = 1 << 10;
 /// The starts that a tree remembers, and that one lookup examines.
 const MAX_START_COUNT: usize = 1_024;
 const MAX_EXAMINED_START_COUNT: usize = 4;

@@ -1,6 +1,6 @@
 //! Evaluation of mutations.
 
-use std::sync::Arc;
+use std::{borrow::Cow, sync::Arc};
 
 use bytes::Bytes;
 use zograph_commit::{Error, ErrorCode, Result};
@@ -40,13 +40,13 @@ impl Graph<'_> {
             }
             Mutation::InsertIfAbsent { table, row } => {
                 let table = schema.get_table(&table)?;
-                let row = table.convert_row(row)?;
+                let mut fields = table.convert_fields(row)?.into_iter().map(Cow::into_owned);
+                let mut row: Vec<_> = fields.by_ref().take(table.key_column_count).collect();
                 let key = table.encode_key(&row)?;
                 if self.contains_row(table, &key).await? {
-                    // Copying the defaults was work, although nothing is written.
-                    self.transaction.yield_if_due(table.estimate_default_bytes() >> 10).await;
                     return Ok(());
                 }
+                row.extend(fields);
                 self.put_row(table, key, &row).await
             }
             Mutation::Update { table, key, set, increment } => {

@@ -4,7 +4,7 @@
 //! the column ID above a 4-bit wire type. Decoders skip unknown IDs and use the default of a
 //! column that has no field, so adding, dropping and renaming a column rewrite no row.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{borrow::Cow, collections::BTreeMap, ops::Range};
 
 use bytes::Bytes;
 use zograph_commit::Result;
@@ -137,6 +137,11 @@ impl TableSchema {
     /// Converts a row given by column name. Omitted columns take their default; unknown, repeated
     /// and missing required columns are errors.
     pub fn convert_row(&self, record: Record) -> Result<Row> {
+        Ok(self.convert_fields(record)?.into_iter().map(Cow::into_owned).collect())
+    }
+
+    /// Like [`Self::convert_row`], without copying the defaults, which may be large.
+    pub(crate) fn convert_fields(&self, record: Record) -> Result<Vec<Cow<'_, Value>>> {
         let mut given: Vec<Option<Value>> = vec![None; self.columns.len()];
         for (name, value) in record.0 {
             let position = self.get_column_position(&name)?;
@@ -148,8 +153,8 @@ impl TableSchema {
             value,
             &self.columns[position].default,
         ) {
-            (None, default) if !default.is_null() => Ok(default.clone()),
-            (value, _) => self.convert_value(position, value.unwrap_or_default()),
+            (None, default) if !default.is_null() => Ok(Cow::Borrowed(default)),
+            (value, _) => self.convert_value(position, value.unwrap_or_default()).map(Cow::Owned),
         };
         given.into_iter().enumerate().map(convert).collect()
     }

@@ -10,8 +10,12 @@ use zograph_store::deserialize_counter;
 use crate::{
     CommitInfo, CommitKind, Database, LogRequest, LogResponse, Metadata,
     cursor::{decode_cursor, encode_cursor},
-    limits::{DEFAULT_LIST_PAGE_LENGTH, resolve_page_length},
+    limits::{DEFAULT_LIST_PAGE_LENGTH, MAX_RESPONSE_BYTES, resolve_page_length},
+    response_memory::ResponseReservation,
 };
+
+/// The entries that a page of the log reads at once. Each may have a message of 64 KiB.
+const MAX_RANGE_LENGTH: usize = 1_024;
 
 /// One version of one branch, which names one state forever.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -119,7 +123,8 @@ impl Database {
             Some(revision) => (revision.branch, Some(revision.version)),
             None => (request.branch.clone(), None),
         };
-        let mut commits = Vec::new();
+        let (mut commits, mut byte_count) = (Vec::new(), 0);
+        let mut reservation = ResponseReservation::default();
         loop {
             // Anyone can compute a cursor, so the answer must not depend on whether `branch` exists.
             if !self.is_readable(&branch) {
@@ -129,21 +134,24 @@ impl Database {
                 return Err(Error::new(ErrorCode::Forbidden, message));
             }
             let before_version = version.map(|version| version.saturating_add(1));
-            let entry_count = limit - commits.len();
+            let entry_count = (limit - commits.len()).min(MAX_RANGE_LENGTH);
             let mut next = None;
             for entry in
                 read_log_entries(&self.get_branch(&branch)?, before_version, entry_count).await?
             {
+                let message_bytes = entry.message.as_ref().map_or(0, String::len);
+                byte_count += size_of::<CommitInfo>() + message_bytes + entry.details.len();
+                reservation.reserve_total(byte_count)?;
                 let commit = describe_commit(&branch, entry)?;
                 next = commit.get_parent(request.ancestors);
                 let is_creation = commit.kind == CommitKind::CreateBranch;
                 commits.push(commit);
-                if is_creation {
+                if is_creation || byte_count >= MAX_RESPONSE_BYTES {
                     break;
                 }
             }
             match next {
-                Some(next) if commits.len() < limit => {
+                Some(next) if commits.len() < limit && byte_count < MAX_RESPONSE_BYTES => {
                     (branch, version) = (next.branch, Some(next.version));
                 }
                 _ => {

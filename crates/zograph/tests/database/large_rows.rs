@@ -206,3 +206,19 @@ async fn a_cold_commit_of_large_rows_reads_them_in_windows() {
         to_json(harness.open_peer().await.database.query(query).await.unwrap())["rows"].take();
     assert_eq!(rows, json!([[7, 7]]));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_page_of_the_log_ends_early_if_its_messages_are_long() {
+    let (harness, message) = (Harness::create(1).await, "x".repeat(60_000));
+    for size in 0..600 {
+        let request = json!({"message": message, "mutations": [upsert_file("a", size)]});
+        harness.database.commit(parse(request)).await.unwrap();
+    }
+    let read_page = async |cursor: Option<String>| {
+        harness.database.get_log(parse(json!({"limit": 100_000, "cursor": cursor}))).await.unwrap()
+    };
+    let first = read_page(None).await;
+    assert!(first.commits.len() * message.len() <= zograph::limits::MAX_RESPONSE_BYTES);
+    let commits = first.commits.into_iter().chain(read_page(first.next_cursor).await.commits);
+    assert!(commits.map(|commit| commit.version).eq((1..=602).rev()));
+}

@@ -26,6 +26,10 @@ const MAX_TOTAL_BYTES: usize = 576 << 20;
 const SMALL_SHARE_BYTES: usize = 128 << 20;
 const MAX_SMALL_BYTES: usize = 256 << 10;
 
+/// Storing the rows of an evaluation takes twice their size again. So one grows beyond this size
+/// only while all others together stay within it.
+const MAX_CONCURRENT_BYTES: usize = 128 << 20;
+
 /// Limits on the memtables of all branches that a process commits. Beyond them, each branch is
 /// checkpointed at once, large evaluations are refused, and all evaluations are refused.
 const CHECKPOINT_MEMTABLE_BYTES: usize = 128 << 20;
@@ -132,7 +136,10 @@ impl Meter {
         }
         // Reserving ahead makes the updates of the shared counter rare.
         let increment = (used + used / 8 + 4096).min(limit) - reserved;
-        let add_increment = |total: usize| Some(total + increment).filter(|&sum| sum <= limit);
+        let add_increment = |total: usize| {
+            let is_second_largest = used.min(total - reserved) > MAX_CONCURRENT_BYTES;
+            Some(total + increment).filter(|&sum| sum <= limit && !is_second_largest)
+        };
         let memtable_limit =
             if used > MAX_SMALL_BYTES { MAX_LARGE_MEMTABLE_BYTES } else { MAX_MEMTABLE_BYTES };
         if self.budget.memtables.get_byte_count() > memtable_limit
@@ -211,6 +218,10 @@ mod tests {
         let large = reserve(MAX_TOTAL_BYTES - SMALL_SHARE_BYTES).unwrap();
         assert_eq!(reserve(MAX_SMALL_BYTES + 1).err(), Some(ErrorCode::Throttled));
         assert_eq!(reserve(MAX_SMALL_BYTES).err(), None);
+        drop(large);
+        let large = reserve(MAX_CONCURRENT_BYTES + 1).unwrap();
+        assert_eq!(reserve(MAX_CONCURRENT_BYTES + 1).err(), Some(ErrorCode::Throttled));
+        assert_eq!(reserve(MAX_CONCURRENT_BYTES).err(), None);
         drop(large);
         assert_eq!(budget.reserved_bytes.load(Relaxed), 0);
     }

@@ -181,8 +181,11 @@ impl ChangePages<'_> {
         ) {
             (Some(page), _) => page.keys,
             (None, Some(unit_keys)) => {
-                let Some(keys) = unit_keys.read_page().await? else { return Ok(None) };
-                keys
+                let Some(mut keys) = unit_keys.read_page().await? else { return Ok(None) };
+                // The next calls read them, in batches that fit the memory.
+                keys.sort_unstable();
+                self.decided_keys = KeyScanner::from_keys(keys.into_iter());
+                return Ok(Some(Vec::new()));
             }
             (None, None) => return Ok(None),
         };

@@ -17,7 +17,7 @@ use super::{
     decisions::{Decisions, Winner},
     rows::RowState,
 };
-use crate::branches::{ConflictKind, OnConflict, PAGE_KEY_COUNT};
+use crate::branches::{ConflictKind, OnConflict, PAGE_KEY_COUNT, candidates::split_keys};
 
 /// The changes that are merged together. Each page waits for the store a few times.
 const SURVEY_PAGE_KEY_COUNT: usize = 4_096;
@@ -237,9 +237,12 @@ impl<'a> Pass<'a> {
             // A kept table that does not declare its owners is rewritten, which checks every row.
             let is_owned = table.owner.is_some_and(|owner| owner.table == id);
             if is_owned && table.needs_owner_check() && !plan.is_rewrite {
-                for row_keys in
-                    side.kept.list_owned_keys(table.id, &keys).await?.chunks(PAGE_KEY_COUNT)
-                {
+                let mut owned_keys = side.kept.list_owned_keys(table.id, &keys).await?;
+                owned_keys.sort_unstable();
+                let batches = split_keys(&owned_keys, &side.list_table_states(plan)).await?;
+                let pages: Vec<_> =
+                    batches.iter().flat_map(|it| it.chunks(PAGE_KEY_COUNT)).collect();
+                for row_keys in pages {
                     let mut references = Vec::new();
                     for (key, value) in self.list_unchanged_rows(plan, row_keys).await? {
                         self.list_references(plan, &key, &value, &mut references)?;

@@ -23,7 +23,11 @@ use super::{
     decisions::Winner,
     rows::RowState,
 };
-use crate::branches::{ConflictKind, PAGE_KEY_COUNT, candidates::KeyScanner, state::State};
+use crate::branches::{
+    ConflictKind, PAGE_KEY_COUNT,
+    candidates::{KeyScanner, split_keys},
+    state::State,
+};
 
 /// The units whose keys are in memory at once.
 const UNIT_GROUP_LENGTH: usize = 32;
@@ -172,12 +176,16 @@ impl SideChanges<'_> {
     }
 
     async fn inspect_rows(&self, plan: &TablePlan, keys: &[Bytes]) -> Result<Vec<RowState>> {
-        let inspect_row = |index: usize| async move {
-            self.inspect_row(plan, &keys[index], &self.read_change(plan, &keys[index]).await?).await
-        };
-        let rows = run_sorted_lookups(keys.len(), inspect_row).await;
-        tokio::task::yield_now().await;
-        rows
+        let mut rows = Vec::with_capacity(keys.len());
+        for keys in split_keys(keys, &self.list_table_states(plan)).await? {
+            let inspect_row = |index: usize| async move {
+                self.inspect_row(plan, &keys[index], &self.read_change(plan, &keys[index]).await?)
+                    .await
+            };
+            rows.extend(run_sorted_lookups(keys.len(), inspect_row).await?);
+            tokio::task::yield_now().await;
+        }
+        Ok(rows)
     }
 
     /// Selects the cheaper way to find the kept side's changes to the rows of the sorted `owners`.

@@ -18,7 +18,13 @@ async fn concurrent_readers_of_a_log_larger_than_their_memory_all_finish() -> Re
         cluster.get_main(0)?.write(create_write(&index.to_string(), "fill row 3 1000000")).await?;
     }
     let branch = cluster.get_main(1)?;
-    let count_commits = async |_| Result::<_>::Ok(branch.read_commits(1, 100).await?.len());
+    let count_commits = async |_| {
+        let mut commit_count = 0;
+        while let length @ 1.. = branch.read_commits(1 + commit_count, 100).await?.len() {
+            commit_count += length as u64;
+        }
+        Result::<u64>::Ok(commit_count)
+    };
     assert_eq!(try_join_all((0..6).map(count_commits)).await?, [24; 6]);
     Ok(())
 }

@@ -28,8 +28,8 @@ pub struct VerificationReport {
     pub fragment_count: u64,
     /// Each names a damaged object. At most 100 are kept.
     pub problems: BTreeSet<String>,
-    /// Hashes of the runs that were read.
-    verified_runs: BTreeSet<u128>,
+    /// Hashes of the runs, files and fragments that were read.
+    verified_parts: BTreeSet<u128>,
 }
 
 impl VerificationReport {
@@ -50,7 +50,7 @@ impl VerificationReport {
         self.commit_count += other.commit_count;
         self.intent_count += other.intent_count;
         self.fragment_count += other.fragment_count;
-        self.verified_runs.extend(std::mem::take(&mut other.verified_runs));
+        self.verified_parts.extend(std::mem::take(&mut other.verified_parts));
         let free_count = MAX_PROBLEM_COUNT.saturating_sub(self.problems.len());
         self.problems.extend(other.problems.into_iter().take(free_count));
     }
@@ -144,12 +144,18 @@ impl Verifier<'_> {
         let tables = self.roots.snapshot.tables();
         // The ID also changes with a run's version and lower bound, which need no second read.
         let files = tables.list_files(run).await?;
-        let hash = xxh3_128(&encode_row(&(files, run.row_count(), run.stored_bytes())));
-        if !self.earlier.verified_runs.contains(&hash)
-            && self.report.lock().verified_runs.insert(hash)
-        {
+        let is_new = |description: &[u8]| {
+            let hash = xxh3_128(description);
+            !self.earlier.verified_parts.contains(&hash)
+                && self.report.lock().verified_parts.insert(hash)
+        };
+        let is_new_run = is_new(&encode_row(&(&files, run.row_count(), run.stored_bytes())));
+        if is_new_run {
             self.report.lock().fragment_count += run.fragment_count();
-            tables.verify_run(run).await?;
+        }
+        // Different runs in one file can have equal sizes.
+        if is_new_run || files.len() == 1 {
+            tables.verify_new_parts(run, is_new).await?;
         }
         Ok(())
     }

@@ -1,7 +1,7 @@
 //! Listing and verifying the files of a run.
 
 use bytes::Bytes;
-use zograph_store::decode_object;
+use zograph_store::{decode_object, encode_object};
 
 use crate::format::{
     Block, BloomFilter, Extent, FileSlice, Fragment, FragmentIndex, create_damage_error, hash_key,
@@ -62,6 +62,12 @@ impl TableStore {
     /// Reads every file of `run` from the store, never from the cache. Checks the checksums, the
     /// key order, and that the indexes and filters agree with the rows.
     pub async fn verify_run(&self, run: &Run) -> Result<()> {
+        self.verify_new_parts(run, |_| true).await
+    }
+
+    /// Like [`verify_run`](Self::verify_run), for runs that share files and fragments. `is_new`
+    /// records the description of one, and returns false if it has been recorded before.
+    pub async fn verify_new_parts(&self, run: &Run, is_new: impl Fn(&[u8]) -> bool) -> Result<()> {
         let manifest = match &run.0.manifest {
             ManifestLocation::Inline(manifest) => manifest.clone(),
             ManifestLocation::Stored(file, extent) => {
@@ -70,10 +76,35 @@ impl TableStore {
             }
         };
         for fragment in manifest.entries.iter().map(|entry| entry.fragment) {
-            let slice = self.read_file(fragment.file, &fragment.file_extent).await?;
-            self.runtime().run_blocking(move || verify_fragment(&slice, &fragment)).await?;
+            let Fragment { file, file_extent, .. } = fragment;
+            if !is_new(&encode_object(&fragment)) {
+                continue;
+            }
+            // After an error the whole file is read, so that its damage has one description.
+            if !is_new(&encode_object(&(file, file_extent)))
+                && self.verify_fragment_range(fragment).await.is_ok()
+            {
+                continue;
+            }
+            let slice = self.read_file(file, &file_extent).await?;
+            let verify = move || {
+                slice.verify_extent(&file_extent)?;
+                verify_fragment(&slice, &fragment)
+            };
+            self.runtime().run_blocking(verify).await?;
         }
         Ok(())
+    }
+
+    async fn verify_fragment_range(&self, fragment: Fragment) -> Result<()> {
+        let Fragment { file, offset, index_extent, .. } = fragment;
+        let end = index_extent.get_range().end;
+        if offset >= end || end > fragment.file_extent.length {
+            return Err(create_damage_error(file, "a fragment is outside the file"));
+        }
+        let bytes = self.store().get_range(&file.to_key(), offset..end).await?;
+        let slice = FileSlice { file, offset, bytes };
+        self.runtime().run_blocking(move || verify_fragment(&slice, &fragment)).await
     }
 
     async fn read_file(&self, file: FileId, extent: &Extent) -> Result<FileSlice> {
@@ -90,7 +121,6 @@ fn verify_fragment(slice: &FileSlice, fragment: &Fragment) -> Result<()> {
     let require = |condition: bool, reason: &str| {
         if condition { Ok(()) } else { Err(create_damage_error(fragment.file, reason)) }
     };
-    slice.verify_extent(&fragment.file_extent)?;
     let index = FragmentIndex::decode(slice, &fragment.index_extent)?;
     let filters = index.filters.iter().map(|it| slice.decode_extent(it, BloomFilter::decode));
     let filters = filters.collect::<Result<Vec<_>>>()?;

@@ -108,3 +108,26 @@ async fn a_row_without_its_owner_is_named() {
     let problems = list_problems_after_write(&cluster, &writer, "from").await;
     assert!(problems.len() == 1 && problems[0].contains("has no owner"), "{problems:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_file_that_many_tables_share_is_read_whole_once() {
+    let harness = Harness::create(1).await;
+    let mut mutations = Vec::new();
+    for index in 0..20 {
+        let table = format!("T{index}");
+        let columns = json!([{"name": "id", "type": "int64"}]);
+        mutations.push(json!({"op": "create_table", "table": table, "kind": "node", "primary_key": "id", "columns": columns}));
+        mutations.extend((0..200 + index).map(|id| upsert(&table, json!({"id": id}))));
+    }
+    harness.commit("main", mutations.into()).await;
+    let (store, branch) =
+        (harness.database.store(), harness.database.node().get_branch("main").unwrap());
+    branch.checkpoint().await.unwrap();
+    let stored_bytes: u64 = store.list("").await.unwrap().iter().map(|object| object.size).sum();
+    let initial_bytes = store.get_statistics().get.byte_count;
+    let mut report = zograph_commit::VerificationReport::default();
+    branch.verify_storage(&mut report).await.unwrap();
+    let read_bytes = store.get_statistics().get.byte_count - initial_bytes;
+    assert!(report.problems.is_empty() && report.fragment_count >= 20, "{report:?}");
+    assert!(read_bytes < 2 * stored_bytes, "read {read_bytes} of {stored_bytes} stored bytes");
+}

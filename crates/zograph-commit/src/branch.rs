@@ -287,8 +287,44 @@ impl Branch {
     /// Returns up to `limit` consecutive commits after `after_version`, oldest first. It stops at
     /// the next checkpoint, so only an empty result means that there are no more.
     pub async fn read_commits(&self, after_version: u64, limit: usize) -> Result<Vec<Commit>> {
-        let fetch = || self.0.reader.fetch_commits(after_version, limit);
+        self.fetch_commits(after_version, limit, false).await
+    }
+
+    /// Like [`read_commits`](Self::read_commits), but fetches several segments at once, and
+    /// continues past a checkpoint while the commits are small and have fewer than `limit` keys.
+    pub async fn read_commits_across_checkpoints(
+        &self,
+        after_version: u64,
+        limit: usize,
+    ) -> Result<Vec<Commit>> {
+        self.fetch_commits(after_version, limit, true).await
+    }
+
+    async fn fetch_commits(
+        &self,
+        after_version: u64,
+        limit: usize,
+        spans_checkpoints: bool,
+    ) -> Result<Vec<Commit>> {
+        let fetch = || self.0.reader.fetch_commits(after_version, limit, spans_checkpoints);
         self.retry_read(|| self.0.scope.limit_read_time(fetch())).await
+    }
+
+    /// Returns the log entry of `version`, with no request if a cached state has it in memory.
+    pub async fn read_log_entry(&self, version: u64) -> Result<LogEntry> {
+        self.retry_read(|| self.0.reader.read_log_entry(None, version)).await
+    }
+
+    /// Starts to reconstruct the commits that a reader of the commit `first_version` needs on its
+    /// way to `last_version`, which may be lower, as far as the cache has room. It reports no error.
+    pub fn prefetch_commits(&self, first_version: u64, last_version: u64) {
+        self.0.reader.start_prefetch(first_version, last_version);
+    }
+
+    /// Reconstructs the commit `version` unless it is cached, so that the snapshots before and
+    /// after it have its rows in memory.
+    pub async fn load_commit(&self, version: u64) -> Result<()> {
+        self.retry_read(|| self.0.reader.load_commit(version)).await
     }
 
     /// Has a follower pass the payload to its [`ReadHandler`](crate::ReadHandler), and returns the

@@ -6,9 +6,9 @@ use zograph_table::{Entry, MAX_BATCH_BYTES, TreeId};
 
 use super::Reader;
 use super::history::LogRange;
+use crate::Result;
 use crate::format::{Batch, BulkEdit, Edit, LOG_TREE, LogEntry, Record, is_system_tree};
 use crate::log::Published;
-use crate::{Branch, Result};
 
 /// One commit and its changes to user trees.
 #[derive(Clone, Debug)]
@@ -50,27 +50,12 @@ impl Commit {
     }
 }
 
-impl Branch {
-    /// Returns the log entry of `version`, with no request if a cached state has it in memory.
-    pub async fn read_log_entry(&self, version: u64) -> Result<LogEntry> {
-        self.retry_read(|| self.0.reader.read_log_entry(None, version)).await
-    }
-
-    /// Starts to reconstruct the commits that a reader of the commit `first_version` needs on its
-    /// way to `last_version`, which may be lower, as far as the cache has room. It reports no error.
-    pub fn prefetch_commits(&self, first_version: u64, last_version: u64) {
-        self.0.reader.start_prefetch(first_version, last_version);
-    }
-
-    /// Reconstructs the commit `version` unless it is cached, so that the snapshots before and
-    /// after it have its rows in memory.
-    pub async fn load_commit(&self, version: u64) -> Result<()> {
-        self.retry_read(|| self.0.reader.load_commit(version)).await
-    }
-}
-
 impl Reader {
-    async fn read_log_entry(&self, latest: Option<&Published>, version: u64) -> Result<LogEntry> {
+    pub(crate) async fn read_log_entry(
+        &self,
+        latest: Option<&Published>,
+        version: u64,
+    ) -> Result<LogEntry> {
         let snapshot = match (self.find_commit_snapshot(version), latest) {
             (Some(snapshot), _) => snapshot,
             (None, Some(latest)) => latest.snapshot.clone(),
@@ -84,6 +69,7 @@ impl Reader {
         self: &Arc<Self>,
         after_version: u64,
         limit: usize,
+        spans_checkpoints: bool,
     ) -> Result<Vec<Commit>> {
         let latest = self.view.read_latest_state().await?;
         let last_version =
@@ -95,10 +81,10 @@ impl Reader {
             return Err(self.create_expired_error(&latest, after_version));
         }
         let (mut commits, mut byte_count) = (Vec::<Commit>::new(), 0);
-        let mut version = after_version + 1;
+        let (mut version, mut key_count) = (after_version + 1, 0);
         while version <= last_version {
             let range = self.locate_range(&latest, version, 0).await?;
-            if range.last_version < last_version {
+            if spans_checkpoints && range.last_version < last_version {
                 self.start_prefetch(version, last_version);
             }
             let end_version = last_version.min(range.last_version);
@@ -116,16 +102,18 @@ impl Reader {
                     let commit = Commit::from_record(entry, range.get_base_version(), record)?;
                     let row_count: usize = commit.changes.iter().map(|it| it.1.len()).sum();
                     byte_count += record.estimate_bytes() + row_count * size_of::<Entry>();
+                    key_count += row_count;
                     commits.push(commit);
-                    if byte_count >= MAX_BATCH_BYTES {
-                        return Ok(commits);
-                    }
                     version += 1;
                 }
             }
             self.check_version((version > end_version).then_some(()), version)?;
-            // The rows of the commits hold the buffers of the range, which the cache may have left.
-            if self.scope.context.history.find_batches(self.get_range_key(&range)).is_none() {
+            // The rows of the commits hold the buffers of the range, which the cache may have evicted.
+            if !spans_checkpoints
+                || byte_count >= MAX_BATCH_BYTES
+                || key_count >= limit
+                || self.scope.context.history.find_batches(self.get_range_key(&range)).is_none()
+            {
                 break;
             }
         }

@@ -144,7 +144,7 @@ impl Reader {
         Ok(Some(self.replay_range(range, version).await?.1))
     }
 
-    pub(super) async fn load_commit(&self, version: u64) -> Result<()> {
+    pub(crate) async fn load_commit(&self, version: u64) -> Result<()> {
         if self.is_commit_cached(version) {
             return Ok(());
         }
@@ -175,7 +175,7 @@ impl Reader {
     }
 
     /// Loads the segments that follow the one of `first_version` in the direction of `last_version`.
-    pub(super) fn start_prefetch(self: &Arc<Self>, first_version: u64, last_version: u64) {
+    pub(crate) fn start_prefetch(self: &Arc<Self>, first_version: u64, last_version: u64) {
         let reader = self.clone();
         // The read that needs a segment repeats a failed load, and reports its error.
         let prefetch = async move {

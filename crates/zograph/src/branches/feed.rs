@@ -87,8 +87,12 @@ impl Database {
         }
         let branch = self.get_branch(&request.branch)?;
         let mut commits = loop {
-            let commits =
-                branch.read_commits(position.version, limit.min(MAX_COMMIT_COUNT)).await?;
+            let (version, count) = (position.version, limit.min(MAX_COMMIT_COUNT));
+            // A first page waits for one segment only; its reader may need no more.
+            let commits = match request.cursor {
+                None => branch.read_commits(version, count).await?,
+                Some(_) => branch.read_commits_across_checkpoints(version, count).await?,
+            };
             if !commits.is_empty() || Instant::now() >= deadline {
                 break commits;
             }

@@ -51,12 +51,16 @@ async fn a_feed_page_spans_checkpoints_and_fetches_each_intent_once() {
     for size in 0..COMMIT_COUNT as i64 {
         harness.commit("main", json!([upsert_file(&format!("f{:06}", size * 100), size)])).await;
     }
-    let request = parse(json!({"after_version": version}));
-    let (page, round_trip_count, get_count) =
-        measure_read(&harness, async |peer| peer.database.get_changes(request).await).await;
-    let sizes = page.unwrap().changes.into_iter().map(|change| get_sizes(&to_json(change)));
+    let read_two_pages = async |peer: &Harness| {
+        let get_page = async |request| peer.database.get_changes(parse(request)).await.unwrap();
+        let first = get_page(json!({"after_version": version})).await;
+        let second = get_page(json!({"cursor": first.next_cursor})).await;
+        first.changes.into_iter().chain(second.changes)
+    };
+    let (changes, round_trip_count, get_count) = measure_read(&harness, read_two_pages).await;
+    let sizes = changes.map(|change| get_sizes(&to_json(change)));
     assert!(sizes.eq((0..COMMIT_COUNT as i64).map(|size| [Some(-1), Some(size)])));
-    assert!(round_trip_count < 50, "{round_trip_count} round trips");
+    assert!(round_trip_count < 60, "{round_trip_count} round trips");
     assert!(get_count < 2 * COMMIT_COUNT, "{get_count} gets");
 }
 

@@ -1,0 +1,64 @@
+# Reading history: the feed, row histories, diffs and verification
+
+## The problem
+
+On the emulator's `s3` profile a row's history gave 33 versions a second, the feed of one-at-a-time
+commits 223 commits a second, and a cold diff 26,000 rows a second. Each was a chain of round trips:
+
+| Read | Round trips in sequence |
+|---|---|
+| Row history | One read of the head per version, for its log entry. Then one segment at a time |
+| Feed | The old row of each commit after that of the previous one. Every intent twice, for the commit and for its snapshot. A page ended at each checkpoint |
+| Diff | 512 point lookups at a time, but 512 adjacent keys are in one or two blocks |
+
+A first guess, that a snapshot was rebuilt per version, was wrong: one snapshot already served a segment.
+
+## The design
+
+- A log entry comes from the memtable of a cached snapshot, or from the view, with no read of the head.
+- `HistoryCache` keeps a segment's decoded batches (64 MiB) beside its snapshot, with a lock per segment.
+- Up to 8 segments (48 MiB of snapshots, judged by the recent ones) load in the background, in the
+  reader's direction. A row history starts that after 16 changes that are at most 128 versions apart on
+  average. A request with a cursor reads ahead of its page.
+- A feed page with a cursor spans checkpoints and has up to 10,000 commits. It loads the blocks of its old
+  rows concurrently (16 MiB of rows), and then runs the same sequential code as before.
+- A diff reads each side with one scan, and returns to lookups after 32 skipped rows per key.
+- Verification reads a file whole once, and its other fragments by range. Before, each tree of a
+  checkpoint read the shared file whole.
+
+## Measurements
+
+Dev build, `serve --threads 4`, a new server process per run, `emulator --profile s3`, a Python client
+whose JSON parsing is included, 32 cores at a load of 45 to 70. One run before; several after, all
+listed. Runs marked * were stopped after 25 or 30 s. The feeds' changes had equal hashes before and after.
+The runs after predate the rule that a first feed page ends at a checkpoint, which adds one page.
+
+| Read | Before | After |
+|---|--:|--:|
+| History of 3,001 versions, pages of 100 | 33/s* | 2.7, 2.2, 2.3 s |
+| The same, `limit=3100` | 34/s* | 2.0, 1.7, 1.8 s |
+| Feed, 3,000 commits with an intent each | 223/s | 1,312, 1,629, 1,356/s |
+| Feed, 60,000 commits of 500 writers to 100,000 rows, `limit=1000` | 3,898/s | 7,757, 9,586, 6,428/s |
+| The same, `limit=10000` | 3,279/s | 11,905, 12,291, 13,157/s |
+| Diff of 1 M updated rows, `summary` | 25,800/s* | 3.8 s |
+| The same, all rows in pages of 100,000 | 20,300/s* | 17.2 s |
+| `verify` of 10 tables and 1,511 commits, 5.4 MB stored | 26.1 MB read | 8.7 MB read |
+
+The diff's scan and the verification are single changes. The changes to the feed and the row history were
+measured only together.
+
+## Limits, and options not taken
+
+- Commits that have an intent each need a get each, and the profile allows 5,500 reads a second per prefix.
+  20,000 a second would need one object per segment, which is a change of format.
+- After the first page, 10,000 commits take 350 to 670 ms at the server, on one core, with a flat profile.
+  A page of 1,000 takes about 65 ms, including its read of the head.
+- Larger batches of lookups for a diff were not tried: only 512 are pending at once, and each fills the row cache.
+- 100 queries that each delete 10,000 of 1 M rows take 25.8 s, 0.25 s each from first to last, without
+  any of these changes. That is linear; less needs fewer commits.
+
+## What failed
+
+- First pages that spanned checkpoints differed from the answers recorded with format 1, and made a reader
+  of a few commits wait for 8 segments. They end at the checkpoint again.
+- Ending `read_commits` at 16 MiB within a segment saved no memory, because the rows share its buffers.

@@ -87,7 +87,8 @@ async fn every_endpoint_lists_the_fields_that_it_accepts() {
                     schema["properties"].as_object().unwrap().keys().map(|name| &**name).collect()
                 }
                 (None, Some(parameters)) if method != "post" && !path.contains('{') => {
-                    parameters.iter().map(|it| it["name"].as_str().unwrap()).collect()
+                    let fields = parameters.iter().filter(|it| it["in"] == "query");
+                    fields.map(|it| it["name"].as_str().unwrap()).collect()
                 }
                 _ => continue,
             };

@@ -198,9 +198,9 @@ impl Branch {
     /// Waits a bounded time for a checkpoint that has started, and returns the state after it.
     pub(crate) async fn read_state_after_checkpoint(&self) -> Result<Snapshot> {
         let (_, mut snapshot) = self.read_state().await?;
-        let sealed_position = snapshot.control().sealed_position;
+        let sealed_position = snapshot.get_control().sealed_position;
         for _ in 0..POLLS_PER_CHECKPOINT_REQUEST {
-            if snapshot.control().get_checkpoint_position() >= sealed_position {
+            if snapshot.get_control().get_checkpoint_position() >= sealed_position {
                 break;
             }
             self.wait_for_next_poll().await;

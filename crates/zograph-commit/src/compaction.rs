@@ -263,7 +263,7 @@ impl Worker<'_> {
                 Err(error) if error.code == ErrorCode::Conflict => {
                     // While the claim holds, only a commit can have removed the inputs.
                     let (_, latest) = self.job.branch().read_state().await?;
-                    latest.control().find_job(self.job.id()).ok_or(error)?;
+                    latest.get_control().find_job(self.job.id()).ok_or(error)?;
                     self.report.lock().replaced_tree_count += 1;
                     return Ok(());
                 }

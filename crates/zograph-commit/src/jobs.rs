@@ -190,7 +190,7 @@ impl Branch {
             self.submit(Request::Job(JobOperation::AbortIfOverdue(id))).await?;
         }
         let status = self.read_system_trees(|snapshot| async move {
-            match snapshot.control().find_job(id) {
+            match snapshot.get_control().find_job(id) {
                 Some(job) => Ok(Some(describe_open_job(job))),
                 None => snapshot.get_row(JOB_TREE, &id.encode_key()).await,
             }
@@ -250,7 +250,7 @@ impl Branch {
         let heartbeats = self.clone().send_heartbeats(id, timeout, Arc::clone(&progress), sender);
         let heartbeats = self.runtime().spawn(heartbeats);
         let (_, base) = self.read_state().await?;
-        let Some(entry) = base.control().find_job(id) else {
+        let Some(entry) = base.get_control().find_job(id) else {
             // The cause tells the caller whether the same job is worth starting again.
             return Err(match self.get_job(id).await {
                 Ok(JobStatus { state: JobState::Failed(cause), .. }) => cause,

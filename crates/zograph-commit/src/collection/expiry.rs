@@ -89,7 +89,8 @@ impl Collector {
 
 /// Only whole segments expire, so these states would stay forever on a branch that is idle.
 fn has_superseded_states_in_tail(snapshot: &Snapshot) -> bool {
-    snapshot.version() > snapshot.control().checkpoint.map_or(0, |checkpoint| checkpoint.version)
+    snapshot.version()
+        > snapshot.get_control().checkpoint.map_or(0, |checkpoint| checkpoint.version)
         || !snapshot.layout.added_runs.is_empty()
 }
 
@@ -118,7 +119,7 @@ async fn choose_bounds(
     old_files: &OldFiles,
     idle_version: Option<u64>,
 ) -> Result<Bounds> {
-    let control = snapshot.control();
+    let control = snapshot.get_control();
     let mut bounds = Bounds { min_file_sequence: old_files.sequence_limit, ..control.bounds };
     let mut segments =
         snapshot.scan_segments(select_segments_after(bounds.min_version, bounds.min_position));

@@ -68,7 +68,9 @@ impl Collector {
             return Ok(Some(nonces));
         }
         let get_min_version = |name: &str| {
-            roots.get(name).map_or(0, |roots: &Roots| roots.snapshot.control().bounds.min_version)
+            roots
+                .get(name)
+                .map_or(0, |roots: &Roots| roots.snapshot.get_control().bounds.min_version)
         };
         let compare_bounds = |name: String| async move {
             let stored = self.node.get_branch(&name)?.read_head().await?;

@@ -27,7 +27,7 @@ impl Collector {
         }
         statuses.sort_unstable();
         statuses.truncate(statuses.len().saturating_sub(MIN_STATUS_COUNT));
-        statuses.retain(|(position, _)| *position <= snapshot.control().bounds.min_position);
+        statuses.retain(|(position, _)| *position <= snapshot.get_control().bounds.min_position);
         for batch in statuses.chunks(MAX_STATUSES_PER_REQUEST) {
             let keys = batch.iter().map(|(_, key)| key.clone().into()).collect();
             branch.submit(Request::Job(JobOperation::DeleteStatuses(keys))).await?;

@@ -303,7 +303,7 @@ impl Collector {
             roots.pins.retain(|pin| !self.is_released(pin));
             let planned = self.state.lock().planned_bounds.get(&branch.name().owner()).copied();
             roots.bounds =
-                roots.snapshot.control().compute_raised_bounds(planned.unwrap_or_default());
+                roots.snapshot.get_control().compute_raised_bounds(planned.unwrap_or_default());
         }
         Ok(roots)
     }

@@ -88,14 +88,14 @@ impl Roots {
         let confirmed = branch.0.peers.confirm_head(published.clone()).await?;
         let is_same_state = confirmed.head.state.position == snapshot.position();
         let stored = if is_same_state { confirmed } else { published };
-        let bounds = snapshot.control().bounds;
+        let bounds = snapshot.get_control().bounds;
         Ok(Self { branch: branch.clone(), stored, snapshot, bounds, pins: Vec::new() })
     }
 
     /// The roots of `stored`, which need not be the latest head of `branch`.
     pub(crate) async fn load(branch: &Branch, stored: Arc<StoredHead>) -> Result<Self> {
         let snapshot = branch.0.log.load_head_snapshot(&stored.head).await?;
-        let (bounds, pins) = (snapshot.control().bounds, snapshot.list_all_pins().await?);
+        let (bounds, pins) = (snapshot.get_control().bounds, snapshot.list_all_pins().await?);
         Ok(Self { branch: branch.clone(), stored, snapshot, bounds, pins })
     }
 
@@ -147,7 +147,7 @@ impl Roots {
     /// The range that a pin protects. It leaves out the runs that were added after the pin, so
     /// that the pins of two branches never keep each other alive.
     pub(super) async fn locate_pin(&self, version: u64, position: u64) -> Result<RetainedRange> {
-        if position >= self.snapshot.control().get_checkpoint_position() {
+        if position >= self.snapshot.get_control().get_checkpoint_position() {
             return Ok(self.create_tail(position, version));
         }
         let keys = select_segments_after(version, position);
@@ -210,9 +210,9 @@ impl Roots {
     fn create_tail(&self, max_position: u64, max_version: u64) -> RetainedRange {
         let added_runs = self.snapshot.layout.added_runs.iter();
         let added_runs = added_runs.filter(|added| added.0 <= max_position);
-        let checkpoint_position = self.snapshot.control().get_checkpoint_position();
+        let checkpoint_position = self.snapshot.get_control().get_checkpoint_position();
         RetainedRange {
-            base: self.snapshot.control().checkpoint,
+            base: self.snapshot.get_control().checkpoint,
             // The head also lists some intents from before the checkpoint, which no reader needs.
             intents: self.stored.head.intents.select(checkpoint_position, u64::MAX),
             last_position: self.snapshot.position(),

@@ -83,7 +83,7 @@ async fn write_checkpoint(
     let dropped_version = sealed.layout.dropped_version;
     let checkpoint = Checkpoint { state: sealed.state.clone(), trees, dropped_version };
     committer.scope.store().put_immutable(&file.to_key(), encode_object(&checkpoint)).await?;
-    let control = sealed.control();
+    let control = sealed.get_control();
     let segment = Box::new(Segment {
         base: control.checkpoint,
         end: CheckpointRef { file, position: sealed.position(), version: sealed.version() },

@@ -73,7 +73,7 @@ impl Evaluation {
     /// Whether `request` would have the same evaluation on `current`, the newest state.
     pub(super) fn check_validity(&self, request: &Request, current: &Snapshot) -> Validity {
         match self.validity {
-            Validity::Valid if self.has_same_control(request, current.control()) => {
+            Validity::Valid if self.has_same_control(request, current.get_control()) => {
                 self.reads.check_memtables(&self.base, current)
             }
             Validity::Valid => Validity::Invalid(None),
@@ -88,7 +88,7 @@ impl Evaluation {
         if self.validity != Validity::Valid || self.is_fault() {
             return;
         }
-        if !self.has_same_control(request, current.control()) {
+        if !self.has_same_control(request, current.get_control()) {
             self.validity = Validity::Invalid(None);
             return;
         }

@@ -100,7 +100,7 @@ impl Maintenance {
     /// branch is more than the commit does. A client's next request has one tick to arrive.
     fn has_lone_request_ended(&mut self, published: &Published, pending_count: usize) -> bool {
         self.committer.has_lone_request()
-            && published.snapshot.control().jobs.is_empty()
+            && published.snapshot.get_control().jobs.is_empty()
             && (pending_count == 0 || self.lone_reply_at.is_some())
             && self.lone_reply_at.get_or_insert_with(Instant::now).elapsed() >= TICK_INTERVAL
     }
@@ -145,7 +145,7 @@ impl Maintenance {
         self.memtable_reservation = None;
         self.memtable_reservation = Some(budget.memtables.reserve(memtable_bytes as usize));
         let byte_limit = if budget.needs_checkpoints() { IDLE_TAIL_BYTES } else { byte_limit };
-        let control = published.snapshot.control();
+        let control = published.snapshot.get_control();
         // A checkpoint's own records never justify the next one.
         let is_due = published.head.head.count_tail_intents() >= intent_limit.max(4)
             || memtable_bytes >= byte_limit
@@ -187,7 +187,7 @@ impl Maintenance {
 
     fn schedule_aborts(&mut self, published: &Published) {
         let now_ms = self.committer.scope.store().estimate_clock_ms();
-        let jobs = published.snapshot.control().jobs.iter();
+        let jobs = published.snapshot.get_control().jobs.iter();
         let overdue: Vec<_> =
             jobs.filter(|job| job.deadline_ms < now_ms).map(|job| job.id).collect();
         self.overdue_jobs.retain(|id, _| overdue.contains(id));

@@ -56,7 +56,8 @@ pub(super) fn plan_merges(
             name.as_str() == MAIN_BRANCH || tree.layers.len() > MAX_INHERITED_LAYERS;
         let candidates = tree.layers.iter().zip(&tree.orders).map(|(layer, &order)| {
             let Layer::Run(run) = layer else { return None };
-            let is_free = !busy.contains(&run.id()) && !snapshot.control().is_claimed(id, order);
+            let is_free =
+                !busy.contains(&run.id()) && !snapshot.get_control().is_claimed(id, order);
             (is_free && (may_rewrite_inherited || run.owner() == name.owner())).then_some(run)
         });
         let candidates: Vec<_> = candidates.collect();

@@ -23,7 +23,7 @@ impl Snapshot {
     pub(crate) async fn choose_purged_version(&self, tree: TreeId, runs: &[Run]) -> Result<u64> {
         let mut version = get_max_version(runs);
         if !is_system_tree(tree) {
-            version = version.min(self.control().bounds.min_version);
+            version = version.min(self.get_control().bounds.min_version);
             version = version.min(self.find_oldest_pinned_version().await?.unwrap_or(version));
         }
         Ok(version)

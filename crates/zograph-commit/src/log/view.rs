@@ -235,7 +235,7 @@ impl View {
             if snapshot.position() >= head.intents.get_previous_position() {
                 match self.log.fetch_tail(head, snapshot.position()).await {
                     Ok(batches) => {
-                        let revision = snapshot.control().revision;
+                        let revision = snapshot.get_control().revision;
                         if let Err(error) = snapshot.replay(&batches, last_position) {
                             self.current.send_replace(Current::default());
                             return Err(error);
@@ -281,7 +281,7 @@ impl View {
 fn limit_deferred_edits(snapshot: &mut Snapshot, previous_revision: u64) {
     let edit_count = snapshot.layout.deferred_edits.len();
     if edit_count > MAX_DEFERRED_EDITS
-        || snapshot.control().revision != previous_revision
+        || snapshot.get_control().revision != previous_revision
         || (edit_count > 0 && snapshot.layout.count_memtable_bytes() > MAX_DEFERRED_BYTES)
     {
         Layout::apply_deferred_edits(&mut snapshot.layout);

@@ -64,7 +64,7 @@ impl JobOperation {
             }
             Self::AbortIfOverdue(id) => {
                 transaction.watch_position();
-                let job = transaction.snapshot().control().find_job(*id);
+                let job = transaction.snapshot().get_control().find_job(*id);
                 if job.is_some_and(|job| job.deadline_ms < now_ms) {
                     abort_overdue_job(scope, transaction, *id);
                 }
@@ -122,7 +122,7 @@ async fn open_job(
 
 /// Fails with the reason why the job ended, unless it is open.
 pub(crate) async fn require_open_job(transaction: &Transaction, id: JobId) -> Result<OpenJob> {
-    if let Some(job) = transaction.snapshot().control().find_job(id) {
+    if let Some(job) = transaction.snapshot().get_control().find_job(id) {
         return Ok(job.clone());
     }
     Err(match transaction.get_row::<JobStatus>(JOB_TREE, &id.encode_key()).await? {
@@ -138,7 +138,7 @@ pub(crate) async fn require_open_job(transaction: &Transaction, id: JobId) -> Re
 pub(crate) fn close_job(transaction: &mut Transaction, id: JobId, state: JobState) {
     let is_closing =
         transaction.edits.iter().any(|edit| matches!(edit, Edit::CloseJob(other) if *other == id));
-    if let Some(job) = transaction.snapshot().control().find_job(id).filter(|_| !is_closing) {
+    if let Some(job) = transaction.snapshot().get_control().find_job(id).filter(|_| !is_closing) {
         let status = JobStatus { kind: job.kind.clone(), state, progress: job.progress.clone() };
         transaction.put(JOB_TREE, id.encode_key(), encode_row(&status));
         transaction.edits.push(Edit::CloseJob(id));
@@ -159,7 +159,7 @@ pub(crate) fn free_write_id(
     cancel: bool,
     now_ms: u64,
 ) -> Result<()> {
-    let jobs = &transaction.snapshot().control().jobs;
+    let jobs = &transaction.snapshot().get_control().jobs;
     let hash = (!jobs.is_empty()).then(|| compute_digest(write_id));
     match jobs.iter().find(|job| job.write_id_hash == hash).cloned() {
         None => Ok(()),

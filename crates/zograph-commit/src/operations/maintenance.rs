@@ -130,7 +130,10 @@ fn decide_rewrite(
     };
     match writer {
         RewriteWriter::Job(id) => {
-            if !snapshot.control().find_job(id).is_some_and(|job| job.claim.contains(rewrite.tree))
+            if !snapshot
+                .get_control()
+                .find_job(id)
+                .is_some_and(|job| job.claim.contains(rewrite.tree))
             {
                 return Err(create_conflict("the job is not open, or has not claimed the tree"));
             }
@@ -138,7 +141,7 @@ fn decide_rewrite(
         RewriteWriter::Committer { file_sequence } => {
             transaction.require_files(file_sequence, None)?;
             let oldest_order = tree.orders[index + rewrite.inputs.len() - 1];
-            if snapshot.control().is_claimed(rewrite.tree, oldest_order) {
+            if snapshot.get_control().is_claimed(rewrite.tree, oldest_order) {
                 return Err(create_conflict("a job has claimed the input runs"));
             }
         }

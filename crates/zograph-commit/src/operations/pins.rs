@@ -77,7 +77,7 @@ impl PinOperation {
 /// A position below the bounds is still whole only while another pin protects it.
 async fn check_retained(pin: &Pin, transaction: &Transaction) -> Result<()> {
     let siblings = KeyRange::with_prefix(&encode_position_prefix(pin));
-    if pin.position >= transaction.snapshot().control().bounds.min_position
+    if pin.position >= transaction.snapshot().get_control().bounds.min_position
         || !transaction.scan(PIN_TREE, siblings, 1).await?.is_empty()
     {
         return Ok(());

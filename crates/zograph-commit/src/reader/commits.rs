@@ -77,7 +77,7 @@ impl Reader {
         if last_version <= after_version {
             return Ok(Vec::new());
         }
-        if after_version < latest.snapshot.control().bounds.min_version {
+        if after_version < latest.snapshot.get_control().bounds.min_version {
             return Err(self.create_expired_error(&latest, after_version));
         }
         let (mut commits, mut byte_count) = (Vec::<Commit>::new(), 0);

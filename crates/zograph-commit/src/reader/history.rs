@@ -151,7 +151,7 @@ impl Reader {
         let loading = async {
             let latest = self.read_state_with(version).await?;
             self.check_version_exists(&latest, version)?;
-            if version > latest.snapshot.control().bounds.min_version {
+            if version > latest.snapshot.get_control().bounds.min_version {
                 let range = self.locate_range(&latest, version, 0).await?;
                 self.reconstruct_commit(&range, version).await?;
             }
@@ -187,7 +187,7 @@ impl Reader {
 
     async fn prefetch_ranges(&self, first_version: u64, last_version: u64) -> Result<()> {
         let latest = self.read_state_with(first_version).await?;
-        let (history, control) = (&self.scope.context.history, latest.snapshot.control());
+        let (history, control) = (&self.scope.context.history, latest.snapshot.get_control());
         let is_ascending = first_version < last_version;
         let checkpoint_version = control.checkpoint.map_or(0, |checkpoint| checkpoint.version);
         let versions = first_version.min(last_version).max(control.bounds.min_version + 1)
@@ -228,7 +228,7 @@ impl Reader {
         version: u64,
     ) -> Result<(LogRange, Option<u64>)> {
         self.check_version_exists(latest, version)?;
-        if version >= latest.snapshot.control().bounds.min_version {
+        if version >= latest.snapshot.get_control().bounds.min_version {
             return Ok((self.locate_range(latest, version + 1, 0).await?, None));
         }
         let position = latest.snapshot.find_pinned_position(version).await?;
@@ -243,7 +243,7 @@ impl Reader {
         version: u64,
         position: u64,
     ) -> Result<LogRange> {
-        let checkpoint = latest.snapshot.control().checkpoint;
+        let checkpoint = latest.snapshot.get_control().checkpoint;
         if checkpoint.is_none_or(|end| (end.version, end.position) < (version, position)) {
             let intents = latest.head.head.intents.clone();
             return Ok(LogRange {
@@ -296,7 +296,7 @@ impl Reader {
     }
 
     pub(super) fn create_expired_error(&self, latest: &Published, version: u64) -> Error {
-        let min_version = latest.snapshot.control().bounds.min_version;
+        let min_version = latest.snapshot.get_control().bounds.min_version;
         let name = self.scope.name().as_str();
         let message = format!(
             "version {version} of branch {name:?} has expired; the oldest retained is {min_version}"

@@ -52,7 +52,7 @@ impl Snapshot {
     }
 
     /// The jobs, retention bounds and checkpoint at [`position`](Self::position).
-    pub fn control(&self) -> &Control {
+    pub fn get_control(&self) -> &Control {
         &self.state.control
     }
 

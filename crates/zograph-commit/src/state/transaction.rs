@@ -397,7 +397,7 @@ impl Transaction {
     /// snapshot of this branch from which existing runs were taken, if any. Runs of another
     /// branch need a pin there.
     pub fn require_files(&mut self, file_sequence: u64, position: Option<u64>) -> Result<()> {
-        let bounds = self.snapshot.control().bounds;
+        let bounds = self.snapshot.get_control().bounds;
         if file_sequence < bounds.min_file_sequence
             || position.is_some_and(|position| position < bounds.min_position)
         {

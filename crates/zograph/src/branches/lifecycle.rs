@@ -257,7 +257,7 @@ impl Database {
         let position = snapshot.position();
         let prepare = |snapshot| Adoption::prepare(&options.branch, snapshot, &namer, false);
         // Only a tag or a pin retains this version, and it could be released before the commit.
-        if position < latest.control().bounds.min_position {
+        if position < latest.get_control().bounds.min_position {
             let (_, prepared) =
                 self.pin_source(&options.branch, Some(version), options, prepare).await?;
             return Ok(prepared?.0);

@@ -28,7 +28,7 @@ impl Database {
         Ok(RetentionInfo {
             retention_s: retention.period.as_secs(),
             inherited: retention.is_inherited,
-            min_retained_version: snapshot.control().bounds.min_version.max(1),
+            min_retained_version: snapshot.get_control().bounds.min_version.max(1),
         })
     }
 

@@ -357,7 +357,7 @@ async fn job_revalidates_the_commits_that_arrive_meanwhile() {
                 tokio::join!(biased; peer.merge("work", "main", "fail"), interfere);
             assert_error(merged, code, "merge conflict");
             assert_eq!(harness.commit("main", json!([])).await, version + 1);
-            assert!(main.read_state().await.unwrap().1.control().jobs.is_empty());
+            assert!(main.read_state().await.unwrap().1.get_control().jobs.is_empty());
         }
     }
 }

@@ -47,3 +47,15 @@ merges row by row as it did.
 
 A table that both sides created has no common files, so each later merge whose base is on the other branch
 scans it. That was so before. Identities are never forgotten: 8 bytes for each unified object.
+
+## A table that one merge base has replaced
+
+"Criss-cross bases need no rule of their own" was wrong. One base changed `Note`, the other dropped it and created
+another, and one side later unified the two. That side's aliases gave both tables one ID in the bases too, so their
+merge held the old table's new rows and index as undisputed. The side that had only the new table seemed to have
+deleted them, and the merge removed them without a conflict. The simulator found the missing index.
+
+The merge of the bases now compares identities, and leaves out a table whose ID another table has in one base. The
+old table's rows and indexes count as added by the side that kept them. A conflict would also be defensible, since the
+other side has dropped them, but one ID cannot stand for a disputed table and an undisputed one in the same base.
+Columns have no such rule: a replaced column that a side has unified is one column in the bases too.

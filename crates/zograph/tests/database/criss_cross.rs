@@ -102,3 +102,36 @@ async fn diff_omits_the_changes_of_every_merge_base() {
         changes.iter().map(|change| json!([change["before"]["size"], change["after"]["size"]]));
     assert_eq!(Json::from_iter(sizes), json!([[1, 2]]));
 }
+
+/// One merge base has changed the table `Note`, and the other has replaced it. The branch `unified`
+/// has merged the two tables into one, and the branch `changed` has only the new one.
+#[tokio::test(start_paused = true)]
+async fn table_that_one_base_replaced_keeps_its_rows_and_index_once_unified() {
+    let columns = json!([{"name": "id", "type": "int64"}, {"name": "label", "type": "int64"}]);
+    let create = json!({"op": "create_table", "table": "Note", "kind": "node", "primary_key": "id", "columns": columns});
+    let drop = json!([{"op": "drop_table", "table": "Note"}]);
+    let upsert_note = |id: i64| upsert("Note", json!({"id": id, "label": id}));
+    for [source, target] in [["unified", "changed"], ["changed", "unified"]] {
+        let harness = Harness::create(1).await;
+        harness.commit("main", json!([create, upsert_note(1)])).await;
+        harness.fork("changed", "main").await;
+        harness.commit("changed", json!([upsert_note(2)])).await;
+        harness.create_index("changed", "Note", "label").await.unwrap();
+        harness.commit("main", drop.clone()).await;
+        harness.fork("unified", "main").await;
+        harness.commit("main", json!([create, upsert_note(3)])).await;
+        for [source, target] in [["changed", "unified"], ["main", "unified"], ["main", "changed"]] {
+            harness.merge(source, target, "source").await.unwrap();
+        }
+        let expected = harness.dump("unified", None).await;
+        assert_eq!(
+            harness.diff(json!({"from_branch": "changed", "to_branch": "unified"})).await.len(),
+            2
+        );
+        harness.merge(source, target, "source").await.unwrap();
+        assert_eq!(harness.dump(target, None).await, expected);
+        let request = json!({"from_branch": "main", "to_branch": target});
+        let diff = harness.database.get_diff(parse(request)).await.unwrap();
+        assert_eq!(diff.index_changes.len(), 1);
+    }
+}

@@ -4,6 +4,7 @@
 //! That merge resolves no conflict. The property, row or definition on which the merge bases
 //! conflict is *ambiguous*: it counts as changed on both sides, and nothing else does.
 
+mod replaced;
 mod resolved;
 mod schema;
 
@@ -13,7 +14,7 @@ use futures::{FutureExt, future::BoxFuture};
 use zograph_commit::{Error, ErrorCode, Result};
 use zograph_graph::{IdTranslator, Schema, TableId};
 
-use self::schema::merge_base_schemas;
+use self::{replaced::remove_replaced_tables, schema::merge_base_schemas};
 use super::{
     conflicts::Sides,
     drops::{DroppedItem, find_modified_items},
@@ -38,6 +39,8 @@ pub(in crate::branches) struct MergedBase {
     base: Option<Base>,
     left: Base,
     right: State,
+    /// The schemas of `base`, `right` (the source) and `left` (the target), without replaced tables.
+    input_schemas: Sides<Schema>,
     schema: Arc<Schema>,
     /// The tables and columns of `schema` that one merge base has dropped and another has changed.
     ambiguous_drops: BTreeSet<DroppedItem>,
@@ -110,10 +113,16 @@ impl Base {
         }
         let base_schema = base.as_ref().map_or(&empty, |base| base.get_schema());
         let schemas = Sides { base: base_schema, source: &right.schema, target: left.get_schema() };
-        let (schema, mut ambiguous_drops) = merge_base_schemas(schemas, &modified_items);
-        ambiguous_drops.extend(left.list_ambiguous_drops());
+        let (input_schemas, replaced_ids) = remove_replaced_tables(schemas);
+        modified_items.retain(|(id, _)| !replaced_ids.contains(id));
+        let (schema, mut ambiguous_drops) =
+            merge_base_schemas(input_schemas.as_ref(), &modified_items);
+        let is_in_left =
+            |(id, _): &DroppedItem| input_schemas.target.find_table_by_id(*id).is_some();
+        ambiguous_drops.extend(left.list_ambiguous_drops().into_iter().filter(is_in_left));
         let schema = Arc::new(schema);
-        Ok(Self::Merged(Box::new(MergedBase { base, left, right, schema, ambiguous_drops })))
+        let merged = MergedBase { base, left, right, input_schemas, schema, ambiguous_drops };
+        Ok(Self::Merged(Box::new(merged)))
     }
 
     pub(super) fn get_schema(&self) -> &Schema {
@@ -162,17 +171,16 @@ impl Base {
 impl MergedBase {
     fn get_value<'a>(&'a self, id: TableId, key: &'a [u8]) -> BoxFuture<'a, Result<BaseValue>> {
         let get = async move {
-            let schemas = Sides {
-                base: self.base.as_ref().map(Base::get_schema),
-                source: Some(&*self.right.schema),
-                target: Some(self.left.get_schema()),
-            };
-            let tables = schemas.map(|schema| schema?.find_table_by_id(id).cloned());
+            let tables = self.input_schemas.as_ref().map(|it| it.find_table_by_id(id).cloned());
             let (left, right) =
                 futures::try_join!(self.left.get_value(id, key), self.right.get_value(id, key))?;
+            // A replaced table has rows under `id`, but is not in `tables`.
+            let left = if tables.target.is_some() { left } else { BaseValue::Known(None) };
+            let right = right.filter(|_| tables.source.is_some());
             let base = match &self.base {
                 // The drop of a table that this base keeps has deleted no rows.
                 _ if tables.source.is_none() || tables.target.is_none() => BaseValue::Known(None),
+                Some(_) if tables.base.is_none() => BaseValue::Known(None),
                 Some(base) => base.get_value(id, key).await?,
                 None => BaseValue::Unknown,
             };

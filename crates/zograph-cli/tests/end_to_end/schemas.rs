@@ -81,14 +81,18 @@ async fn every_endpoint_lists_the_fields_that_it_accepts() {
     for (path, operations) in document["paths"].as_object().unwrap() {
         for (method, operation) in operations.as_object().unwrap() {
             let body = operation.pointer("/requestBody/content/application~1json/schema/$ref");
-            let expected: BTreeSet<&str> = match (body, operation["parameters"].as_array()) {
-                (Some(reference), _) => {
+            let parameters = operation["parameters"].as_array().into_iter().flatten();
+            let query_names: BTreeSet<&str> = parameters
+                .filter(|it| it["in"] == "query")
+                .map(|it| it["name"].as_str().unwrap())
+                .collect();
+            let expected: BTreeSet<&str> = match body {
+                Some(reference) => {
                     let schema = document.pointer(&reference.as_str().unwrap()[1..]).unwrap();
                     schema["properties"].as_object().unwrap().keys().map(|name| &**name).collect()
                 }
-                (None, Some(parameters)) if method != "post" && !path.contains('{') => {
-                    let fields = parameters.iter().filter(|it| it["in"] == "query");
-                    fields.map(|it| it["name"].as_str().unwrap()).collect()
+                None if !query_names.is_empty() && method != "post" && !path.contains('{') => {
+                    query_names
                 }
                 _ => continue,
             };

@@ -48,7 +48,7 @@ merges row by row as it did.
 A table that both sides created has no common files, so each later merge whose base is on the other branch
 scans it. That was so before. Identities are never forgotten: 8 bytes for each unified object.
 
-## A table that one merge base has replaced
+## A table or column that one merge base has replaced
 
 "Criss-cross bases need no rule of their own" was wrong. One base changed `Note`, the other dropped it and created
 another, and one side later unified the two. That side's aliases gave both tables one ID in the bases too, so their
@@ -58,4 +58,5 @@ deleted them, and the merge removed them without a conflict. The simulator found
 The merge of the bases now compares identities, and leaves out a table whose ID another table has in one base. The
 old table's rows and indexes count as added by the side that kept them. A conflict would also be defensible, since the
 other side has dropped them, but one ID cannot stand for a disputed table and an undisputed one in the same base.
-Columns have no such rule: a replaced column that a side has unified is one column in the bases too.
+A replaced column lost its values in the same way, and follows the same rule. There the simulator's model shared the
+mistake, so it now records the identities of each base's columns.

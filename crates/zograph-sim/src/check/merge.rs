@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use zograph::ErrorCode::{self, Conflict};
 use zograph::branches::OnConflict;
 
-use super::tables::identity::{group_tables, unite_identities};
+use super::tables::identity::{group_tables, remove_replaced_columns, unite_identities};
 use super::tables::{ColumnId, Key, Row, TableSchema, TableState, Tables};
 use crate::workload::{ADDED_COLUMN_DEFAULT, Table};
 
@@ -48,13 +48,20 @@ fn list_keys(states: &[Option<&TableState>]) -> BTreeSet<Key> {
 
 impl Merged {
     /// Merges two merge bases. Without their own `base`, every row in which they differ is unknown.
-    pub(super) fn combine_bases(base: Option<Self>, left: Self, right: &Tables) -> Self {
-        let base = base.unwrap_or_else(|| {
+    pub(super) fn combine_bases(base: Option<Self>, mut left: Self, right: &Tables) -> Self {
+        let mut base = base.unwrap_or_else(|| {
             let tables = left.tables.0.iter().chain(&right.0);
             let keys =
                 tables.flat_map(|(table, state)| state.rows.keys().map(|key| (*table, *key)));
             Self { unknown_rows: keys.collect(), ..Self::default() }
         });
+        let right = &mut right.clone();
+        remove_replaced_columns([&mut base.tables, right, &mut left.tables]);
+        left.ambiguous_drops.retain(|(table, column)| {
+            let columns = left.tables.get(*table).map(|state| &state.schema.columns);
+            column.is_none_or(|id| columns.is_ok_and(|columns| columns.contains_key(&id)))
+        });
+        let right = &*right;
         let modified_items = &base.list_modified_items([&right.clone().into(), &left]);
         let mut merged = Self { tables: Tables::default(), ..left.clone() };
         for table in Table::ALL {

@@ -206,10 +206,10 @@ impl Timelines {
         let mut bases = self.find_merge_bases(common).into_iter();
         let first = bases.next()?;
         let (mut merged, mut ancestry) =
-            (first.tables.clone().rename_ids(renames).into(), first.ancestry.clone());
+            (first.tables.translate_base(renames).into(), first.ancestry.clone());
         for next in bases {
             let base = self.compute_base(&intersect_ancestries(&ancestry, &next.ancestry), renames);
-            merged = Merged::combine_bases(base, merged, &next.tables.clone().rename_ids(renames));
+            merged = Merged::combine_bases(base, merged, &next.tables.translate_base(renames));
             extend_ancestry(&mut ancestry, &next.ancestry);
         }
         Some(merged)
@@ -225,7 +225,7 @@ impl Timelines {
     ) -> Vec<Option<Merged>> {
         let mut bases = self.find_merge_bases(common).into_iter();
         let Some(first) = bases.next() else { return Vec::new() };
-        let mut results = vec![Some(Merged::from(first.tables.clone().rename_ids(renames)))];
+        let mut results = vec![Some(Merged::from(first.tables.translate_base(renames)))];
         let mut ancestry = first.ancestry.clone();
         for next in bases {
             let common = intersect_ancestries(&ancestry, &next.ancestry);
@@ -234,7 +234,7 @@ impl Timelines {
             if self.has_released_bases || inner_bases.is_empty() {
                 inner_bases.push(None);
             }
-            let (mut candidates, right) = (Vec::new(), next.tables.clone().rename_ids(renames));
+            let (mut candidates, right) = (Vec::new(), next.tables.translate_base(renames));
             for left in std::mem::take(&mut results) {
                 let Some(left) = left else {
                     candidates.push(None);

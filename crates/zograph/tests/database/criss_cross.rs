@@ -135,3 +135,32 @@ async fn table_that_one_base_replaced_keeps_its_rows_and_index_once_unified() {
         assert_eq!(diff.index_changes.len(), 1);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn column_that_one_base_replaced_keeps_its_values_once_unified() {
+    let add = json!([{"op": "add_column", "table": "File", "column": {"name": "rank", "type": "int64", "nullable": true}}]);
+    let drop = json!([{"op": "drop_column", "table": "File", "column": "rank"}]);
+    let set_rank = |path: &str, rank: i64| json!([update_file(path, json!({"rank": rank}))]);
+    for [source, target] in [["unified", "changed"], ["changed", "unified"]] {
+        let harness = Harness::create(1).await;
+        for mutations in [
+            json!([upsert_file("a", 1), upsert_file("b", 1), upsert_file("c", 1)]),
+            add.clone(),
+            set_rank("a", 1),
+        ] {
+            harness.commit("main", mutations).await;
+        }
+        harness.fork("changed", "main").await;
+        harness.commit("changed", set_rank("b", 2)).await;
+        harness.commit("main", drop.clone()).await;
+        harness.fork("unified", "main").await;
+        harness.commit("main", add.clone()).await;
+        harness.commit("main", set_rank("c", 3)).await;
+        harness.merge("changed", "unified", "source").await.unwrap();
+        harness.merge("main", "unified", "source").await.unwrap();
+        harness.merge("main", "changed", "source").await.unwrap();
+        harness.merge(source, target, "fail").await.unwrap();
+        let rows = harness.dump(target, None).await;
+        assert_eq!(Json::from_iter(rows.values().map(|row| row["rank"].clone())), json!([1, 2, 3]));
+    }
+}

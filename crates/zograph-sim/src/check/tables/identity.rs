@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{ColumnId, NEW_COLUMN, TableState, Tables};
+use crate::workload::Table;
 
 /// The ID that replaces each listed column ID.
 pub(in crate::check) type Renames = BTreeMap<ColumnId, ColumnId>;
@@ -27,6 +28,19 @@ impl Tables {
             renames.extend(new_ids.map(|&id| (id, (id.0, creation))));
         }
         self.rename_ids(&renames)
+    }
+
+    /// Returns this merge base in the common IDs, and records the identities of its columns.
+    pub(in crate::check) fn translate_base(&self, renames: &Renames) -> Self {
+        let mut tables = self.clone();
+        for state in tables.0.values_mut() {
+            let list_pairs = |id: &ColumnId| {
+                let common_id = *renames.get(id).unwrap_or(id);
+                state.list_identities(*id).into_iter().map(move |identity| (common_id, identity))
+            };
+            state.base_identities = state.schema.columns.keys().flat_map(list_pairs).collect();
+        }
+        tables.rename_ids(renames)
     }
 
     pub(in crate::check) fn rename_ids(mut self, renames: &Renames) -> Self {
@@ -110,5 +124,37 @@ pub(in crate::check) fn unite_identities(
     [_, source, target]: [Option<&TableState>; 3],
 ) -> TableState {
     let identities = source.iter().chain(&target).flat_map(|state| state.identities.clone());
-    TableState { identities: identities.collect(), ..TableState::default() }
+    let base_identities =
+        source.iter().chain(&target).flat_map(|state| state.base_identities.clone()).collect();
+    TableState { identities: identities.collect(), base_identities, ..TableState::default() }
+}
+
+/// Removes from two merge bases and their base, which is the first of `sides`, each column that one
+/// of the two has replaced. Only a later merge has given the old and the new column one ID.
+pub(in crate::check) fn remove_replaced_columns(sides: [&mut Tables; 3]) {
+    for table in Table::ALL {
+        let states = sides.each_ref().map(|side| side.get(table).ok());
+        let Some(states @ [Some(base), ..]) = group_tables(states, true).pop() else { continue };
+        let mut removals = Vec::new();
+        for &id in base.schema.columns.keys() {
+            let identities = states.map(|state| {
+                let state = state.filter(|state| state.schema.columns.contains_key(&id));
+                let pairs = state.into_iter().flat_map(|state| &state.base_identities);
+                BTreeSet::from_iter(pairs.filter(|pair| pair.0 == id))
+            });
+            let aliases = identities.iter().filter(|it| !it.is_disjoint(&identities[0]));
+            let aliases: BTreeSet<_> = aliases.flatten().copied().collect();
+            let is_old = identities.each_ref().map(|it| !it.is_disjoint(&aliases));
+            if (1..3).any(|index| !identities[index].is_empty() && !is_old[index]) {
+                removals.extend((0..3).filter(|index| is_old[*index]).map(|index| (index, id)));
+            }
+        }
+        for (index, id) in removals {
+            let Some(state) = sides[index].0.get_mut(&table) else { continue };
+            state.schema.columns.remove(&id);
+            state.schema.indexes.remove(&id);
+            state.base_identities.retain(|pair| pair.0 != id);
+            state.rows.values_mut().for_each(|row| _ = row.remove(&id));
+        }
+    }
 }

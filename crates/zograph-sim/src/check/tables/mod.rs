@@ -43,6 +43,8 @@ pub(super) struct TableState {
     pub(super) identities: BTreeSet<u64>,
     /// The ID here of each column that a merge has unified with another.
     pub(super) aliases: BTreeMap<ColumnId, ColumnId>,
+    /// In a merge base, each column's common ID with every identity that it has in that version.
+    pub(super) base_identities: BTreeSet<(ColumnId, ColumnId)>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

@@ -14,7 +14,10 @@ use futures::{FutureExt, future::BoxFuture};
 use zograph_commit::{Error, ErrorCode, Result};
 use zograph_graph::{IdTranslator, Schema, TableId};
 
-use self::{replaced::remove_replaced_tables, schema::merge_base_schemas};
+use self::{
+    replaced::{has_item, remove_replaced_items},
+    schema::merge_base_schemas,
+};
 use super::{
     conflicts::Sides,
     drops::{DroppedItem, find_modified_items},
@@ -39,7 +42,7 @@ pub(in crate::branches) struct MergedBase {
     base: Option<Base>,
     left: Base,
     right: State,
-    /// The schemas of `base`, `right` (the source) and `left` (the target), without replaced tables.
+    /// The schemas of `base`, `right` (the source) and `left` (the target), without replaced items.
     input_schemas: Sides<Schema>,
     schema: Arc<Schema>,
     /// The tables and columns of `schema` that one merge base has dropped and another has changed.
@@ -113,12 +116,12 @@ impl Base {
         }
         let base_schema = base.as_ref().map_or(&empty, |base| base.get_schema());
         let schemas = Sides { base: base_schema, source: &right.schema, target: left.get_schema() };
-        let (input_schemas, replaced_ids) = remove_replaced_tables(schemas);
-        modified_items.retain(|(id, _)| !replaced_ids.contains(id));
+        let (input_schemas, replaced_items) = remove_replaced_items(schemas);
+        modified_items
+            .retain(|item| ![*item, (item.0, None)].iter().any(|it| replaced_items.contains(it)));
         let (schema, mut ambiguous_drops) =
             merge_base_schemas(input_schemas.as_ref(), &modified_items);
-        let is_in_left =
-            |(id, _): &DroppedItem| input_schemas.target.find_table_by_id(*id).is_some();
+        let is_in_left = |item: &DroppedItem| has_item(&input_schemas.target, *item);
         ambiguous_drops.extend(left.list_ambiguous_drops().into_iter().filter(is_in_left));
         let schema = Arc::new(schema);
         let merged = MergedBase { base, left, right, input_schemas, schema, ambiguous_drops };

@@ -23,12 +23,15 @@ enum Reply {
     Never,
 }
 
-/// Gives its replies in order, and repeats the last. Probes are answered and not recorded.
+/// Gives its replies in order, and repeats the last. Probes are answered and not recorded. The client
+/// may copy any request, so a copy of a status call gets the same reply as the first.
 struct ScriptedServer {
     url: String,
     /// The path and the write ID of each request.
     requests: Arc<Mutex<Vec<(String, Value)>>>,
     replies: Arc<Mutex<VecDeque<Reply>>>,
+    /// The write IDs of earlier scripts, whose late copies are treated like probes.
+    earlier_write_ids: Arc<Mutex<Vec<Value>>>,
     is_frozen: watch::Sender<bool>,
     _task: Task<()>,
 }
@@ -38,14 +41,21 @@ impl ScriptedServer {
         let replies = Arc::new(Mutex::new(VecDeque::from(replies.to_vec())));
         let requests = Arc::<Mutex<Vec<_>>>::default();
         let (recorded, (is_frozen, mut receiver)) = (requests.clone(), watch::channel(is_frozen));
-        let script = replies.clone();
+        let earlier_write_ids = Arc::<Mutex<Vec<_>>>::default();
+        let (script, ignored_ids) = (replies.clone(), earlier_write_ids.clone());
+        let status_reply = Arc::<Mutex<Option<Reply>>>::default();
         let answer_request = move |uri: Uri, body: String| async move {
             let mut reply = Reply::Receipt;
-            if uri != "/readyz" {
-                let body: Value = serde_json::from_str(&body).unwrap_or_default();
+            let body: Value = serde_json::from_str(&body).unwrap_or_default();
+            if uri != "/readyz" && !ignored_ids.lock().contains(&body["write_id"]) {
                 recorded.lock().push((uri.path().to_owned(), body["write_id"].clone()));
                 let mut replies = script.lock();
-                reply = if replies.len() > 1 { replies.pop_front().unwrap() } else { replies[0] };
+                let mut take_reply =
+                    || if replies.len() > 1 { replies.pop_front().unwrap() } else { replies[0] };
+                reply = match uri.path() {
+                    "/v1/write-status" => *status_reply.lock().get_or_insert_with(take_reply),
+                    _ => take_reply(),
+                };
             }
             receiver.wait_for(|is_frozen| !is_frozen).await.ok();
             let mut response = (200, json!({"version": 7, "write_id": "w", "replayed": false}));
@@ -65,13 +75,14 @@ impl ScriptedServer {
         let url = format!("http://{}", listener.local_addr().unwrap());
         let router = axum::Router::new().fallback(answer_request);
         let task = Runtime::system().spawn(async { axum::serve(listener, router).await.unwrap() });
-        Self { url, requests, replies, is_frozen, _task: task }
+        Self { url, requests, replies, earlier_write_ids, is_frozen, _task: task }
     }
 
     /// Also forgets the earlier requests.
     fn replace_script(&self, replies: &[Reply]) {
+        let requests = std::mem::take(&mut *self.requests.lock());
+        self.earlier_write_ids.lock().extend(requests.into_iter().map(|(_, write_id)| write_id));
         *self.replies.lock() = replies.to_vec().into();
-        self.requests.lock().clear();
     }
 
     fn count_requests(&self) -> usize {

@@ -83,9 +83,10 @@ async fn open_job(
     now_ms: u64,
 ) -> Result<Option<u64>> {
     let control = transaction.snapshot().state.control.clone();
-    // An earlier attempt of this request may have been published.
+    // An earlier attempt of this request may have been published. If that job has been aborted
+    // since, the sender finds the cause in its status.
     if control.find_job(id).is_some() || transaction.contains(JOB_TREE, &id.encode_key()).await? {
-        return require_open_job(transaction, id).await.map(|_| None);
+        return Ok(None);
     }
     if let Some(write_id) = &request.write_id {
         match transaction.get_row(WRITE_ID_TREE, write_id.as_bytes()).await? {

@@ -1,6 +1,7 @@
 //! Syntax tree to plan: resolves variables, tables and functions, and rejects invalid queries.
 
 mod aggregation;
+mod call_subquery;
 mod calls;
 mod comparison;
 mod computed;
@@ -155,11 +156,21 @@ impl Binder<'_> {
     }
 
     fn bind_query(&mut self, query: &ast::Query, is_subquery: bool) -> Result<Query> {
-        let (mut columns, mut branches) = (Vec::new(), Vec::new());
         let initial_scope = self.scope.clone();
+        self.bind_branches(query, |binder, clauses| {
+            binder.scope = initial_scope.clone();
+            binder.bind_clauses(clauses, is_subquery)
+        })
+    }
+
+    fn bind_branches(
+        &mut self,
+        query: &ast::Query,
+        mut bind_branch: impl FnMut(&mut Self, &[ast::Clause]) -> Result<(Vec<Operator>, Columns)>,
+    ) -> Result<Query> {
+        let (mut columns, mut branches) = (Vec::new(), Vec::new());
         for branch in &query.branches {
-            self.scope = initial_scope.clone();
-            let (operators, outputs) = self.bind_clauses(&branch.kind, is_subquery)?;
+            let (operators, outputs) = bind_branch(self, &branch.kind)?;
             if branches.is_empty() {
                 columns = outputs.iter().map(|(name, _)| name.clone()).collect();
             }
@@ -189,10 +200,10 @@ impl Binder<'_> {
         for (position, clause) in clauses.iter().enumerate() {
             if is_subquery && clause.is_write() {
                 return Reason::InvalidClauseComposition
-                    .fail_at(clause.span, "a subquery cannot write");
+                    .fail_at(clause.span, "a subquery in an expression cannot write");
             }
             let is_last = position + 1 == clauses.len();
-            let is_valid_end = match &clause.kind {
+            let mut is_valid_end = match &clause.kind {
                 ClauseKind::Return(_) => true,
                 ClauseKind::Call(call) => position == 0 || call.yields.is_empty(),
                 _ => is_subquery || clause.is_write(),
@@ -222,6 +233,12 @@ impl Binder<'_> {
                         &mut operators,
                     )?
                 }
+                ClauseKind::Subquery(call) => {
+                    let variable_count = self.scope.variables.len();
+                    let step = self.bind_subquery_call(call)?;
+                    is_valid_end = is_subquery || self.scope.variables.len() == variable_count;
+                    self.add_operator(&mut operators, step, clause.span);
+                }
                 ClauseKind::Write(write) => {
                     let write = self.bind_write(write)?;
                     self.add_operator(&mut operators, Step::Write(write), clause.span);
@@ -241,7 +258,7 @@ impl Binder<'_> {
     }
 
     fn extend_pipeline(&mut self, operators: &[Operator], span: Span) -> Result<()> {
-        self.pipeline_depth += operators.len();
+        self.pipeline_depth += call_subquery::measure_pipeline_depth(operators);
         if self.pipeline_depth > MAX_PIPELINE_OPERATORS {
             let message =
                 format!("the query needs more than {MAX_PIPELINE_OPERATORS} consecutive operators");

@@ -21,11 +21,11 @@ mod scan;
 mod scheduler;
 mod shortest;
 mod sort;
+mod subquery;
 mod traverse;
 mod write;
 
 use std::collections::HashMap;
-use std::future::poll_fn;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
@@ -42,8 +42,8 @@ use zograph_graph::{Direction, Graph};
 use crate::error::{Reason, Result, WithSpan};
 use crate::limits::Limits;
 use crate::memory::Memory;
+use crate::plan::Plan;
 use crate::plan::explain::OperatorProfile;
-use crate::plan::{Plan, Step};
 use crate::value::{Entity, EntityId, EntityRow, Value};
 
 /// One value per slot of the plan.
@@ -128,42 +128,11 @@ impl State {
         let mut result =
             ResultBuilder::new(plan.query.is_distinct, limits.result_bytes, &self.memory);
         for branch in &plan.query.branches {
-            let mut rows = vec![writer.get_execution().create_row()];
-            let mut _reservation = None;
-            let mut operators = branch.operators.as_slice();
-            // A write sees all rows before it, and the operators after it see all its effects.
-            while let Some(position) =
-                operators.iter().position(|operator| matches!(operator.step, Step::Write(_)))
-            {
-                if position > 0 {
-                    let execution = writer.get_execution();
-                    let mut reservation = self.memory.create_reservation();
-                    let input = execution.build_outermost_pipeline(&operators[..position], rows);
-                    rows = execution.collect_rows(input, &mut reservation).await?;
-                    _reservation = Some(reservation);
-                }
-                let operator = &operators[position];
-                let mut write = Box::pin(writer.apply_operator(operator, rows));
-                let count_rows = |result: &Result<Vec<Row>>| result.as_ref().map_or(0, Vec::len);
-                let measured = poll_fn(move |context| match &self.profiler {
-                    Some(profiler) => profiler.measure_poll(
-                        operator.id,
-                        || write.as_mut().poll(context),
-                        count_rows,
-                    ),
-                    None => write.as_mut().poll(context),
-                });
-                rows = measured.await.with_span(operator.span)?;
-                operators = &operators[position + 1..];
-            }
+            let outer = writer.get_execution().create_row();
+            let input = writer.apply_writes(&branch.operators, &outer).await?;
             let execution = writer.get_execution();
-            result
-                .add_rows(
-                    execution,
-                    execution.build_outermost_pipeline(operators, rows),
-                    &branch.outputs,
-                )
-                .await?;
+            let rows = execution.build_outermost_pipeline(input.operators, input.rows, &outer);
+            result.add_rows(execution, rows, &branch.outputs).await?;
         }
         writer.check_required_columns()?;
         Ok(result.rows)

@@ -19,8 +19,9 @@ impl<'a> Execution<'a> {
         self,
         operators: &'a [Operator],
         input: Vec<Row>,
+        outer: &Row,
     ) -> Rows<'a> {
-        self.attach_join_tables(self.build_pipeline(operators, stream_items(input), None))
+        self.attach_join_tables(self.build_pipeline(operators, stream_items(input), Some(outer)))
     }
 
     /// Chains `operators`, none of which writes. `outer` is the row of the enclosing query.
@@ -127,6 +128,7 @@ impl<'a> Execution<'a> {
                     self.call_procedure(procedure, arguments, outputs, row).await.with_span(span)
                 })
             }
+            Step::Subquery(call) => self.call_subquery(call, input),
             Step::Aggregate { keys, aggregates } => self.aggregate_rows(
                 input,
                 keys,

@@ -1,14 +1,18 @@
 //! Concurrent reads ahead of a clause that writes.
 
-use futures::{StreamExt, TryStreamExt};
+use futures::future::BoxFuture;
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use zograph_graph::Value as Stored;
 use zograph_table::KeyRange;
 
 use super::{Execution, Row, stream_items};
 use crate::catalog::Table;
 use crate::error::Result;
-use crate::plan::Write;
+use crate::plan::{Branch, Step, Write};
 use crate::value::Entity;
+
+/// The rows of one run of a subquery for which its first write is prefetched.
+const MAX_SUBQUERY_ROW_COUNT: usize = 16;
 
 impl<'a> Execution<'a> {
     /// Starts the reads of a clause for all its rows at once, so that the serial pass finds them
@@ -36,6 +40,11 @@ impl<'a> Execution<'a> {
             Write::Merge { search, .. } => {
                 _ = self.build_pipeline(search, stream_items([row]), None).try_next().await?
             }
+            Write::Subquery(call) => {
+                for branch in &call.query.branches {
+                    self.prefetch_branch(branch, row.clone()).await?;
+                }
+            }
             Write::Set(assignments) => {
                 for assignment in assignments {
                     self.find_row(self.evaluate(&assignment.target, &mut row).await?.to_entity()?)
@@ -51,6 +60,19 @@ impl<'a> Execution<'a> {
             }
         }
         Ok(())
+    }
+
+    /// Reads what `branch` reads for the row `outer`, up to and including its first write.
+    fn prefetch_branch(self, branch: &'a Branch, outer: Row) -> BoxFuture<'a, Result<()>> {
+        let first_write = branch.operators.iter().enumerate().find_map(|(index, operator)| {
+            if let Step::Write(write) = &operator.step { Some((index, write)) } else { None }
+        });
+        let Some((index, write)) = first_write else { return std::future::ready(Ok(())).boxed() };
+        self.with_demand(MAX_SUBQUERY_ROW_COUNT)
+            .build_pipeline(&branch.operators[..index], stream_items([outer.clone()]), Some(&outer))
+            .take(MAX_SUBQUERY_ROW_COUNT)
+            .try_for_each(move |row| self.prefetch_row(write, row))
+            .boxed()
     }
 
     async fn prefetch_deletion(self, entity: &Entity, detach: bool) -> Result<()> {

@@ -1,7 +1,10 @@
 //! The clauses that write. Each applies to its rows one by one, in order.
 
+use std::future::poll_fn;
 use std::sync::Arc;
 
+use futures::FutureExt;
+use futures::future::BoxFuture;
 use zograph_graph::{Graph, Value as Stored};
 
 use super::{Changes, Execution, Row, State, reject_deleted, stream_items};
@@ -28,6 +31,13 @@ pub(super) struct Writer<'a, 'g> {
     has_cascaded: bool,
     generated_key_count: i64,
     reservation: Reservation,
+}
+
+/// The operators of a branch after its last write, and their input.
+pub(super) struct ReadSuffix<'a> {
+    pub(super) operators: &'a [Operator],
+    pub(super) rows: Vec<Row>,
+    _reservation: Option<Reservation>,
 }
 
 impl<'a, 'g> Writer<'a, 'g> {
@@ -57,16 +67,53 @@ impl<'a, 'g> Writer<'a, 'g> {
         }
     }
 
-    pub(super) async fn apply_operator(
+    /// Runs `operators` on the row `outer`, up to their last write. A write sees all rows before
+    /// it, and the operators after it see all its effects.
+    pub(super) async fn apply_writes(
+        &mut self,
+        mut operators: &'a [Operator],
+        outer: &Row,
+    ) -> Result<ReadSuffix<'a>> {
+        let (state, mut rows, mut _reservation) = (self.state, vec![outer.clone()], None);
+        while let Some(index) = operators.iter().position(|it| matches!(it.step, Step::Write(_))) {
+            if index > 0 {
+                let (execution, mut reservation) =
+                    (self.get_execution(), state.memory.create_reservation());
+                let input = execution.build_outermost_pipeline(&operators[..index], rows, outer);
+                rows = execution.collect_rows(input, &mut reservation).await?;
+                _reservation = Some(reservation);
+            }
+            let operator = &operators[index];
+            let mut write = self.apply_operator(operator, rows);
+            let count_rows = |result: &Result<Vec<Row>>| result.as_ref().map_or(0, Vec::len);
+            let measured = poll_fn(move |context| match &state.profiler {
+                Some(profiler) => {
+                    profiler.measure_poll(operator.id, || write.poll_unpin(context), count_rows)
+                }
+                None => write.poll_unpin(context),
+            });
+            rows = measured.await.with_span(operator.span)?;
+            operators = &operators[index + 1..];
+        }
+        Ok(ReadSuffix { operators, rows, _reservation })
+    }
+
+    fn apply_operator(
         &mut self,
         operator: &'a Operator,
-        mut rows: Vec<Row>,
-    ) -> Result<Vec<Row>> {
-        let Step::Write(write) = &operator.step else { return Ok(rows) };
+        rows: Vec<Row>,
+    ) -> BoxFuture<'_, Result<Vec<Row>>> {
+        match &operator.step {
+            Step::Write(write) => self.apply_write(write, rows).boxed(),
+            _ => std::future::ready(Ok(rows)).boxed(),
+        }
+    }
+
+    async fn apply_write(&mut self, write: &'a Write, mut rows: Vec<Row>) -> Result<Vec<Row>> {
         if rows.len() > 1 {
             self.get_execution().prefetch_write(write, &rows).await;
         }
-        let mut merged_rows = Vec::new();
+        let mut new_rows = Vec::new();
         for row in &mut rows {
             self.state.scheduler.add_work_and_yield(16).await;
             match write {
@@ -74,6 +121,12 @@ impl<'a, 'g> Writer<'a, 'g> {
                 Write::Set(assignments) => self.apply_assignments(assignments, row).await?,
                 Write::Delete { targets, detach } => {
                     self.delete_targets(targets, *detach, row).await?
+                }
+                Write::Subquery(call) => {
+                    for row in self.apply_subquery(call, row).await? {
+                        self.reservation.grow(self.state.memory.track_values(&row)?)?;
+                        new_rows.push(row);
+                    }
                 }
                 Write::Merge { search, creation, on_create, on_match } => {
                     let (execution, mut reservation) =
@@ -92,12 +145,12 @@ impl<'a, 'g> Writer<'a, 'g> {
                             self.apply_assignments(assignments, &mut row).await?;
                         }
                         self.reservation.grow(self.state.memory.track_values(&row)?)?;
-                        merged_rows.push(row);
+                        new_rows.push(row);
                     }
                 }
             }
         }
-        Ok(if matches!(write, Write::Merge { .. }) { merged_rows } else { rows })
+        Ok(if matches!(write, Write::Merge { .. } | Write::Subquery(_)) { new_rows } else { rows })
     }
 
     async fn create_elements(

@@ -45,6 +45,7 @@ pub(crate) enum ClauseKind {
     With { projection: Projection, predicate: Option<Expr> },
     Return(Projection),
     Call(CallClause),
+    Subquery(SubqueryClause),
     Write(WriteClause),
 }
 
@@ -63,6 +64,25 @@ pub(crate) struct CallClause {
     /// Each column of `YIELD` with its alias. Empty without `YIELD` and for `YIELD *`.
     pub(crate) yields: Vec<(Name, Option<Name>)>,
     pub(crate) predicate: Option<Expr>,
+}
+
+/// `CALL { }`.
+#[derive(Debug)]
+pub(crate) struct SubqueryClause {
+    pub(crate) is_optional: bool,
+    pub(crate) imports: Imports,
+    pub(crate) query: Query,
+}
+
+/// The variables of the enclosing query that a `CALL { }` can use.
+#[derive(Debug)]
+pub(crate) enum Imports {
+    /// `CALL { WITH a ... }`: only a `WITH` at the start of a branch sees them.
+    LeadingWith,
+    /// `CALL (*) { }`.
+    All,
+    /// `CALL (a, b) { }`.
+    Listed(Vec<Name>),
 }
 
 #[derive(Debug)]
@@ -312,9 +332,19 @@ pub(crate) struct PatternComprehension {
     pub(crate) projection: Expr,
 }
 
+impl Query {
+    /// Lists the clauses of all branches.
+    pub(crate) fn list_clauses(&self) -> impl Iterator<Item = &Clause> {
+        self.branches.iter().flat_map(|branch| &branch.kind)
+    }
+}
+
 impl Clause {
     pub(crate) fn is_write(&self) -> bool {
-        matches!(self.kind, ClauseKind::Write(_))
+        match &self.kind {
+            ClauseKind::Subquery(call) => call.query.list_clauses().any(Self::is_write),
+            kind => matches!(kind, ClauseKind::Write(_)),
+        }
     }
 }
 

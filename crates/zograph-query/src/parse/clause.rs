@@ -2,8 +2,8 @@
 
 use super::Parser;
 use super::ast::{
-    CallClause, Clause, ClauseKind, Expr, MatchClause, Name, Node, Projection, Query, SetItem,
-    SetItemKind, WriteClause,
+    CallClause, Clause, ClauseKind, Expr, Imports, MatchClause, Name, Node, Projection, Query,
+    SetItem, SetItemKind, SubqueryClause, WriteClause,
 };
 use crate::error::{Reason, Result};
 use crate::limits::MAX_UNIONS;
@@ -60,7 +60,7 @@ impl Parser<'_> {
             self.expect_words("AS")?;
             Ok(ClauseKind::Unwind { list, variable: self.parse_variable()? })
         } else if self.has_any(self.index, &["CALL {", "CALL (", "OPTIONAL CALL"]) {
-            self.reject_unsupported("this form of CALL")
+            self.parse_subquery_call().map(ClauseKind::Subquery)
         } else if self.accept_words("CALL") {
             self.parse_call(is_first).map(ClauseKind::Call)
         } else {
@@ -127,6 +127,27 @@ impl Parser<'_> {
             call.predicate = self.parse_where()?;
         }
         Ok(call)
+    }
+
+    fn parse_subquery_call(&mut self) -> Result<SubqueryClause> {
+        let is_optional = self.accept_words("OPTIONAL");
+        self.expect_words("CALL")?;
+        let imports = if self.accept_words("( * )") {
+            Imports::All
+        } else if self.accept_words("(") {
+            Imports::Listed(self.parse_until(")", Self::parse_spanned_name)?)
+        } else if self.is_name(self.index) {
+            return self.reject_unsupported("OPTIONAL CALL of a procedure");
+        } else {
+            Imports::LeadingWith
+        };
+        self.expect_words("{")?;
+        let query = self.parse_query(false)?;
+        self.expect_words("}")?;
+        if self.starts_with("IN") {
+            return self.reject_unsupported("CALL { } IN TRANSACTIONS");
+        }
+        Ok(SubqueryClause { is_optional, imports, query })
     }
 
     fn parse_write(&mut self) -> Result<WriteClause> {

@@ -88,6 +88,9 @@ impl Explainer<'_> {
                 Step::Optional(operators) | Step::Write(Write::Merge { search: operators, .. }) => {
                     self.add_operators(operators, depth + 1);
                 }
+                Step::Subquery(call) | Step::Write(Write::Subquery(call)) => {
+                    self.add_query(&call.query, depth + 1);
+                }
                 Step::Filter(expression) | Step::Unwind { list: expression, .. } => {
                     self.add_subqueries(expression, depth + 1)
                 }
@@ -224,6 +227,7 @@ impl Explainer<'_> {
             ),
             Step::Unwind { list, .. } => ("Unwind", self.quote_expression(list)),
             Step::Call { procedure, .. } => ("Call", procedure.name.clone()),
+            Step::Subquery(_) | Step::Write(Write::Subquery(_)) => ("CallSubquery", source),
             Step::Aggregate { aggregates, .. } => (
                 "Aggregate",
                 aggregates

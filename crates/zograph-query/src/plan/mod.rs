@@ -131,6 +131,8 @@ pub(crate) enum Step {
         arguments: Vec<Expression>,
         outputs: Vec<(usize, Slot)>,
     },
+    /// A `CALL { }` that does not write.
+    Subquery(SubqueryCall),
     Aggregate {
         keys: Vec<Slot>,
         aggregates: Vec<Aggregate>,
@@ -144,6 +146,19 @@ pub(crate) enum Step {
         limit: Option<usize>,
     },
     Write(Write),
+}
+
+/// Runs `query` for each input row. Without columns, it passes each input row on once.
+pub(crate) struct SubqueryCall {
+    pub(crate) query: Query,
+    /// The slot that receives each column.
+    pub(crate) outputs: Vec<Slot>,
+    /// An input row without a result is passed on, with null columns.
+    pub(crate) is_optional: bool,
+    /// The query reads the input row.
+    pub(crate) is_correlated: bool,
+    /// The query calls `rand()`.
+    pub(crate) is_random: bool,
 }
 
 pub(crate) struct Join {
@@ -265,6 +280,8 @@ pub(crate) enum Write {
         targets: Vec<Expression>,
         detach: bool,
     },
+    /// The run for each row sees the writes of the runs before it.
+    Subquery(SubqueryCall),
 }
 
 #[derive(Default)]

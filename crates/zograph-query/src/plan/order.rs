@@ -65,6 +65,7 @@ pub(crate) fn ignore_duplicates(operators: &mut [Operator]) {
                 return;
             }
             Step::Unwind { list, .. } if list.is_random() => return,
+            Step::Subquery(call) if call.is_random => return,
             Step::Aggregate { .. } | Step::Slice { .. } | Step::Write(_) => return,
             _ => {}
         }

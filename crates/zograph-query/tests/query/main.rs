@@ -10,6 +10,7 @@ mod limits;
 mod plans;
 mod reference;
 mod schema;
+mod subqueries;
 mod syntax;
 mod temporal;
 mod writes;

@@ -92,7 +92,7 @@ async fn syntax_errors_name_what_was_expected_and_where() {
         (r"RETURN 'é\d'", "invalid escape sequence", 10),
         ("RETURN 'a", "never closed", 8),
         ("MATCH (n) FOREACH (x IN [] | DELETE n)", "FOREACH is not supported", 11),
-        ("CALL { RETURN 1 } RETURN 1", "this form of CALL is not supported", 1),
+        ("CALL { CREATE (:A) } IN TRANSACTIONS", "IN TRANSACTIONS is not supported", 22),
         ("MATCH ((a)-->(b))+ RETURN a", "quantified path is not supported", 18),
     ] {
         let error = session.get_error(text).await;

@@ -10,7 +10,7 @@ use super::model::{
 };
 
 /// The positions that each variable is bound to: one node, one edge or a list. `None` is null.
-type Bindings = BTreeMap<String, Option<Vec<usize>>>;
+pub(super) type Bindings = BTreeMap<String, Option<Vec<usize>>>;
 
 /// A partial match, and the edges that it has used.
 type Partial = (Bindings, Vec<usize>);
@@ -58,13 +58,14 @@ fn apply_comparison(left: &Json, operator: &str, right: &Json) -> Option<bool> {
     }
 }
 
-fn evaluate_term(graph: &Graph, term: &Term, bindings: &Bindings) -> Json {
+pub(super) fn evaluate_term(graph: &Graph, term: &Term, bindings: &Bindings) -> Json {
     match term {
         Term::Constant(value) => value.clone(),
         Term::Instant(hours, _) => json!(hours),
         Term::Time(variable, _) => {
             evaluate_term(graph, &Term::Property(variable.clone(), "t"), bindings)
         }
+        Term::Count(variable) => json!(bindings[variable].as_ref().map(|count| count[0])),
         Term::Size(variable) => json!(bindings[variable].as_ref().map(Vec::len)),
         Term::Property(variable, name) => {
             let elements = if variable.starts_with('n') { &graph.nodes } else { &graph.edges };
@@ -159,7 +160,7 @@ fn match_chain(graph: &Graph, chain: &Chain, (bindings, used): &Partial) -> Vec<
     partials.into_iter().map(|(bindings, used, _)| (bindings, used)).collect()
 }
 
-fn evaluate_match(graph: &Graph, clause: &Match, input: &Bindings) -> Vec<Bindings> {
+pub(super) fn evaluate_match(graph: &Graph, clause: &Match, input: &Bindings) -> Vec<Bindings> {
     let mut partials = vec![(input.clone(), Vec::new())];
     for chain in &clause.chains {
         partials = partials.iter().flat_map(|partial| match_chain(graph, chain, partial)).collect();
@@ -203,6 +204,9 @@ pub(super) fn evaluate_query(graph: &Graph, query: &Query) -> Vec<Vec<Json>> {
     for clause in &query.matches {
         matches =
             matches.iter().flat_map(|bindings| evaluate_match(graph, clause, bindings)).collect();
+    }
+    for subquery in &query.subqueries {
+        matches = matches.iter().flat_map(|bindings| subquery.evaluate(graph, bindings)).collect();
     }
     let project = |bindings| {
         query.columns.iter().map(|term| evaluate_term(graph, term, bindings)).collect::<Vec<_>>()

@@ -12,9 +12,9 @@ use super::model::{
 const STRINGS: [&str; 5] = ["", "a", "ab", "b", "b\u{1}"];
 
 pub(super) struct Generator {
-    random: StdRng,
-    /// The variables in scope. The first letter gives the type: node, edge or list of edges.
-    variables: Vec<String>,
+    pub(super) random: StdRng,
+    /// The variables in scope. The first letter gives the type: node, edge, list of edges or count.
+    pub(super) variables: Vec<String>,
     name_count: usize,
 }
 
@@ -23,7 +23,7 @@ impl Generator {
         Self { random, variables: Vec::new(), name_count: 0 }
     }
 
-    fn choose<T: Clone>(&mut self, options: &[T]) -> T {
+    pub(super) fn choose<T: Clone>(&mut self, options: &[T]) -> T {
         options[self.random.random_range(0..options.len())].clone()
     }
 
@@ -59,7 +59,12 @@ impl Generator {
     }
 
     /// Returns one of `reusable` with the first letter `kind`, with `probability`, or a new name.
-    fn choose_variable(&mut self, kind: char, reusable: &[String], probability: f64) -> String {
+    pub(super) fn choose_variable(
+        &mut self,
+        kind: char,
+        reusable: &[String],
+        probability: f64,
+    ) -> String {
         let existing: Vec<_> =
             reusable.iter().filter(|name| name.starts_with(kind)).cloned().collect();
         if !existing.is_empty() && self.random.random_bool(probability) {
@@ -91,7 +96,7 @@ impl Generator {
         }
     }
 
-    fn generate_match(&mut self, depth: usize) -> Match {
+    pub(super) fn generate_match(&mut self, depth: usize) -> Match {
         let mut reusable = self.variables.clone();
         let mut chains = Vec::new();
         let mut has_list = false;
@@ -135,6 +140,7 @@ impl Generator {
         match &variable[..1] {
             "n" => Term::Property(variable, self.choose(&["id", "id", "v", "s"])),
             "e" => Term::Property(variable, self.choose(&["k", "w"])),
+            "q" => Term::Count(variable),
             _ => Term::Size(variable),
         }
     }
@@ -313,7 +319,13 @@ impl Generator {
             1 => vec![create(nodes, Some(Predicate::Exists(Box::new(path))))],
             _ => vec![path],
         };
-        Query { matches, columns, grouping: Grouping::Distinct, limit: None }
+        Query {
+            matches,
+            subqueries: Vec::new(),
+            columns,
+            grouping: Grouping::Distinct,
+            limit: None,
+        }
     }
 
     /// Returns a query that counts paths, mostly by a property of their first node.
@@ -334,7 +346,13 @@ impl Generator {
             _ => None,
         };
         let matches = vec![Match { is_optional: false, chains: vec![chain], predicate }];
-        Query { matches, columns: vec![column], grouping: Grouping::Count, limit: None }
+        Query {
+            matches,
+            subqueries: Vec::new(),
+            columns: vec![column],
+            grouping: Grouping::Count,
+            limit: None,
+        }
     }
 
     pub(super) fn generate_query(&mut self) -> Query {
@@ -348,9 +366,10 @@ impl Generator {
         self.complete_query(matches)
     }
 
-    fn complete_query(&mut self, matches: Vec<Match>) -> Query {
+    pub(super) fn complete_query(&mut self, matches: Vec<Match>) -> Query {
         Query {
             matches,
+            subqueries: Vec::new(),
             columns: (0..self.random.random_range(1..4)).map(|_| self.generate_term()).collect(),
             grouping: self.choose(&[Grouping::None, Grouping::Distinct, Grouping::Count]),
             limit: self.random.random_bool(0.4).then(|| self.random.random_range(1..8)),

@@ -3,6 +3,7 @@
 mod evaluate;
 mod generate;
 mod model;
+mod subqueries;
 
 use std::collections::BTreeMap;
 
@@ -73,6 +74,14 @@ async fn random_reachability_queries_agree_with_the_reference_evaluator() {
     let Coverage { query_count, operators, .. } =
         compare_with_reference(Generator::generate_reachability_query).await;
     assert!(operators["TraverseNodes"] * 2 > query_count, "{operators:?}");
+}
+
+#[tokio::test]
+async fn random_subqueries_agree_with_the_reference_evaluator() {
+    let Coverage { query_count, operators, .. } =
+        compare_with_reference(Generator::generate_subquery_query).await;
+    assert!(operators["CallSubquery"] > query_count, "{operators:?}");
+    assert!(operators["Union"] * 4 > query_count, "{operators:?}");
 }
 
 #[tokio::test]

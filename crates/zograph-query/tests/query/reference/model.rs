@@ -4,6 +4,8 @@ use std::fmt::{self, Display, Formatter};
 
 use serde_json::{Map, Value as Json};
 
+use super::subqueries::Subquery;
+
 #[derive(Debug)]
 pub(super) struct Element {
     pub(super) label: &'static str,
@@ -52,6 +54,8 @@ pub(super) enum Term {
     Property(String, &'static str),
     /// The length of a list of relationships.
     Size(String),
+    /// A count that a subquery returns.
+    Count(String),
     /// The date or timestamp `t` of a node, read by the route with this index. The model holds
     /// instants as hours since the start of 2024.
     Time(String, usize),
@@ -100,13 +104,15 @@ pub(super) enum Grouping {
 
 pub(super) struct Query {
     pub(super) matches: Vec<Match>,
+    /// They follow the `matches`.
+    pub(super) subqueries: Vec<Subquery>,
     pub(super) columns: Vec<Term>,
     pub(super) grouping: Grouping,
     /// With a limit, the rows are ordered by all columns.
     pub(super) limit: Option<usize>,
 }
 
-fn join_all<T: Display>(items: impl IntoIterator<Item = T>, separator: &str) -> String {
+pub(super) fn join_all<T: Display>(items: impl IntoIterator<Item = T>, separator: &str) -> String {
     items.into_iter().map(|item| item.to_string()).collect::<Vec<_>>().join(separator)
 }
 
@@ -187,6 +193,7 @@ impl Display for Term {
         match self {
             Self::Constant(value) => write!(formatter, "{value}"),
             Self::Property(variable, name) => write!(formatter, "{variable}.{name}"),
+            Self::Count(variable) => formatter.write_str(variable),
             Self::Size(variable) => write!(formatter, "size({variable})"),
             Self::Time(variable, route) => {
                 formatter.write_str(&TIME_ROUTES[*route].replace('@', variable))
@@ -241,8 +248,9 @@ impl Display for Query {
         let count = if self.grouping == Grouping::Count { ", count(*)" } else { "" };
         write!(
             formatter,
-            "{} RETURN {distinct}{}{count}",
+            "{} {} RETURN {distinct}{}{count}",
             join_all(&self.matches, " "),
+            join_all(&self.subqueries, " "),
             join_all(columns, ", ")
         )?;
         let order = join_all((0..self.columns.len()).map(|position| format!("c{position}")), ", ");

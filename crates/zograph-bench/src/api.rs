@@ -64,6 +64,8 @@ impl Exchange {
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Attempts {
+    /// The index of the server that received the first attempt.
+    pub first_server: usize,
     pub count: u16,
     /// Attempts answered with 429 or 503.
     pub refusal_count: u16,
@@ -145,7 +147,7 @@ impl Api {
         let server_count = self.cluster.get_server_count();
         let mut server_index =
             policy.first_server.unwrap_or_else(|| rand::random_range(0..server_count));
-        let mut attempts = Attempts::default();
+        let mut attempts = Attempts { first_server: server_index, ..Attempts::default() };
         let mut pending = FuturesUnordered::new();
         loop {
             let url = self.cluster.build_url(server_index, path);

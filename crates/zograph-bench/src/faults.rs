@@ -10,6 +10,8 @@ const RESTART_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub(crate) enum ServerFault {
+    /// SIGTERM, then a new process.
+    Exit,
     /// SIGKILL, then a new process.
     Kill,
     /// SIGSTOP, then SIGCONT.
@@ -36,7 +38,7 @@ impl ServerFault {
     /// Returns the links that the fault affects, which need proxies, and their state.
     pub(crate) fn get_link_failure(self) -> (&'static [Link], LinkState) {
         match self {
-            Self::Kill | Self::Pause => (&[], LinkState::Open),
+            Self::Exit | Self::Kill | Self::Pause => (&[], LinkState::Open),
             Self::PartitionPeers => (&[Link::FromPeers], LinkState::Partitioned),
             Self::PartitionStore => (&[Link::ToStore], LinkState::Partitioned),
             Self::Isolate => (&[Link::FromPeers, Link::ToStore], LinkState::Partitioned),
@@ -60,13 +62,14 @@ impl ServerFault {
             links.iter().for_each(|link| cluster.set_link_state(server_index, *link, state))
         };
         match self {
+            Self::Exit => cluster.terminate_server(server_index),
             Self::Kill => cluster.kill_server(server_index),
             Self::Pause => cluster.set_paused(server_index, true),
             _ => set_links(state),
         }
         tokio::time::sleep(duration).await;
         match self {
-            Self::Kill => {
+            Self::Exit | Self::Kill => {
                 // A server may refuse to start while another fault makes the store fail.
                 let deadline = Instant::now() + RESTART_TIMEOUT;
                 while let Err(error) = cluster.restart_server(server_index).await {

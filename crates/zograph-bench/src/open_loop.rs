@@ -36,6 +36,14 @@ impl<T> Sample<T> {
     }
 }
 
+impl<T> Sample<(T, Instant)> {
+    /// Ends the latency at the time in the result, which is when the response had arrived.
+    pub(crate) fn end_at_response(self) -> Sample<T> {
+        let Self { scheduled, lag, result: (result, completed), .. } = self;
+        Sample { scheduled, lag, latency: completed - scheduled, result }
+    }
+}
+
 impl<T> Sample<anyhow::Result<T>> {
     /// Returns the timing of a request that succeeded, or its error.
     pub(crate) fn require_success(self) -> anyhow::Result<Sample<bool>> {

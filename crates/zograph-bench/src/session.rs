@@ -78,6 +78,18 @@ pub(crate) fn count_refused(writes: &[Sample<WriteResult>]) -> usize {
     writes.iter().filter(|write| write.result.attempts.refusal_count > 0).count()
 }
 
+#[derive(Clone, Copy, Default)]
+pub(crate) struct ReadResult {
+    pub is_success: bool,
+    pub attempts: Attempts,
+}
+
+impl Outcome for ReadResult {
+    fn is_success(&self) -> bool {
+        self.is_success
+    }
+}
+
 pub(crate) struct ReadRecord {
     pub group: Group,
     pub version: u64,
@@ -373,7 +385,7 @@ impl Session {
         version: Option<u64>,
         schedule: Schedule,
         policy: RetryPolicy,
-    ) -> Vec<Sample<bool>> {
+    ) -> Vec<Sample<ReadResult>> {
         let session = self.clone();
         let read = move |seed| {
             let session = session.clone();
@@ -381,22 +393,16 @@ impl Session {
                 let group = session.choose_group(kind, false, seed);
                 let allowed_versions = session.get_allowed_versions(version);
                 let body = session.encode_read(group, version);
-                let result = session.api.send(Method::POST, "/v1/read", body, policy).await.result;
+                let Exchange { result, attempts } =
+                    session.api.send(Method::POST, "/v1/read", body, policy).await;
                 let completed = Instant::now();
-                (
-                    result.is_ok_and(|response| {
-                        session.record_read(group, 1, allowed_versions, &response)
-                    }),
-                    completed,
-                )
+                let is_success = result.is_ok_and(|response| {
+                    session.record_read(group, 1, allowed_versions, &response)
+                });
+                (ReadResult { is_success, attempts }, completed)
             }
         };
-        let end_at_response =
-            |Sample { scheduled, lag, result: (result, completed), .. }: Sample<(
-                bool,
-                Instant,
-            )>| { Sample { scheduled, lag, latency: completed - scheduled, result } };
-        run_open_loop(schedule, read).await.into_iter().map(end_at_response).collect()
+        run_open_loop(schedule, read).await.into_iter().map(Sample::end_at_response).collect()
     }
 
     /// Verifies everything that was recorded, and completes `report`.

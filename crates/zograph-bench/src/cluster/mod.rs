@@ -228,6 +228,13 @@ impl Cluster {
         server.proxies.clear();
     }
 
+    /// Sends a server SIGTERM, after which its exit with status 0 is no crash.
+    pub(crate) fn terminate_server(&self, server_index: usize) {
+        if let Some(process) = &mut self.servers[server_index].write().process {
+            process.terminate();
+        }
+    }
+
     /// Kills a server if it runs, and starts a new process in its stead.
     pub(crate) async fn restart_server(&self, server_index: usize) -> Result<()> {
         self.kill_server(server_index);
@@ -299,7 +306,7 @@ impl Cluster {
     }
 
     fn record_unexpected_exit(&self, server: &mut Server) {
-        if let Some(status) = server.process.as_mut().and_then(Process::get_exit_status) {
+        if let Some(status) = server.process.as_mut().and_then(Process::find_unexpected_exit) {
             self.unexpected_exits.lock().push(format!("server {} exited: {status}", server.url));
             server.process = None;
         }

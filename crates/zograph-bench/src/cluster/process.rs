@@ -17,6 +17,7 @@ pub(crate) struct Process {
     child: Child,
     /// `HOST:PORT`.
     pub address: String,
+    is_terminated: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -62,7 +63,7 @@ impl Process {
             format!("{program:?} printed no listening address; its log is:\n{log}")
         })?;
         tokio::spawn(async move { while let Ok(Some(_)) = lines.next_line().await {} });
-        Ok(Self { child, address })
+        Ok(Self { child, address, is_terminated: false })
     }
 
     /// Sends `signal`. The child is never reaped before this, so its ID cannot have been reused.
@@ -73,9 +74,15 @@ impl Process {
         }
     }
 
-    /// Describes the exit status if the child has exited.
-    pub(crate) fn get_exit_status(&mut self) -> Option<String> {
-        self.child.try_wait().ok().flatten().map(|status| status.to_string())
+    pub(crate) fn terminate(&mut self) {
+        self.is_terminated = true;
+        self.send_signal(Signal::TERM);
+    }
+
+    /// Describes the exit status if the child has exited, unless `terminate` led to status 0.
+    pub(crate) fn find_unexpected_exit(&mut self) -> Option<String> {
+        let status = self.child.try_wait().ok().flatten()?;
+        (!(self.is_terminated && status.success())).then(|| status.to_string())
     }
 
     pub(crate) fn read_usage(&self) -> Option<Usage> {

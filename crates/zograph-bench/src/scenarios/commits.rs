@@ -1,17 +1,15 @@
 //! Open-loop commits on `main`, with optional reads, committer faults and overload.
 
 use std::num::NonZeroUsize;
-use std::sync::Arc;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 
+use super::failover::{FailoverOptions, find_committer};
 use super::overload::{OverloadClients, add_overload};
-use super::takeovers::{TakeoverCounters, add_takeovers, count_epochs};
+use super::takeovers::count_epochs;
 use super::{add_writes, parse_rate, parse_resend_delay, parse_seconds, warm_up};
 use crate::api::RetryPolicy;
-use crate::cluster::Cluster;
-use crate::faults::ServerFault;
 use crate::http::PROXY_TIMEOUT;
 use crate::meter::Meter;
 use crate::report::Report;
@@ -52,21 +50,18 @@ pub(crate) struct CommitsOptions {
     /// Reserve this many cores for the committer, as if it had a machine of its own (Linux only).
     #[arg(long, conflicts_with = "fault")]
     committer_cores: Option<NonZeroUsize>,
-    /// A fault to inject into the committer repeatedly.
-    #[arg(long, value_enum)]
-    fault: Option<ServerFault>,
-    /// Seconds that each fault lasts, and seconds between faults.
-    #[arg(long, default_value = "5", value_parser = parse_seconds)]
-    fault_duration: Duration,
     /// Seconds without a response until a request also goes to another server [default: 30, or 2 with --fault].
     #[arg(long, value_parser = parse_resend_delay)]
     resend_delay: Option<Duration>,
+    #[command(flatten)]
+    failover: FailoverOptions,
     #[command(flatten)]
     session: SessionOptions,
 }
 
 pub(crate) async fn run_commits(options: CommitsOptions) -> Result<Report> {
-    let CommitsOptions { rate, duration, kind, read_rate, fault, .. } = options;
+    let CommitsOptions { rate, duration, kind, read_rate, .. } = options;
+    let fault = options.failover.fault;
     let overload_rate = options.overload_rates.iter().copied().fold(0.0, f64::max);
     ensure!(
         fault.is_none() || options.session.cluster.server_urls.is_empty(),
@@ -106,13 +101,14 @@ pub(crate) async fn run_commits(options: CommitsOptions) -> Result<Report> {
         session.run_writes(kind, write_schedule, policy),
         session.run_reads(ReadKind::Mixed, None, read_schedule, policy),
         run_overload,
-        inject_faults(&session, &options, start + duration, &mut report),
+        options.failover.inject_faults(session.cluster(), start + duration, &mut report),
     );
-    fault_result?;
+    let faults = fault_result?;
     let all_writes = periods.iter().flat_map(|period| &period.writes).chain(&writes);
     let commit_count = all_writes.filter(|write| write.result.is_success()).count();
     add_writes(&mut report, "commit", &writes);
     report.add_stream("read", &reads);
+    options.failover.report_requests(session.cluster(), &faults, &writes, &reads, &mut report)?;
     add_overload(&mut report, &writes, &periods);
     if fault.is_none() {
         report.add_number("committer_changes", count_epochs(session.cluster()).await - epoch_count);
@@ -127,62 +123,5 @@ async fn wait_for_start(start_time: Option<u64>, lead_time: Duration) -> Result<
     let end = Duration::from_secs(start_time).saturating_sub(lead_time);
     let delay = end.checked_sub(UNIX_EPOCH.elapsed()?);
     tokio::time::sleep(delay.context("--start-time is too early for the warm-up")?).await;
-    Ok(())
-}
-
-async fn find_committer(cluster: &Cluster) -> Result<usize> {
-    let committers = cluster.find_committers().await;
-    committers.first().copied().context("no server reports that it is the committer")
-}
-
-async fn inject_faults(
-    session: &Arc<Session>,
-    options: &CommitsOptions,
-    end: Instant,
-    report: &mut Report,
-) -> Result<()> {
-    let Some(fault) = options.fault else { return Ok(()) };
-    let cluster = session.cluster();
-    let count_failed_swaps =
-        async || cluster.store.read_counts().await?.get("failed_swaps").copied();
-    let mut failed_swap_counts = Vec::new();
-    let mut cycles = Vec::new();
-    // The losing copies of hedged swaps fail without any fault, so their rate is measured first.
-    let initial_count = count_failed_swaps().await;
-    tokio::time::sleep(options.fault_duration).await;
-    let counts = count_failed_swaps().await.zip(initial_count);
-    report.add(
-        "failed_swaps_per_faultless_cycle",
-        counts.map(|(after, before)| 2 * (after - before)),
-    );
-    while Instant::now() + options.fault_duration < end {
-        let committer = find_committer(cluster).await?;
-        let mut counters_before = TakeoverCounters::read(cluster).await;
-        if fault == ServerFault::Kill {
-            counters_before.reset_server(committer);
-        }
-        let count_before = count_failed_swaps().await;
-        fault.inject(cluster, committer, options.fault_duration).await?;
-        tokio::time::sleep(
-            options.fault_duration.min(end.saturating_duration_since(Instant::now())),
-        )
-        .await;
-        let counts = count_failed_swaps().await.zip(count_before);
-        failed_swap_counts.extend(counts.map(|(after, before)| after - before));
-        cycles.push(TakeoverCounters::read(cluster).await.subtract(&counters_before));
-    }
-    ensure!(!cycles.is_empty(), "--duration must exceed twice --fault-duration");
-    report.add("faults", cycles.len());
-    add_takeovers(report, &cycles);
-    report.add("max_failed_swaps_per_fault_cycle", failed_swap_counts.into_iter().max());
-    report.add_headlines(&[
-        "faults",
-        "takeovers",
-        "max_failed_swaps_per_takeover",
-        "failed_swaps_per_faultless_cycle",
-        "max_failed_swaps_per_fault_cycle",
-        "commit_max_ms",
-        "commit_longest_stall_ms",
-    ]);
     Ok(())
 }

@@ -6,6 +6,7 @@ pub(crate) mod cold_start;
 pub(crate) mod commits;
 pub(crate) mod compaction;
 pub(crate) mod day;
+mod failover;
 pub(crate) mod naive;
 pub(crate) mod neighbours;
 mod overload;

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use bytes::Bytes;
+use futures::FutureExt;
 use hyper::Method;
 use parking_lot::RwLock;
 use tokio::sync::Semaphore;
@@ -17,7 +18,7 @@ use crate::dataset::Group;
 use crate::meter::Meter;
 use crate::open_loop::{Sample, Schedule, run_open_loop};
 use crate::report::Report;
-use crate::session::{ReadKind, Session, SessionOptions};
+use crate::session::{ReadKind, ReadResult, Session, SessionOptions};
 use crate::workload::WriteKind;
 
 /// Bounds the requests in flight over HTTP/1.1, where each needs a connection. Without a bound, a
@@ -97,14 +98,13 @@ impl VersionReader {
         (is_success, completed)
     }
 
-    async fn run_reads(self: Arc<Self>, schedule: Schedule) -> Vec<Sample<bool>> {
-        let samples = run_open_loop(schedule, move |seed| self.clone().read_group(seed)).await;
-        let end_at_response =
-            |Sample { scheduled, lag, result: (result, completed), .. }: Sample<(
-                bool,
-                Instant,
-            )>| { Sample { scheduled, lag, latency: completed - scheduled, result } };
-        samples.into_iter().map(end_at_response).collect()
+    async fn run_reads(self: Arc<Self>, schedule: Schedule) -> Vec<Sample<ReadResult>> {
+        let read = move |seed| {
+            self.clone().read_group(seed).map(|(is_success, completed)| {
+                (ReadResult { is_success, ..ReadResult::default() }, completed)
+            })
+        };
+        run_open_loop(schedule, read).await.into_iter().map(Sample::end_at_response).collect()
     }
 }
 

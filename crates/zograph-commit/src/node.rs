@@ -51,8 +51,8 @@ impl Node {
     /// Creates a node. It makes no request until a branch is used.
     pub fn new(store: Store, evaluator: Arc<dyn Evaluator>, options: NodeOptions) -> Self {
         let (cache_bytes, disk_cache) = (options.cache_bytes, options.disk_cache.clone());
-        let tables =
-            TableStore::with_disk_cache(store, cache_bytes, TableOptions::default(), disk_cache);
+        let table_options = TableOptions { memory_bytes: options.memory_bytes, ..<_>::default() };
+        let tables = TableStore::with_disk_cache(store, cache_bytes, table_options, disk_cache);
         Self::with_tables(tables, evaluator, options)
     }
 
@@ -77,8 +77,7 @@ impl Node {
             pools: options.thread_pools.clone().unwrap_or_else(shared_pools),
             read_quota: ReadQuota::default(),
             swap_hedge_delay: AdaptiveDelay::new(options.publishing),
-            evaluation_memory: Arc::default(),
-            log_budget: LogBudget::new(Box::new(evict_branches)),
+            log_budget: LogBudget::new(tables.memory().clone(), Box::new(evict_branches)),
             nonce: store.runtime().generate_u64(),
             store,
             tables,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use zograph_store::Runtime;
-use zograph_table::DiskCache;
+use zograph_table::{DEFAULT_CACHE_BYTES, DiskCache};
 
 use crate::Transport;
 
@@ -16,6 +16,9 @@ pub struct NodeOptions {
     pub transport: Option<Arc<dyn Transport>>,
     /// The capacity of the block cache.
     pub cache_bytes: u64,
+    /// The memory of the process, block cache included. Work that does not fit is `throttled`. By
+    /// default it is 256 MiB for each thread, but at least 2 GiB, and grows with `cache_bytes`.
+    pub memory_bytes: Option<u64>,
     /// Keeps the blocks read on local disk too; four times the cache's size saved 77% of the store
     /// requests of Zipf reads. Off by default, because it needs a disk, and a server that reads
     /// little never fills it. Turn it on if one server makes many reads of data that exceeds its
@@ -91,7 +94,8 @@ impl Default for NodeOptions {
         Self {
             address: None,
             transport: None,
-            cache_bytes: 256 << 20,
+            cache_bytes: DEFAULT_CACHE_BYTES,
+            memory_bytes: None,
             disk_cache: None,
             checkpoint_intent_count: 128,
             max_pending_requests: 24_576,

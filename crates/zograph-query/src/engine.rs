@@ -17,7 +17,7 @@ use crate::error::{Reason, Result};
 use crate::execute::State;
 use crate::function::procedure::{Procedure, list_builtin_procedures};
 use crate::limits::{Limits, MEBIBYTE};
-use crate::memory::{Memory, MemoryPool};
+use crate::memory::Memory;
 use crate::parameters::Parameters;
 use crate::parse::schema::{IndexDefinition, SchemaChange};
 use crate::parse::{Body, Mode, Syntax, parse_statement};
@@ -40,13 +40,11 @@ const MAX_BLOCKING_COMPILATIONS: usize = 2;
 pub struct EngineOptions {
     /// The procedures that `CALL` can run.
     pub procedures: Vec<Arc<Procedure>>,
-    /// The memory of all running queries together.
-    pub memory_bytes: usize,
 }
 
 impl Default for EngineOptions {
     fn default() -> Self {
-        Self { procedures: list_builtin_procedures(), memory_bytes: 384 * MEBIBYTE }
+        Self { procedures: list_builtin_procedures() }
     }
 }
 
@@ -107,7 +105,6 @@ pub struct Engine {
     statements: Cache<Arc<str>, Arc<Statement>, StatementWeighter>,
     /// By the address of the schema, which the catalog keeps allocated.
     catalogs: Cache<usize, Arc<Catalog>>,
-    pool: Arc<MemoryPool>,
     compilations: Arc<Semaphore>,
 }
 
@@ -117,7 +114,6 @@ impl Engine {
         Self {
             statements: Cache::with_weighter(512, STATEMENT_CACHE_BYTES, StatementWeighter),
             catalogs: Cache::new(32),
-            pool: MemoryPool::new(options.memory_bytes),
             compilations: Arc::new(Semaphore::new(MAX_BLOCKING_COMPILATIONS)),
             options: Arc::new(options),
         }
@@ -196,7 +192,8 @@ impl Engine {
         let mode = statement.syntax.mode;
         let mut profiles = None;
         if mode != Mode::Explain {
-            let memory = Memory::new(&self.pool, limits.memory_bytes);
+            let budget = graph.transaction().snapshot().tables().memory();
+            let memory = Memory::new(budget, limits.memory_bytes);
             let mut values = Vec::with_capacity(plan.parameters.len());
             for parameter in &plan.parameters {
                 let value = parameters.get_value(parameter)?;

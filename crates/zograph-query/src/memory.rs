@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use parking_lot::Mutex;
-use zograph_commit::{Error, ErrorCode};
+use zograph_commit::Error;
+use zograph_table::{MemoryBudget, MemoryClass};
 
 use crate::error::{Reason, Result};
 use crate::limits::MEBIBYTE;
@@ -14,31 +15,19 @@ use crate::value::{VALUE_BYTES, Value};
 /// A smaller value is counted wherever it is held; a larger one once, until it is dropped.
 const LARGE_VALUE_BYTES: usize = 4_096;
 
-/// The memory shared by the queries of one process.
-pub(crate) struct MemoryPool {
-    capacity_bytes: usize,
-    used_bytes: AtomicUsize,
-}
+/// A query reserves from the budget of the process in steps of at least this size. The first is free.
+const MIN_STEP_BYTES: usize = 64 << 10;
 
-impl MemoryPool {
-    pub(crate) fn new(capacity_bytes: usize) -> Arc<Self> {
-        Arc::new(Self { capacity_bytes, used_bytes: AtomicUsize::new(0) })
-    }
-}
+/// A query that holds more is not a small read.
+const MAX_SMALL_QUERY_BYTES: usize = MEBIBYTE;
 
 /// The counters of one query.
 struct Account {
-    pool: Arc<MemoryPool>,
     limit_bytes: usize,
     used_bytes: AtomicUsize,
-    /// Taken from the pool in whole mebibytes. The first is not counted, so small queries always run.
-    pooled_bytes: AtomicUsize,
-}
-
-impl Drop for Account {
-    fn drop(&mut self) {
-        self.pool.used_bytes.fetch_sub(self.pooled_bytes.load(Relaxed), Relaxed);
-    }
+    /// What `reservation` covers, which can be read without its lock.
+    reserved_bytes: AtomicUsize,
+    reservation: Mutex<zograph_table::Reservation>,
 }
 
 /// Bytes counted against a query until this is dropped.
@@ -49,7 +38,7 @@ pub(crate) struct Reservation {
 
 impl Reservation {
     pub(crate) fn grow(&mut self, byte_count: usize) -> Result<()> {
-        let Account { pool, limit_bytes, used_bytes, pooled_bytes } = &*self.account;
+        let Account { limit_bytes, used_bytes, reserved_bytes, reservation } = &*self.account;
         self.byte_count += byte_count;
         let used_bytes = used_bytes.fetch_add(byte_count, Relaxed) + byte_count;
         if used_bytes > *limit_bytes {
@@ -59,15 +48,16 @@ impl Reservation {
                 limit_bytes / MEBIBYTE
             ));
         }
-        let required_bytes = used_bytes / MEBIBYTE * MEBIBYTE;
-        if required_bytes > pooled_bytes.load(Relaxed) {
-            let extra_bytes =
-                required_bytes.saturating_sub(pooled_bytes.fetch_max(required_bytes, Relaxed));
-            if pool.used_bytes.fetch_add(extra_bytes, Relaxed) + extra_bytes > pool.capacity_bytes {
-                let capacity = pool.capacity_bytes / MEBIBYTE;
-                let message = format!("running queries use all {capacity} MiB of query memory");
-                return Err(Error::new(ErrorCode::Throttled, message).into());
-            }
+        if used_bytes > reserved_bytes.load(Relaxed) {
+            let mut reservation = reservation.lock();
+            let total_bytes = (used_bytes + MIN_STEP_BYTES.max(used_bytes / 16))
+                .clamp(reservation.get_byte_count(), *limit_bytes);
+            let class = match total_bytes {
+                ..=MAX_SMALL_QUERY_BYTES => MemoryClass::SmallRead,
+                _ => MemoryClass::Query,
+            };
+            reservation.try_move(class, total_bytes).map_err(Error::from)?;
+            reserved_bytes.store(total_bytes, Relaxed);
         }
         Ok(())
     }
@@ -99,10 +89,13 @@ pub(crate) struct Memory {
 }
 
 impl Memory {
-    pub(crate) fn new(pool: &Arc<MemoryPool>, limit_bytes: usize) -> Self {
-        let (used_bytes, pooled_bytes) = Default::default();
-        let account =
-            Arc::new(Account { pool: Arc::clone(pool), limit_bytes, used_bytes, pooled_bytes });
+    pub(crate) fn new(budget: &MemoryBudget, limit_bytes: usize) -> Self {
+        let account = Arc::new(Account {
+            limit_bytes: limit_bytes.min(budget.get_max_bytes(MemoryClass::Query)),
+            used_bytes: AtomicUsize::new(0),
+            reserved_bytes: AtomicUsize::new(MIN_STEP_BYTES),
+            reservation: budget.create_reservation(MemoryClass::SmallRead).into(),
+        });
         let reservation = Reservation { account: Arc::clone(&account), byte_count: 0 };
         let large_values = LargeValues { values: HashMap::new(), reservation, next_sweep_bytes: 0 };
         Self { account, large_values: Mutex::new(large_values) }

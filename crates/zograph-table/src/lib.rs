@@ -15,6 +15,7 @@ mod flush;
 mod format;
 mod lookup;
 mod memory;
+mod memory_budget;
 mod memtable;
 mod merge;
 mod response_cache;
@@ -28,7 +29,10 @@ pub use cache::CacheStatistics;
 pub use disk_cache::DiskCache;
 pub use entry::{Cell, Entry, KeyRange, Layer, TreeId};
 pub use file_id::{FileId, FileKind, FileNamer, OwnerId};
-pub use memory::{MAX_BATCH_BYTES, MemoryCounter, MemoryQueue, Reservation, count_batch_rows};
+pub use memory::{MAX_BATCH_BYTES, count_batch_rows, run_with_row_class};
+pub use memory_budget::{
+    DEFAULT_CACHE_BYTES, MemoryBudget, MemoryClass, Reservation, compute_default_memory_bytes,
+};
 pub use memtable::{HashedRow, Memtable, PREFETCH_ROW_COUNT, prefetch_rows};
 pub use merge::TombstonePolicy;
 pub use run::{Run, RunId};

@@ -10,7 +10,7 @@ use crate::entry::RowRef;
 use crate::format::create_write_error;
 use crate::run::{ManifestEntry, ManifestLocation};
 use crate::scan::{Cursor, Merger, ReadPolicy};
-use crate::{FileNamer, KeyRange, Result, Run, RunWriter, TableStore};
+use crate::{FileNamer, KeyRange, MemoryClass, Result, Run, RunWriter, TableStore};
 
 /// The read-ahead of one parallel part, divided among the inputs by their size.
 const PART_READ_AHEAD_BYTES: u64 = 16 << 20;
@@ -133,9 +133,11 @@ impl TableStore {
             let part = MergePart { merger, writer, tombstones }.write_fragments(self.clone());
             let tables = self.clone();
             self.runtime().spawn(async move {
-                let mut _permit = None;
+                let mut _reservation = None;
                 if part_bytes >= MIN_QUEUED_PART_BYTES {
-                    _permit = tables.0.memory.merges.wait_for_bytes(buffer_bytes as usize).await;
+                    let reservation =
+                        tables.memory().wait_and_reserve(MemoryClass::Merge, buffer_bytes as usize);
+                    _reservation = Some(reservation.await);
                 }
                 part.await.map(|it| (part_index, it))
             })

@@ -7,9 +7,12 @@ use zograph_store::{Runtime, Store, decode_object};
 
 use crate::cache::{Cache, CacheFill, Cacheable, Load, Promise};
 use crate::format::{Block, BlockHandle, BloomFilter, Extent, FileSlice, Fragment, FragmentIndex};
-use crate::memory::{Handover, MIN_COUNTED_BLOCK_BYTES, TableMemory};
+use crate::memory::{Handover, MIN_COUNTED_BLOCK_BYTES, choose_row_class};
 use crate::run::{Manifest, ManifestLocation};
-use crate::{CacheStatistics, DiskCache, FileId, Result, Run};
+use crate::{
+    CacheStatistics, DiskCache, FileId, MemoryBudget, MemoryClass, Result, Run,
+    compute_default_memory_bytes,
+};
 
 /// Decoding this much takes about 0.3 ms; more moves to a blocking thread.
 const MAX_INLINE_DECODE_BYTES: u64 = 256 << 10;
@@ -32,8 +35,8 @@ pub struct TableOptions {
     pub whole_read_bytes: u64,
     /// The percentage of the cache that holds single rows found by point lookups.
     pub row_cache_percent: u8,
-    /// Reads fail as `Overloaded` while they hold this many bytes of large blocks and values.
-    pub max_held_bytes: usize,
+    /// The memory of the process, cache included. See [`compute_default_memory_bytes`] for `None`.
+    pub memory_bytes: Option<u64>,
 }
 
 impl Default for TableOptions {
@@ -47,7 +50,7 @@ impl Default for TableOptions {
             fragment_bytes: 30 << 20,
             whole_read_bytes: 128 << 10,
             row_cache_percent: 25,
-            max_held_bytes: 384 << 20,
+            memory_bytes: None,
         }
     }
 }
@@ -57,7 +60,7 @@ pub(crate) struct TableStoreState {
     pub cache: Arc<Cache>,
     disk_cache: Option<DiskCache>,
     pub options: TableOptions,
-    pub memory: TableMemory,
+    pub memory: MemoryBudget,
 }
 
 /// Reads and writes runs in a [`Store`] through one bounded cache. Clones share the cache.
@@ -84,7 +87,9 @@ impl TableStore {
     ) -> Self {
         let row_bytes = cache_bytes / 100 * u64::from(options.row_cache_percent.min(100));
         let cache = Arc::new(Cache::new(cache_bytes - row_bytes, row_bytes));
-        let memory = TableMemory::new(options.max_held_bytes);
+        let memory_bytes =
+            options.memory_bytes.unwrap_or_else(|| compute_default_memory_bytes(cache_bytes));
+        let memory = MemoryBudget::for_process(memory_bytes, cache_bytes);
         Self(Arc::new(TableStoreState { store, cache, disk_cache, options, memory }))
     }
 
@@ -98,9 +103,9 @@ impl TableStore {
         self.0.cache.get_statistics()
     }
 
-    /// The bytes of the large blocks and values that reads hold outside the cache.
-    pub fn get_held_bytes(&self) -> usize {
-        self.0.memory.held.get_byte_count()
+    /// The budget of all memory outside the cache, for every layer above this one too.
+    pub fn memory(&self) -> &MemoryBudget {
+        &self.0.memory
     }
 
     pub(crate) fn runtime(&self) -> &Runtime {
@@ -224,15 +229,18 @@ impl TableStore {
         let Some(((first, _), (last, _))) = blocks.first().zip(blocks.last()) else { return };
         let range = first.extent.offset..last.extent.get_range().end;
         let tables = self.clone();
+        let sizes = blocks.iter().map(|(handle, _)| handle.memory_bytes as usize);
+        let large_bytes: usize = sizes.filter(|&size| size >= MIN_COUNTED_BLOCK_BYTES).sum();
+        let large_class = (large_bytes > 0).then(|| choose_row_class(large_bytes));
         let task = async move {
-            let sizes = blocks.iter().map(|(handle, _)| handle.memory_bytes as usize);
-            let large_bytes: usize = sizes.filter(|&size| size >= MIN_COUNTED_BLOCK_BYTES).sum();
-            let (memory, mut _permit) = (&tables.0.memory, None);
-            if large_bytes > 0 {
-                _permit = memory.loads.wait_for_bytes(large_bytes).await;
+            let (memory, mut _fetch_reservation) = (&tables.0.memory, None);
+            if large_class.is_some() {
+                _fetch_reservation =
+                    Some(memory.wait_and_reserve(MemoryClass::BlockFetch, large_bytes).await);
                 blocks.retain_mut(|(_, promise)| !promise.cancel_if_abandoned());
             }
-            let (handover, handover_end) = match memory.reserve_block(large_bytes) {
+            let reservation = large_class.map(|class| memory.try_reserve(class, large_bytes));
+            let (handover, handover_end) = match reservation.transpose() {
                 _ if blocks.is_empty() => return,
                 Ok(reservation) => reservation.map(Handover::new).unzip(),
                 Err(error) => {

@@ -57,4 +57,7 @@ pub use zograph_graph::{
     ScalarType, TableDefinition, TableKind, Value,
 };
 pub use zograph_store::{Runtime, Store, StoreOptions};
-pub use zograph_table::DiskCache;
+pub use zograph_table::{
+    DEFAULT_CACHE_BYTES, DiskCache, MemoryBudget, MemoryClass, Reservation,
+    compute_default_memory_bytes,
+};

@@ -15,13 +15,19 @@ use crate::format::{Control, LogState, Record};
 use crate::operations::Request;
 use crate::operations::decide_request;
 use crate::state::{Meter, PreparedRows, ReadSet, Validity};
-use crate::{Error, ErrorCode, Receipt, Result, Snapshot, Transaction, compute_digest};
+use crate::{
+    Error, ErrorCode, MAX_COMMIT_BYTES, Receipt, Result, Snapshot, Transaction, compute_digest,
+};
 
 /// A decoded payload takes about this many times its encoded size.
 const PAYLOAD_EXPANSION: usize = 4;
 
 /// A logged record is encoded, compressed and copied into the intents that are being put.
 const LOGGED_COPY_COUNT: usize = 4;
+
+/// Spilled rows are encoded, and then pass through the buffers of fragments, which have a limit.
+const SPILLED_COPY_COUNT: usize = 2;
+const MAX_SPILL_BUFFER_BYTES: usize = MAX_COMMIT_BYTES / 4 * 5;
 
 /// An admitted attempt that has no record yet.
 pub(super) struct QueuedRequest {
@@ -133,10 +139,11 @@ pub(super) async fn evaluate_request(
         transaction.check_size()?;
         let receipt = decide_request(&committer.scope, &request, &mut transaction).await?;
         let written_bytes = transaction.count_written_bytes();
-        if written_bytes <= max_logged_bytes {
-            meter.add_memory(written_bytes * LOGGED_COPY_COUNT);
-            transaction.check_size()?;
-        }
+        meter.add_memory(match written_bytes <= max_logged_bytes {
+            true => written_bytes * LOGGED_COPY_COUNT,
+            false => (written_bytes * SPILLED_COPY_COUNT).min(MAX_SPILL_BUFFER_BYTES),
+        });
+        transaction.check_size()?;
         Ok(receipt)
     };
     let outcome = match timeout_at(deadline, AssertUnwindSafe(decision).catch_unwind()).await {

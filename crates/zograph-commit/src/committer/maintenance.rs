@@ -9,7 +9,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep};
 use zograph_store::{Store, Task};
-use zograph_table::{Reservation, Run, RunId};
+use zograph_table::{MemoryClass, Reservation, Run, RunId};
 
 use super::merger::{MergePlan, plan_merges, run_merge};
 use super::{Committer, checkpointer};
@@ -140,11 +140,13 @@ impl Maintenance {
             true => (intent_limit.min(IDLE_TAIL_INTENTS), IDLE_TAIL_BYTES),
             false => (intent_limit, CHECKPOINT_BYTES),
         };
-        let budget = &self.committer.scope.context.evaluation_memory;
+        let budget = self.committer.scope.context.tables.memory();
         let memtable_bytes = published.snapshot.layout.count_memtable_bytes();
-        self.memtable_reservation = None;
-        self.memtable_reservation = Some(budget.memtables.reserve(memtable_bytes as usize));
-        let byte_limit = if budget.needs_checkpoints() { IDLE_TAIL_BYTES } else { byte_limit };
+        let create_reservation = || budget.create_reservation(MemoryClass::Publication);
+        let reservation = self.memtable_reservation.get_or_insert_with(create_reservation);
+        reservation.force_resize(memtable_bytes as usize);
+        let is_memory_short = budget.exceeds_share(MemoryClass::Publication);
+        let byte_limit = if is_memory_short { IDLE_TAIL_BYTES } else { byte_limit };
         let control = published.snapshot.get_control();
         // A checkpoint's own records never justify the next one.
         let is_due = published.head.head.count_tail_intents() >= intent_limit.max(4)

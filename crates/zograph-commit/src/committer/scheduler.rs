@@ -10,6 +10,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
+use zograph_table::{MemoryClass, run_with_row_class};
 
 use super::Committer;
 use super::evaluation::{Evaluation, QueuedRequest, evaluate_request};
@@ -70,7 +71,10 @@ impl Evaluating {
     fn poll_light(&mut self, context: &mut Context<'_>) -> Poll<Option<Evaluation>> {
         if !self.is_heavy() {
             let start = Instant::now();
-            if let Poll::Ready(evaluation) = self.future.poll_unpin(context) {
+            let poll_future = || self.future.poll_unpin(context);
+            if let Poll::Ready(evaluation) =
+                run_with_row_class(MemoryClass::SmallWrite, poll_future)
+            {
                 return Poll::Ready(Some(evaluation));
             }
             self.meter
@@ -124,7 +128,7 @@ impl Committer {
         snapshot: Snapshot,
         is_heavy: bool,
     ) -> Evaluating {
-        let meter = Arc::new(Meter::new(self.scope.context.evaluation_memory.clone()));
+        let meter = Arc::new(Meter::new(self.scope.context.tables.memory().clone()));
         if is_heavy || queued.request.get_cost().class == SizeClass::Large {
             meter.mark_heavy();
         }

@@ -13,15 +13,13 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, WeakShared};
 use parking_lot::Mutex;
 use zograph_store::{Store, StoreError};
-use zograph_table::{MemoryCounter, MemoryQueue, Reservation};
+use zograph_table::{MemoryBudget, MemoryClass, Reservation};
 
 use crate::{Error, ErrorCode, Result};
 
 /// The batches of all reads that run concurrently. Others run one at a time, at any size.
 const MAX_SHARED_BYTES: usize = 64 << 20;
 
-/// The expected size of the intents that are being fetched.
-const MAX_FETCHED_BYTES: usize = 128 << 20;
 /// The least size that is expected of an intent, and the size that is expected of the first.
 const MIN_EXPECTED_BYTES: usize = 256 << 10;
 const INITIAL_EXPECTED_BYTES: usize = 2 << 20;
@@ -38,7 +36,6 @@ pub(crate) enum Purpose {
 }
 
 pub(crate) struct LogBudget {
-    decoded: MemoryCounter,
     /// Indexed by `Purpose`.
     large_reads: [tokio::sync::Mutex<()>; 2],
     fetches: Arc<Fetches>,
@@ -49,7 +46,7 @@ pub(crate) struct LogBudget {
 
 struct Fetches {
     by_key: Mutex<HashMap<String, WeakShared<BoxFuture<'static, IntentResult>>>>,
-    queue: MemoryQueue,
+    memory: MemoryBudget,
     expected_bytes: AtomicUsize,
 }
 
@@ -61,20 +58,21 @@ struct Registration {
 
 /// The memory of one read of a log.
 pub(crate) struct LogReservation<'a> {
-    /// `None` if the read has no limit.
-    counter: Option<&'a MemoryCounter>,
-    parts: Mutex<Vec<Reservation>>,
+    memory: &'a MemoryBudget,
+    /// `None` until the read has its turn.
+    turn: Option<Purpose>,
+    reservation: Mutex<Reservation>,
 }
 
 impl LogBudget {
-    pub(crate) fn new(evict_branches: Box<dyn Fn() + Send + Sync>) -> Self {
+    pub(crate) fn new(memory: MemoryBudget, evict_branches: Box<dyn Fn() + Send + Sync>) -> Self {
         let fetches = Fetches {
             by_key: Mutex::default(),
-            queue: MemoryQueue::new(MAX_FETCHED_BYTES),
+            memory,
             expected_bytes: INITIAL_EXPECTED_BYTES.into(),
         };
-        let (decoded, large_reads, loaded_bytes) = Default::default();
-        Self { decoded, large_reads, fetches: Arc::new(fetches), evict_branches, loaded_bytes }
+        let (large_reads, loaded_bytes) = Default::default();
+        Self { large_reads, fetches: Arc::new(fetches), evict_branches, loaded_bytes }
     }
 
     /// Counts the rows that a branch's state is about to take, and makes room for them.
@@ -95,10 +93,19 @@ impl Drop for Registration {
 
 impl LogReservation<'_> {
     pub(crate) fn reserve_bytes(&self, byte_count: usize) -> Result<()> {
-        let Some(counter) = self.counter else { return Ok(()) };
-        let part = counter.try_reserve(byte_count, MAX_SHARED_BYTES);
-        let create_error = || Error::new(ErrorCode::Throttled, "the memory for logs is in use");
-        self.parts.lock().push(part.ok_or_else(create_error)?);
+        let (memory, mut reservation) = (self.memory, self.reservation.lock());
+        let total_bytes = reservation.get_byte_count() + byte_count;
+        match self.turn {
+            None if memory.get_used_bytes(MemoryClass::Log) + byte_count > MAX_SHARED_BYTES => {
+                return Err(Error::new(ErrorCode::Throttled, "the memory for logs is in use"));
+            }
+            // Commits need the latest state, and a log of format 1 can exceed any budget.
+            Some(Purpose::LatestState) => reservation.force_resize(total_bytes),
+            Some(_) if total_bytes > memory.get_max_bytes(MemoryClass::Log) / 2 => {
+                reservation.force_resize(total_bytes)
+            }
+            _ => reservation.try_resize(total_bytes)?,
+        }
         Ok(())
     }
 }
@@ -113,12 +120,17 @@ impl LogBudget {
     where
         F: Future<Output = Result<T>>,
     {
-        match read(LogReservation { counter: Some(&self.decoded), parts: Mutex::default() }).await {
+        let memory = &self.fetches.memory;
+        let create_reservation = |turn| {
+            let reservation = memory.create_reservation(MemoryClass::Log).into();
+            LogReservation { memory, turn, reservation }
+        };
+        match read(create_reservation(None)).await {
             Err(error) if error.code == ErrorCode::Throttled => {}
             result => return result,
         }
         let _turn = self.large_reads[purpose as usize].lock().await;
-        read(LogReservation { counter: None, parts: Mutex::default() }).await
+        read(create_reservation(Some(purpose))).await
     }
 
     /// Reads the intent `key`. An urgent read waits for no other.
@@ -139,7 +151,10 @@ impl LogBudget {
                 let fetch = async move {
                     let Registration { fetches, key } = &registration;
                     let expected_bytes = fetches.expected_bytes.load(Relaxed);
-                    let _permit = fetches.queue.wait_for_bytes(expected_bytes).await;
+                    let _reservation = fetches
+                        .memory
+                        .wait_and_reserve(MemoryClass::IntentFetch, expected_bytes)
+                        .await;
                     fetches.read_intent(&store, key).await
                 };
                 let fetch = fetch.boxed().shared();

@@ -21,7 +21,7 @@ pub(crate) use read_quota::ReadQuota;
 use crate::flow::SenderId;
 use crate::format::Epoch;
 use crate::identity::Identity;
-use crate::state::{HistoryCache, MemoryBudget};
+use crate::state::HistoryCache;
 use crate::statistics::Counters;
 use crate::{BranchName, Counter, Error, ErrorCode, Evaluator, NodeOptions, Result, ThreadPools};
 
@@ -49,7 +49,6 @@ pub(crate) struct Context {
     pub(crate) identity: Identity,
     pub(crate) pools: ThreadPools,
     pub(crate) read_quota: ReadQuota,
-    pub(crate) evaluation_memory: Arc<MemoryBudget>,
     pub(crate) log_budget: LogBudget,
     /// Identifies this process.
     pub(crate) nonce: u64,

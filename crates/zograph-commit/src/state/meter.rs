@@ -6,7 +6,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::task::Poll;
 
-use zograph_table::MemoryCounter;
+use parking_lot::Mutex;
+use zograph_table::{MemoryBudget, MemoryClass, Reservation};
 
 use crate::{Error, ErrorCode, Result};
 
@@ -19,46 +20,24 @@ const HEAVY_SLICE_UNITS: usize = 8192;
 /// This many bytes cost as much as one entry.
 const BYTES_PER_WORK_UNIT: usize = 1024;
 
-/// The memory of all evaluations and unpublished records of a process.
-const MAX_TOTAL_BYTES: usize = 576 << 20;
-
-/// The part of it that only evaluations of up to `MAX_SMALL_BYTES` may take.
-const SMALL_SHARE_BYTES: usize = 128 << 20;
+/// An evaluation that holds more is a large write.
 const MAX_SMALL_BYTES: usize = 256 << 10;
 
-/// Storing the rows of an evaluation takes twice their size again. So one grows beyond this size
-/// only while all others together stay within it.
-const MAX_CONCURRENT_BYTES: usize = 128 << 20;
+/// Large writes, and all writes, are refused while the memtables of the branches that a process
+/// commits exceed these percentages of its budget.
+const MAX_LARGE_MEMTABLE_PERCENT: usize = 20;
+const MAX_MEMTABLE_PERCENT: usize = 45;
 
-/// Limits on the memtables of all branches that a process commits. Beyond them, each branch is
-/// checkpointed at once, large evaluations are refused, and all evaluations are refused.
-const CHECKPOINT_MEMTABLE_BYTES: usize = 128 << 20;
-const MAX_LARGE_MEMTABLE_BYTES: usize = 256 << 20;
-const MAX_MEMTABLE_BYTES: usize = 576 << 20;
-
-/// The memory of the writes of a process.
-#[derive(Default)]
-pub(crate) struct MemoryBudget {
-    /// Evaluations and unpublished records.
-    reserved_bytes: AtomicUsize,
-    pub(crate) memtables: MemoryCounter,
-}
-
-impl MemoryBudget {
-    /// Whether the memtables are so large that each branch should be checkpointed at once.
-    pub(crate) fn needs_checkpoints(&self) -> bool {
-        self.memtables.get_byte_count() > CHECKPOINT_MEMTABLE_BYTES
-    }
-}
-
-/// One task at a time uses a meter, so only the budget needs atomic updates.
+/// One task at a time uses a meter, so it needs no atomic updates.
 pub(crate) struct Meter {
-    budget: Arc<MemoryBudget>,
+    budget: MemoryBudget,
     work_units: AtomicUsize,
     /// Every read is pending from this value of `work_units` on, until the next slice starts.
     slice_end: AtomicUsize,
     used_bytes: AtomicUsize,
+    /// The size of `reservation`, which can be read without its lock.
     reserved_bytes: AtomicUsize,
+    reservation: Mutex<Reservation>,
 }
 
 fn increase(counter: &AtomicUsize, amount: usize) {
@@ -66,10 +45,11 @@ fn increase(counter: &AtomicUsize, amount: usize) {
 }
 
 impl Meter {
-    pub(crate) fn new(budget: Arc<MemoryBudget>) -> Self {
+    pub(crate) fn new(budget: MemoryBudget) -> Self {
         let (work_units, used_bytes, reserved_bytes) = Default::default();
         let slice_end = MAX_LIGHT_WORK_UNITS.into();
-        Self { budget, work_units, slice_end, used_bytes, reserved_bytes }
+        let reservation = budget.create_reservation(MemoryClass::SmallWrite).into();
+        Self { budget, work_units, slice_end, used_bytes, reserved_bytes, reservation }
     }
 
     pub(crate) fn add_work(&self, work_units: usize) {
@@ -127,41 +107,36 @@ impl Meter {
         if used <= reserved {
             return Ok(());
         }
-        let limit = MAX_TOTAL_BYTES - if used > MAX_SMALL_BYTES { SMALL_SHARE_BYTES } else { 0 };
+        let (class, memtable_percent) = match used {
+            ..=MAX_SMALL_BYTES => (MemoryClass::SmallWrite, MAX_MEMTABLE_PERCENT),
+            _ => (MemoryClass::Write, MAX_LARGE_MEMTABLE_PERCENT),
+        };
+        let limit = self.budget.get_max_bytes(class);
         if used > limit {
             let message = format!(
-                "the keys that the write reads and the rows that it writes exceed {limit} bytes"
+                "the keys that the write reads and the rows that it writes need more than {limit} \
+                 bytes of the committer's memory; split the commit, or raise --memory-mib"
             );
             return Err(Error::new(ErrorCode::LimitExceeded, message));
         }
-        // Reserving ahead makes the updates of the shared counter rare.
-        let increment = (used + used / 8 + 4096).min(limit) - reserved;
-        let add_increment = |total: usize| {
-            let is_second_largest = used.min(total - reserved) > MAX_CONCURRENT_BYTES;
-            Some(total + increment).filter(|&sum| sum <= limit && !is_second_largest)
-        };
-        let memtable_limit =
-            if used > MAX_SMALL_BYTES { MAX_LARGE_MEMTABLE_BYTES } else { MAX_MEMTABLE_BYTES };
-        if self.budget.memtables.get_byte_count() > memtable_limit
-            || self.budget.reserved_bytes.fetch_update(Relaxed, Relaxed, add_increment).is_err()
-        {
-            let message = "the committer's memory for writes in progress is in use";
+        let memtable_bytes = self.budget.get_used_bytes(MemoryClass::Publication);
+        if memtable_bytes > self.budget.get_capacity_bytes() / 100 * memtable_percent {
+            let message =
+                format!("{memtable_bytes} bytes of rows wait for the committer's checkpoints");
             return Err(Error::new(ErrorCode::Throttled, message));
         }
-        increase(&self.reserved_bytes, increment);
+        // Reserving ahead makes the updates of the shared counters rare.
+        let reserved = (used + used / 16 + 4096).min(limit);
+        self.reservation.lock().try_move(class, reserved)?;
+        self.reserved_bytes.store(reserved, Relaxed);
         Ok(())
     }
 
     /// Returns all memory to the budget, once the evaluation holds no rows.
     pub(crate) fn release_memory(&self) {
         self.used_bytes.store(0, Relaxed);
-        self.budget.reserved_bytes.fetch_sub(self.reserved_bytes.swap(0, Relaxed), Relaxed);
-    }
-}
-
-impl Drop for Meter {
-    fn drop(&mut self) {
-        self.release_memory();
+        self.reserved_bytes.store(0, Relaxed);
+        self.reservation.lock().force_resize(0);
     }
 }
 
@@ -208,21 +183,22 @@ mod tests {
 
     #[test]
     fn large_evaluations_leave_a_share_of_the_memory_to_small_ones() {
-        let budget = Arc::<MemoryBudget>::default();
+        let budget = MemoryBudget::new(1 << 30);
         let reserve = |byte_count| {
             let meter = Meter::new(budget.clone());
             meter.add_memory(byte_count);
             meter.reserve_memory().map(|()| meter).map_err(|error| error.code)
         };
-        assert_eq!(reserve(MAX_TOTAL_BYTES).err(), Some(ErrorCode::LimitExceeded));
-        let large = reserve(MAX_TOTAL_BYTES - SMALL_SHARE_BYTES).unwrap();
+        let max_bytes = budget.get_max_bytes(MemoryClass::Write);
+        assert_eq!(reserve(max_bytes + 1).err(), Some(ErrorCode::LimitExceeded));
+        let large = reserve(max_bytes).unwrap();
         assert_eq!(reserve(MAX_SMALL_BYTES + 1).err(), Some(ErrorCode::Throttled));
         assert_eq!(reserve(MAX_SMALL_BYTES).err(), None);
         drop(large);
-        let large = reserve(MAX_CONCURRENT_BYTES + 1).unwrap();
-        assert_eq!(reserve(MAX_CONCURRENT_BYTES + 1).err(), Some(ErrorCode::Throttled));
-        assert_eq!(reserve(MAX_CONCURRENT_BYTES).err(), None);
-        drop(large);
-        assert_eq!(budget.reserved_bytes.load(Relaxed), 0);
+        let memtables = budget.force_reserve(MemoryClass::Publication, 1 << 28);
+        assert_eq!(reserve(MAX_SMALL_BYTES + 1).err(), Some(ErrorCode::Throttled));
+        assert_eq!(reserve(MAX_SMALL_BYTES).err(), None);
+        drop(memtables);
+        assert!(budget.list_usage().all(|(_, used_bytes)| used_bytes == 0));
     }
 }

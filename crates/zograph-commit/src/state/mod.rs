@@ -14,7 +14,7 @@ pub(crate) use append::PreparedRows;
 pub(crate) use history_cache::HistoryCache;
 pub(crate) use layout::{Layout, compute_order};
 pub use meter::HeldMemory;
-pub(crate) use meter::{MemoryBudget, Meter};
+pub(crate) use meter::Meter;
 pub use prefetched::Prefetcher;
 pub(crate) use read_set::{GuardCheck, ReadSet, Validity};
 pub use snapshot::Snapshot;

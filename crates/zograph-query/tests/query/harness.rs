@@ -5,7 +5,7 @@ use zograph_commit::{Error, Result, Snapshot, Transaction};
 use zograph_graph::Graph;
 use zograph_query::{Engine, EngineOptions, Limits, split_statements};
 use zograph_store::{Runtime, Store};
-use zograph_table::TableStore;
+use zograph_table::{TableOptions, TableStore};
 
 pub(crate) struct Session {
     engine: Engine,
@@ -17,18 +17,27 @@ pub(crate) struct Session {
 impl Session {
     /// Runs the statements of `script` on an empty graph.
     pub(crate) async fn create(script: &str) -> Self {
-        Self::with_options(EngineOptions::default(), script).await
+        Self::with_options(TableOptions::default(), script).await
     }
 
-    pub(crate) async fn with_options(options: EngineOptions, script: &str) -> Self {
+    pub(crate) async fn with_options(options: TableOptions, script: &str) -> Self {
         let runtime = Runtime::seeded(1);
-        let snapshot = Snapshot::empty(TableStore::new(Store::in_memory(runtime.clone()), 1 << 20));
-        let mut session =
-            Self { engine: Engine::new(options), snapshot, runtime, limits: Limits::READ };
+        let store = Store::in_memory(runtime.clone());
+        let snapshot = Snapshot::empty(TableStore::with_options(store, 1 << 20, options));
+        let mut session = Self {
+            engine: Engine::new(EngineOptions::default()),
+            snapshot,
+            runtime,
+            limits: Limits::READ,
+        };
         for statement in split_statements(script).0 {
             session.get_rows(statement).await;
         }
         session
+    }
+
+    pub(crate) fn get_memory(&self) -> &zograph_table::MemoryBudget {
+        self.snapshot.tables().memory()
     }
 
     pub(crate) async fn run_statement(

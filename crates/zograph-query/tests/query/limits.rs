@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde_json::json;
 use zograph_commit::ErrorCode;
-use zograph_query::EngineOptions;
+use zograph_table::{MemoryClass, TableOptions};
 
 use crate::harness::Session;
 
@@ -86,12 +86,15 @@ async fn queries_just_within_the_limits_run() {
 }
 
 #[tokio::test]
-async fn memory_is_limited_per_query_and_per_engine_and_released() {
+async fn memory_is_limited_per_query_and_per_process_and_released() {
     let mut session = Session::with_options(
-        EngineOptions { memory_bytes: 16 << 20, ..EngineOptions::default() },
+        TableOptions { memory_bytes: Some(512 << 20), ..TableOptions::default() },
         "",
     )
     .await;
+    let memory = session.get_memory().clone();
+    let _other_requests =
+        memory.force_reserve(MemoryClass::Job, memory.get_max_bytes(MemoryClass::Job) - (16 << 20));
     let texts = [
         "RETURN x ORDER BY -x",
         "RETURN count(DISTINCT x)",

@@ -9,9 +9,9 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 
+use crate::Reservation;
 use crate::cache::Load;
 use crate::format::{Block, BlockHandle, FileSlice, FragmentIndex};
-use crate::memory::Reservation;
 use crate::run::Manifest;
 use crate::{FileId, KeyRange, Result, Run, TableStore};
 

@@ -5,6 +5,7 @@ mod damage;
 mod disk_cache;
 mod fixture;
 mod memory;
+mod memory_budget;
 mod memtable;
 mod model;
 mod requests;

@@ -8,12 +8,13 @@ use zograph_table::{Entry, KeyRange, Layer, MAX_BATCH_BYTES, ScanOptions, TableO
 use crate::fixture::{Fixture, create_key, run_with_paused_clock};
 
 const ROW_BYTES: usize = 512 << 10;
-const MAX_HELD_BYTES: usize = 16 * ROW_BYTES;
+/// Reads may hold a little under 16 rows of it.
+const MEMORY_BYTES: u64 = 71 * ROW_BYTES as u64;
 
 /// The first 64 rows are large, and the next 64 small.
 async fn create_layers() -> (Fixture, [Layer; 1]) {
     let fixture =
-        Fixture::new(TableOptions { max_held_bytes: MAX_HELD_BYTES, ..TableOptions::default() });
+        Fixture::new(TableOptions { memory_bytes: Some(MEMORY_BYTES), ..TableOptions::default() });
     let create_entry = |number: u64| {
         let value = Bytes::from(vec![number as u8; if number < 64 { ROW_BYTES } else { 10 }]);
         Entry { key: create_key(number), value: Some(value), version: 1 }
@@ -42,7 +43,7 @@ fn reads_that_hold_too_much_are_refused_until_they_drop_it() {
         drop((rows, scanner));
         // The loads that the scan had requested end without it.
         tokio::time::sleep(std::time::Duration::from_secs(1)).await;
-        assert_eq!(tables.get_held_bytes(), 0);
+        assert_eq!(tables.memory().list_usage().map(|(_, bytes)| bytes).sum::<usize>(), 0);
     });
 }
 

@@ -1,0 +1,314 @@
+//! The one budget from which a process reserves memory before it uses it. See
+//! `journal/memory-budget.md`.
+//!
+//! Each [`MemoryClass`] has a share that no other can take. Beyond its share it draws on a common
+//! pool, up to a maximum. A holder never waits for more memory, so holders cannot deadlock.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicIsize, AtomicUsize, Ordering::Relaxed};
+
+use parking_lot::RwLock;
+use tokio::runtime::Handle;
+use tokio::sync::{Mutex, Notify};
+use zograph_store::StoreError;
+
+use crate::Result;
+
+/// The capacity of the block cache, unless one is chosen.
+pub const DEFAULT_CACHE_BYTES: u64 = 256 << 20;
+
+/// With this much memory and the default cache, every request within the documented limits fits.
+const MIN_DEFAULT_MEMORY_BYTES: u64 = 2 << 30;
+const DEFAULT_MEMORY_BYTES_PER_THREAD: u64 = 256 << 20;
+
+/// The part of the memory outside the block cache that can be reserved. The remainder is for
+/// stacks, connections, temporary copies and the allocator's free blocks.
+const RESERVABLE_PERCENT: u64 = 75;
+
+/// What memory is reserved for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MemoryClass {
+    /// The bodies of small requests, and their parsed forms.
+    SmallRequest,
+    /// Small queries, small responses, and values such as schemas.
+    SmallRead,
+    /// The evaluations and unpublished records of small writes, and the rows that they read.
+    SmallWrite,
+    /// The memtables of the branches that the process commits, and the buffers of checkpoints.
+    Publication,
+    /// Large request bodies, their parsed forms, and large responses.
+    Request,
+    /// The evaluations and unpublished records of large writes.
+    Write,
+    /// The large blocks and values that reads hold.
+    Rows,
+    /// The sorts, groups and batches of large queries.
+    Query,
+    /// The decoded batches of the logs that are being read.
+    Log,
+    /// The buffers of loads and other jobs.
+    Job,
+    /// States of branches and versions that can be loaded again. See [`MemoryBudget::add_evictor`].
+    Cache,
+    /// Large blocks that are being fetched.
+    BlockFetch,
+    /// Intents that are being fetched.
+    IntentFetch,
+    /// The buffers of merges of runs.
+    Merge,
+}
+
+/// Each class in the order of its declaration, with its name, its share and its maximum, in percent
+/// of the budget.
+const CLASSES: [(MemoryClass, &str, usize, usize); 14] = [
+    (MemoryClass::SmallRequest, "small_request", 4, 100),
+    (MemoryClass::SmallRead, "small_read", 3, 30),
+    (MemoryClass::SmallWrite, "small_write", 5, 100),
+    (MemoryClass::Publication, "publication", 10, 100),
+    (MemoryClass::Request, "request", 2, 100),
+    (MemoryClass::Write, "write", 3, 100),
+    (MemoryClass::Rows, "rows", 0, 30),
+    (MemoryClass::Query, "query", 0, 30),
+    (MemoryClass::Log, "log", 1, 100),
+    (MemoryClass::Job, "job", 0, 100),
+    (MemoryClass::Cache, "cache", 4, 30),
+    (MemoryClass::BlockFetch, "block_fetch", 2, 4),
+    (MemoryClass::IntentFetch, "intent_fetch", 1, 10),
+    (MemoryClass::Merge, "merge", 0, 25),
+];
+
+/// Returns the memory of a process that has chosen only the capacity of its block cache.
+pub fn compute_default_memory_bytes(cache_bytes: u64) -> u64 {
+    let thread_count = Handle::try_current().map_or(1, |it| it.metrics().num_workers()) as u64;
+    MIN_DEFAULT_MEMORY_BYTES.max(thread_count * DEFAULT_MEMORY_BYTES_PER_THREAD)
+        + cache_bytes.saturating_sub(DEFAULT_CACHE_BYTES)
+}
+
+struct Account {
+    share_bytes: usize,
+    max_bytes: usize,
+    used_bytes: AtomicUsize,
+    /// Orders the callers of `wait_and_reserve`, and wakes the first.
+    queue: Mutex<()>,
+    release: Notify,
+}
+
+type Evictor = Box<dyn Fn() + Send + Sync>;
+
+struct Accounts {
+    by_class: [Account; CLASSES.len()],
+    capacity_bytes: usize,
+    /// The part of the common pool that no class uses. Forced reservations can make it negative.
+    free_bytes: AtomicIsize,
+    evictors: RwLock<Vec<(MemoryClass, Evictor)>>,
+}
+
+/// The reservable memory of a process. Clones share it.
+#[derive(Clone)]
+pub struct MemoryBudget(Arc<Accounts>);
+
+/// Bytes of a [`MemoryBudget`], which are released on drop.
+pub struct Reservation {
+    budget: MemoryBudget,
+    class: MemoryClass,
+    byte_count: usize,
+    wakes_queue: bool,
+}
+
+impl MemoryBudget {
+    /// Creates the budget of a process that may use `memory_bytes`, of which its block cache takes
+    /// `cache_bytes`.
+    pub fn for_process(memory_bytes: u64, cache_bytes: u64) -> Self {
+        Self::new((memory_bytes.saturating_sub(cache_bytes) / 100 * RESERVABLE_PERCENT) as usize)
+    }
+
+    /// Creates a budget whose reservations may add up to `capacity_bytes`.
+    pub fn new(capacity_bytes: usize) -> Self {
+        let percent_bytes = capacity_bytes / 100;
+        let common_percent = 100 - CLASSES.iter().map(|&(_, _, share, _)| share).sum::<usize>();
+        let by_class = CLASSES.map(|(_, _, share, max)| Account {
+            share_bytes: share * percent_bytes,
+            max_bytes: max.min(share + common_percent) * percent_bytes,
+            used_bytes: AtomicUsize::new(0),
+            queue: Mutex::default(),
+            release: Notify::new(),
+        });
+        let free_bytes = AtomicIsize::new((common_percent * percent_bytes) as isize);
+        Self(Arc::new(Accounts { by_class, capacity_bytes, free_bytes, evictors: <_>::default() }))
+    }
+
+    /// Returns the sum that the reservations may reach.
+    pub fn get_capacity_bytes(&self) -> usize {
+        self.0.capacity_bytes
+    }
+
+    /// Returns what `class` can reserve while no other uses the common pool.
+    pub fn get_max_bytes(&self, class: MemoryClass) -> usize {
+        self.get_account(class).max_bytes
+    }
+
+    /// Returns the sum of the reservations of `class`.
+    pub fn get_used_bytes(&self, class: MemoryClass) -> usize {
+        self.get_account(class).used_bytes.load(Relaxed)
+    }
+
+    /// Returns the name and the reserved bytes of each class.
+    pub fn list_usage(&self) -> impl Iterator<Item = (&'static str, usize)> {
+        CLASSES.iter().map(|&(class, name, ..)| (name, self.get_used_bytes(class)))
+    }
+
+    /// Returns whether `class` holds more than the share that no other can take.
+    pub fn exceeds_share(&self, class: MemoryClass) -> bool {
+        self.get_used_bytes(class) > self.get_account(class).share_bytes
+    }
+
+    /// Registers a function that frees memory of `class`, such as a cache. It runs while `class`
+    /// exceeds its share, on the thread of a large reservation of another class that does not fit.
+    /// So it must not wait for a lock that is held around such a reservation.
+    pub fn add_evictor(&self, class: MemoryClass, evict: impl Fn() + Send + Sync + 'static) {
+        self.0.evictors.write().push((class, Box::new(evict)));
+    }
+
+    /// Returns an empty reservation that can grow.
+    pub fn create_reservation(&self, class: MemoryClass) -> Reservation {
+        Reservation { budget: self.clone(), class, byte_count: 0, wakes_queue: false }
+    }
+
+    /// Reserves `byte_count`, or fails with `Overloaded`.
+    pub fn try_reserve(&self, class: MemoryClass, byte_count: usize) -> Result<Reservation> {
+        let mut reservation = self.create_reservation(class);
+        reservation.try_resize(byte_count).map(|()| reservation)
+    }
+
+    /// Reserves `byte_count` that cannot be refused, so that other reservations are. The caller
+    /// must bound the sum by other means.
+    pub fn force_reserve(&self, class: MemoryClass, byte_count: usize) -> Reservation {
+        let mut reservation = self.create_reservation(class);
+        reservation.force_resize(byte_count);
+        reservation
+    }
+
+    /// Waits, in order, until `byte_count` fits or `class` has no other holder. Every reservation
+    /// of `class` must come from this function, and its holder must not wait for another.
+    pub async fn wait_and_reserve(&self, class: MemoryClass, byte_count: usize) -> Reservation {
+        let account = self.get_account(class);
+        let _turn = account.queue.lock().await;
+        let mut reservation = self.create_reservation(class);
+        reservation.wakes_queue = true;
+        while reservation.try_resize(byte_count).is_err() {
+            if account.used_bytes.load(Relaxed) == 0 {
+                reservation.force_resize(byte_count);
+                break;
+            }
+            account.release.notified().await;
+        }
+        reservation
+    }
+
+    fn get_account(&self, class: MemoryClass) -> &Account {
+        &self.0.by_class[class as usize]
+    }
+
+    /// Adds `change` to the bytes of `class`. Returns whether they fit.
+    fn change_usage(&self, class: MemoryClass, change: isize) -> bool {
+        let account = self.get_account(class);
+        let old_bytes = account.used_bytes.fetch_add(change as usize, Relaxed);
+        let new_bytes = old_bytes.wrapping_add_signed(change);
+        let [old_excess, new_excess] =
+            [old_bytes, new_bytes].map(|it| it.saturating_sub(account.share_bytes) as isize);
+        let pooled_bytes = new_excess - old_excess;
+        pooled_bytes == 0
+            || (self.0.free_bytes.fetch_sub(pooled_bytes, Relaxed) >= pooled_bytes
+                && new_bytes <= account.max_bytes)
+    }
+
+    fn try_add(&self, class: MemoryClass, byte_count: usize) -> bool {
+        // The first test keeps a hopeless reservation from failing concurrent ones.
+        if byte_count > self.compute_available_bytes(class) {
+            return false;
+        }
+        let fits = self.change_usage(class, byte_count as isize);
+        if !fits {
+            self.change_usage(class, -(byte_count as isize));
+        }
+        fits
+    }
+
+    /// Returns how much more `class` could reserve now.
+    pub fn compute_available_bytes(&self, class: MemoryClass) -> usize {
+        let (account, used_bytes) = (self.get_account(class), self.get_used_bytes(class));
+        let free_bytes = self.0.free_bytes.load(Relaxed).max(0) as usize;
+        (account.share_bytes.saturating_sub(used_bytes) + free_bytes)
+            .min(account.max_bytes.saturating_sub(used_bytes))
+    }
+
+    /// Runs the evictors if that can help `class`. Small requests run on threads that must not
+    /// stop for it.
+    fn run_evictors(&self, class: MemoryClass, byte_count: usize) -> bool {
+        use MemoryClass::{Cache, SmallRead, SmallRequest, SmallWrite};
+        let can_help = !matches!(class, SmallRequest | SmallRead | SmallWrite | Cache)
+            && self.get_used_bytes(class).saturating_add(byte_count) <= self.get_max_bytes(class);
+        if can_help {
+            for (evicted_class, evict) in self.0.evictors.read_recursive().iter() {
+                if *evicted_class != class && self.exceeds_share(*evicted_class) {
+                    evict();
+                }
+            }
+        }
+        can_help
+    }
+}
+
+impl Reservation {
+    /// Returns the reserved bytes.
+    pub fn get_byte_count(&self) -> usize {
+        self.byte_count
+    }
+
+    /// Sets the size to `byte_count`, or keeps it and fails with `Overloaded`. Shrinking succeeds.
+    pub fn try_resize(&mut self, byte_count: usize) -> Result<()> {
+        let (budget, class) = (&self.budget, self.class);
+        let added_bytes = byte_count.saturating_sub(self.byte_count);
+        if added_bytes == 0 {
+            self.force_resize(byte_count);
+        } else if budget.try_add(class, added_bytes)
+            || (budget.run_evictors(class, added_bytes) && budget.try_add(class, added_bytes))
+        {
+            self.byte_count = byte_count;
+        } else {
+            let (name, used_bytes) = (CLASSES[class as usize].1, budget.get_used_bytes(class));
+            let message = format!(
+                "the memory of the process is in use: class {name} holds {used_bytes} bytes, and \
+                 cannot reserve {added_bytes} more"
+            );
+            return Err(StoreError::Overloaded { message });
+        }
+        Ok(())
+    }
+
+    /// Like [`try_resize`](Self::try_resize), and moves the reservation to `class`.
+    pub fn try_move(&mut self, class: MemoryClass, byte_count: usize) -> Result<()> {
+        if class == self.class {
+            return self.try_resize(byte_count);
+        }
+        *self = self.budget.try_reserve(class, byte_count)?;
+        Ok(())
+    }
+
+    /// Sets the size to `byte_count`, as [`MemoryBudget::force_reserve`] does.
+    pub fn force_resize(&mut self, byte_count: usize) {
+        if byte_count != self.byte_count {
+            self.budget.change_usage(self.class, byte_count as isize - self.byte_count as isize);
+            self.byte_count = byte_count;
+        }
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.force_resize(0);
+        if self.wakes_queue {
+            self.budget.get_account(self.class).release.notify_one();
+        }
+    }
+}

@@ -1,0 +1,106 @@
+//! The shares, the common pool, the queues and the evictors of a memory budget.
+
+use std::sync::{Arc, Mutex};
+
+use futures::FutureExt;
+use proptest::prelude::*;
+use zograph_table::{MemoryBudget, MemoryClass, Reservation};
+
+const CAPACITY_BYTES: usize = 100_000;
+const CLASSES: [MemoryClass; 6] = [
+    MemoryClass::SmallRequest,
+    MemoryClass::SmallRead,
+    MemoryClass::Request,
+    MemoryClass::Write,
+    MemoryClass::Query,
+    MemoryClass::Job,
+];
+
+fn sum_usage(budget: &MemoryBudget) -> usize {
+    budget.list_usage().map(|(_, used_bytes)| used_bytes).sum()
+}
+
+fn fill_class(budget: &MemoryBudget, class: MemoryClass) -> Reservation {
+    budget.try_reserve(class, budget.compute_available_bytes(class)).unwrap()
+}
+
+proptest! {
+    #[test]
+    fn reservations_stay_within_the_capacity_and_leave_the_shares_of_commits(
+        steps in prop::collection::vec((0..8usize, 0..CLASSES.len(), 0..40_000usize), 1..60),
+    ) {
+        let budget = MemoryBudget::new(CAPACITY_BYTES);
+        let mut holders = [(); 8].map(|()| budget.create_reservation(MemoryClass::Job));
+        for (holder_index, class_index, byte_count) in steps {
+            let (holder, class) = (&mut holders[holder_index], CLASSES[class_index]);
+            let (old_bytes, available_bytes) =
+                (holder.get_byte_count(), budget.compute_available_bytes(class));
+            let is_granted = holder.try_move(class, byte_count).is_ok();
+            prop_assert!(is_granted || byte_count > available_bytes);
+            prop_assert_eq!(holder.get_byte_count(), if is_granted { byte_count } else { old_bytes });
+            let _write = budget.try_reserve(MemoryClass::SmallWrite, 5_000).unwrap();
+            let _memtables = budget.try_reserve(MemoryClass::Publication, 10_000).unwrap();
+            let held_bytes: usize = holders.iter().map(Reservation::get_byte_count).sum();
+            prop_assert_eq!(sum_usage(&budget), held_bytes + 15_000);
+            prop_assert!(sum_usage(&budget) <= CAPACITY_BYTES);
+        }
+        drop(holders);
+        for class in CLASSES {
+            prop_assert_eq!(budget.compute_available_bytes(class), budget.get_max_bytes(class));
+        }
+    }
+}
+
+#[test]
+fn concurrent_reservations_leave_the_counters_exact() {
+    let budget = MemoryBudget::new(CAPACITY_BYTES);
+    std::thread::scope(|scope| {
+        for class in CLASSES.into_iter().chain(CLASSES) {
+            let budget = &budget;
+            scope.spawn(move || (0..20_000).for_each(|size| drop(budget.try_reserve(class, size))));
+        }
+    });
+    let class = MemoryClass::Job;
+    assert_eq!(budget.compute_available_bytes(class), budget.get_max_bytes(class));
+    assert_eq!(sum_usage(&budget), 0);
+}
+
+#[test]
+fn a_forced_reservation_takes_the_common_pool_but_no_share() {
+    let budget = MemoryBudget::new(CAPACITY_BYTES);
+    let _log = budget.force_reserve(MemoryClass::Log, 10 * CAPACITY_BYTES);
+    assert!(budget.try_reserve(MemoryClass::Query, 1).is_err());
+    assert!(budget.try_reserve(MemoryClass::SmallWrite, 5_000).is_ok());
+    assert!(budget.try_reserve(MemoryClass::SmallWrite, 5_001).is_err());
+}
+
+#[test]
+fn waiters_run_one_at_a_time_and_in_order_while_the_common_pool_is_full() {
+    let budget = MemoryBudget::new(CAPACITY_BYTES);
+    let _job = fill_class(&budget, MemoryClass::Job);
+    let [mut first, mut second, mut third] =
+        [30_000, 20_000, 1].map(|it| budget.wait_and_reserve(MemoryClass::Merge, it).boxed());
+    let first = (&mut first).now_or_never().unwrap();
+    assert!((&mut second).now_or_never().is_none() && (&mut third).now_or_never().is_none());
+    drop(first);
+    assert!((&mut third).now_or_never().is_none());
+    let second = second.now_or_never().unwrap();
+    assert!((&mut third).now_or_never().is_none());
+    drop(second);
+    assert!(third.now_or_never().is_some());
+}
+
+#[test]
+fn caches_are_evicted_for_a_large_reservation() {
+    let budget = MemoryBudget::new(CAPACITY_BYTES);
+    let cache = Arc::new(Mutex::new(Some(fill_class(&budget, MemoryClass::Cache))));
+    let weak_cache = Arc::downgrade(&cache);
+    budget.add_evictor(MemoryClass::Cache, move || {
+        weak_cache.upgrade().iter().for_each(|it| *it.lock().unwrap() = None)
+    });
+    assert!(budget.try_reserve(MemoryClass::Write, CAPACITY_BYTES).is_err());
+    assert!(cache.lock().unwrap().is_some(), "an eviction cannot help this reservation");
+    assert!(
+        budget.try_reserve(MemoryClass::Write, budget.get_max_bytes(MemoryClass::Write)).is_ok()
+    );
+}

@@ -111,14 +111,19 @@ impl Job {
         outcome
     }
 
-    /// Replaces a `Damaged` error by the cause of the job's abort, if it was aborted: the collector
-    /// may then have deleted its files and its base.
+    /// Replaces an error by the cause of the job's abort, if that can explain it. The committer
+    /// refuses the requests of an aborted job with `Conflict`, whatever the cause, and the collector
+    /// may delete its files and its base, which gives `Damaged`.
     pub async fn explain_failure<T>(&self, outcome: Result<T>) -> Result<T> {
-        if !outcome.as_ref().is_err_and(|error| error.code == ErrorCode::Damaged) {
-            return outcome;
-        }
+        let code = match outcome.as_ref().map_err(|error| error.code) {
+            Err(code @ (ErrorCode::Conflict | ErrorCode::Damaged)) => code,
+            _ => return outcome,
+        };
         match self.branch.get_job(self.id()).await {
             Ok(JobStatus { state: JobState::Failed(cause), .. }) => Err(cause),
+            Err(error) if code == ErrorCode::Conflict && error.code == ErrorCode::NotFound => {
+                outcome
+            }
             Err(error) if error.code != ErrorCode::Damaged => {
                 Err(Error::new(ErrorCode::Unavailable, error.message))
             }

@@ -192,11 +192,7 @@ impl Backup {
         let encode_report = |published: &Published| {
             Bytes::from(serde_json::to_vec(&self.create_report(published)).unwrap_or_default())
         };
-        match job.run_to_end(work, encode_report).await {
-            // The cause tells missed heartbeats, after which the backup continues, from a cancellation.
-            Err(error) if error.code == ErrorCode::Conflict => Err(get_failure(&job, error).await),
-            result => result,
-        }
+        job.run_to_end(work, encode_report).await
     }
 
     /// Returns the state of the source if that is itself a backup that nothing has written to.
@@ -372,12 +368,5 @@ impl Backup {
             copied_bytes,
             deleted_object_count: 0,
         }
-    }
-}
-
-async fn get_failure(job: &Job, error: Error) -> Error {
-    match job.branch().get_job(job.id()).await.map(|status| status.state) {
-        Ok(JobState::Failed(cause)) | Err(cause) => cause,
-        Ok(_) => error,
     }
 }

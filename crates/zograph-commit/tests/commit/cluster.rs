@@ -198,6 +198,11 @@ impl Cluster {
         self.0.without_peers.lock().extend(from_peers.then_some(index));
     }
 
+    pub(crate) fn reconnect(&self, index: usize) {
+        self.0.without_store.lock().remove(&index);
+        self.0.without_peers.lock().remove(&index);
+    }
+
     pub(crate) fn partition_peers(&self, side: Range<usize>) {
         self.partition_peers_into(std::iter::once(side));
     }

@@ -3,6 +3,7 @@
 mod cluster;
 mod forwarding;
 mod isolation;
+mod jobs;
 mod layers;
 mod memory;
 mod names;

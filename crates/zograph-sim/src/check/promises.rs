@@ -53,6 +53,10 @@ pub(super) fn require(condition: bool, failure: &str) -> Verdict {
 
 impl Checker<'_> {
     fn check_outcome(&self, request: &Request, outcome: &Result<Response, Error>) -> Verdict {
+        if let Err(Error { code: StoreDenied, message, .. }) = outcome {
+            let is_injected = ["AccessDenied", "InvalidArgument"].map(|it| message.contains(it));
+            require(is_injected.contains(&true), "the error names no injected denial")?;
+        }
         match (request, outcome) {
             (Request::Write { write_id, change }, Ok(Response::Written { version, replayed })) => {
                 self.check_receipt(write_id, change, *version, *replayed)

@@ -7,6 +7,7 @@ use crate::report::Report;
 use crate::scenarios::{
     branches, bulk, cold_start, commits, compaction, day, naive, neighbours, reads,
 };
+use crate::versions;
 
 /// Benchmarks and a history checker for zograph. Exits with status 1 after any wrong answer.
 #[derive(Debug, clap::Parser)]
@@ -46,6 +47,12 @@ enum Command {
     Import(bulk::ImportOptions),
     /// Compaction of one table under commits that update and delete its rows.
     Compaction(compaction::CompactionOptions),
+    /// The change feed, and the history of one row.
+    Feed(versions::log::FeedOptions),
+    /// The diff and the merge of a branch with many changed rows.
+    Merge(versions::merge::MergeOptions),
+    /// Verification and garbage collection of many branches.
+    Maintenance(versions::maintenance::MaintenanceOptions),
     /// Everything at once, with faults and the history checker.
     Day(day::DayOptions),
     /// Records what clients send and receive under faults, and checks every promise.
@@ -67,6 +74,9 @@ impl Arguments {
             Command::Load(options) => bulk::run_load(options).await,
             Command::Import(options) => bulk::run_import(options).await,
             Command::Compaction(options) => compaction::run_compaction(options).await,
+            Command::Feed(options) => versions::log::run_feed(options).await,
+            Command::Merge(options) => versions::merge::run_merge(options).await,
+            Command::Maintenance(options) => versions::maintenance::run_maintenance(options).await,
             Command::Day(options) => day::run_day(options).await,
             Command::Check(options) => run_check(options).await,
         }

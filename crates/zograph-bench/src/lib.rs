@@ -21,6 +21,7 @@ mod scenarios;
 mod session;
 mod statistics;
 mod verify;
+mod versions;
 mod workload;
 
 pub use command::Arguments;

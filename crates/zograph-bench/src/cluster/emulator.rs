@@ -111,6 +111,14 @@ impl ObjectStore {
         ]))
     }
 
+    /// Changes the latencies of an emulator that this process has started.
+    pub(crate) async fn set_profile(&self, profile: Profile) -> Result<()> {
+        match self.process {
+            Some(_) => EmulatorClient::new(self.get_endpoint()?)?.set_profile(profile).await,
+            None => Ok(()),
+        }
+    }
+
     /// Replaces the emulator's fault settings.
     pub(crate) async fn set_faults(&self, faults: Faults) -> Result<()> {
         EmulatorClient::new(self.get_endpoint()?)?.set_faults(faults).await

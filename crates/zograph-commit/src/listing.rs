@@ -1,12 +1,37 @@
-//! Lists the branches of a database from the heads in its store.
+//! Lists the branches of a database from the heads in its store, and opens many of them.
 
 use std::collections::BTreeSet;
 
 use futures::future::try_join_all;
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::heads::read_head_once;
 use crate::name::{HEAD_PREFIX, LIST_PAGE_SIZE, MARKER_PREFIX, list_names};
 use crate::{BranchName, Error, ErrorCode, Node, Result};
+
+/// The branches that an operation on a whole database works on at once. Most of its time is the
+/// store's latency.
+pub const MAX_CONCURRENT_BRANCHES: usize = 128;
+const MAX_OPEN_STATE_BYTES: u64 = 192 << 20;
+
+/// Bounds the memory of the branches that an operation on a whole database has open.
+pub struct BranchQueue(Semaphore);
+
+impl Default for BranchQueue {
+    fn default() -> Self {
+        Self(Semaphore::new(MAX_OPEN_STATE_BYTES as usize))
+    }
+}
+
+impl BranchQueue {
+    /// Waits until the state of the branch `name` fits. Until then, `node` may evict that state.
+    pub async fn wait_for_memory(&self, node: &Node, name: &str) -> Option<SemaphorePermit<'_>> {
+        let measure = async { node.get_branch(name)?.read_state().await };
+        // The caller's own read reports an error.
+        let byte_count = measure.await.map_or(0, |(_, state)| state.estimate_memory_bytes());
+        self.0.acquire_many(byte_count.min(MAX_OPEN_STATE_BYTES) as u32).await.ok()
+    }
+}
 
 /// A branch that exists.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -48,10 +48,7 @@ impl Branch {
     }
 
     async fn read_own_retention(&self) -> Result<Option<Duration>> {
-        self.read_system_trees(|snapshot| async move {
-            Ok(snapshot.get_row(SETTING_TREE, &RETENTION_KEY).await?.flatten())
-        })
-        .await
+        self.read_system_trees(|snapshot| async move { snapshot.read_retention().await }).await
     }
 
     /// Returns the latest version whose commit time is at most `time_ms`.
@@ -80,6 +77,11 @@ impl Branch {
 }
 
 impl Snapshot {
+    /// The setting of the branch itself.
+    pub(crate) async fn read_retention(&self) -> Result<Option<Duration>> {
+        Ok(self.get_row(SETTING_TREE, &RETENTION_KEY).await?.flatten())
+    }
+
     async fn read_log_entry(&self, version: u64) -> Result<LogEntry> {
         let entry = self.get_row(LOG_TREE, &LogEntry::encode_key(version)).await?;
         let reason = || format!("version {version} has no entry");
@@ -128,7 +130,12 @@ impl Node {
     /// Returns the retention that applies to `branch`. It is read from the store, so that no
     /// collector's configuration can shorten it.
     pub async fn get_retention(&self, branch: &Branch) -> Result<Retention> {
-        if let Some(period) = branch.read_own_retention().await? {
+        self.resolve_retention(branch.read_own_retention().await?).await
+    }
+
+    /// Returns the retention of a branch that has `setting`.
+    pub(crate) async fn resolve_retention(&self, setting: Option<Duration>) -> Result<Retention> {
+        if let Some(period) = setting {
             return Ok(Retention { period, is_inherited: false });
         }
         let period = self.get_branch(MAIN_BRANCH)?.read_own_retention().await?;

@@ -6,7 +6,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_128;
 use zograph_store::StoreError;
-use zograph_table::{KeyRange, Run, ScanOptions};
+use zograph_table::{KeyRange, RunVerifier, ScanOptions};
 
 use crate::collection::{RetainedRange, Roots, retry_while_changing};
 use crate::format::{
@@ -15,21 +15,16 @@ use crate::format::{
 use crate::{Branch, Error, ErrorCode, Result, Snapshot};
 
 const MAX_CONCURRENT_RANGES: usize = 2;
-/// Each holds one whole file in memory.
-const MAX_CONCURRENT_RUNS: usize = 4;
+const MAX_CONCURRENT_RUNS: usize = 8;
 const MAX_PROBLEM_COUNT: usize = 100;
 
-/// What a verification has read and found. One report may serve several branches, and then the
-/// files that they share are read once.
+/// What a verification has read and found.
 #[derive(Clone, Debug, Default)]
 pub struct VerificationReport {
     pub commit_count: u64,
     pub intent_count: u64,
-    pub fragment_count: u64,
     /// Each names a damaged object. At most 100 are kept.
     pub problems: BTreeSet<String>,
-    /// Hashes of the runs, files and fragments that were read.
-    verified_parts: BTreeSet<u128>,
 }
 
 impl VerificationReport {
@@ -46,11 +41,10 @@ impl VerificationReport {
         }
     }
 
-    fn add_report(&mut self, mut other: Self) {
+    /// Adds the counts and the findings of another branch.
+    pub fn add_report(&mut self, other: Self) {
         self.commit_count += other.commit_count;
         self.intent_count += other.intent_count;
-        self.fragment_count += other.fragment_count;
-        self.verified_parts.extend(std::mem::take(&mut other.verified_parts));
         let free_count = MAX_PROBLEM_COUNT.saturating_sub(self.problems.len());
         self.problems.extend(other.problems.into_iter().take(free_count));
     }
@@ -59,19 +53,19 @@ impl VerificationReport {
 /// One pass over the roots of one head.
 struct Verifier<'a> {
     roots: Roots,
-    earlier: &'a VerificationReport,
+    runs: &'a RunVerifier,
     report: Mutex<VerificationReport>,
 }
 
 impl Branch {
-    /// Checks the head, marker, checkpoints, intents, runs, commit log and write-ID index of this branch,
-    /// and adds the findings to `report`. It writes nothing.
-    pub async fn verify_storage(&self, report: &mut VerificationReport) -> Result<()> {
-        let (earlier, last_pass) = (&*report, &Mutex::new(VerificationReport::default()));
+    /// Checks the head, marker, checkpoints, intents, runs, commit log and write-ID index of this branch.
+    /// It writes nothing. With one `runs` for several branches, the files that they share are read once.
+    pub async fn verify_storage(&self, runs: &RunVerifier) -> Result<VerificationReport> {
+        let last_pass = &Mutex::new(VerificationReport::default());
         // An object that is missing is damage only if no collector can have deleted it meanwhile.
         let result = retry_while_changing(self, || async move {
             let roots = Roots::read(self).await?;
-            let verifier = Verifier { roots, earlier, report: Mutex::default() };
+            let verifier = Verifier { roots, runs, report: Mutex::default() };
             verifier.verify_roots().await?;
             let marker_result = self.0.heads.verify_marker(&verifier.roots.stored.head).await;
             verifier.report.lock().record_damage(marker_result)?;
@@ -85,9 +79,9 @@ impl Branch {
             Ok(())
         })
         .await;
-        let pass = std::mem::take(&mut *last_pass.lock());
-        report.add_report(pass);
-        report.record_damage(result).map(drop)
+        let mut report = std::mem::take(&mut *last_pass.lock());
+        report.record_damage(result)?;
+        Ok(report)
     }
 }
 
@@ -111,7 +105,9 @@ impl Verifier<'_> {
         self.record_damage(result)?;
         let runs = self.roots.list_runs(&range, u64::MAX).await;
         stream::iter(self.record_damage(runs)?.unwrap_or_default())
-            .map(|run| async move { self.record_damage(self.verify_run(&run).await).map(drop) })
+            .map(|run| async move {
+                self.record_damage(self.runs.verify_run(&run).await.map_err(Error::from)).map(drop)
+            })
             .buffer_unordered(MAX_CONCURRENT_RUNS)
             .try_collect()
             .await
@@ -136,26 +132,6 @@ impl Verifier<'_> {
         let head_state = &self.roots.stored.head.state;
         if range.last_position == head_state.position && state != *head_state {
             return Err(self.create_damage_error("its state differs from the result of its log"));
-        }
-        Ok(())
-    }
-
-    async fn verify_run(&self, run: &Run) -> Result<()> {
-        let tables = self.roots.snapshot.tables();
-        // The ID also changes with a run's version and lower bound, which need no second read.
-        let files = tables.list_files(run).await?;
-        let is_new = |description: &[u8]| {
-            let hash = xxh3_128(description);
-            !self.earlier.verified_parts.contains(&hash)
-                && self.report.lock().verified_parts.insert(hash)
-        };
-        let is_new_run = is_new(&encode_row(&(&files, run.row_count(), run.stored_bytes())));
-        if is_new_run {
-            self.report.lock().fragment_count += run.fragment_count();
-        }
-        // Different runs in one file can have equal sizes.
-        if is_new_run || files.len() == 1 {
-            tables.verify_new_parts(run, is_new).await?;
         }
         Ok(())
     }

@@ -38,7 +38,7 @@ pub use merge::TombstonePolicy;
 pub use run::{Run, RunId};
 pub use scan::{EmptyRanges, ScanOptions, Scanner};
 pub use table_store::{TableOptions, TableStore};
-pub use verify::StoredFile;
+pub use verify::{RunVerifier, StoredFile};
 pub use writer::RunWriter;
 
 type Result<T, E = zograph_store::StoreError> = std::result::Result<T, E>;

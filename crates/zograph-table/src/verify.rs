@@ -1,13 +1,20 @@
 //! Listing and verifying the files of a run.
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
 use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::sync::OnceCell;
+use xxhash_rust::xxh3::xxh3_128;
 use zograph_store::{decode_object, encode_object};
 
 use crate::format::{
     Block, BloomFilter, Extent, FileSlice, Fragment, FragmentIndex, create_damage_error, hash_key,
 };
 use crate::run::{Manifest, ManifestLocation};
-use crate::{FileId, Result, Run, TableStore};
+use crate::{FileId, MemoryClass, Result, Run, TableStore};
 
 /// A file of a run, with the size and the checksum that the run states for it.
 #[derive(Clone, Copy, Debug)]
@@ -62,38 +69,7 @@ impl TableStore {
     /// Reads every file of `run` from the store, never from the cache. Checks the checksums, the
     /// key order, and that the indexes and filters agree with the rows.
     pub async fn verify_run(&self, run: &Run) -> Result<()> {
-        self.verify_new_parts(run, |_| true).await
-    }
-
-    /// Like [`verify_run`](Self::verify_run), for runs that share files and fragments. `is_new`
-    /// records the description of one, and returns false if it has been recorded before.
-    pub async fn verify_new_parts(&self, run: &Run, is_new: impl Fn(&[u8]) -> bool) -> Result<()> {
-        let manifest = match &run.0.manifest {
-            ManifestLocation::Inline(manifest) => manifest.clone(),
-            ManifestLocation::Stored(file, extent) => {
-                let slice = self.read_file(*file, extent).await?;
-                decode_object::<Manifest>(&file.to_key(), slice.verify_extent(extent)?)?.into()
-            }
-        };
-        for fragment in manifest.entries.iter().map(|entry| entry.fragment) {
-            let Fragment { file, file_extent, .. } = fragment;
-            if !is_new(&encode_object(&fragment)) {
-                continue;
-            }
-            // After an error the whole file is read, so that its damage has one description.
-            if !is_new(&encode_object(&(file, file_extent)))
-                && self.verify_fragment_range(fragment).await.is_ok()
-            {
-                continue;
-            }
-            let slice = self.read_file(file, &file_extent).await?;
-            let verify = move || {
-                slice.verify_extent(&file_extent)?;
-                verify_fragment(&slice, &fragment)
-            };
-            self.runtime().run_blocking(verify).await?;
-        }
-        Ok(())
+        RunVerifier::new(self.clone()).verify_run(run).await
     }
 
     async fn verify_fragment_range(&self, fragment: Fragment) -> Result<()> {
@@ -114,6 +90,100 @@ impl TableStore {
             return Err(create_damage_error(file, reason));
         }
         Ok(FileSlice { file, offset: 0, bytes })
+    }
+}
+
+/// Verifies runs for any number of concurrent callers. A manifest, file or fragment that several
+/// runs share is read once, and its damage is an error of each of them.
+pub struct RunVerifier {
+    tables: TableStore,
+    checks: Mutex<Checks>,
+    fragment_count: AtomicU64,
+}
+
+/// By the hash of what is checked.
+#[derive(Default)]
+struct Checks {
+    passed: BTreeSet<u128>,
+    running_or_failed: BTreeMap<u128, Arc<OnceCell<Result<()>>>>,
+}
+
+impl RunVerifier {
+    /// Creates a verifier that has read nothing.
+    pub fn new(tables: TableStore) -> Self {
+        let (checks, fragment_count) = Default::default();
+        Self { tables, checks, fragment_count }
+    }
+
+    /// The distinct fragments of the runs so far.
+    pub fn get_fragment_count(&self) -> u64 {
+        self.fragment_count.load(Relaxed)
+    }
+
+    /// Like [`TableStore::verify_run`].
+    pub async fn verify_run(&self, run: &Run) -> Result<()> {
+        match &run.0.manifest {
+            ManifestLocation::Inline(manifest) => self.verify_fragments(manifest).await,
+            ManifestLocation::Stored(file, extent) => {
+                let check = async {
+                    let slice = self.tables.read_file(*file, extent).await?;
+                    let manifest = decode_object(&file.to_key(), slice.verify_extent(extent)?)?;
+                    self.verify_fragments(&manifest).await
+                };
+                self.check_once(encode_object(&(file, extent)), check).await
+            }
+        }
+    }
+
+    async fn verify_fragments(&self, manifest: &Manifest) -> Result<()> {
+        for fragment in manifest.entries.iter().map(|entry| entry.fragment) {
+            self.check_once(encode_object(&fragment), self.verify_new_fragment(fragment)).await?;
+        }
+        Ok(())
+    }
+
+    /// The first fragment of a file reads it whole, and the others read their ranges.
+    async fn verify_new_fragment(&self, fragment: Fragment) -> Result<()> {
+        self.fragment_count.fetch_add(1, Relaxed);
+        let (tables, Fragment { file, file_extent, .. }) = (&self.tables, fragment);
+        let _reservation =
+            tables.memory().wait_and_reserve(MemoryClass::Merge, file_extent.length as usize).await;
+        let mut fragment_result = None;
+        let check_file = async {
+            let slice = tables.read_file(file, &file_extent).await?;
+            let verify = move || -> Result<_> {
+                slice.verify_extent(&file_extent)?;
+                Ok(verify_fragment(&slice, &fragment))
+            };
+            fragment_result = Some(tables.runtime().run_blocking(verify).await?);
+            Ok(())
+        };
+        self.check_once(encode_object(&(file, file_extent)), check_file).await?;
+        match fragment_result {
+            Some(result) => result,
+            None => tables.verify_fragment_range(fragment).await,
+        }
+    }
+
+    /// Returns the result of the first `check` of `subject`. Files never change, so it stays valid.
+    async fn check_once(
+        &self,
+        subject: Bytes,
+        check: impl Future<Output = Result<()>>,
+    ) -> Result<()> {
+        let hash = xxh3_128(&subject);
+        let result = {
+            let mut checks = self.checks.lock();
+            if checks.passed.contains(&hash) {
+                return Ok(());
+            }
+            Arc::clone(checks.running_or_failed.entry(hash).or_default())
+        };
+        result.get_or_init(|| Box::pin(check)).await.clone()?;
+        let mut checks = self.checks.lock();
+        checks.passed.insert(hash);
+        checks.running_or_failed.remove(&hash);
+        Ok(())
     }
 }
 

@@ -161,16 +161,4 @@ impl Database {
             }
         }
     }
-
-    /// Returns the log entry of one version.
-    pub(crate) async fn read_commit_info(&self, branch: &str, version: u64) -> Result<CommitInfo> {
-        let entry = self.get_branch(branch)?.read_log(Some(version + 1), 1).await?.pop();
-        let entry = entry.filter(|entry| entry.version == version).ok_or_else(|| {
-            Error::new(
-                ErrorCode::Damaged,
-                format!("the log of branch {branch:?} lacks version {version}"),
-            )
-        })?;
-        describe_commit(branch, entry)
-    }
 }

@@ -9,10 +9,10 @@ use zograph_store::ObjectInfo;
 use zograph_table::{FileId, FileKind};
 
 use super::listing::scan_pages;
-use super::roots::select_segments_after;
+use super::roots::{Roots, select_segments_after};
 use super::{Collector, HeadObservation, MAX_STEP_RETRIES, format_file_prefix};
 use crate::format::Bounds;
-use crate::{Branch, Result, Snapshot};
+use crate::{Branch, Pin, Result, Snapshot};
 
 /// `Last-Modified` is truncated to a second, so an object may be this much newer than it says.
 const TIMESTAMP_RESOLUTION: Duration = Duration::from_secs(1);
@@ -41,33 +41,39 @@ impl Cutoff {
 }
 
 impl Collector {
-    /// Releases expired pins and raises the bounds of `branch`.
-    pub(super) async fn expire_history(&self, branch: &Branch) -> Result<()> {
+    /// Releases expired pins and raises the bounds of `branch`. Returns the pins that it had.
+    pub(super) async fn expire_history(&self, branch: &Branch) -> Result<Vec<Pin>> {
         let observation = self.observe_head(branch).await?;
-        if !self.options.dry_run {
+        let mut roots = self.read_roots(branch).await?;
+        if !self.options.dry_run && needs_preparation(&roots.snapshot) {
             // Aborts the jobs of crashed processes, which would hold the bounds back.
-            branch.list_running_jobs().await?;
+            if !roots.snapshot.get_control().jobs.is_empty() {
+                branch.list_running_jobs().await?;
+            }
             // A needless second checkpoint would leave the first one stored for a further retention.
             if has_superseded_states_in_tail(&branch.read_state_after_checkpoint().await?) {
                 branch.checkpoint().await?;
             }
+            roots = self.read_roots(branch).await?;
         }
         for _ in 0..MAX_STEP_RETRIES {
-            if self.apply_retention(branch, observation).await? {
-                return Ok(());
+            if self.apply_retention(&roots, observation).await? {
+                break;
             }
+            // The retention has changed, or another collector has raised the bounds.
+            roots = self.read_roots(branch).await?;
         }
-        // The retention keeps changing, or other collectors keep raising the bounds.
-        Ok(())
+        Ok(roots.pins)
     }
 
     /// Returns false if the retention may have changed since it was read.
-    async fn apply_retention(&self, branch: &Branch, observation: HeadObservation) -> Result<bool> {
-        let retention = self.node.get_retention(branch).await?.period;
+    async fn apply_retention(&self, roots: &Roots, observation: HeadObservation) -> Result<bool> {
+        let branch = &roots.branch;
+        let retention =
+            self.node.resolve_retention(roots.snapshot.read_retention().await?).await?.period;
         let cutoff = Cutoff { now_ms: self.now_ms, retention };
         let idle_version = cutoff.is_old(observation.modified_ms).then_some(observation.version);
         let old_files = list_old_files(branch, cutoff).await?;
-        let roots = self.read_roots(branch).await?;
         let expired_pins = roots.pins.iter();
         let expired_pins =
             expired_pins.filter(|pin| pin.expires_at_ms.is_some_and(|time| time <= self.now_ms));
@@ -85,6 +91,13 @@ impl Collector {
             bounds.min_version.max(1) - roots.bounds.min_version.max(1);
         Ok(true)
     }
+}
+
+fn needs_preparation(snapshot: &Snapshot) -> bool {
+    let control = snapshot.get_control();
+    !control.jobs.is_empty()
+        || control.get_checkpoint_position() < control.sealed_position
+        || has_superseded_states_in_tail(snapshot)
 }
 
 /// Only whole segments expire, so these states would stay forever on a branch that is idle.

@@ -28,9 +28,8 @@ pub(super) struct HeldPin {
 type ForeignFiles = BTreeMap<FileId, u64>;
 
 impl Collector {
-    /// Records the pins on `source` under the names of their holders.
-    pub(super) async fn gather_held_pins(&self, source: &Branch) -> Result<()> {
-        let pins = self.read_roots(source).await?.pins;
+    /// Records `pins`, which are on `source`, under the names of their holders.
+    pub(super) fn gather_held_pins(&self, source: &Branch, pins: Vec<Pin>) {
         let mut state = self.state.lock();
         for pin in pins {
             if let PinHolder::Branch { name, write_id } = pin.holder.clone() {
@@ -38,7 +37,6 @@ impl Collector {
                 state.held_pins.entry(name).or_default().push(held);
             }
         }
-        Ok(())
     }
 
     /// Releases those of the gathered pins of `holder` that it no longer needs.
@@ -49,7 +47,7 @@ impl Collector {
         for held in &pins {
             self.fence_abandoned_write(holder, held).await?;
         }
-        if pins.is_empty() || holder.read_head().await?.is_none() {
+        if pins.is_empty() {
             return Ok(());
         }
         let unused = retry_while_changing(holder, || self.find_unused_pins(holder, &pins)).await?;
@@ -94,7 +92,10 @@ impl Collector {
     /// The decisions and the roots come from one head of the holder. A later state of the holder
     /// takes a file only from one of these roots or under a later pin.
     async fn find_unused_pins(&self, holder: &Branch, pins: &[HeldPin]) -> Result<Vec<HeldPin>> {
-        let roots = self.read_roots(holder).await?;
+        let roots = match self.read_roots(holder).await {
+            Err(error) if error.code == ErrorCode::NotFound => return Ok(Vec::new()),
+            roots => roots?,
+        };
         let (mut unused, mut committed) = (Vec::new(), Vec::new());
         for held in pins {
             match roots.snapshot.get_row(WRITE_ID_TREE, held.write_id.as_bytes()).await? {

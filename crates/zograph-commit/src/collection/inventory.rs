@@ -6,9 +6,9 @@ use async_trait::async_trait;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::roots::Roots;
-use super::{Collector, MAX_CONCURRENT_BRANCHES, MAX_STEP_RETRIES, retry_while_changing};
+use super::{Collector, MAX_STEP_RETRIES, retry_while_changing};
 use crate::format::{WRITE_ID_TREE, WriteRecord};
-use crate::{ErrorCode, Pin, PinHolder, Result};
+use crate::{ErrorCode, MAX_CONCURRENT_BRANCHES, Pin, PinHolder, Result};
 
 /// Reasons other than its files for which a branch keeps a pin on its source.
 #[async_trait]

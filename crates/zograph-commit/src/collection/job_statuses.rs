@@ -2,11 +2,11 @@
 
 use zograph_table::{KeyRange, ScanOptions};
 
-use super::Collector;
+use super::{Collector, Roots};
+use crate::Result;
 use crate::format::JOB_TREE;
 use crate::operations::JobOperation;
 use crate::operations::Request;
-use crate::{Branch, Result};
 
 /// This many statuses are kept whatever their age, so that a client that polls a job finds its
 /// outcome even on a branch with no retention.
@@ -14,11 +14,9 @@ const MIN_STATUS_COUNT: usize = 100;
 const MAX_STATUSES_PER_REQUEST: usize = 1000;
 
 impl Collector {
-    pub(super) async fn delete_job_statuses(&self, branch: &Branch) -> Result<()> {
-        if self.options.dry_run {
-            return Ok(());
-        }
-        let (_, snapshot) = branch.read_state().await?;
+    /// Returns whether there were any.
+    pub(super) async fn delete_job_statuses(&self, roots: &Roots) -> Result<bool> {
+        let Roots { branch, snapshot, .. } = roots;
         let mut scanner = snapshot.scan(JOB_TREE, KeyRange::all(), ScanOptions::default());
         let mut statuses = Vec::new();
         while let Some(entry) = scanner.next().await? {
@@ -32,6 +30,6 @@ impl Collector {
             let keys = batch.iter().map(|(_, key)| key.clone().into()).collect();
             branch.submit(Request::Job(JobOperation::DeleteStatuses(keys))).await?;
         }
-        Ok(())
+        Ok(!statuses.is_empty())
     }
 }

@@ -32,12 +32,12 @@ pub(crate) use roots::{RetainedRange, Roots};
 pub(crate) use sweep::{delete_unreachable_objects, parse_intent_key};
 
 use crate::format::{Bounds, StoredHead};
+use crate::listing::{BranchQueue, MAX_CONCURRENT_BRANCHES};
 use crate::{
     Branch, COLLECTION_JOB_KIND, Error, ErrorCode, Job, JobRequest, MAIN_BRANCH, Node, Pin, Result,
 };
 use holders::HeldPin;
 
-const MAX_CONCURRENT_BRANCHES: usize = 32;
 const MAX_CONCURRENT_RELEASES: usize = 256;
 
 /// How often a step starts again because another collector has deleted an object that it read.
@@ -82,6 +82,7 @@ pub struct Collector {
     /// The store's time at the start, never ahead of it. No host's clock takes part.
     now_ms: u64,
     state: Mutex<State>,
+    branch_queue: BranchQueue,
 }
 
 /// The version in a head, and when the store wrote that head.
@@ -170,7 +171,8 @@ impl Collector {
     ) -> Result<Self> {
         node.check_heads_exist().await?;
         let now_ms = node.store().read_clock_ms().await?;
-        Ok(Self { node, options, policy, now_ms, state: Mutex::default() })
+        let (state, branch_queue) = Default::default();
+        Ok(Self { node, options, policy, now_ms, state, branch_queue })
     }
 
     /// Opens a job on `branch` that can report this collection's progress.
@@ -268,11 +270,17 @@ impl Collector {
     }
 
     async fn run_branch_step(&self, step: Step, name: &str) -> Result<()> {
+        let _permit = match step {
+            // This step leaves each branch with a checkpoint, and so with few rows in memory.
+            Step::Expire => self.branch_queue.wait_for_memory(&self.node, name).await,
+            Step::ReleaseHeldPins | Step::Sweep => None,
+        };
         let branch = &self.node.get_branch(name)?;
         match step {
             Step::Expire => {
-                retry_while_changing(branch, || self.expire_history(branch)).await?;
-                retry_while_changing(branch, || self.gather_held_pins(branch)).await
+                let pins = retry_while_changing(branch, || self.expire_history(branch)).await?;
+                self.gather_held_pins(branch, pins);
+                Ok(())
             }
             Step::ReleaseHeldPins => self.release_held_pins(branch).await,
             Step::Sweep => retry_while_changing(branch, || self.sweep_branch(branch)).await,
@@ -285,7 +293,10 @@ impl Collector {
         if let Some(observation) = self.state.lock().observations.get(&owner) {
             return Ok(*observation);
         }
-        branch.read_head().await?;
+        // Reading a head first upgrades it, and tells a lost head from an unused name.
+        if branch.0.heads.get_known_head()?.is_none() {
+            branch.read_head().await?;
+        }
         let object = match self.node.store().get(key).await {
             Err(StoreError::NotFound { .. }) => return Err(branch.create_not_found_error()),
             result => result?,

@@ -56,6 +56,9 @@ impl Marks {
     }
 
     fn scan_unreachable_files<'a>(&'a self, roots: &'a Roots) -> Pages<'a> {
+        if roots.bounds.min_file_sequence == 0 {
+            return futures::stream::empty().boxed();
+        }
         let parse_candidate = move |object: &ObjectInfo| {
             FileId::parse_key(&object.key).filter(|it| it.sequence < roots.bounds.min_file_sequence)
         };
@@ -146,10 +149,13 @@ impl Collector {
     /// The bounds and the roots come from one head. The committer refuses new references below the
     /// bounds, so what that head does not reach stays unreachable, however long this takes.
     pub(super) async fn sweep_branch(&self, branch: &Branch) -> Result<()> {
+        let mut roots = self.read_roots(branch).await?;
         // First, so that the sweep also finds the duplicate intents of these requests.
-        self.delete_segments(branch).await?;
-        self.delete_job_statuses(branch).await?;
-        let roots = self.read_roots(branch).await?;
+        if !self.options.dry_run
+            && (self.delete_segments(&roots).await? | self.delete_job_statuses(&roots).await?)
+        {
+            roots = self.read_roots(branch).await?;
+        }
         let (marks, is_deferred) =
             futures::try_join!(Marks::collect(&roots), self.is_deferred_by_backup())?;
         if is_deferred {
@@ -166,11 +172,9 @@ impl Collector {
         Ok(())
     }
 
-    async fn delete_segments(&self, branch: &Branch) -> Result<()> {
-        if self.options.dry_run {
-            return Ok(());
-        }
-        let roots = Roots::read(branch).await?;
+    /// Returns whether there were any.
+    async fn delete_segments(&self, roots: &Roots) -> Result<bool> {
+        let (branch, mut has_deleted) = (&roots.branch, false);
         let pinned_positions = roots.list_pinned_positions();
         let retained = select_segments_after(roots.bounds.min_version, roots.bounds.min_position);
         let expired = KeyRange { end: Some(retained.start), ..KeyRange::all() };
@@ -178,12 +182,16 @@ impl Collector {
         while let Some(Segment { base, end, .. }) = segments.try_next().await? {
             if pinned_positions.range(get_base_position(base)..end.position).next().is_none() {
                 keys.push(Segment::encode_key(end.version, end.position));
+                has_deleted = true;
             }
             if keys.len() == MAX_SEGMENTS_PER_REQUEST {
                 branch.delete_segments(std::mem::take(&mut keys)).await?;
             }
         }
-        if keys.is_empty() { Ok(()) } else { branch.delete_segments(keys).await }
+        if !keys.is_empty() {
+            branch.delete_segments(keys).await?;
+        }
+        Ok(has_deleted)
     }
 
     async fn sweep_submissions(&self, roots: &Roots) -> Result<()> {

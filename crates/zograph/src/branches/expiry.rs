@@ -4,10 +4,15 @@
 //! no fork, merge or restore copies it.
 
 use futures::{StreamExt, TryStreamExt, stream};
-use zograph_commit::{BranchInfo as ListedBranch, Error, ErrorCode, Result};
+use zograph_commit::{
+    BranchInfo as ListedBranch, Error, ErrorCode, MAX_CONCURRENT_BRANCHES, Result,
+};
 
 use super::{BranchDetails, DeleteBranchRequest, deletion::MergeTargets, state::State};
-use crate::{CommitInfo, Database, MAIN_BRANCH, Metadata, history::format_time};
+use crate::{
+    CommitInfo, Database, MAIN_BRANCH, Metadata,
+    history::{describe_commit, format_time},
+};
 
 const IDLE_TIMEOUT_KEY: &str = "zograph:idle_timeout_s";
 const DISCARD_KEY: &str = "zograph:discard_unmerged";
@@ -70,7 +75,9 @@ pub(crate) struct ExpiredBranches {
 impl Database {
     /// Returns the commit that created the branch of `state`.
     pub(super) async fn read_creation(&self, state: &State) -> Result<CommitInfo> {
-        self.read_commit_info(&state.revision.branch, state.lineage.created_version).await
+        let branch = &state.revision.branch;
+        let entry = self.get_branch(branch)?.read_log_entry(state.lineage.created_version).await?;
+        describe_commit(branch, entry)
     }
 
     /// Returns `None` if `branch` has been deleted since it was listed.
@@ -121,7 +128,7 @@ impl Database {
                 Err(error) => Err(error),
             }
         });
-        let outcomes: Vec<_> = outcomes.buffered(CONCURRENT_READ_COUNT).try_collect().await?;
+        let outcomes: Vec<_> = outcomes.buffered(MAX_CONCURRENT_BRANCHES).try_collect().await?;
         let mut expired = ExpiredBranches::default();
         for (name, is_deleted) in outcomes.into_iter().flatten() {
             if is_deleted { &mut expired.deleted } else { &mut expired.unmerged }.push(name);

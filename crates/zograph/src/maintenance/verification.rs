@@ -1,8 +1,19 @@
 //! Verification of stored objects and graph constraints.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
 use futures::{StreamExt, stream};
-use zograph_commit::{Branch, Error, ErrorCode, Job, JobRequest, Result, VerificationReport};
-use zograph_graph::{Schema, TableId};
+use parking_lot::Mutex;
+use tokio::sync::{OnceCell, Semaphore};
+use xxhash_rust::xxh3::xxh3_128;
+use zograph_commit::format::encode_row;
+use zograph_commit::{
+    Branch, BranchQueue, Error, ErrorCode, Job, JobRequest, MAX_CONCURRENT_BRANCHES, Result,
+    Snapshot, VerificationReport,
+};
+use zograph_graph::{Direction, Schema, TableId, TableSchema};
+use zograph_table::{Layer, RunVerifier};
 
 use super::graph_check::check_table;
 use super::jobs::encode_result;
@@ -12,8 +23,22 @@ use crate::Database;
 /// Keeps the result of a job below its size limit, whatever the keys in the findings.
 const MAX_PROBLEM_CHARACTERS: usize = 1000;
 
-/// Each takes one core.
-const MAX_CONCURRENT_TABLES: usize = 4;
+/// The check of a table this large takes one core. Smaller ones mostly wait for the store.
+const LARGE_TABLE_BYTES: usize = 4 << 20;
+const MAX_CONCURRENT_LARGE_TABLES: usize = 4;
+const MIN_TABLE_BYTES: usize = 32 << 10;
+
+/// What the checks of all branches share.
+struct Verification {
+    database: Database,
+    branch_queue: BranchQueue,
+    /// One permit for each byte of the tables that are being checked.
+    table_permits: Semaphore,
+    runs: RunVerifier,
+    /// The row counts of the valid tables, by the hash of their definitions and runs. A fork shares
+    /// these for each table that it has not changed.
+    valid_tables: Mutex<BTreeMap<u128, Arc<OnceCell<u64>>>>,
+}
 
 impl Database {
     /// Reads and checks every object of the retained and pinned versions, and both edge directions,
@@ -47,55 +72,122 @@ impl Database {
             let listed = self.node().list_branch_names(None, usize::MAX).await?;
             names = listed.iter().map(ToString::to_string).collect();
         }
+        let verification = Arc::new(Verification {
+            database: self.clone(),
+            branch_queue: BranchQueue::default(),
+            table_permits: Semaphore::new(MAX_CONCURRENT_LARGE_TABLES * LARGE_TABLE_BYTES),
+            runs: RunVerifier::new(self.node().tables().clone()),
+            valid_tables: Mutex::default(),
+        });
+        let start = |name| self.store().runtime().spawn(verification.clone().verify_branch(name));
+        let branch_count = names.len() as u64;
+        let mut results = stream::iter(names).map(start).buffer_unordered(MAX_CONCURRENT_BRANCHES);
         let (mut report, mut row_count) = (VerificationReport::default(), 0);
-        for (index, name) in names.iter().enumerate() {
-            job.inspect(|job| {
-                job.set_progress("verify branches", index as u64, Some(names.len() as u64));
-            });
-            let branch = self.get_branch(name)?;
-            branch.verify_storage(&mut report).await?;
-            row_count += verify_graph(&branch, &mut report).await?;
+        for index in 0..branch_count {
+            job.inspect(|job| job.set_progress("verify branches", index, Some(branch_count)));
+            if let Some((branch_report, branch_row_count)) = results.next().await.transpose()? {
+                report.add_report(branch_report);
+                row_count += branch_row_count;
+            }
         }
         let truncate = |problem: &String| problem.chars().take(MAX_PROBLEM_CHARACTERS).collect();
         Ok(VerifyResponse {
-            branch_count: names.len() as u64,
+            branch_count,
             commit_count: report.commit_count,
             intent_count: report.intent_count,
-            fragment_count: report.fragment_count,
+            fragment_count: verification.runs.get_fragment_count(),
             row_count,
             problems: report.problems.iter().map(truncate).collect(),
         })
     }
 }
 
-/// Checks each table at the version that is the latest when its turn comes, so that a long
-/// verification needs no pin. Returns the number of rows.
-async fn verify_graph(branch: &Branch, report: &mut VerificationReport) -> Result<u64> {
-    let read_schema = |snapshot| async move { Schema::read_snapshot(&snapshot).await };
-    let schema = report.record_damage(branch.read_system_trees(read_schema).await)?;
-    let ids: Vec<_> = schema.unwrap_or_default().list_tables().iter().map(|it| it.id).collect();
-    let start_check = |id| branch.store().runtime().spawn(verify_table(branch.clone(), id));
-    let mut checks = stream::iter(ids).map(start_check).buffer_unordered(MAX_CONCURRENT_TABLES);
-    let mut row_count = 0;
-    while let Some(result) = checks.next().await {
-        row_count += report.record_damage(result)?.unwrap_or(0);
-    }
-    Ok(row_count)
-}
-
-async fn verify_table(branch: Branch, id: TableId) -> Result<u64> {
-    let name = branch.name().as_str();
-    let check = branch.read_system_trees(|snapshot| async move {
-        let schema = Schema::read_snapshot(&snapshot).await?;
-        let Some(table) = schema.find_table_by_id(id) else { return Ok(Ok(0)) };
-        // A violation is no reason to read again, so it is not an error of the read.
-        match check_table(&snapshot, table).await {
-            Err(error) if error.code == ErrorCode::ConstraintViolation => {
-                let message = format!("version {} of branch {name:?}: {error}", snapshot.version());
-                Ok(Err(Error::new(ErrorCode::Damaged, message)))
-            }
-            result => result.map(Ok),
+impl Verification {
+    /// Returns the findings, and the number of rows.
+    async fn verify_branch(self: Arc<Self>, name: String) -> Result<(VerificationReport, u64)> {
+        let _permit = self.branch_queue.wait_for_memory(self.database.node(), &name).await;
+        let branch = self.database.get_branch(&name)?;
+        let (mut report, mut row_count) = (branch.verify_storage(&self.runs).await?, 0);
+        let read_schema =
+            |snapshot| async { Ok((Schema::read_snapshot(&snapshot).await?, snapshot)) };
+        let state = report.record_damage(branch.read_system_trees(read_schema).await)?;
+        let Some((schema, snapshot)) = state else { return Ok((report, 0)) };
+        let start_check = |id| {
+            let check = self.clone().verify_table(branch.clone(), snapshot.clone(), id);
+            branch.store().runtime().spawn(check)
+        };
+        let ids: Vec<_> = schema.list_tables().iter().map(|table| table.id).collect();
+        let mut checks =
+            stream::iter(ids).map(start_check).buffer_unordered(MAX_CONCURRENT_LARGE_TABLES);
+        while let Some(result) = checks.next().await {
+            row_count += report.record_damage(result)?.unwrap_or(0);
         }
-    });
-    check.await.flatten()
+        Ok((report, row_count))
+    }
+
+    /// Checks the table in `snapshot`, or in the latest version if a collector has deleted a file of
+    /// that, so that a long verification needs no pin. Returns the number of rows.
+    async fn verify_table(
+        self: Arc<Self>,
+        branch: Branch,
+        snapshot: Snapshot,
+        id: TableId,
+    ) -> Result<u64> {
+        let (verification, name) = (&*self, branch.name().as_str());
+        let check = |snapshot: Snapshot| async move {
+            let schema = Schema::read_snapshot(&snapshot).await?;
+            let Some(table) = schema.find_table_by_id(id) else { return Ok(Ok(0)) };
+            // A violation is no reason to read again, so it is not an error of the read.
+            match verification.check_table_once(&snapshot, table).await {
+                Err(error) if error.code == ErrorCode::ConstraintViolation => {
+                    let message =
+                        format!("version {} of branch {name:?}: {error}", snapshot.version());
+                    Ok(Err(Error::new(ErrorCode::Damaged, message)))
+                }
+                result => result.map(Ok),
+            }
+        };
+        match check(snapshot).await {
+            Err(error) if error.code == ErrorCode::Damaged => {
+                branch.read_system_trees(check).await?
+            }
+            result => result?,
+        }
+    }
+
+    async fn check_table_once(&self, snapshot: &Snapshot, table: &TableSchema) -> Result<u64> {
+        let nodes = table.endpoints.iter().flat_map(|endpoints| [endpoints.from, endpoints.to]);
+        let nodes = nodes.chain(table.owner.map(|owner| owner.table));
+        let trees =
+            table.list_trees().into_iter().chain(nodes.map(|id| id.get_tree(Direction::Outgoing)));
+        let (mut run_ids, mut byte_count, mut has_memtable_rows) = (Vec::new(), 0, false);
+        for tree in trees {
+            let mut ids = Vec::new();
+            for layer in snapshot.get_layers(tree) {
+                match layer {
+                    Layer::Run(run) => {
+                        ids.push(run.id());
+                        byte_count += run.stored_bytes();
+                    }
+                    Layer::Memory(memtable) if memtable.is_empty() => {}
+                    Layer::Memory(memtable) => {
+                        has_memtable_rows = true;
+                        byte_count += memtable.get_byte_count();
+                    }
+                }
+            }
+            run_ids.push(ids);
+        }
+        let check = async {
+            let weight = (byte_count as usize).clamp(MIN_TABLE_BYTES, LARGE_TABLE_BYTES);
+            let _permit = self.table_permits.acquire_many(weight as u32).await;
+            check_table(snapshot, table).await
+        };
+        if has_memtable_rows {
+            return check.await;
+        }
+        let hash = xxh3_128(&encode_row(&(table, run_ids)));
+        let row_count = Arc::clone(self.valid_tables.lock().entry(hash).or_default());
+        row_count.get_or_try_init(|| check).await.copied()
+    }
 }

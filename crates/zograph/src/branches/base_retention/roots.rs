@@ -4,15 +4,13 @@ use std::{collections::BTreeMap, collections::BTreeSet, ops::Range};
 
 use fixedbitset::FixedBitSet;
 use futures::{StreamExt, TryStreamExt, stream};
-use zograph_commit::{ErrorCode, Inventory, Result};
+use zograph_commit::{ErrorCode, Inventory, MAX_CONCURRENT_BRANCHES, Result};
 
 use crate::{
     Database,
     branches::lineage::{AncestorScanner, Ancestry, Incarnation, Lineage},
     history::Revision,
 };
-
-const MAX_CONCURRENT_BRANCHES: usize = 32;
 
 /// The roots of every branch name, numbered in the order of name and version.
 pub(super) struct RootIndex<'a> {

@@ -11,7 +11,7 @@ use crate::{BranchName, Error, ErrorCode, Node, Result};
 
 /// The branches that an operation on a whole database works on at once. Most of its time is the
 /// store's latency.
-pub const MAX_CONCURRENT_BRANCHES: usize = 128;
+pub const MAX_CONCURRENT_BRANCHES: usize = 256;
 const MAX_OPEN_STATE_BYTES: u64 = 192 << 20;
 
 /// Bounds the memory of the branches that an operation on a whole database has open.

@@ -138,6 +138,14 @@ pub(super) async fn split_keys<'a>(
     keys: &'a [Bytes],
     tables: &[(&State, TableId)],
 ) -> Result<Vec<&'a [Bytes]>> {
+    Ok(measure_batches(keys, tables).await?.into_iter().map(|(keys, _)| keys).collect())
+}
+
+/// Like [`split_keys`], with the estimated size of each batch in one table.
+async fn measure_batches<'a>(
+    keys: &'a [Bytes],
+    tables: &[(&State, TableId)],
+) -> Result<Vec<(&'a [Bytes], usize)>> {
     let mut estimates = Vec::with_capacity(tables.len());
     for (state, id) in tables {
         let tree = state.get_stored_id(*id).get_tree(Direction::Outgoing);
@@ -150,7 +158,7 @@ pub(super) async fn split_keys<'a>(
         |index: usize| estimates.iter().map(|it| it[index]).fold(default_bytes, usize::max);
     let (mut batches, mut start) = (Vec::new(), 0);
     while let length @ 1.. = count_batch_rows((start..keys.len()).map(get_size)) {
-        batches.push(&keys[start..start + length]);
+        batches.push((&keys[start..start + length], (start..start + length).map(get_size).sum()));
         start += length;
     }
     Ok(batches)
@@ -196,6 +204,8 @@ pub(super) struct KeyPage {
     /// The last key that was examined.
     pub(super) last_key: Bytes,
     pub(super) examined_count: usize,
+    /// The estimated size of the rows of a batch; 0 for a page.
+    pub(super) row_bytes: usize,
 }
 
 impl KeyScanner {
@@ -262,18 +272,17 @@ impl KeyScanner {
         if self.split_pages.is_empty()
             && let Some(mut page) = self.read_page(limit).await?
         {
-            let mut batches = split_keys(&page.keys, tables).await?;
-            let last_batch = batches.pop().unwrap_or_default().to_vec();
-            for keys in batches {
+            let mut batches = measure_batches(&page.keys, tables).await?;
+            let (last_keys, last_bytes) = batches.pop().unwrap_or_default();
+            let skipped_count = page.keys.len() - last_keys.len();
+            for (keys, row_bytes) in batches {
                 let (examined_count, last_key) = (keys.len(), keys[keys.len() - 1].clone());
-                self.split_pages.push_back(KeyPage {
-                    keys: keys.to_vec(),
-                    last_key,
-                    examined_count,
-                });
-                page.examined_count -= examined_count;
+                let keys = keys.to_vec();
+                self.split_pages.push_back(KeyPage { keys, last_key, examined_count, row_bytes });
             }
-            self.split_pages.push_back(KeyPage { keys: last_batch, ..page });
+            page.keys.drain(..skipped_count);
+            page.examined_count -= skipped_count;
+            self.split_pages.push_back(KeyPage { row_bytes: last_bytes, ..page });
         }
         Ok(self.split_pages.pop_front())
     }
@@ -282,7 +291,7 @@ impl KeyScanner {
     pub(super) async fn read_page(&mut self, limit: usize) -> Result<Option<KeyPage>> {
         let keys: Vec<_> = self.listed_keys.by_ref().take(limit).collect();
         if let Some(last_key) = keys.last().cloned() {
-            return Ok(Some(KeyPage { examined_count: keys.len(), keys, last_key }));
+            return Ok(Some(KeyPage { examined_count: keys.len(), keys, last_key, row_bytes: 0 }));
         }
         if !self.is_started {
             futures::future::try_join_all(self.sources.iter_mut().map(KeySource::fill_head))
@@ -312,6 +321,6 @@ impl KeyScanner {
             last_key = Some(key);
             examined_count += 1;
         }
-        Ok(last_key.map(|last_key| KeyPage { keys, last_key, examined_count }))
+        Ok(last_key.map(|last_key| KeyPage { keys, last_key, examined_count, row_bytes: 0 }))
     }
 }

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use zograph_commit::{Error, ErrorCode, Result, Snapshot};
 use zograph_graph::{Direction, IdTranslator, Schema, TableId, TableSchema, Translation};
+use zograph_store::Task;
 
 use super::lineage::{Ancestry, Lineage};
-use crate::{Database, history::Revision};
+use crate::{Database, history::Revision, load::TreeView};
 
 /// A snapshot with its schema and lineage.
 #[derive(Clone)]
@@ -72,6 +73,21 @@ impl State {
     pub(super) async fn get_value(&self, id: TableId, key: &[u8]) -> Result<Option<Bytes>> {
         let tree = self.get_stored_id(id).get_tree(Direction::Outgoing);
         self.translate_value(id, self.snapshot.get(tree, key).await?.and_then(|cell| cell.value))
+    }
+
+    /// Starts to read [`Self::get_value`] of each of the strictly ascending `keys`, on any thread.
+    pub(super) fn start_read(
+        &self,
+        id: TableId,
+        keys: &Arc<[Bytes]>,
+    ) -> Task<Result<Vec<Option<Bytes>>>> {
+        let (state, keys) = (self.clone(), Arc::clone(keys));
+        self.snapshot.tables().store().runtime().spawn(async move {
+            let tree = state.get_stored_id(id).get_tree(Direction::Outgoing);
+            let keys = Vec::from_iter(keys.iter().map(|key| &key[..]));
+            let entries = TreeView::from_snapshot(&state.snapshot, tree).get_entries(&keys).await?;
+            entries.into_iter().map(|entry| state.translate_value(id, entry.flatten())).collect()
+        })
     }
 
     /// Gives a stored row of the table `id` the IDs of `schema`.

@@ -45,5 +45,7 @@ pub use inline::SmallImport;
 pub use progress::LoadProgress;
 pub(crate) use publish::evaluate;
 pub use scip::MAX_SMALL_INDEX_BYTES;
+pub(crate) use sort::{Record, RecordBuffer};
 pub use upload::*;
+pub(crate) use view::TreeView;
 pub use zograph_formats::{Format, Input, PART_BYTES, PartId, ReadOptions, Source, WriteOptions};

@@ -1,6 +1,8 @@
-//! Reads of a tree as a load sees it: its own unpublished runs, a snapshot's layers, or both.
+//! Reads of a tree as a job sees it: its own unpublished runs, a snapshot's layers, or both.
 
-use bytes::Bytes;
+use std::{cmp::Ordering, ops::ControlFlow};
+
+use bytes::{Bytes, BytesMut};
 use zograph_commit::{Result, Snapshot};
 use zograph_graph::run_concurrently;
 use zograph_table::{
@@ -14,9 +16,11 @@ const LOOKUP_GROUP_LENGTH: usize = 512;
 const SCANNED_ROWS_PER_KEY: usize = 512;
 /// The most rows that a scan passes without reaching a key, and between two yields.
 const MAX_SCAN_CREDIT: usize = 8_192;
+/// Small values are copied into shared buffers of this size.
+const VALUE_BUFFER_BYTES: usize = 4_096;
 
 /// What a tree has for one key: `Some(None)` for a tombstone.
-pub(super) type StoredEntry = Option<Option<Bytes>>;
+pub(crate) type StoredEntry = Option<Option<Bytes>>;
 
 struct FoundEntries {
     entries: Vec<StoredEntry>,
@@ -32,7 +36,7 @@ impl FoundEntries {
 }
 
 #[derive(Clone)]
-pub(super) struct TreeView {
+pub(crate) struct TreeView {
     tables: TableStore,
     layers: Vec<Layer>,
     version: u64,
@@ -40,7 +44,7 @@ pub(super) struct TreeView {
 
 impl TreeView {
     /// A view of `runs`, newest first.
-    pub(super) fn from_runs<'a>(
+    pub(crate) fn from_runs<'a>(
         snapshot: &Snapshot,
         runs: impl IntoIterator<Item = &'a Run>,
     ) -> Self {
@@ -48,11 +52,11 @@ impl TreeView {
         Self { tables: snapshot.tables().clone(), layers, version: snapshot.version() }
     }
 
-    pub(super) fn from_snapshot(snapshot: &Snapshot, tree: TreeId) -> Self {
+    pub(crate) fn from_snapshot(snapshot: &Snapshot, tree: TreeId) -> Self {
         Self::from_runs(snapshot, []).add_lower_layers(snapshot, tree)
     }
 
-    pub(super) fn add_lower_layers(mut self, snapshot: &Snapshot, tree: TreeId) -> Self {
+    pub(crate) fn add_lower_layers(mut self, snapshot: &Snapshot, tree: TreeId) -> Self {
         self.layers.extend_from_slice(snapshot.get_layers(tree));
         self
     }
@@ -61,7 +65,7 @@ impl TreeView {
         self.layers.is_empty()
     }
 
-    pub(super) fn scan(&self, range: KeyRange, options: ScanOptions) -> Scanner {
+    pub(crate) fn scan(&self, range: KeyRange, options: ScanOptions) -> Scanner {
         self.tables.scan(&self.layers, range, self.version, options)
     }
 
@@ -75,12 +79,12 @@ impl TreeView {
     }
 
     /// Returns [`Self::get_entry`] of each of the strictly ascending `keys`.
-    pub(super) async fn get_entries(&self, keys: &[&[u8]]) -> Result<Vec<StoredEntry>> {
+    pub(crate) async fn get_entries(&self, keys: &[&[u8]]) -> Result<Vec<StoredEntry>> {
         self.get_first_entries(keys, usize::MAX).await
     }
 
     /// Like [`Self::get_entries`], with empty values in place of the rows.
-    pub(super) async fn probe_entries(&self, keys: &[&[u8]]) -> Result<Vec<StoredEntry>> {
+    pub(crate) async fn probe_entries(&self, keys: &[&[u8]]) -> Result<Vec<StoredEntry>> {
         let mut entries = Vec::with_capacity(keys.len());
         while entries.len() < keys.len() {
             let batch = self.get_first_entries(&keys[entries.len()..], MAX_BATCH_BYTES).await?;
@@ -137,26 +141,43 @@ impl TreeView {
             ..ScanOptions::default()
         };
         let mut scanner = self.scan(range, options);
-        let mut current = scanner.next().await?;
-        let (mut credit, mut row_count) = (MAX_SCAN_CREDIT, 0);
-        for &key in keys {
-            while current.as_ref().is_some_and(|entry| *entry.key < *key) {
-                if credit == 0 {
-                    return Ok(());
+        let (mut keys, mut buffer) = (keys.iter().peekable(), BytesMut::new());
+        let mut credit = MAX_SCAN_CREDIT;
+        loop {
+            let mut row_count = 0;
+            // Breaks with whether the join ends.
+            let join_row = |row_key: &[u8], value: Option<&[u8]>| {
+                let mut order = Ordering::Less;
+                while order == Ordering::Less {
+                    let Some(key) = keys.peek() else { return ControlFlow::Break(true) };
+                    order = (**key).cmp(row_key);
+                    if order != Ordering::Greater {
+                        let copy_value = |value: &[u8]| {
+                            if buffer.capacity() < value.len() {
+                                buffer =
+                                    BytesMut::with_capacity(value.len().max(VALUE_BUFFER_BYTES));
+                            }
+                            buffer.extend_from_slice(value);
+                            buffer.split().freeze()
+                        };
+                        found.push_entry(order.is_eq().then(|| value.map(copy_value)));
+                        credit = (credit + SCANNED_ROWS_PER_KEY).min(MAX_SCAN_CREDIT);
+                        keys.next();
+                    }
                 }
                 (credit, row_count) = (credit - 1, row_count + 1);
-                if row_count % MAX_SCAN_CREDIT == 0 {
-                    tokio::task::yield_now().await;
+                match credit == 0 || found.free_bytes == 0 {
+                    false if row_count < MAX_SCAN_CREDIT => ControlFlow::Continue(()),
+                    is_last => ControlFlow::Break(is_last),
                 }
-                current = scanner.next().await?;
+            };
+            match scanner.visit_entries(join_row).await? {
+                Some(false) => tokio::task::yield_now().await,
+                Some(true) => return Ok(()),
+                None => break,
             }
-            let entry = current.as_ref().filter(|entry| *entry.key == *key);
-            found.push_entry(entry.map(|entry| entry.value.clone()));
-            if found.free_bytes == 0 {
-                break;
-            }
-            credit = (credit + SCANNED_ROWS_PER_KEY).min(MAX_SCAN_CREDIT);
         }
+        keys.for_each(|_| found.push_entry(None));
         Ok(())
     }
 }

@@ -83,6 +83,10 @@ pub(super) fn create_stale_plan_error(cause: &str) -> Error {
         .with_new_plan_request()
 }
 
+pub(super) fn create_changed_table_error(table: &TableSchema) -> Error {
+    create_stale_plan_error(&format!("table {:?} changed", table.name))
+}
+
 impl MergePlan {
     pub(in crate::branches) async fn evaluate(
         mut self,
@@ -161,6 +165,20 @@ impl MergePlan {
         })
     }
 
+    /// Returns the keys of `table` that were written after `checked_version`, and makes `transaction`
+    /// depend on the whole table. Fails as a stale plan if some changes have left no entry.
+    pub(super) fn scan_concurrent_keys(
+        &self,
+        transaction: &Transaction,
+        table: &TableSchema,
+    ) -> Result<KeyScanner> {
+        let (tree, mut keys) = (table.get_primary_tree(), KeyScanner::default());
+        transaction.watch_tree(tree);
+        keys.add_changes(transaction.snapshot(), tree, &KeyRange::all(), self.checked_version)
+            .ok_or_else(|| create_changed_table_error(table))?;
+        Ok(keys)
+    }
+
     /// Lists the rows written since `checked_version` that the plan may not account for.
     pub(super) async fn list_concurrent_rows(
         &self,
@@ -173,14 +191,8 @@ impl MergePlan {
             {
                 continue;
             }
-            let tree = table.get_primary_tree();
-            transaction.watch_tree(tree);
-            let (mut scanner, mut keys) = (KeyScanner::default(), Vec::new());
-            scanner
-                .add_changes(transaction.snapshot(), tree, &KeyRange::all(), self.checked_version)
-                .ok_or_else(|| {
-                    create_stale_plan_error(&format!("table {:?} was replaced", table.name))
-                })?;
+            let (mut scanner, mut keys) =
+                (self.scan_concurrent_keys(transaction, table)?, Vec::new());
             while let Some(page) = scanner.read_page(PAGE_KEY_COUNT).await? {
                 keys.extend(page.keys);
             }

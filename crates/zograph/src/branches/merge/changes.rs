@@ -9,6 +9,7 @@ use zograph_commit::Result;
 use zograph_graph::{
     IndexState, Schema, TableId, TableSchema, run_concurrently, run_sorted_lookups,
 };
+use zograph_store::Task;
 
 use super::{
     base::Base,
@@ -69,6 +70,28 @@ impl Change {
     pub(super) fn count_bytes(&self) -> usize {
         self.base.get_value().map_or(0, <[u8]>::len) + self.value.as_ref().map_or(0, Bytes::len)
     }
+}
+
+/// A change, and the row that the kept side has at its key.
+pub(super) struct MergeInput {
+    pub(super) key: Bytes,
+    pub(super) change: Change,
+    pub(super) kept: Option<Bytes>,
+}
+
+impl MergeInput {
+    pub(super) fn count_bytes(&self) -> usize {
+        self.key.len() + self.change.count_bytes() + self.kept.as_ref().map_or(0, Bytes::len)
+    }
+}
+
+/// Reads of rows that continue in the background.
+pub(super) struct PendingRows {
+    keys: Arc<[Bytes]>,
+    /// `None` unless the base is one state that has the table.
+    base: Option<Task<Result<Vec<Option<Bytes>>>>>,
+    /// Of the applied and the kept side.
+    sides: [Task<Result<Vec<Option<Bytes>>>>; 2],
 }
 
 /// How one table of the result is computed.
@@ -292,19 +315,71 @@ impl SideChanges<'_> {
     }
 
     pub(super) async fn read_change(&self, plan: &TablePlan, key: &Bytes) -> Result<Change> {
-        let id: TableId = plan.get_table().id;
-        let read_base = async {
-            match plan.merger.tables.base {
-                Some(_) => self.base.get_value(id, key).await,
-                None => Ok(BaseValue::Known(None)),
-            }
-        };
-        let (base, value) = futures::try_join!(read_base, self.applied.get_value(id, key))?;
+        let read_value = self.applied.get_value(plan.get_table().id, key);
+        let (base, value) = futures::try_join!(self.read_base(plan, key), read_value)?;
         let mut change = Change { base, value, ..Change::ABSENT };
         if !self.decisions.is_empty() {
             change.winner = Box::pin(self.find_winner(plan, key, &change)).await?;
         }
         Ok(change)
+    }
+
+    async fn read_base(&self, plan: &TablePlan, key: &Bytes) -> Result<BaseValue> {
+        match plan.merger.tables.base {
+            Some(_) => self.base.get_value(plan.get_table().id, key).await,
+            None => Ok(BaseValue::Known(None)),
+        }
+    }
+
+    /// Whether the merge needs `change`. `None` if that is so only if the kept side lacks the row.
+    fn is_listed(&self, plan: &TablePlan, change: &Change) -> Option<bool> {
+        let is_listed = plan.is_rewrite || !change.is_unchanged();
+        (is_listed || change.value.is_none() || !self.includes_deleted_rows(plan))
+            .then_some(is_listed)
+    }
+
+    /// Starts to read the rows of `keys`, which ascend strictly, in all three states.
+    pub(super) fn start_rows(&self, plan: &TablePlan, keys: Vec<Bytes>) -> PendingRows {
+        let (id, keys) = (plan.get_table().id, Arc::from(keys));
+        let base = match self.base {
+            Base::State(state) if plan.merger.tables.base.is_some() => {
+                Some(state.start_read(id, &keys))
+            }
+            _ => None,
+        };
+        let sides = [self.applied, self.kept].map(|state| state.start_read(id, &keys));
+        PendingRows { keys, base, sides }
+    }
+
+    /// Returns what [`Self::read_page`] would for the keys of `rows`, with the kept side's rows.
+    pub(super) async fn finish_rows(
+        &self,
+        plan: &TablePlan,
+        rows: PendingRows,
+    ) -> Result<Vec<MergeInput>> {
+        let PendingRows { keys, base, sides: [applied, kept] } = rows;
+        let bases = match base {
+            Some(values) => values.await?.into_iter().map(BaseValue::Known).collect(),
+            None if plan.merger.tables.base.is_none() => vec![BaseValue::Known(None); keys.len()],
+            None => {
+                run_sorted_lookups(keys.len(), |index| self.read_base(plan, &keys[index])).await?
+            }
+        };
+        let mut rows = Vec::with_capacity(keys.len());
+        let values = applied.await?.into_iter().zip(kept.await?);
+        for ((key, base), (value, kept)) in keys.iter().zip(bases).zip(values) {
+            let change = Change { base, value, ..Change::ABSENT };
+            if self.is_listed(plan, &change).unwrap_or(kept.is_none()) {
+                rows.push(MergeInput { key: key.clone(), change, kept });
+            }
+        }
+        if !self.decisions.is_empty() {
+            let find_winner =
+                |index: usize| self.find_winner(plan, &rows[index].key, &rows[index].change);
+            let winners = run_sorted_lookups(rows.len(), find_winner).await?;
+            rows.iter_mut().zip(winners).for_each(|(row, winner)| row.change.winner = winner);
+        }
+        Ok(rows)
     }
 
     /// Lists the table of `plan` in every state that a merge of its rows reads.
@@ -322,15 +397,14 @@ impl SideChanges<'_> {
     ) -> Result<Option<Vec<(Bytes, Change)>>> {
         let tables = self.list_table_states(plan);
         let Some(page) = keys.read_batch(key_count, &tables).await? else { return Ok(None) };
-        let (keys, includes_deleted_rows) = (&page.keys, self.includes_deleted_rows(plan));
+        let keys = &page.keys;
         let read_listed_change = |index: usize| async move {
             let key = &keys[index];
             let change = self.read_change(plan, key).await?;
-            let is_listed = plan.is_rewrite
-                || !change.is_unchanged()
-                || (includes_deleted_rows
-                    && change.value.is_some()
-                    && self.kept.get_value(plan.get_table().id, key).await?.is_none());
+            let is_listed = match self.is_listed(plan, &change) {
+                Some(is_listed) => is_listed,
+                None => self.kept.get_value(plan.get_table().id, key).await?.is_none(),
+            };
             Ok(is_listed.then(|| (key.clone(), change)))
         };
         let changes = run_sorted_lookups(keys.len(), read_listed_change).await?;

@@ -1,19 +1,25 @@
 //! Rows that a merge takes whole from one side, in place of their three-way merge.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 use zograph_commit::Result;
 use zograph_graph::{TableId, run_sorted_lookups};
+use zograph_table::MAX_BATCH_BYTES;
 
 use super::{
-    changes::{Change, KeptSide, SideChanges, TablePlan},
+    changes::{Change, KeptSide, MergeInput, PendingRows, SideChanges, TablePlan},
     rows::BaseValue,
     units::UnitKeys,
 };
 use crate::branches::{OnConflict, candidates::KeyScanner};
+
+/// The keys of one page of [`ChangePages::read_rows`], and the pages that it reads at once. Each
+/// waits for the store a few times.
+const ROW_PAGE_KEY_COUNT: usize = 16_384;
+const MAX_PENDING_PAGE_COUNT: usize = 6;
 
 /// The side whose row the result has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -133,6 +139,7 @@ impl SideChanges<'_> {
             side: self,
             plan,
             changed_keys: self.scan_keys(plan),
+            pending_pages: VecDeque::new(),
             decided_keys: KeyScanner::default(),
             unit_keys: None,
             listed_hashes: BTreeSet::new(),
@@ -157,6 +164,8 @@ pub(super) struct ChangePages<'a> {
     side: &'a SideChanges<'a>,
     plan: &'a TablePlan,
     changed_keys: KeyScanner,
+    /// The rows of the last `changed_keys`, with their estimated size in one state.
+    pending_pages: VecDeque<(PendingRows, usize)>,
     decided_keys: KeyScanner,
     unit_keys: Option<UnitKeys<'a>>,
     /// The hashes of the keys that have been returned with a winner, so that none is returned twice.
@@ -164,6 +173,32 @@ pub(super) struct ChangePages<'a> {
 }
 
 impl ChangePages<'_> {
+    /// Like [`Self::read_page`] with the kept side's rows, for a caller that reads a large merge to
+    /// its end. It reads ahead, so a caller uses only one of the two.
+    pub(super) async fn read_rows(&mut self) -> Result<Option<Vec<MergeInput>>> {
+        let (side, plan) = (self.side, self.plan);
+        let tables = side.list_table_states(plan);
+        while self.pending_pages.len() < MAX_PENDING_PAGE_COUNT
+            && self.pending_pages.iter().map(|page| page.1).sum::<usize>() < MAX_BATCH_BYTES / 2
+            && let Some(page) = self.changed_keys.read_batch(ROW_PAGE_KEY_COUNT, &tables).await?
+        {
+            self.pending_pages.push_back((side.start_rows(plan, page.keys), page.row_bytes));
+            // Cached pages complete without waiting; other requests need the thread too.
+            tokio::task::yield_now().await;
+        }
+        if let Some((rows, _)) = self.pending_pages.pop_front() {
+            let rows = side.finish_rows(plan, rows).await?;
+            let decided = rows.iter().filter(|row| row.change.winner.is_some());
+            self.listed_hashes.extend(decided.map(|row| xxh3_128(&row.key)));
+            return Ok(Some(rows));
+        }
+        let Some(changes) = self.read_page(ROW_PAGE_KEY_COUNT).await? else { return Ok(None) };
+        let read_kept = |index: usize| side.kept.get_value(plan.get_table().id, &changes[index].0);
+        let kept_rows = run_sorted_lookups(changes.len(), read_kept).await?;
+        let rows = changes.into_iter().zip(kept_rows);
+        Ok(Some(rows.map(|((key, change), kept)| MergeInput { key, change, kept }).collect()))
+    }
+
     /// Reads the next changes, possibly none. Returns `None` at the end.
     pub(super) async fn read_page(
         &mut self,

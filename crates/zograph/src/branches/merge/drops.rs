@@ -5,10 +5,9 @@ use std::{collections::BTreeSet, sync::Arc};
 use bytes::Bytes;
 use zograph_commit::{Error, ErrorCode, Result, Snapshot, Transaction};
 use zograph_graph::{ColumnId, Direction, Row, Schema, TableId, TableSchema, run_sorted_lookups};
-use zograph_table::KeyRange;
 
 use super::{
-    apply::{ConcurrentRows, MergePlan, create_stale_plan_error},
+    apply::{ConcurrentRows, MergePlan, create_changed_table_error, create_stale_plan_error},
     base::Base,
     changes::{SideChanges, TablePlan, find_change_paths},
     conflicts::Sides,
@@ -149,13 +148,8 @@ impl MergePlan {
         let (latest, mut deleted_rows) = (transaction.snapshot(), Vec::new());
         for (id, column) in self.list_guarded_drops() {
             let table = self.target_schema.get_table_by_id(id)?;
-            let tree = table.get_primary_tree();
-            let create_error =
-                || create_stale_plan_error(&format!("table {:?} changed", table.name));
-            transaction.watch_tree(tree);
-            let mut keys = KeyScanner::default();
-            keys.add_changes(latest, tree, &KeyRange::all(), self.checked_version)
-                .ok_or_else(create_error)?;
+            let create_error = || create_changed_table_error(table);
+            let mut keys = self.scan_concurrent_keys(transaction, table)?;
             while let Some(page) = keys.read_page(PAGE_KEY_COUNT).await? {
                 let (checked, keys) = (checked.ok_or_else(create_error)?, &page.keys);
                 let check_row = |index: usize| async move {
@@ -200,7 +194,7 @@ impl MergePlan {
                 merger.convert_row(merger.tables.base.as_deref(), key, value.as_deref())
             }
             Some(BaseValue::Ambiguous { .. } | BaseValue::Unknown) => {
-                Err(create_stale_plan_error(&format!("table {:?} changed", table.name)))
+                Err(create_changed_table_error(table))
             }
         }
     }

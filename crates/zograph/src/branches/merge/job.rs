@@ -1,162 +1,111 @@
 //! Large merges. A job writes the merged rows as runs, in bounded memory, and the committer then
 //! revalidates only the commits that arrived meanwhile.
 
-use std::{collections::BTreeMap, mem, sync::Arc};
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
 
-use bytes::Bytes;
-use zograph_commit::{Branch, Job, Result, Snapshot, Transaction, format::encode_row};
-use zograph_graph::{Graph, run_sorted_lookups};
-use zograph_table::{
-    FileNamer, KeyRange, Layer, Memtable, Run, ScanOptions, TableStore, TombstonePolicy, TreeId,
-};
+use zograph_commit::{Branch, Job, Result, Transaction, format::encode_row};
+use zograph_table::MAX_BATCH_BYTES;
 
 use super::{
     apply::{MergePlan, MergedRuns},
-    changes::{Change, SideChanges},
+    changes::{Change, MergeInput, SideChanges, TablePlan},
     conflicts::Conflicts,
+    run_buffer::{RunBuffer, TreeWrites},
 };
-use crate::branches::{
-    PAGE_KEY_COUNT,
-    lineage::{DIVERGENCE_TREE, encode_divergence_key},
-};
+use crate::branches::lineage::{DIVERGENCE_TREE, encode_divergence_key};
 
-/// The size at which buffered rows are sorted and written.
-const MAX_BUFFERED_BYTES: u64 = 64 << 20;
-/// More runs of one tree are merged into one before they are published.
-const MAX_RUN_COUNT: usize = 4;
-/// The keys that a job merges or checks together. Each page waits for the store a few times.
-const JOB_PAGE_KEY_COUNT: usize = 8_192;
+/// The pages that are merged at once, each on a thread.
+const MAX_MERGED_PAGE_COUNT: usize = 4;
 /// The most concurrently written rows that are left to the committer to revalidate.
 const MAX_UNCHECKED_ROW_COUNT: usize = 2_000;
 /// Bounds the revalidation if the target is written faster than the job can follow.
 const MAX_CATCH_UP_COUNT: usize = 8;
 
-/// Turns unsorted writes to many trees into runs.
-struct RunBuffer<'a> {
-    tables: &'a TableStore,
-    namer: &'a FileNamer,
-    memtables: BTreeMap<TreeId, Arc<Memtable>>,
-    runs: BTreeMap<TreeId, Vec<Run>>,
+/// The result of merging one page of changes.
+#[derive(Default)]
+struct MergedPage {
+    writes: TreeWrites,
+    row_count: u64,
+    resolved_count: u64,
+    has_deletions: bool,
 }
 
-impl RunBuffer<'_> {
-    fn insert(&mut self, tree: TreeId, key: Bytes, value: Option<Bytes>) {
-        let memtable = self.memtables.entry(tree).or_insert_with(|| Arc::new(Memtable::new()));
-        // The commit replaces the version.
-        memtable.insert(key, value, 1);
-    }
-
-    async fn flush(&mut self, min_bytes: u64) -> Result<()> {
-        if self.memtables.values().map(|memtable| memtable.get_byte_count()).sum::<u64>()
-            < min_bytes
-        {
-            return Ok(());
+/// Fails if a conflict remains.
+fn merge_page(
+    plan: &TablePlan,
+    rows: Vec<MergeInput>,
+    mut conflicts: Conflicts,
+) -> Result<MergedPage> {
+    let table = plan.get_table();
+    let mut page = MergedPage { row_count: rows.len() as u64, ..MergedPage::default() };
+    for MergeInput { key, change, kept } in rows {
+        let (value, is_changed) =
+            plan.merge_change(&key, &change, kept.as_deref(), &mut conflicts)?;
+        let change =
+            Change { resolved_count: std::mem::take(&mut conflicts.resolved_count), ..change };
+        page.resolved_count += change.resolved_count;
+        let change_key = encode_divergence_key(table.id, &key);
+        page.writes.insert(DIVERGENCE_TREE, &change_key, Some(&encode_row(&change)));
+        if is_changed {
+            page.has_deletions |= value.is_none();
+            let indexed = kept.as_deref().filter(|_| !plan.is_rewrite);
+            table.visit_tree_writes(key, indexed, value, |tree, key, value| {
+                page.writes.insert(tree, &key, value.as_deref());
+            })?;
         }
-        let buffered = mem::take(&mut self.memtables).into_iter();
-        let (trees, memtables): (Vec<_>, _) =
-            buffered.map(|(tree, memtable)| (tree, (memtable, 1))).unzip();
-        for (tree, run) in trees.into_iter().zip(self.tables.flush(self.namer, memtables).await?) {
-            self.runs.entry(tree).or_default().extend(run);
-        }
-        Ok(())
     }
-
-    async fn finish(mut self) -> Result<MergedRuns> {
-        self.flush(0).await?;
-        for runs in self.runs.values_mut().filter(|runs| runs.len() > MAX_RUN_COUNT) {
-            let merge =
-                self.tables.merge_runs(self.namer, runs, KeyRange::all(), TombstonePolicy::Keep, 2);
-            *runs = merge.await?.into_iter().collect();
-        }
-        let changes = self.runs.remove(&DIVERGENCE_TREE).unwrap_or_default();
-        Ok(MergedRuns { trees: self.runs, changes })
-    }
+    conflicts.check_partial().map(|()| page)
 }
 
 impl MergePlan {
     /// Merges all changes of `side` into `runs`, and checks the constraints of the result.
     pub(super) async fn write_runs(&mut self, side: &SideChanges<'_>, job: &Job) -> Result<()> {
-        let (tables, namer) = (side.kept.snapshot.tables(), job.namer());
-        let mut buffer =
-            RunBuffer { tables, namer, memtables: BTreeMap::new(), runs: BTreeMap::new() };
-        let (mut conflicts, mut row_count) = (Conflicts::with_policy(Arc::clone(&self.policy)), 0);
+        let tables = side.kept.snapshot.tables();
+        let (runtime, mut buffer) = (tables.store().runtime(), RunBuffer::new(tables, job.namer()));
+        let (mut row_count, mut deleting_tables) = (0, BTreeSet::new());
         for plan in &side.tables {
-            let (table, mut pages, first_row) =
-                (plan.get_table(), side.open_pages(plan).await?, row_count);
-            while !conflicts.has_unresolved()
-                && let Some(changes) = pages.read_page(JOB_PAGE_KEY_COUNT).await?
-            {
-                let read_kept =
-                    |position: usize| side.kept.get_value(table.id, &changes[position].0);
-                let kept_rows = run_sorted_lookups(changes.len(), read_kept).await?;
-                for ((key, change), kept) in changes.into_iter().zip(kept_rows) {
-                    let resolved_before = conflicts.resolved_count;
-                    let (value, is_changed) =
-                        plan.merge_change(&key, &change, kept.as_deref(), &mut conflicts)?;
-                    let change = Change {
-                        resolved_count: conflicts.resolved_count - resolved_before,
-                        ..change
+            let (shared_plan, first_row) = (Arc::new(plan.clone()), row_count);
+            let (mut pages, mut has_pages) = (side.open_pages(plan).await?, true);
+            // Each with the size of its rows.
+            let mut merges = VecDeque::<(_, usize)>::new();
+            while has_pages || !merges.is_empty() {
+                let pending_bytes: usize = merges.iter().map(|merge| merge.1).sum();
+                if has_pages
+                    && merges.len() < MAX_MERGED_PAGE_COUNT
+                    && pending_bytes < MAX_BATCH_BYTES
+                {
+                    let Some(rows) = pages.read_rows().await? else {
+                        has_pages = false;
+                        continue;
                     };
-                    let change_key = encode_divergence_key(table.id, &key);
-                    buffer.insert(DIVERGENCE_TREE, change_key, Some(encode_row(&change)));
-                    if is_changed {
-                        let indexed = kept.as_deref().filter(|_| !plan.is_rewrite);
-                        table.visit_tree_writes(key, indexed, value, |tree, key, value| {
-                            buffer.insert(tree, key, value)
-                        })?;
-                    }
-                    row_count += 1;
-                    if row_count % PAGE_KEY_COUNT as u64 == 0 {
-                        tokio::task::yield_now().await;
-                    }
+                    let byte_count = rows.iter().map(MergeInput::count_bytes).sum();
+                    let (plan, runtime_handle) = (Arc::clone(&shared_plan), runtime.clone());
+                    let conflicts = Conflicts::with_policy(Arc::clone(&self.policy));
+                    let merge = move || merge_page(&plan, rows, conflicts);
+                    let task =
+                        runtime.spawn(async move { runtime_handle.run_blocking(merge).await });
+                    merges.push_back((task, byte_count));
+                } else if let Some((merge, _)) = merges.pop_front() {
+                    let page: MergedPage = merge.await?;
+                    row_count += page.row_count;
+                    self.outcome.resolved_count += page.resolved_count;
+                    deleting_tables.extend(page.has_deletions.then_some(plan.get_table().id));
+                    buffer.add_writes(page.writes).await?;
+                    job.set_progress("merge", row_count, None);
                 }
-                buffer.flush(MAX_BUFFERED_BYTES).await?;
-                job.set_progress("merge", row_count, None);
             }
             if row_count > first_row || plan.is_rewrite {
                 self.tables.push(plan.clone());
             }
         }
-        conflicts.check_partial()?;
-        self.outcome.resolved_count += conflicts.resolved_count;
-        self.runs = Some(buffer.finish().await?);
-        self.check_runs(&side.kept.snapshot, job).await
-    }
-
-    async fn check_runs(&mut self, kept: &Snapshot, job: &Job) -> Result<()> {
-        let mut transaction = Transaction::read_only(kept.clone());
-        let mut graph = Graph::open(&mut transaction).await?;
-        self.install_tables(&mut graph);
-        let (mut conflicts, mut row_count) = (Conflicts::with_policy(Arc::clone(&self.policy)), 0);
-        for plan in &self.tables {
-            let table = plan.get_table();
-            let runs =
-                self.runs.as_ref().and_then(|runs| runs.trees.get(&table.get_primary_tree()));
-            let Some(runs) = runs else { continue };
-            self.outcome.tables.push(table.name.clone());
-            let layers: Vec<_> = runs.iter().cloned().map(Layer::Run).collect();
-            let options = ScanOptions { include_tombstones: true, ..ScanOptions::default() };
-            let mut scanner = kept.tables().scan(&layers, KeyRange::all(), u64::MAX, options);
-            while !conflicts.has_unresolved() {
-                let page_length = if table.is_edge() { JOB_PAGE_KEY_COUNT } else { PAGE_KEY_COUNT };
-                let entries = scanner.next_batch(page_length).await?;
-                if entries.is_empty() {
-                    break;
-                }
-                row_count += entries.len() as u64;
-                for entry in entries {
-                    graph.recheck_change(table, &entry.key, entry.value.is_some());
-                }
-                graph
-                    .list_violations()
-                    .await?
-                    .into_iter()
-                    .for_each(|error| conflicts.report_violation(error));
-                job.set_progress("check constraints", row_count, None);
-                tokio::task::yield_now().await;
-            }
-        }
-        conflicts.check_partial()
+        let mut trees = buffer.finish().await?;
+        let changes = trees.remove(&DIVERGENCE_TREE).unwrap_or_default();
+        let changed_tables = self.tables.iter().map(TablePlan::get_table);
+        let changed_tables = changed_tables.filter(|it| trees.contains_key(&it.get_primary_tree()));
+        self.outcome.tables.extend(changed_tables.map(|table| table.name.clone()));
+        self.runs = Some(MergedRuns { trees, changes });
+        self.check_runs(&side.kept.snapshot, &deleting_tables, job).await
     }
 
     /// Revalidates the commits that `branch` has taken since the kept side of `side`, which is at

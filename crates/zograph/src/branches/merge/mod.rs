@@ -15,6 +15,8 @@ mod planning;
 mod policy;
 mod relationship_types;
 mod rows;
+mod run_buffer;
+mod run_check;
 mod schema;
 mod survey;
 mod units;

@@ -12,15 +12,12 @@ use zograph_graph::{Direction, TableId, TableSchema, run_concurrently, run_sorte
 use zograph_table::{KeyRange, ScanOptions};
 
 use super::{
-    changes::{SideChanges, TablePlan},
+    changes::{MergeInput, SideChanges, TablePlan},
     conflicts::{Conflicts, Sides},
     decisions::{Decisions, Winner},
     rows::RowState,
 };
 use crate::branches::{ConflictKind, OnConflict, PAGE_KEY_COUNT, candidates::split_keys};
-
-/// The changes that are merged together. Each page waits for the store a few times.
-const SURVEY_PAGE_KEY_COUNT: usize = 4_096;
 
 /// A row of the result that needs a node: an endpoint, or its owner.
 #[derive(Clone)]
@@ -135,11 +132,9 @@ impl<'a> Pass<'a> {
     async fn examine_table(&mut self, plan: &'a TablePlan) -> Result<()> {
         let (side, table, mut is_table_changed) = (self.side, plan.get_table(), false);
         let mut pages = side.open_pages(plan).await?;
-        while let Some(changes) = pages.read_page(SURVEY_PAGE_KEY_COUNT).await? {
-            let read_kept = |index: usize| side.kept.get_value(table.id, &changes[index].0);
-            let kept_rows = run_sorted_lookups(changes.len(), read_kept).await?;
+        while let Some(rows) = pages.read_rows().await? {
             let (mut references, mut deleted_keys) = (Vec::new(), Vec::new());
-            for ((key, change), kept) in changes.into_iter().zip(kept_rows) {
+            for MergeInput { key, change, kept } in rows {
                 let (value, is_changed) =
                     plan.merge_change(&key, &change, kept.as_deref(), &mut self.row_conflicts)?;
                 is_table_changed |= is_changed;

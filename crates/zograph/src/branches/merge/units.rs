@@ -14,10 +14,9 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 use zograph_commit::{Result, Snapshot, Transaction};
 use zograph_graph::{TableId, TableSchema, run_sorted_lookups};
-use zograph_table::KeyRange;
 
 use super::{
-    apply::{MergePlan, create_stale_plan_error},
+    apply::{MergePlan, create_changed_table_error},
     changes::{Change, SideChanges, TablePlan},
     conflicts::{Conflicts, Sides},
     decisions::Winner,
@@ -320,12 +319,8 @@ impl MergePlan {
             // The target's definition decodes its rows, whether or not it declares their owners.
             let table = &TableSchema { owner: table.owner, ..TableSchema::clone(stored) };
             let tree = table.get_primary_tree();
-            let create_error =
-                || create_stale_plan_error(&format!("table {:?} changed", table.name));
-            transaction.watch_tree(tree);
-            let mut keys = KeyScanner::default();
-            keys.add_changes(latest, tree, &KeyRange::all(), self.checked_version)
-                .ok_or_else(create_error)?;
+            let create_error = || create_changed_table_error(table);
+            let mut keys = self.scan_concurrent_keys(transaction, table)?;
             while let Some(page) = keys.read_page(PAGE_KEY_COUNT).await? {
                 let keys = &page.keys;
                 let list_owners = |index: usize| async move {

@@ -9,6 +9,6 @@ mod segment;
 #[cfg(test)]
 mod tests;
 
-pub(super) use buffer::{Record, RecordBuffer};
+pub(crate) use buffer::{Record, RecordBuffer};
 pub(super) use merge::{Merger, split_segments};
 pub(super) use segment::{BLOCK_BYTES, Segment, SegmentWriter, SpillFile, SpillSpace};

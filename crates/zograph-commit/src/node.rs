@@ -77,6 +77,7 @@ impl Node {
             pools: options.thread_pools.clone().unwrap_or_else(shared_pools),
             read_quota: ReadQuota::default(),
             swap_hedge_delay: AdaptiveDelay::new(options.publishing),
+            run_queues: <_>::default(),
             log_budget: LogBudget::new(tables.memory().clone(), Box::new(evict_branches)),
             nonce: store.runtime().generate_u64(),
             store,

@@ -30,6 +30,8 @@ pub(crate) const MAX_REGEX_WORK: usize = 100_000_000;
 pub struct Limits {
     /// The execution time, including waits for the store.
     pub timeout: Duration,
+    /// Whether `timeout` also includes the time in which other work has the threads.
+    pub counts_queueing: bool,
     /// The bytes held by sorts, groups, traversals, large values and pending writes.
     pub memory_bytes: usize,
     /// The size of the result rows in memory.
@@ -40,6 +42,7 @@ impl Limits {
     /// The limits of a read query.
     pub const READ: Self = Self {
         timeout: Duration::from_secs(20),
+        counts_queueing: true,
         memory_bytes: 256 * MEBIBYTE,
         result_bytes: 32 * MEBIBYTE,
     };
@@ -48,6 +51,7 @@ impl Limits {
     /// the commit for replays.
     pub const WRITE: Self = Self {
         timeout: Duration::from_secs(5),
+        counts_queueing: false,
         memory_bytes: 128 * MEBIBYTE,
         result_bytes: MEBIBYTE,
     };

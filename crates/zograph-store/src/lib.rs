@@ -43,6 +43,6 @@ pub use s3::S3Backend;
 pub use statistics::{OperationStatistics, StoreStatistics};
 pub use store::Store;
 pub use timing::{
-    CommitterTimes, Phase, RequestTimer, RequestTimes, record_committer_times,
-    record_follower_times, record_wait, wait_in_phase,
+    CommitterTimes, Phase, RequestTimer, RequestTimes, read_queued_duration,
+    record_committer_times, record_follower_times, record_wait, wait_in_phase,
 };

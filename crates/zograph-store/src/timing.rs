@@ -146,6 +146,11 @@ impl RequestTimer {
         TIMER.scope(self.0.clone(), measured)
     }
 
+    /// Returns whether the request, between two polls, waits only for a thread.
+    pub fn is_queued(&self) -> bool {
+        self.0.state.lock().phase == Phase::Queue
+    }
+
     /// Returns the times until now, also of a request that has not completed.
     pub fn read_times(&self) -> RequestTimes {
         let mut state = self.0.state.lock();
@@ -153,6 +158,11 @@ impl RequestTimer {
         state.enter_phase(phase);
         state.times
     }
+}
+
+/// Returns how long the current request has waited for a thread; zero outside a measured request.
+pub fn read_queued_duration() -> Duration {
+    TIMER.try_with(|it| it.state.lock().times.get_duration(Phase::Queue)).unwrap_or_default()
 }
 
 /// Counts the wait after the current poll as `phase`. It has no effect outside a measured request.

@@ -1,7 +1,10 @@
 //! One evaluation of a request: its decision on a snapshot, as a record that is ready to append.
 
+use std::future::poll_fn;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::Poll;
 
 use futures::FutureExt;
 use tokio::time::{Instant, timeout_at};
@@ -137,7 +140,16 @@ pub(super) async fn evaluate_request(
     let max_logged_bytes = committer.scope.context.options.max_logged_commit_bytes;
     let decision = async {
         transaction.check_size()?;
-        let receipt = decide_request(&committer.scope, &request, &mut transaction).await?;
+        let wait_for_shedding =
+            poll_fn(|_| if meter.is_shed.load(Relaxed) { Poll::Ready(()) } else { Poll::Pending });
+        let receipt = tokio::select! {
+            biased;
+            () = wait_for_shedding => {
+                let message = "earlier writes occupy the committer's threads until this one would time out";
+                return Err(Error::new(ErrorCode::Throttled, message));
+            }
+            receipt = decide_request(&committer.scope, &request, &mut transaction) => receipt?,
+        };
         let written_bytes = transaction.count_written_bytes();
         meter.add_memory(match written_bytes <= max_logged_bytes {
             true => written_bytes * LOGGED_COPY_COUNT,

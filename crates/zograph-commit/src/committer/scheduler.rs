@@ -3,19 +3,23 @@
 //! and small writes share their threads with no step of more than about a millisecond.
 
 use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::Arc;
-use std::task::{Context, Poll, Waker};
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::{Context, Poll, Waker, ready};
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
+use zograph_store::RequestTimer;
 use zograph_table::{MemoryClass, run_with_row_class};
 
 use super::Committer;
 use super::evaluation::{Evaluation, QueuedRequest, evaluate_request};
 use super::request_queue::{Priority, RequestQueue};
 use super::sequencer::Input;
+use crate::context::RunQueue;
 use crate::flow::SizeClass;
 use crate::state::Meter;
 use crate::{Counter, Snapshot};
@@ -34,24 +38,25 @@ const UNITS_PER_YIELD: usize = 8;
 /// low, because the time includes that for which the thread was preempted.
 const MICROSECONDS_PER_WORK_UNIT: u128 = 4;
 
-/// A large request gives up its start permit after this many slices, so that the next one need not
-/// wait for a long evaluation to end.
-const SLICES_PER_START_PERMIT: usize = 8;
+/// A heavy evaluation moves to the queue of the long ones after this much thread time.
+const MAX_SHORT_DURATION: Duration = Duration::from_millis(50);
+
+/// How often a queued evaluation checks whether it can still end in time.
+const SHEDDING_INTERVAL: Duration = Duration::from_millis(500);
+
+/// The time that it must then have left, since it may be larger than the mean or be repeated.
+const SHEDDING_MARGIN: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(super) struct EvaluationQueue {
     requests: RequestQueue<QueuedRequest>,
     worker_count: usize,
-    /// One for each evaluation thread. Large requests wait here and not in the queue of the pool,
-    /// where their snapshots would go stale and they would delay the holders of reservations.
-    start_permits: Option<Arc<Semaphore>>,
 }
 
 /// An evaluation that has not finished.
 pub(super) struct Evaluating {
     future: BoxFuture<'static, Evaluation>,
     meter: Arc<Meter>,
-    start_permit: Option<OwnedSemaphorePermit>,
 }
 
 impl Evaluating {
@@ -82,6 +87,45 @@ impl Evaluating {
         }
         if self.is_heavy() { Poll::Ready(None) } else { Poll::Pending }
     }
+
+    /// Runs a slice whenever fewer than `thread_count` earlier evaluations of its queue can, and
+    /// sheds the evaluation once it cannot end before `deadline`.
+    async fn run_heavy(
+        self,
+        [short, long]: &[RunQueue; 2],
+        thread_count: usize,
+        deadline: Instant,
+    ) -> Evaluation {
+        let (Self { future, meter }, timer) = (self, RequestTimer::default());
+        let (mut future, mut tick) =
+            (pin!(timer.measure_future(future)), pin!(sleep(SHEDDING_INTERVAL)));
+        let (mut entry, mut is_long, mut duration) =
+            (short.add_entry(thread_count), false, Duration::ZERO);
+        poll_fn(|context| {
+            while !entry.request_thread(context.waker()) && !meter.is_shed.load(Relaxed) {
+                ready!(tick.poll_unpin(context));
+                let now = Instant::now();
+                tick.as_mut().reset(now + SHEDDING_INTERVAL);
+                meter.is_shed.store(
+                    now + entry.estimate_remaining_time() + SHEDDING_MARGIN > deadline,
+                    Relaxed,
+                );
+            }
+            meter.start_slice();
+            let start = Instant::now();
+            let poll = future.poll_unpin(context);
+            duration += start.elapsed();
+            if poll.is_ready() && !meter.is_shed.load(Relaxed) {
+                entry.record_duration(duration);
+            } else if !is_long && duration >= MAX_SHORT_DURATION {
+                (entry, is_long) = (long.add_entry(thread_count), true);
+            } else if !timer.is_queued() {
+                entry.release_thread();
+            }
+            poll
+        })
+        .await
+    }
 }
 
 impl Committer {
@@ -93,13 +137,8 @@ impl Committer {
         if queued.request.is_internal() || queued.request.get_cost().class == SizeClass::Large {
             let committer = self.clone();
             let evaluation = async move {
-                let start_permit = match queued.request.is_internal() {
-                    true => None,
-                    false => committer.get_start_permits().acquire_owned().await.ok(),
-                };
-                if let Some(snapshot) = committer.wait_for_snapshot().await {
-                    let evaluating = committer.start_evaluation(&queued, snapshot, false);
-                    let evaluating = Evaluating { start_permit, ..evaluating };
+                if committer.wait_for_snapshot().await.is_some() {
+                    let evaluating = committer.start_evaluation(&queued, None, false);
                     committer.finish_evaluation(queued, evaluating).await;
                 }
             };
@@ -116,16 +155,12 @@ impl Committer {
         }
     }
 
-    fn get_start_permits(&self) -> Arc<Semaphore> {
-        let create_permits = || Arc::new(Semaphore::new(self.scope.context.pools.thread_count));
-        self.evaluation_queue.lock().start_permits.get_or_insert_with(create_permits).clone()
-    }
-
-    /// `is_heavy` says that an earlier evaluation of the request was.
+    /// `is_heavy` says that an earlier evaluation of the request was. Without a `snapshot`, it takes
+    /// the loaded state when it first runs, which may be much later.
     pub(super) fn start_evaluation(
         self: &Arc<Self>,
         queued: &QueuedRequest,
-        snapshot: Snapshot,
+        snapshot: Option<Snapshot>,
         is_heavy: bool,
     ) -> Evaluating {
         let meter = Arc::new(Meter::new(self.scope.context.tables.memory().clone()));
@@ -133,10 +168,18 @@ impl Committer {
             meter.mark_heavy();
         }
         let (request, deadline) = (queued.request.clone(), queued.deadline);
-        let future = evaluate_request(self.clone(), request, snapshot, meter.clone(), deadline);
-        let (timer, start) = (queued.timer.clone(), Instant::now());
-        let future = future.inspect(move |_| timer.record_evaluation(start));
-        Evaluating { future: Box::pin(future), meter, start_permit: None }
+        let (committer, timer, own_meter) = (self.clone(), queued.timer.clone(), meter.clone());
+        let future = async move {
+            let Some(snapshot) = snapshot.or_else(|| committer.speculative.borrow().clone()) else {
+                panic!("an evaluation starts before the state is loaded");
+            };
+            let start = Instant::now();
+            let evaluation =
+                evaluate_request(committer, request, snapshot, own_meter, deadline).await;
+            timer.record_evaluation(start);
+            evaluation
+        };
+        Evaluating { future: Box::pin(future), meter }
     }
 
     /// Continues the check of a heavy evaluation whose reads the sequencer could not check.
@@ -151,7 +194,7 @@ impl Committer {
             evaluation.advance_base(&committer, &request).await;
             evaluation
         };
-        Evaluating { future: Box::pin(future), meter, start_permit: None }
+        Evaluating { future: Box::pin(future), meter }
     }
 
     /// Lets an evaluation finish in a task of its own, and then passes it to the sequencer.
@@ -170,18 +213,14 @@ impl Committer {
             return;
         }
         self.scope.increment_counter(Counter::HeavyEvaluations);
-        let Evaluating { mut future, meter, mut start_permit } = evaluating;
-        let mut slice_count = 0;
-        let sliced = poll_fn(move |context| {
-            meter.start_slice();
-            let poll = future.poll_unpin(context);
-            slice_count += 1;
-            // With work left in its slice, the evaluation has ended or waits for the store.
-            if !meter.is_slice_exhausted() || slice_count >= SLICES_PER_START_PERMIT {
-                drop(start_permit.take());
-            }
-            poll
-        });
+        // Others wait for a request that has lost an evaluation, and for the committer's own.
+        let is_urgent = queued.loss_count > 0 || queued.request.is_internal();
+        let (context, class) = (self.scope.context.clone(), queued.request.get_cost().class);
+        let deadline = queued.deadline;
+        let sliced = async move {
+            let thread_count = if is_urgent { usize::MAX } else { context.pools.thread_count };
+            evaluating.run_heavy(&context.run_queues[class], thread_count, deadline).await
+        };
         // Dropping the task at the end of the epoch frees its threads and memory for the successor.
         tokio::select! {
             biased;
@@ -200,7 +239,7 @@ impl Committer {
             let Some(snapshot) = self.wait_for_snapshot().await else { return };
             let Some(queued) = self.take_request() else { return };
             units += queued.request.get_cost().units;
-            let mut evaluating = self.start_evaluation(&queued, snapshot, false);
+            let mut evaluating = self.start_evaluation(&queued, Some(snapshot), false);
             match evaluating.try_finish() {
                 Some(evaluation) => permit.send(Input::Evaluated(queued, evaluation)),
                 None => {

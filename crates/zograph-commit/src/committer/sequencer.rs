@@ -212,7 +212,7 @@ impl Sequencer {
         queued.retry_count += usize::from(!is_loss);
         let snapshot = self.group.snapshot.clone();
         let is_heavy = previous.meter.is_heavy() && queued.request.get_write().is_some();
-        let mut evaluating = self.committer.start_evaluation(&queued, snapshot, is_heavy);
+        let mut evaluating = self.committer.start_evaluation(&queued, Some(snapshot), is_heavy);
         if let Some(evaluation) = evaluating.try_finish() {
             return Some((queued, evaluation));
         }

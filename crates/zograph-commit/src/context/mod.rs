@@ -3,6 +3,7 @@
 mod adaptive_delay;
 mod log_budget;
 mod read_quota;
+mod run_queue;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -17,8 +18,9 @@ use zograph_table::TableStore;
 pub(crate) use self::log_budget::{LogBudget, LogReservation, Purpose};
 pub(crate) use adaptive_delay::AdaptiveDelay;
 pub(crate) use read_quota::ReadQuota;
+pub(crate) use run_queue::RunQueue;
 
-use crate::flow::SenderId;
+use crate::flow::{PerClass, SenderId};
 use crate::format::Epoch;
 use crate::identity::Identity;
 use crate::state::HistoryCache;
@@ -49,6 +51,8 @@ pub(crate) struct Context {
     pub(crate) identity: Identity,
     pub(crate) pools: ThreadPools,
     pub(crate) read_quota: ReadQuota,
+    /// The heavy evaluations that have just begun, and the long ones.
+    pub(crate) run_queues: PerClass<[RunQueue; 2]>,
     pub(crate) log_budget: LogBudget,
     /// Identifies this process.
     pub(crate) nonce: u64,

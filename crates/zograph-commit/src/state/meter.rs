@@ -3,10 +3,11 @@
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::task::Poll;
 
 use parking_lot::Mutex;
+use zograph_store::{Phase, record_wait};
 use zograph_table::{MemoryBudget, MemoryClass, Reservation};
 
 use crate::{Error, ErrorCode, Result};
@@ -34,6 +35,8 @@ pub(crate) struct Meter {
     work_units: AtomicUsize,
     /// Every read is pending from this value of `work_units` on, until the next slice starts.
     slice_end: AtomicUsize,
+    /// Ends the evaluation as `Throttled` at its next poll.
+    pub(crate) is_shed: AtomicBool,
     used_bytes: AtomicUsize,
     /// The size of `reservation`, which can be read without its lock.
     reserved_bytes: AtomicUsize,
@@ -46,10 +49,10 @@ fn increase(counter: &AtomicUsize, amount: usize) {
 
 impl Meter {
     pub(crate) fn new(budget: MemoryBudget) -> Self {
-        let (work_units, used_bytes, reserved_bytes) = Default::default();
+        let (work_units, is_shed, used_bytes, reserved_bytes) = Default::default();
         let slice_end = MAX_LIGHT_WORK_UNITS.into();
         let reservation = budget.create_reservation(MemoryClass::SmallWrite).into();
-        Self { budget, work_units, slice_end, used_bytes, reserved_bytes, reservation }
+        Self { budget, work_units, slice_end, is_shed, used_bytes, reserved_bytes, reservation }
     }
 
     pub(crate) fn add_work(&self, work_units: usize) {
@@ -87,6 +90,7 @@ impl Meter {
             }
             // Unlike an immediate wake-up, `yield_now` lets the runtime poll its sockets and timers.
             let _ = pin!(tokio::task::yield_now()).poll(context);
+            record_wait(Phase::Queue);
             Poll::Pending
         })
     }

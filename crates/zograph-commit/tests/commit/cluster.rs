@@ -118,6 +118,18 @@ impl Evaluator for CounterEvaluator {
             let sum: u64 = rows.into_iter().map(|(_, value)| decode_count(Some(value))).sum();
             transaction.put(COUNTER_TREE, "sum".into(), sum.to_le_bytes().to_vec().into());
             return Ok(Bytes::new());
+        } else if operation == "compute" {
+            // Occupies the only thread for the given milliseconds, then sets `key`.
+            for _ in 0..numbers[0] / 2 {
+                futures::FutureExt::now_or_never(tokio::time::advance(Duration::from_millis(2)));
+                transaction.yield_if_due(100_000).await;
+            }
+            transaction.put(
+                COUNTER_TREE,
+                key.to_owned().into(),
+                1u64.to_le_bytes().to_vec().into(),
+            );
+            return Ok(Bytes::new());
         } else if operation == "fill" {
             let value = Bytes::from(vec![1; numbers[1]]);
             for index in 0..numbers[0] {

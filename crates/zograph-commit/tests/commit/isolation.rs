@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::{join_all, try_join_all};
 use tokio::time::{Instant, sleep};
 use zograph_commit::{Branch, Counter, ErrorCode, NodeOptions, Result};
@@ -83,6 +84,43 @@ async fn a_small_write_waits_for_one_of_a_queue_of_conflicting_scans() -> Result
     let max_latency = latencies.into_iter().max().unwrap_or_default();
     assert!(max_latency < Duration::from_secs(3) + MAX_UNRELATED_LATENCY, "{max_latency:?}");
     assert_eq!(cluster.sum_counter(Counter::Reservations), 4);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn of_too_many_slow_writes_the_first_commit_and_the_others_are_refused_early() -> Result<()> {
+    let cluster = start_cluster(NodeOptions::default()).await?;
+    let (branch, start) = (&cluster.get_main(1)?, Instant::now());
+    let compute = |key: String, duration_ms: u32| async move {
+        let outcome =
+            branch.write(create_write(&key, &format!("compute {key} {duration_ms}"))).await;
+        (outcome.err().map(|error| error.code), start.elapsed())
+    };
+    let slow_writes = join_all((0..32).map(|index| compute(format!("slow{index}"), 1000)));
+    let short_write = sleep(Duration::from_secs(5)).then(|()| compute("short".to_owned(), 20));
+    let (outcomes, (short_error, short_end)) = tokio::join!(slow_writes, short_write);
+    let (commits, refusals): (Vec<_>, Vec<_>) = outcomes.into_iter().partition(|it| it.0.is_none());
+    assert!(commits.len() >= 12, "{commits:?} {refusals:?}");
+    let is_early =
+        |&(code, time): &(_, Duration)| code == Some(ErrorCode::Throttled) && time.as_secs() < 4;
+    assert!(refusals.iter().all(is_early), "{refusals:?}");
+    assert_eq!(short_error, None);
+    assert!(short_end < Duration::from_secs(5) + MAX_UNRELATED_LATENCY, "{short_end:?}");
+    assert_eq!(branch.get_snapshot(None).await?.version(), 2 + commits.len() as u64);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn writes_that_wait_for_the_store_hold_no_thread() -> Result<()> {
+    let cluster = start_cluster(NodeOptions::default()).await?;
+    let (branch, start) = (cluster.get_main(1)?, Instant::now());
+    let scans = (0..32).map(|index| branch.write(create_write(&index.to_string(), "sum x")));
+    try_join_all(scans).await?;
+    assert!(
+        start.elapsed() < Duration::from_secs(3) + MAX_UNRELATED_LATENCY,
+        "{:?}",
+        start.elapsed()
+    );
     Ok(())
 }
 

@@ -54,18 +54,26 @@ impl Scheduler {
     /// Runs `query`, with a new time slice at each poll.
     pub(super) async fn run_query<T>(
         &self,
-        Limits { timeout, .. }: Limits,
+        Limits { timeout, counts_queueing, .. }: Limits,
         query: impl Future<Output = Result<T>>,
     ) -> Result<T> {
         let mut query = pin!(query);
-        let sliced = poll_fn(|context| {
+        let mut sliced = poll_fn(|context| {
             self.work_units.store(0, Relaxed);
             query.as_mut().poll(context)
         });
-        tokio::time::timeout_at(Instant::now() + timeout, sliced).await.unwrap_or_else(|_| {
-            Reason::LimitExceeded.fail(format!(
+        let start = Instant::now();
+        let compute_deadline = || match counts_queueing {
+            true => start + timeout,
+            false => start + timeout + zograph_store::read_queued_duration(),
+        };
+        while Instant::now() < compute_deadline() {
+            if let Ok(result) = tokio::time::timeout_at(compute_deadline(), &mut sliced).await {
+                return result;
+            }
+        }
+        Reason::LimitExceeded.fail(format!(
                 "the query exceeded its time limit of {timeout:?}; EXPLAIN shows whether it scans a table"
             ))
-        })
     }
 }

@@ -3,6 +3,7 @@
 // This crate runs real processes and never runs in the simulator.
 #![allow(clippy::disallowed_methods)]
 
+mod allocator;
 pub mod client;
 pub mod cluster;
 mod commands;
@@ -10,6 +11,7 @@ mod demo;
 mod exit_code;
 mod input;
 mod mcp;
+mod memory;
 mod output;
 mod process;
 

@@ -74,13 +74,6 @@ pub(crate) fn run_until_complete(
     result
 }
 
-/// Makes the allocator return large freed blocks to the system at once. By default it keeps them
-/// for seconds, which doubles the peak memory of a load; see `journal/load-sort.md`.
-pub(crate) fn release_large_blocks_immediately() {
-    const MIN_BLOCK_KIB: std::ffi::c_long = 512;
-    mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_immediate_size, MIN_BLOCK_KIB);
-}
-
 /// Installs the signal handlers, and returns a future that completes at SIGINT or SIGTERM.
 pub(crate) fn listen_for_stop_signal() -> Result<impl Future<Output = ()>> {
     let mut interrupt = signal(SignalKind::interrupt())?;

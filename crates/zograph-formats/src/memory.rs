@@ -4,31 +4,55 @@
 //! values can be many times as large as their encoding.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
 use zograph_graph::Value;
+use zograph_table::{MemoryBudget, MemoryClass};
 
 /// The longest record. It holds the largest row even if JSON escapes every byte of it.
 pub(crate) const MAX_RECORD_BYTES: usize = 8 << 20;
 /// The values of a shorter text record fit the buffers of a thread.
 const MIN_RESERVED_RECORD_BYTES: usize = 64 << 10;
 
+/// How often a thread looks whether other work has returned memory to the budget of the process.
+const BUDGET_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
 /// A number of bytes that threads reserve and release.
 ///
 /// One thread alone may take all of them. Several take two thirds together, which leaves room for
 /// the buffers that their rows fill. A thread waits only while it holds no reservation, so threads
 /// cannot deadlock.
-#[derive(Debug)]
 pub struct DecodeMemory {
     pub(crate) limit_bytes: usize,
-    reserved_bytes: Mutex<usize>,
+    usage: Mutex<Usage>,
     released: Condvar,
 }
 
+struct Usage {
+    reserved_bytes: usize,
+    /// Those bytes in the budget of the process, up to `max_charged_bytes`.
+    charge: zograph_table::Reservation,
+    max_charged_bytes: usize,
+}
+
+impl Usage {
+    fn try_resize(&mut self, byte_count: usize) -> bool {
+        let is_resized = self.charge.try_resize(byte_count.min(self.max_charged_bytes)).is_ok();
+        self.reserved_bytes = if is_resized { byte_count } else { self.reserved_bytes };
+        is_resized
+    }
+}
+
 impl DecodeMemory {
-    /// Creates a pool of `limit_bytes`. A Parquet row group that alone needs more is refused.
-    pub fn new(limit_bytes: usize) -> Arc<Self> {
-        Arc::new(Self { limit_bytes, reserved_bytes: Mutex::new(0), released: Condvar::new() })
+    /// Creates a pool of `limit_bytes` within `budget`. A Parquet row group that alone needs more
+    /// is refused.
+    pub fn new(limit_bytes: usize, budget: &MemoryBudget) -> Arc<Self> {
+        // The other buffers of loads must not be able to keep a thread waiting forever.
+        let max_charged_bytes = budget.get_max_bytes(MemoryClass::Job) / 5 * 3;
+        let charge = budget.create_reservation(MemoryClass::Job);
+        let usage = Mutex::new(Usage { reserved_bytes: 0, charge, max_charged_bytes });
+        Arc::new(Self { limit_bytes, usage, released: Condvar::new() })
     }
 
     /// Returns whether a thread may hold `byte_count` bytes while the others hold `other_bytes`.
@@ -41,11 +65,15 @@ impl DecodeMemory {
     /// Blocks until `byte_count` bytes are free, or the whole pool if it is smaller.
     pub(crate) fn reserve(self: &Arc<Self>, byte_count: usize) -> Reservation {
         let byte_count = byte_count.min(self.limit_bytes);
-        let mut reserved_bytes = self.reserved_bytes.lock();
-        while !self.has_room(byte_count, *reserved_bytes) {
-            self.released.wait(&mut reserved_bytes);
+        let mut usage = self.usage.lock();
+        loop {
+            let other_bytes = usage.reserved_bytes;
+            if self.has_room(byte_count, other_bytes) && usage.try_resize(other_bytes + byte_count)
+            {
+                break;
+            }
+            self.released.wait_for(&mut usage, BUDGET_POLL_INTERVAL);
         }
-        *reserved_bytes += byte_count;
         Reservation { memory: self.clone(), byte_count }
     }
 
@@ -67,12 +95,14 @@ impl Reservation {
     /// Grows to at least `byte_count` bytes without blocking. Returns false if too few are free.
     pub(crate) fn try_grow(&mut self, byte_count: usize) -> bool {
         if byte_count > self.byte_count {
-            let mut reserved_bytes = self.memory.reserved_bytes.lock();
-            let other_bytes = *reserved_bytes - self.byte_count;
-            if !self.memory.has_room(byte_count, other_bytes) {
+            let mut usage = self.memory.usage.lock();
+            let other_bytes = usage.reserved_bytes - self.byte_count;
+            if !self.memory.has_room(byte_count, other_bytes)
+                || !usage.try_resize(other_bytes + byte_count)
+            {
                 return false;
             }
-            (*reserved_bytes, self.byte_count) = (other_bytes + byte_count, byte_count);
+            self.byte_count = byte_count;
         }
         true
     }
@@ -80,7 +110,9 @@ impl Reservation {
 
 impl Drop for Reservation {
     fn drop(&mut self) {
-        *self.memory.reserved_bytes.lock() -= self.byte_count;
+        let mut usage = self.memory.usage.lock();
+        let other_bytes = usage.reserved_bytes - self.byte_count;
+        usage.try_resize(other_bytes);
         self.memory.released.notify_all();
     }
 }

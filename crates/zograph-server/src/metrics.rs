@@ -92,6 +92,7 @@ pub(crate) fn encode_metrics(state: &State) -> Result<String, fmt::Error> {
 
     let node = state.database.node().get_statistics();
     let cache = state.database.node().tables().get_cache_statistics();
+    let memory = state.database.node().tables().memory().clone();
     let usage = state.admission.get_usage();
     for (name, help, value) in [
         ("requests_in_flight", "Admitted requests", usage.request_count as u64),
@@ -108,6 +109,11 @@ pub(crate) fn encode_metrics(state: &State) -> Result<String, fmt::Error> {
             "store_versioned",
             "1 if the bucket keeps overwritten objects",
             state.database.store().is_versioned().into(),
+        ),
+        (
+            "memory_capacity_bytes",
+            "Memory that can be reserved",
+            memory.get_capacity_bytes() as u64,
         ),
         ("cache_bytes", "Size of the cached blocks", cache.used_bytes),
     ] {
@@ -131,6 +137,7 @@ pub(crate) fn encode_metrics(state: &State) -> Result<String, fmt::Error> {
     }
     registry.register_collector(Box::new(Distributions {
         node,
+        reserved_bytes: memory.list_usage().collect(),
         store: state.database.store().get_statistics(),
     }));
 
@@ -144,6 +151,7 @@ pub(crate) fn encode_metrics(state: &State) -> Result<String, fmt::Error> {
 struct Distributions {
     node: NodeStatistics,
     store: StoreStatistics,
+    reserved_bytes: Vec<(&'static str, usize)>,
 }
 
 impl Collector for Distributions {
@@ -165,6 +173,14 @@ impl Collector for Distributions {
             let labels = [("branch", &**branch), ("address", &*follower.address), ("role", role)];
             let lag = follower.lag.map_or(-1, |lag| lag as i64);
             ConstGauge::new(lag).encode(family.encode_family(&labels)?)?;
+        }
+
+        let help = "Memory that is reserved, by what it is for.";
+        let mut family =
+            encoder.encode_descriptor("memory_reserved_bytes", help, None, MetricType::Gauge)?;
+        for &(class, byte_count) in &self.reserved_bytes {
+            ConstGauge::new(byte_count as u64)
+                .encode(family.encode_family(&[("class", class)])?)?;
         }
 
         type Getter = fn(OperationStatistics) -> u64;

@@ -161,13 +161,14 @@ impl Service {
             .with_state(());
         let capacity =
             Usage { request_count: limits.max_request_count, bytes: limits.max_buffered_bytes };
+        let admission = Admission::new(capacity, database.node().tables().memory().clone());
         let state = State {
             authenticator: Authenticator::new(database.node().clone()),
             database,
             slow_log: SlowLog::new(limits.slow_request_duration),
             limits,
             anonymous_access,
-            admission: Admission::new(capacity),
+            admission,
             metrics: Metrics::new(crate::get_openapi_document()),
             has_peers: !is_store_only,
             peer_secret,

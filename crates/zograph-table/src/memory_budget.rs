@@ -50,6 +50,8 @@ pub enum MemoryClass {
     Job,
     /// States of branches and versions that can be loaded again. See [`MemoryBudget::add_evictor`].
     Cache,
+    /// Decoded columns for queries. It is evicted like `Cache`, and also for it.
+    Columns,
     /// Large blocks that are being fetched.
     BlockFetch,
     /// Intents that are being fetched.
@@ -60,7 +62,7 @@ pub enum MemoryClass {
 
 /// Each class in the order of its declaration, with its name, its share and its maximum, in percent
 /// of the budget.
-const CLASSES: [(MemoryClass, &str, usize, usize); 14] = [
+const CLASSES: [(MemoryClass, &str, usize, usize); 15] = [
     (MemoryClass::SmallRequest, "small_request", 4, 100),
     (MemoryClass::SmallRead, "small_read", 3, 30),
     (MemoryClass::SmallWrite, "small_write", 5, 100),
@@ -72,6 +74,7 @@ const CLASSES: [(MemoryClass, &str, usize, usize); 14] = [
     (MemoryClass::Log, "log", 1, 100),
     (MemoryClass::Job, "job", 0, 100),
     (MemoryClass::Cache, "cache", 4, 30),
+    (MemoryClass::Columns, "columns", 0, 55),
     (MemoryClass::BlockFetch, "block_fetch", 2, 4),
     (MemoryClass::IntentFetch, "intent_fetch", 1, 10),
     (MemoryClass::Merge, "merge", 0, 25),
@@ -163,7 +166,7 @@ impl MemoryBudget {
     }
 
     /// Registers a function that frees memory of `class`, such as a cache. It runs while `class`
-    /// exceeds its share, on the thread of a large reservation of another class that does not fit.
+    /// exceeds its share, on the thread of a reservation of another class that does not fit.
     /// So it must not wait for a lock that is held around such a reservation.
     pub fn add_evictor(&self, class: MemoryClass, evict: impl Fn() + Send + Sync + 'static) {
         self.0.evictors.write().push((class, Box::new(evict)));
@@ -242,20 +245,27 @@ impl MemoryBudget {
             .min(account.max_bytes.saturating_sub(used_bytes))
     }
 
-    /// Runs the evictors if that can help `class`. Small requests run on threads that must not
-    /// stop for it.
-    fn run_evictors(&self, class: MemoryClass, byte_count: usize) -> bool {
-        use MemoryClass::{Cache, SmallRead, SmallRequest, SmallWrite};
-        let can_help = !matches!(class, SmallRequest | SmallRead | SmallWrite | Cache)
-            && self.get_used_bytes(class).saturating_add(byte_count) <= self.get_max_bytes(class);
-        if can_help {
-            for (evicted_class, evict) in self.0.evictors.read_recursive().iter() {
-                if *evicted_class != class && self.exceeds_share(*evicted_class) {
-                    evict();
-                }
+    /// Runs the evictors that can help `class`, until `byte_count` is available.
+    fn run_evictors(&self, class: MemoryClass, byte_count: usize) {
+        use MemoryClass::{Cache, Columns, Request, SmallRead, SmallRequest};
+        let evictable_classes: &[_] = match class {
+            _ if self.get_used_bytes(class).saturating_add(byte_count)
+                > self.get_max_bytes(class) =>
+            {
+                &[]
+            }
+            Columns => &[],
+            Cache => &[Columns],
+            SmallRequest | SmallRead | Request => &[Columns, Cache],
+            _ => &[Columns, Cache, Request],
+        };
+        for &evicted_class in evictable_classes {
+            if self.compute_available_bytes(class) < byte_count && self.exceeds_share(evicted_class)
+            {
+                let evictors = self.0.evictors.read_recursive();
+                evictors.iter().filter(|it| it.0 == evicted_class).for_each(|(_, evict)| evict());
             }
         }
-        can_help
     }
 }
 
@@ -271,9 +281,10 @@ impl Reservation {
         let added_bytes = byte_count.saturating_sub(self.byte_count);
         if added_bytes == 0 {
             self.force_resize(byte_count);
-        } else if budget.try_add(class, added_bytes)
-            || (budget.run_evictors(class, added_bytes) && budget.try_add(class, added_bytes))
-        {
+            return Ok(());
+        }
+        budget.run_evictors(class, added_bytes);
+        if budget.try_add(class, added_bytes) {
             self.byte_count = byte_count;
         } else {
             let (name, used_bytes) = (CLASSES[class as usize].1, budget.get_used_bytes(class));

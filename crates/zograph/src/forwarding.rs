@@ -14,7 +14,6 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::sync::Semaphore;
 use tokio::time::Instant;
 use zograph_commit::format::{decode_row, encode_row};
 use zograph_commit::{Error, ErrorCode, Node, ReadRoute, Result};
@@ -26,15 +25,15 @@ use crate::branches::{
 };
 use crate::query::QueryRequest;
 use crate::{
-    Database, LogRequest, LogResponse, ReadOperation, ReadRequest, TablesRequest, TablesResponse,
-    WriteReceiptRequest, WriteResponse, run_with_memory_budget,
+    Database, LogRequest, LogResponse, MemoryClass, ReadOperation, ReadRequest, TablesRequest,
+    TablesResponse, WriteReceiptRequest, WriteResponse, run_with_memory_budget,
 };
 
 /// A larger request takes longer to send than its sender would take to run it.
 const MAX_PAYLOAD_BYTES: usize = 1 << 20;
 
-/// The memory of the answers that this process is building for others.
-static ANSWER_MEMORY: Semaphore = Semaphore::const_new(128 << 20);
+/// An answer that holds more is not a small read.
+const MAX_SMALL_ANSWER_BYTES: usize = 256 << 10;
 
 /// The branches whose read right the answer depends on, the JSON of the response, and where the
 /// follower's time went.
@@ -150,17 +149,22 @@ async fn answer_json<R: FollowerRead>(database: &Database, json: &[u8]) -> Resul
 /// The sender knows its client's rights. The follower assumes all, and says which it has used.
 pub(crate) fn answer_read(node: Node, payload: Bytes) -> BoxFuture<'static, Result<Bytes>> {
     async move {
+        let reservation =
+            Mutex::new(node.tables().memory().create_reservation(MemoryClass::SmallRead));
         let branches = Arc::new(Mutex::new(BTreeSet::new()));
         let recorded_branches = branches.clone();
         let database = Database::for_follower(node).with_read_filter(move |branch| {
             recorded_branches.lock().insert(branch.to_owned());
             true
         });
-        let permits = Mutex::new(Vec::new());
         let reserve_bytes = Arc::new(move |byte_count: usize| {
-            let permit = ANSWER_MEMORY.try_acquire_many(byte_count.try_into().unwrap_or(u32::MAX));
-            let error = |_| Error::new(ErrorCode::Throttled, "the follower's memory is in use");
-            permit.map(|permit| permits.lock().push(permit)).map_err(error)
+            let mut reservation = reservation.lock();
+            let total_bytes = reservation.get_byte_count() + byte_count;
+            let class = match total_bytes {
+                ..=MAX_SMALL_ANSWER_BYTES => MemoryClass::SmallRead,
+                _ => MemoryClass::Request,
+            };
+            Ok(reservation.try_move(class, total_bytes)?)
         });
         let timer = RequestTimer::default();
         let answer =

@@ -195,7 +195,7 @@ impl Invocation {
             Command::Client(command) => {
                 let mut target = self.target.unwrap_or_default();
                 if let ClientCommand::Load(load::Command::Load(arguments)) = &*command {
-                    crate::process::release_large_blocks_immediately();
+                    crate::allocator::release_large_blocks_immediately();
                     target.set_default_cache_mib(arguments.get_cache_mib());
                 }
                 let client = target.create_client()?;

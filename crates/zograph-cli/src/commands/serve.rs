@@ -14,6 +14,8 @@ use zograph::{Error, ErrorCode};
 use zograph_server::{AnonymousAccess, Limits, Server, ServerOptions, TlsIdentity};
 
 use super::target::StoreArguments;
+use crate::allocator::limit_retained_memory;
+use crate::memory::MIN_MEMORY_MIB;
 use crate::output::print_line;
 use crate::process::listen_for_stop_signal;
 
@@ -43,11 +45,14 @@ pub(super) struct ServeArguments {
     /// PEM private key of the certificate
     #[arg(long, env = "ZOGRAPH_TLS_KEY", value_name = "FILE", requires = "tls_certificate")]
     tls_key: Option<PathBuf>,
+    /// Memory of the whole process; work beyond it is throttled [default: 256 for each thread, at least 2048, at most the container's limit]
+    #[arg(long, env = "ZOGRAPH_MEMORY_MIB", value_name = "MIB", value_parser = value_parser!(u32).range(MIN_MEMORY_MIB..))]
+    memory_mib: Option<u32>,
     /// Requests in flight; one client gets at most half
     #[arg(long, env = "ZOGRAPH_MAX_REQUESTS", value_name = "COUNT", value_parser = value_parser!(u32).range(1..),
         default_value_t = Limits::default().max_request_count as u32)]
     max_requests: u32,
-    /// Memory of request bodies, their parsed forms and unsent responses; one client gets about half
+    /// The most of that memory for request bodies, their parsed forms and unsent responses; one client gets about half
     #[arg(long, env = "ZOGRAPH_MAX_BUFFERED_MIB", value_name = "MIB", value_parser = value_parser!(u32).range(32..),
         default_value_t = (Limits::default().max_buffered_bytes >> 20) as u32)]
     max_buffered_mib: u32,
@@ -80,7 +85,7 @@ pub(super) fn resolve_address(text: &str) -> io::Result<SocketAddr> {
 
 impl ServeArguments {
     fn build_server_options(&self) -> Result<ServerOptions> {
-        let mut service = self.store_arguments.build_service_options();
+        let mut service = self.store_arguments.build_service_options(self.memory_mib)?;
         if self.require_tokens {
             service.anonymous_access = AnonymousAccess::Denied;
         } else if self.allow_unauthenticated {
@@ -130,6 +135,9 @@ pub(super) async fn run_server(arguments: ServeArguments) -> Result<()> {
         );
         return Err(Error::new(ErrorCode::InvalidRequest, message).into());
     }
+    let node = &options.service.node;
+    node.memory_bytes.inspect(|&bytes| limit_retained_memory(bytes, node.cache_bytes));
+    let memory_mib = node.memory_bytes.map(|bytes| bytes >> 20);
     let mut stop_signal = pin!(listen_for_stop_signal()?);
     let store = arguments.store_arguments.open_store().await?;
     let server = tokio::select! {
@@ -137,7 +145,7 @@ pub(super) async fn run_server(arguments: ServeArguments) -> Result<()> {
         () = &mut stop_signal => return Ok(()),
     };
     let (url, store_url) = (server.get_url(), arguments.store_arguments.get_store_url());
-    tracing::info!(url, store_url, "server started");
+    tracing::info!(url, store_url, memory_mib, "server started");
     if server.requires_tokens() {
         tracing::info!(
             "requests need a token: `zograph token create NAME --admin '*' --store {store_url}`"

@@ -12,6 +12,7 @@ use zograph_server::{Service, ServiceOptions};
 use zograph_store::{Runtime, Store, StoreOptions};
 
 use crate::client::{Client, DEFAULT_REQUEST_TIMEOUT_S, IfMissing};
+use crate::memory::{plan_memory, read_memory_limit};
 
 const DEFAULT_STORE_URL: &str = "./zograph-data";
 
@@ -27,7 +28,7 @@ pub(super) struct StoreArguments {
     /// Allow S3 credentials from the instance or container metadata service
     #[arg(long, env = "ZOGRAPH_INSTANCE_CREDENTIALS", value_parser = BoolishValueParser::new(), global = true)]
     instance_credentials: bool,
-    /// Size of the cache of table blocks [default: 256]
+    /// Size of the cache of table blocks [default: 256, or an eighth of the memory if that is less]
     #[arg(long, env = "ZOGRAPH_CACHE_MIB", global = true, value_name = "MIB")]
     cache_mib: Option<u32>,
 }
@@ -48,12 +49,15 @@ impl StoreArguments {
         store.map_err(Error::from_open_failure)
     }
 
-    pub(super) fn build_service_options(&self) -> ServiceOptions {
+    pub(super) fn build_service_options(
+        &self,
+        memory_mib: Option<u32>,
+    ) -> Result<ServiceOptions, Error> {
         let mut options = ServiceOptions { is_store_only: self.store_only, ..Default::default() };
-        if let Some(cache_mib) = self.cache_mib {
-            options.node.cache_bytes = u64::from(cache_mib) << 20;
-        }
-        options
+        let plan = plan_memory(memory_mib, self.cache_mib, read_memory_limit())?;
+        (options.node.memory_bytes, options.node.cache_bytes) =
+            (Some(plan.memory_bytes), plan.cache_bytes);
+        Ok(options)
     }
 
     /// Like [`open_store`](Self::open_store), which would create a missing directory.
@@ -67,7 +71,7 @@ impl StoreArguments {
     }
 
     async fn open_service(self, if_missing: IfMissing) -> Result<Service, Error> {
-        let options = self.build_service_options();
+        let options = self.build_service_options(None)?;
         if if_missing == IfMissing::Create {
             return Service::open(self.open_store().await?, options).await;
         }

@@ -15,6 +15,8 @@ mod logs;
 mod maintenance;
 mod manual;
 mod mcp;
+#[cfg(target_os = "linux")]
+mod memory;
 mod queries;
 mod restarts;
 mod schemas;

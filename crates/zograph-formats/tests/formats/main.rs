@@ -34,7 +34,7 @@ pub fn create_input(bytes: impl Into<Vec<u8>>, options: ReadOptions) -> Input {
 }
 
 pub fn create_memory() -> Arc<DecodeMemory> {
-    DecodeMemory::new(64 << 20)
+    DecodeMemory::new(64 << 20, &zograph_table::MemoryBudget::new(1 << 30))
 }
 
 /// Returns every row with its record number.

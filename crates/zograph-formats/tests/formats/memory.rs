@@ -18,6 +18,7 @@ use parquet::file::metadata::KeyValue;
 use parquet::file::properties::{WriterProperties, WriterPropertiesBuilder, WriterVersion};
 use zograph_commit::ErrorCode;
 use zograph_graph::Value;
+use zograph_table::MemoryBudget;
 use zograph_table::encoding::{write_varint, write_zigzag};
 
 use crate::columnar::create_batch;
@@ -95,13 +96,18 @@ fn visit_values(
 /// Returns the length of each row's string or list.
 fn read_lengths(file: &[u8], type_name: &str, limit_bytes: usize) -> Result<Vec<usize>> {
     let mut lengths = Vec::new();
-    visit_values(file, type_name, &DecodeMemory::new(limit_bytes), |value| {
-        lengths.push(match value {
-            Value::String(text) => text.len(),
-            Value::List(elements) => elements.len(),
-            _ => 0,
-        });
-    })?;
+    visit_values(
+        file,
+        type_name,
+        &DecodeMemory::new(limit_bytes, &MemoryBudget::new(1 << 30)),
+        |value| {
+            lengths.push(match value {
+                Value::String(text) => text.len(),
+                Value::List(elements) => elements.len(),
+                _ => 0,
+            });
+        },
+    )?;
     Ok(lengths)
 }
 
@@ -308,7 +314,7 @@ fn a_thread_waits_for_the_memory_that_another_holds() {
     let parquet = encode_column(Arc::new(StringArray::from(vec![&text[..]])), configure_zstd());
     let json_lines = format!("{{\"key\": 0, \"value\": \"{text}\"}}").into_bytes();
     for file in [&parquet, &json_lines] {
-        let memory = DecodeMemory::new(MIB);
+        let memory = DecodeMemory::new(MIB, &MemoryBudget::new(1 << 30));
         let (sender, receiver) = mpsc::channel();
         let read_file = || visit_values(file, "string", &memory, |_| sender.send(()).unwrap());
         std::thread::scope(|scope| {

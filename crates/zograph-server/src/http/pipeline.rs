@@ -51,7 +51,10 @@ pub(crate) async fn run_request(
         let caller = Caller::new(state.clone(), principal, state.admission.admit_request(client)?);
         let permit = caller.get_permit().clone();
         request.extensions_mut().insert(admitted_caller.insert(caller).clone());
-        let reserve_bytes = Arc::new(move |bytes| permit.reserve_bytes(bytes));
+        let reserve_bytes = Arc::new(move |bytes| {
+            permit.start_read_response();
+            permit.reserve_bytes(bytes)
+        });
         let Ok(response) =
             run_with_memory_budget(reserve_bytes, router.clone().oneshot(request)).await;
         Ok(response)

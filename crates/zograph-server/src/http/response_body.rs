@@ -51,6 +51,9 @@ pub(super) fn reserve_response(
 ) -> Result<Response> {
     let permit = caller.get_permit().clone();
     let is_forced = caller.may_have_effect() || !response.status().is_success();
+    if !is_forced {
+        permit.start_read_response();
+    }
     match permit.replace_reservation(response.body().size_hint().lower() as usize, is_forced) {
         Ok(()) => {}
         // Only the permit of an evicted upload cannot be forced. The response is its refusal.

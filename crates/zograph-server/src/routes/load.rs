@@ -5,28 +5,26 @@ use std::sync::{Arc, LazyLock};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use tokio::sync::Semaphore;
+use zograph::MemoryClass;
 use zograph::load::{
     LoadResources, LoadResponse, UploadId, UploadedLoadRequest, UploadedLoadStart, UploadedPart,
     UploadedParts,
 };
 use zograph::maintenance::JobAccepted;
-use zograph_commit::ErrorCode;
+use zograph_commit::{Error, ErrorCode};
 
 use super::{ApiError, Caller, Json, JsonResult, OpenApiRouter, Query, Right, routes};
 use crate::http::extract::read_body;
 
-/// A server runs this many loads at once, in this much memory each.
+/// A server runs this many loads at once, in up to this much memory each.
 const MAX_LOAD_COUNT: usize = 2;
 const LOAD_MEMORY_BYTES: usize = 128 << 20;
 
 static LOAD_PERMITS: LazyLock<Arc<Semaphore>> =
     LazyLock::new(|| Semaphore::new(MAX_LOAD_COUNT).into());
 
-/// The bytes of the small SCIP indexes that a server commits at once. Their rows take about 16
-/// times as much.
-const MAX_SMALL_IMPORT_BYTES: usize = 16 << 20;
-
-static SMALL_IMPORT_PERMITS: Semaphore = Semaphore::const_new(MAX_SMALL_IMPORT_BYTES);
+/// The rows of a small SCIP index take about this many times its size.
+const SMALL_IMPORT_EXPANSION: usize = 16;
 
 pub(super) fn build_router() -> OpenApiRouter {
     OpenApiRouter::new()
@@ -82,13 +80,10 @@ async fn start_load(
     Json(request): Json<UploadedLoadRequest>,
 ) -> Result<Response, ApiError> {
     let database = caller.authorize_write(&request.branch, &mut Some(request.write_id.clone()))?;
+    let memory = database.node().tables().memory();
     if let Some(import) = database.open_small_import(&request).await? {
-        let byte_count = u32::try_from(import.get_byte_count()).unwrap_or(u32::MAX);
-        let _permit = SMALL_IMPORT_PERMITS.try_acquire_many(byte_count).map_err(|_| {
-            let message =
-                format!("this server is importing {MAX_SMALL_IMPORT_BYTES} bytes of small indexes");
-            ApiError::new(ErrorCode::Throttled, message)
-        })?;
+        let byte_count = import.get_byte_count() * SMALL_IMPORT_EXPANSION;
+        let _reservation = memory.try_reserve(MemoryClass::Job, byte_count).map_err(Error::from)?;
         if let Some(response) = import.commit_import().await? {
             return Ok(Json(response).into_response());
         }
@@ -99,6 +94,10 @@ async fn start_load(
             format!("this server is running {MAX_LOAD_COUNT} loads"),
         )
     })?;
+    // `DecodeMemory` relies on the loads' buffers leaving it two thirds of the class.
+    let max_job_bytes = memory.get_max_bytes(MemoryClass::Job);
+    let memory_bytes = LOAD_MEMORY_BYTES.min(max_job_bytes / 3 / MAX_LOAD_COUNT);
+    let reservation = memory.try_reserve(MemoryClass::Job, memory_bytes).map_err(Error::from)?;
     let load = match database.start_uploaded_load(request).await? {
         UploadedLoadStart::Replayed(response) => return Ok(Json(response).into_response()),
         UploadedLoadStart::Started(load) => load,
@@ -106,10 +105,12 @@ async fn start_load(
     let job_id = load.format_job_id();
     // The other half of the threads remains for commits and reads.
     let server_thread_count = tokio::runtime::Handle::current().metrics().num_workers();
+    let defaults = LoadResources::default();
     let resources = LoadResources {
         thread_count: server_thread_count / 2,
-        memory_bytes: LOAD_MEMORY_BYTES,
-        ..LoadResources::default()
+        memory_bytes,
+        decode_memory_bytes: defaults.decode_memory_bytes.min(max_job_bytes),
+        ..defaults
     };
     let run_load = async move {
         let job_id = load.format_job_id();
@@ -117,7 +118,7 @@ async fn start_load(
             Ok(response) => tracing::info!(%job_id, version = response.version, "load committed"),
             Err(error) => tracing::warn!(%job_id, code = ?error.code, "load failed"),
         }
-        drop(permit);
+        drop((permit, reservation));
     };
     database.store().runtime().spawn(run_load).detach();
     Ok((StatusCode::ACCEPTED, Json(JobAccepted { job_id })).into_response())

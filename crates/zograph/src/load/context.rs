@@ -65,12 +65,14 @@ impl LoadContext {
     ) -> Result<Arc<Self>> {
         let (budget, temporary_directory) =
             (MemoryBudget::new(&resources), resources.temporary_directory);
+        let decode_memory =
+            DecodeMemory::new(resources.decode_memory_bytes, base.tables().memory());
         Ok(Arc::new(Self {
             schema: Schema::read_snapshot(&base).await?,
             base,
             namer,
             budget,
-            decode_memory: DecodeMemory::new(resources.decode_memory_bytes),
+            decode_memory,
             progress,
             range_permits: Semaphore::new(budget.range_count),
             upload_permits: Arc::new(Semaphore::new(

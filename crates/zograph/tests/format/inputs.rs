@@ -62,7 +62,7 @@ fn read_rows(table: &Arc<TableSchema>, bytes: Vec<u8>) -> Result<Vec<Row>> {
     let mut reader = create_input(bytes).open(
         table.clone(),
         &std::env::temp_dir(),
-        DecodeMemory::new(64 << 20),
+        DecodeMemory::new(64 << 20, &zograph::MemoryBudget::new(1 << 30)),
         false,
     )?;
     let mut rows = Vec::new();

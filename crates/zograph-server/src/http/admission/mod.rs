@@ -6,7 +6,8 @@
 //!   capacity, and `n` busy clients get `1 / (n + 1)` each, so a share remains for a later one.
 //! - Large requests get only three quarters of the memory, and never count against the share of
 //!   their client's small requests.
-//! - A request that does not fit evicts transfers that wait for a stalled client.
+//! - A request that does not fit, here or in the memory budget of the process, evicts transfers
+//!   that wait for a stalled client.
 //!
 //! `journal/request-memory.md` has the alternatives.
 
@@ -18,6 +19,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
+use zograph::{MemoryBudget, MemoryClass, Reservation};
 use zograph_commit::{Error, ErrorCode, Result};
 
 /// A request that holds or has declared more is large.
@@ -62,6 +64,10 @@ struct Charge {
 struct Entry {
     client: ClientId,
     charge: Charge,
+    /// The bytes of `charge` in the budget of the process.
+    reservation: Reservation,
+    /// The class of a small request. Reads leave the share of small bodies to commits.
+    small_class: MemoryClass,
     /// Exceeds the charge if the request needs more than the capacity of its class.
     reserved_bytes: usize,
     /// The length that the request has declared for its body. It only selects the class.
@@ -76,6 +82,7 @@ type TransferKey = (SizeClass, Instant, u64);
 #[derive(Default)]
 struct Table {
     capacity: Usage,
+    large_capacity_bytes: usize,
     total: Charge,
     by_client: HashMap<ClientId, Charge>,
     requests: HashMap<u64, Entry>,
@@ -85,7 +92,7 @@ struct Table {
     eviction_count: u64,
 }
 
-pub(crate) struct Admission(Mutex<Table>);
+pub(crate) struct Admission(Mutex<Table>, MemoryBudget);
 
 /// One admitted request. Dropping it releases the request and its bytes.
 pub(crate) struct Permit {
@@ -138,15 +145,11 @@ impl Table {
         self.by_client.get(client).copied().unwrap_or_default()
     }
 
-    fn get_large_capacity(&self) -> usize {
-        self.capacity.bytes / 4 * 3
-    }
-
     /// A request that needs more than the capacity of its class runs alone in it.
     fn compute_charge(&self, class: SizeClass, bytes: usize) -> Charge {
         let (small_bytes, large_bytes) = match class {
             SizeClass::Small => (bytes.min(self.capacity.bytes), 0),
-            SizeClass::Large => (0, bytes.min(self.get_large_capacity())),
+            SizeClass::Large => (0, bytes.min(self.large_capacity_bytes)),
         };
         Charge { request_count: 1, small_bytes, large_bytes }
     }
@@ -159,7 +162,7 @@ impl Table {
         let large_share = total.large_bytes + held.large_bytes - old.large_bytes;
         (new.small_bytes <= old.small_bytes || small_share <= self.capacity.bytes)
             && (new.large_bytes <= old.large_bytes
-                || (large_share <= self.get_large_capacity()
+                || (large_share <= self.large_capacity_bytes
                     && total.get_bytes() <= self.capacity.bytes))
     }
 
@@ -204,15 +207,30 @@ impl Table {
         let reserved_bytes = compute_bytes(entry.reserved_bytes);
         let class = classify_request(reserved_bytes, entry.declared_bytes);
         let new = self.compute_charge(class, reserved_bytes);
-        while !self.has_memory(&client, old, new) {
+        loop {
+            let has_share = self.has_memory(&client, old, new);
+            let entry = self.requests.get_mut(&request_id).ok_or_else(build_eviction_error)?;
+            let memory_class = match class {
+                SizeClass::Small => entry.small_class,
+                SizeClass::Large => MemoryClass::Request,
+            };
+            let reservation = &mut entry.reservation;
+            let refusal =
+                match has_share.then(|| reservation.try_move(memory_class, new.get_bytes())) {
+                    Some(Ok(())) => break,
+                    refusal => refusal,
+                };
             if self.evict_transfer(class)
                 || (class == SizeClass::Small && self.evict_transfer(SizeClass::Large))
             {
                 continue;
             }
             if is_forced {
+                let resize = |entry: &mut Entry| entry.reservation.force_resize(new.get_bytes());
+                self.requests.entry(request_id).and_modify(resize);
                 break;
             }
+            refusal.transpose()?;
             let held_bytes = self.get_client_charge(&client).get_bytes() - old.get_bytes();
             return Err(build_refusal(format_args!(
                 "this request needs {reserved_bytes} bytes, and this client's other requests hold \
@@ -236,8 +254,19 @@ impl Table {
 }
 
 impl Admission {
-    pub(crate) fn new(capacity: Usage) -> Arc<Self> {
-        Arc::new(Self(Mutex::new(Table { capacity, ..Table::default() })))
+    pub(crate) fn new(capacity: Usage, budget: MemoryBudget) -> Arc<Self> {
+        // The other half is for the evaluation of the largest request.
+        let large_capacity_bytes =
+            (capacity.bytes / 4 * 3).min(budget.get_max_bytes(MemoryClass::Request) / 2);
+        let table = Table { capacity, large_capacity_bytes, ..Table::default() };
+        let admission = Arc::new(Self(Mutex::new(table), budget));
+        let weak_admission = Arc::downgrade(&admission);
+        admission.1.add_evictor(MemoryClass::Request, move || {
+            let Some(admission) = weak_admission.upgrade() else { return };
+            let mut table = admission.0.lock();
+            while table.evict_transfer(SizeClass::Large) {}
+        });
+        admission
     }
 
     /// Admits one request of `client`, or returns a `throttled` error.
@@ -260,7 +289,17 @@ impl Admission {
         table.by_client.entry(client.clone()).or_default().request_count += 1;
         let charge = Charge { request_count: 1, ..Charge::default() };
         let request_id = table.last_request_id;
-        let entry = Entry { client, charge, reserved_bytes: 0, declared_bytes: 0, transfer: None };
+        let small_class = MemoryClass::SmallRequest;
+        let reservation = self.1.create_reservation(small_class);
+        let entry = Entry {
+            client,
+            charge,
+            reservation,
+            small_class,
+            reserved_bytes: 0,
+            declared_bytes: 0,
+            transfer: None,
+        };
         table.requests.insert(request_id, entry);
         Ok(Permit { admission: self.clone(), request_id })
     }
@@ -288,6 +327,15 @@ impl Permit {
         let mut table = self.admission.0.lock();
         table.requests.entry(self.request_id).and_modify(|entry| entry.declared_bytes = 0);
         table.resize_reservation(self.request_id, |_| bytes, is_forced)
+    }
+
+    /// Records that further bytes are those of a read's response.
+    pub(crate) fn start_read_response(&self) {
+        let mut table = self.admission.0.lock();
+        table
+            .requests
+            .entry(self.request_id)
+            .and_modify(|it| it.small_class = MemoryClass::SmallRead);
     }
 
     /// Makes the request large from its first byte if `declared_bytes` is. It reserves nothing.

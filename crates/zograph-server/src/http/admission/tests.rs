@@ -5,6 +5,10 @@ use super::*;
 
 const MIB: usize = 1 << 20;
 
+fn create_admission(capacity: Usage) -> Arc<Admission> {
+    Admission::new(capacity, MemoryBudget::new(4096 * MIB))
+}
+
 fn create_client(index: usize) -> ClientId {
     ClientId::Token(index.to_string().into())
 }
@@ -29,7 +33,7 @@ fn busy_clients_leave_capacity_for_another() {
         (Usage { request_count: 1000, bytes: 100 }, 1),
         (Usage { request_count: 1000, bytes: 400 * MIB }, 3 * MIB),
     ] {
-        let admission = Admission::new(capacity);
+        let admission = create_admission(capacity);
         let permits = [0, 1, 2].map(|index| fill_share(&admission, index, bytes));
         assert_eq!(permits.each_ref().map(Vec::len), [50, 25, 13]);
     }
@@ -37,7 +41,7 @@ fn busy_clients_leave_capacity_for_another() {
 
 #[test]
 fn large_requests_leave_a_share_for_small_ones_of_the_same_client() {
-    let admission = Admission::new(Usage { request_count: 1000, bytes: 64 * MIB });
+    let admission = create_admission(Usage { request_count: 1000, bytes: 64 * MIB });
     // It needs more than the capacity, so it runs alone among the large requests.
     let _large = reserve_request(&admission, 0, 1000 * MIB).unwrap();
     assert_eq!(admission.get_usage().bytes, 48 * MIB);
@@ -51,7 +55,7 @@ fn large_requests_leave_a_share_for_small_ones_of_the_same_client() {
 #[tokio::test(start_paused = true)]
 async fn only_a_stalled_transfer_is_evicted_and_only_for_a_request_that_does_not_fit() {
     for (direction, bytes) in [(Direction::Upload, 1000), (Direction::Download, 3 * MIB)] {
-        let admission = Admission::new(Usage { request_count: 100, bytes: 4 * bytes });
+        let admission = create_admission(Usage { request_count: 100, bytes: 4 * bytes });
         let (permits, signals) =
             (fill_share(&admission, 0, bytes), [(); 2].map(|()| Arc::default()));
         permits.iter().zip(&signals).for_each(|(it, signal)| it.start_transfer(direction, signal));
@@ -69,6 +73,29 @@ async fn only_a_stalled_transfer_is_evicted_and_only_for_a_request_that_does_not
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn requests_and_other_work_share_the_budget_of_the_process() {
+    let budget = MemoryBudget::new(100 * MIB);
+    let admission = Admission::new(Usage { request_count: 1000, bytes: 512 * MIB }, budget.clone());
+    let (download, signal) = (reserve_request(&admission, 0, 20 * MIB).unwrap(), Arc::default());
+    download.start_transfer(Direction::Download, &signal);
+    let reserve_write =
+        || budget.try_reserve(MemoryClass::Write, budget.get_max_bytes(MemoryClass::Write));
+    assert!(reserve_write().is_err());
+    tokio::time::advance(Duration::from_secs(60)).await;
+    let _write = reserve_write().unwrap();
+    assert!(signal.notified().now_or_never().is_some());
+
+    assert_eq!(reserve_request(&admission, 1, 3 * MIB).err().unwrap().code, ErrorCode::Throttled);
+    let reserve_response = || {
+        let permit = admission.admit_request(create_client(1)).ok()?;
+        permit.start_read_response();
+        permit.reserve_bytes(MIB / 8).ok().map(|()| permit)
+    };
+    let responses = Vec::from_iter(std::iter::from_fn(reserve_response));
+    assert_eq!((responses.len(), fill_share(&admission, 1, MIB / 8).len()), (24, 32));
+}
+
 proptest! {
     #![proptest_config(ProptestConfig {
         rng_seed: proptest::test_runner::RngSeed::Fixed(1), ..ProptestConfig::default()
@@ -81,7 +108,7 @@ proptest! {
         let capacity = Usage { request_count: 16, bytes: 4 * MIB };
         let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build().unwrap();
         let _guard = runtime.enter();
-        let admission = Admission::new(capacity);
+        let admission = create_admission(capacity);
         let mut requests: Vec<(Permit, usize, Arc<Notify>)> = Vec::new();
         for (client_index, bytes, action) in steps {
             let index = bytes % requests.len().max(1);

@@ -1,0 +1,32 @@
+//! The settings of the allocator, which decide how much freed memory the process keeps.
+//!
+//! The allocator keeps freed blocks of its arenas for seconds, and never returns an arena.
+
+use std::ffi::c_long;
+
+use mimalloc::sys::{mi_option_arena_purge_immediate_size, mi_option_arena_reserve};
+use mimalloc::{Arena, ReserveOptions};
+
+/// Gives the allocator arenas for the block cache and three sevenths of the other memory. A block
+/// that does not fit them goes back to the system as soon as it is freed. See
+/// `journal/memory-budget.md`.
+pub(crate) fn limit_retained_memory(memory_bytes: u64, cache_bytes: u64) {
+    let arena_bytes = cache_bytes + (memory_bytes - cache_bytes) / 7 * 3;
+    // The first arena exists before `main` starts.
+    let first_bytes = (mimalloc::option_get(mi_option_arena_reserve) as u64) << 10;
+    if memory_bytes < 2 * first_bytes {
+        release_large_blocks_immediately();
+    }
+    let added_bytes = arena_bytes.saturating_sub(first_bytes) as usize;
+    let options = ReserveOptions { commit: true, ..ReserveOptions::default() };
+    if added_bytes < Arena::min_size() || Arena::reserve_from_os(added_bytes, options).is_some() {
+        mimalloc::option_set(mi_option_arena_reserve, 0);
+    }
+}
+
+/// Makes the allocator return large freed blocks to the system at once. Keeping them doubles the
+/// peak memory of a load; see `journal/load-sort.md`.
+pub(crate) fn release_large_blocks_immediately() {
+    const MIN_BLOCK_KIB: c_long = 512;
+    mimalloc::option_set(mi_option_arena_purge_immediate_size, MIN_BLOCK_KIB);
+}

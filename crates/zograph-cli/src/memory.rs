@@ -1,0 +1,89 @@
+//! How much memory this process may use, and the part of it that is its block cache.
+
+use rustix::process::{Resource, getrlimit};
+use sysinfo::{MemoryRefreshKind, ProcessRefreshKind, ProcessesToUpdate, System};
+use zograph::{DEFAULT_CACHE_BYTES, Error, ErrorCode, compute_default_memory_bytes};
+
+/// The least `--memory-mib`. Half of it must remain beside the block cache.
+pub(crate) const MIN_MEMORY_MIB: i64 = 256;
+
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) struct MemoryPlan {
+    pub(crate) memory_bytes: u64,
+    pub(crate) cache_bytes: u64,
+}
+
+/// Returns the lowest of the machine's memory, the limits of this process's control groups, and
+/// its resource limits.
+pub(crate) fn read_memory_limit() -> u64 {
+    let resource_limits = [Resource::Data, Resource::As].map(|it| getrlimit(it).current);
+    let limits = resource_limits.into_iter().chain([read_system_limit()]);
+    limits.flatten().filter(|&limit| limit > 0).min().unwrap_or(u64::MAX)
+}
+
+fn read_system_limit() -> Option<u64> {
+    let mut system = System::new().ok()?;
+    system.refresh_memory_specifics(MemoryRefreshKind::nothing().with_ram());
+    let own_cgroup = sysinfo::get_current_pid().ok().and_then(|pid| {
+        let (processes, details) = (ProcessesToUpdate::Some(&[pid]), ProcessRefreshKind::nothing());
+        system.refresh_processes_specifics(processes, false, details.without_tasks());
+        system.process(pid)?.cgroup_limits()
+    });
+    let cgroup = own_cgroup.or_else(|| system.cgroup_limits());
+    Some(cgroup.map_or(system.total_memory(), |it| it.total_memory.min(system.total_memory())))
+}
+
+/// Resolves `--memory-mib` and `--cache-mib` for a process that can get `limit_bytes`.
+pub(crate) fn plan_memory(
+    memory_mib: Option<u32>,
+    cache_mib: Option<u32>,
+    limit_bytes: u64,
+) -> Result<MemoryPlan, Error> {
+    let [chosen_memory, chosen_cache] =
+        [memory_mib, cache_mib].map(|mib| mib.map(|mib| u64::from(mib) << 20));
+    let default_bytes = compute_default_memory_bytes(chosen_cache.unwrap_or(0));
+    let memory_bytes = chosen_memory.unwrap_or(default_bytes.min(limit_bytes));
+    let cache_bytes = chosen_cache.unwrap_or(DEFAULT_CACHE_BYTES.min(memory_bytes / 8));
+    let min_bytes = cache_bytes + ((MIN_MEMORY_MIB as u64 / 2) << 20);
+    if let Some(memory_mib) = memory_mib.filter(|_| memory_bytes < min_bytes) {
+        let (cache_mib, min_mib) = (cache_bytes >> 20, min_bytes >> 20);
+        let message = format!(
+            "--memory-mib is {memory_mib}, but includes --cache-mib {cache_mib} and must be at least {min_mib}"
+        );
+        return Err(Error::new(ErrorCode::InvalidRequest, message));
+    }
+    let memory_bytes = memory_bytes.max(min_bytes);
+    if memory_bytes > limit_bytes {
+        let (memory_mib, limit_mib) = (memory_bytes >> 20, limit_bytes >> 20);
+        tracing::warn!(
+            memory_mib,
+            limit_mib,
+            "--memory-mib or --cache-mib exceeds the memory limit"
+        );
+    }
+    Ok(MemoryPlan { memory_bytes, cache_bytes })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_memory_follows_the_limit_and_the_cache_unless_it_is_chosen() {
+        for (memory_mib, cache_mib, limit_mib, expected_mib) in [
+            (None, None, 65_536, (2048, 256)),
+            (None, None, 1024, (1024, 128)),
+            (None, Some(16), 65_536, (2048, 16)),
+            (None, Some(4096), 65_536, (5888, 4096)),
+            (None, Some(3072), 4096, (4096, 3072)),
+            (None, Some(4096), 1024, (4224, 4096)),
+            (Some(512), None, 65_536, (512, 64)),
+            (Some(8192), Some(1024), 4096, (8192, 1024)),
+        ] {
+            let plan = plan_memory(memory_mib, cache_mib, limit_mib << 20).unwrap();
+            assert_eq!((plan.memory_bytes >> 20, plan.cache_bytes >> 20), expected_mib);
+        }
+        let error = plan_memory(Some(512), Some(512), u64::MAX).unwrap_err();
+        assert!(error.message.contains("at least 640"), "{error}");
+    }
+}

@@ -8,7 +8,7 @@ use tokio::time::timeout;
 use zograph_store::{decode_object, encode_object};
 
 use crate::format::{Epoch, StoredHead};
-use crate::peer::{BASE_TIMEOUT, Envelope, PeerRequest, PeerResponse};
+use crate::peer::{Envelope, FailureDetector, PeerRequest, PeerResponse, SUBSCRIPTION_DURATION};
 use crate::{Branch, Result};
 
 pub(crate) async fn handle_request(
@@ -55,29 +55,41 @@ async fn answer_request(
             Some(read) => Box::pin(branch.0.reader.answer_forwarded_read(affinity, read)).await,
             None => PeerResponse::NotFollower,
         },
-        PeerRequest::AwaitRoleChange { sequence } => {
-            Box::pin(await_role_change(branch, epoch, sequence)).await
+        PeerRequest::AwaitRoleChange => Box::pin(await_role_change(branch, epoch)).await,
+        PeerRequest::PingStandby => {
+            let get_status = |detector: &FailureDetector, now| {
+                detector.is_standby().then(|| detector.is_responsive(now))
+            };
+            match branch.0.peers.committer.query_detector(epoch, get_status) {
+                Some(is_committer_responsive) => PeerResponse::Watching { is_committer_responsive },
+                None => describe_role_change(branch, epoch),
+            }
         }
         request => return answer_as_committer(branch, epoch, request).await,
     })
 }
 
-async fn await_role_change(branch: &Branch, epoch: Epoch, sequence: u64) -> PeerResponse {
-    let (role, followers) = (&branch.0.router.role, &branch.0.followers);
-    let is_watching = || role.is_claimed() || followers.get_standby_status().is_some();
-    let has_moved = |latest: &Option<Arc<StoredHead>>| {
-        latest.as_ref().is_some_and(|it| it.head.sequence > sequence && !it.head.is_held_by(epoch))
+async fn await_role_change(branch: &Branch, epoch: Epoch) -> PeerResponse {
+    let wait = async {
+        match branch.0.router.role.find_committer(epoch).await {
+            Some(committer) => committer.wait_for_end().await,
+            None => branch.0.followers.wait_for_successor(epoch).await,
+        }
     };
-    if is_watching() {
-        drop(timeout(BASE_TIMEOUT * 2, branch.0.heads.subscribe().wait_for(has_moved)).await);
+    match timeout(SUBSCRIPTION_DURATION, wait).await {
+        Ok(()) => describe_role_change(branch, epoch),
+        Err(_) => PeerResponse::Acknowledged,
     }
-    match Some(branch.0.heads.get_latest()).filter(has_moved).flatten() {
+}
+
+/// The newest head, if `epoch` has ended in it.
+fn describe_role_change(branch: &Branch, epoch: Epoch) -> PeerResponse {
+    let has_moved =
+        |it: &Arc<StoredHead>| it.head.sequence > epoch.sequence && !it.head.is_held_by(epoch);
+    match branch.0.heads.get_latest().filter(has_moved) {
         Some(stored) => PeerResponse::Head {
             stored: Some((stored.bytes.clone(), stored.etag.clone())),
             acknowledged: None,
-        },
-        None if is_watching() => PeerResponse::Watching {
-            is_committer_responsive: followers.get_standby_status() == Some(true),
         },
         None => PeerResponse::NotCommitter,
     }
@@ -96,6 +108,7 @@ async fn answer_as_committer(
         PeerRequest::Submit(attempt) => {
             committer.record_network_request();
             coordinator.sample_attempt(&attempt);
+            committer.yield_to_standby().await;
             match committer.submit(attempt).await {
                 Some(((reply, credit), times)) => PeerResponse::Reply {
                     reply,
@@ -145,10 +158,14 @@ async fn answer_as_committer(
         }
         PeerRequest::Heartbeat(report) => {
             let (roster, briefing) = coordinator.answer_report(&committer, &report);
+            if let Some(briefing) = &briefing {
+                committer.record_standby_call(briefing.heartbeat.commits_per_s);
+            }
             PeerResponse::Roster(roster, briefing)
         }
         PeerRequest::Read { .. }
         | PeerRequest::PingFollower
-        | PeerRequest::AwaitRoleChange { .. } => PeerResponse::Failed,
+        | PeerRequest::PingStandby
+        | PeerRequest::AwaitRoleChange => PeerResponse::Failed,
     })
 }

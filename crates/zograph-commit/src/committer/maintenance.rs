@@ -33,6 +33,8 @@ const IDLE_TAIL_BYTES: u64 = 1 << 20;
 /// Large merges have their own slot, so that they never keep small ones waiting.
 const LARGE_MERGE_ROWS: u64 = 2_000_000;
 const MAX_SMALL_MERGES: usize = 6;
+/// A server that takes a busy branch over first needs its cores for the writes that have waited.
+const FIRST_MERGE_DELAY: Duration = Duration::from_secs(1);
 const MERGE_FAILURE_DELAY: Duration = Duration::from_secs(5);
 
 /// After an outage, a job has this long to send a heartbeat before the committer aborts it.
@@ -61,13 +63,14 @@ struct Maintenance {
 }
 
 pub(super) async fn run_maintenance(committer: Arc<Committer>) {
+    let has_backlog = committer.scope.context.options.address.is_some() && !committer.is_sparse;
     let mut maintenance = Maintenance {
         committer: committer.clone(),
         tasks: FuturesUnordered::new(),
         is_checkpointing: false,
         busy_runs: BTreeSet::new(),
         merge_counts: [0; 2],
-        next_merge_at: Instant::now(),
+        next_merge_at: Instant::now() + FIRST_MERGE_DELAY * u32::from(has_backlog),
         lone_reply_at: None,
         overdue_jobs: BTreeMap::new(),
         memtable_reservation: None,

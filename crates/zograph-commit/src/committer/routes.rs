@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
+
+use super::Committer;
+use crate::peer::BASE_TIMEOUT;
 
 /// A branch counts as contended for this long after a request from another process.
 const CONTENTION_PERIOD: Duration = Duration::from_secs(1);
@@ -20,8 +23,19 @@ const MIN_STORE_COUNT: u32 = 8;
 /// sees only the backlog of its own side, which is no evidence that it ever served most senders.
 const SETTLING_PERIOD: Duration = Duration::from_secs(3);
 
+/// Fewer expected requests are no evidence, and leave gaps in which the standby's swap succeeds.
+const MIN_EXPECTED_COUNT: f64 = 16.0;
+
+/// What has happened since the standby last asked for a heartbeat.
+struct StandbyCall {
+    time: Instant,
+    commits_per_s: u32,
+    request_count: u32,
+}
+
 #[derive(Default)]
 pub(super) struct RouteMonitor {
+    standby_call: Option<StandbyCall>,
     settles_at: Option<Instant>,
     last_request: Option<Instant>,
     last_read_demand: Option<Instant>,
@@ -78,5 +92,30 @@ impl RouteMonitor {
             self.peak_network_count = 0.0;
         }
         is_partitioned
+    }
+}
+
+impl Committer {
+    pub(crate) fn record_standby_call(&self, commits_per_s: u32) {
+        let call = StandbyCall { time: Instant::now(), commits_per_s, request_count: 0 };
+        self.routes.lock().standby_call = Some(call);
+    }
+
+    /// Delays a request while the standby and most senders have fallen silent together. The standby
+    /// is then taking over, and would lose the race against the swaps for the remaining senders.
+    pub(crate) async fn yield_to_standby(&self) {
+        let is_cut_off = |added_count| {
+            let mut routes = self.routes.lock();
+            let Some(call) = &mut routes.standby_call else { return false };
+            call.request_count = call.request_count.saturating_add(added_count);
+            let silence = call.time.elapsed();
+            let expected_count = silence.as_secs_f64() * f64::from(call.commits_per_s);
+            (BASE_TIMEOUT / 2..BASE_TIMEOUT * 3).contains(&silence)
+                && expected_count >= MIN_EXPECTED_COUNT.max(f64::from(call.request_count) * 4.0)
+        };
+        let mut added_count = 1;
+        while is_cut_off(std::mem::take(&mut added_count)) {
+            sleep(BASE_TIMEOUT / 10).await;
+        }
     }
 }

@@ -15,6 +15,10 @@ use crate::peer::{Applicant, FollowerReport, PeerClient, Roster, StandbyBriefing
 
 /// A larger write is no sample for the standby.
 const MAX_SAMPLE_BYTES: usize = 8 << 10;
+/// One write in this many is a sample, which bounds the gets that the standby adds to a branch.
+const SAMPLE_PERIOD: u64 = 4;
+/// Per heartbeat.
+pub(super) const MAX_SAMPLE_COUNT: usize = 16;
 
 struct State {
     appointments: Appointments,
@@ -26,12 +30,12 @@ pub(crate) struct Coordinator {
     heads: Arc<HeadTracker>,
     peers: Arc<PeerClient>,
     state: Mutex<Option<State>>,
-    sample_payload: Mutex<Option<Bytes>>,
+    samples: Mutex<Vec<(String, Bytes)>>,
 }
 
 impl Coordinator {
     pub(super) fn new(heads: Arc<HeadTracker>, peers: Arc<PeerClient>) -> Self {
-        Self { heads, peers, state: Mutex::default(), sample_payload: Mutex::default() }
+        Self { heads, peers, state: Mutex::default(), samples: Mutex::default() }
     }
 
     /// Locks the state of the epoch of `committer`, after sampling its progress.
@@ -96,19 +100,21 @@ impl Coordinator {
             (roster.get_standby_address() == Some(&report.address)).then(|| StandbyBriefing {
                 heartbeat: state.progress.heartbeat,
                 witnesses: state.appointments.list_witnesses(&report.address),
-                sample_payload: self.sample_payload.lock().take(),
+                samples: std::mem::take(&mut self.samples.lock()),
             });
         (roster, briefing)
     }
 
-    /// Keeps the payload of one small write per heartbeat.
+    /// Keeps some of the small writes for the next heartbeat.
     pub(crate) fn sample_attempt(&self, attempt: &Attempt) {
         if let Some(write) = attempt.request.get_write()
             && write.payload.len() <= MAX_SAMPLE_BYTES
             && write.job.is_none()
-            && let Some(mut sample) = self.sample_payload.try_lock()
+            && attempt.id.get_tag().is_multiple_of(SAMPLE_PERIOD)
+            && let Some(mut samples) = self.samples.try_lock()
+            && samples.len() < MAX_SAMPLE_COUNT
         {
-            sample.get_or_insert_with(|| write.payload.clone());
+            samples.push((write.write_id.clone(), write.payload.clone()));
         }
     }
 }

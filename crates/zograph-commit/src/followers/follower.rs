@@ -7,16 +7,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Followers;
 use super::load::compute_target_millicores;
-use crate::format::{Head, Role, StoredHead};
+use crate::format::{Epoch, Head, Role, StoredHead};
 use crate::heads::POLL_INTERVAL;
 use crate::peer::{
-    BASE_TIMEOUT, Event, FailureDetector, FollowerReport, Health, Observer, PeerRequest,
-    PeerResponse, scale_timeout,
+    BASE_TIMEOUT, Event, FollowerReport, PeerRequest, PeerResponse, SUBSCRIPTION_DURATION,
+    scale_timeout,
 };
 use crate::{Counter, Lane};
 
@@ -38,11 +37,8 @@ pub(super) struct Term<'a> {
     pub(super) followers: &'a Arc<Followers>,
     pub(super) head: &'a Head,
     address: &'a str,
-    pub(super) detector: Mutex<FailureDetector>,
-    /// Signals an event that may change the verdict of `detector`.
-    pub(super) wakeup: Notify,
     pub(super) witnesses: Mutex<Vec<String>>,
-    pub(super) sample_payload: Mutex<Option<Bytes>>,
+    pub(super) samples: Mutex<Vec<(String, Bytes)>>,
 }
 
 /// Gives up the role, also after a panic.
@@ -50,7 +46,9 @@ struct RoleGuard(Arc<Followers>);
 
 impl Drop for RoleGuard {
     fn drop(&mut self) {
-        *self.0.standby_status.lock() = None;
+        if let Some(epoch) = self.0.followed_epoch.send_replace(None) {
+            self.0.peers.committer.record_event(epoch, Event::Heartbeat(None));
+        }
         self.0.is_following.store(false, Ordering::Relaxed);
     }
 }
@@ -80,13 +78,17 @@ impl Followers {
         }
     }
 
+    /// Waits until this process follows a later epoch than `epoch`, or none.
+    pub(crate) async fn wait_for_successor(&self, epoch: Epoch) {
+        let has_moved = |it: &Option<Epoch>| it.is_none_or(|it| it.sequence > epoch.sequence);
+        drop(self.followed_epoch.wait_for(has_moved).await);
+    }
+
     /// Returns false if this process is no longer a follower, and true if the epoch has ended.
     async fn follow_epoch(self: &Arc<Self>, head: &Head, address: &str) -> bool {
-        *self.standby_status.lock() = None;
-        let (wakeup, witnesses, sample_payload) = Default::default();
-        let detector = Mutex::new(FailureDetector::new(Observer::Standby));
-        let term =
-            Term { followers: self, head, address, detector, wakeup, witnesses, sample_payload };
+        self.followed_epoch.send_replace(Some(head.epoch));
+        let (witnesses, samples) = Default::default();
+        let term = Term { followers: self, head, address, witnesses, samples };
         tokio::select! {
             biased;
             () = self.heads.wait_for_epoch_end(head.epoch) => true,
@@ -104,7 +106,7 @@ impl Followers {
     async fn await_successor(self: &Arc<Self>, stored: Arc<StoredHead>) -> bool {
         // A committer that leaves replies in the head has resigned for a partition, and its standby
         // is on its side of that.
-        if self.get_standby_status().is_some() && !stored.head.has_replies() {
+        if self.peers.committer.is_standby(stored.head.epoch) && !stored.head.has_replies() {
             self.router.take_over(stored.clone()).await;
         }
         let wait = async {
@@ -116,24 +118,8 @@ impl Followers {
 }
 
 impl Term<'_> {
-    pub(super) fn record_event(&self, event: Event) {
-        self.detector.lock().record_event(event, Instant::now());
-        self.wakeup.notify_one();
-    }
-
-    pub(super) fn get_health(&self) -> Health {
-        self.detector.lock().get_health(Instant::now())
-    }
-
-    /// Calls the committer on the connection that carries nothing else, and records a refusal.
     async fn call_committer(&self, request: PeerRequest) -> Option<PeerResponse> {
-        let Role::Held { address: Some(address), .. } = &self.head.role else { return None };
-        let peers = &self.followers.peers;
-        let response = peers.call_peer(address, Lane::Heartbeats, self.head, request).await;
-        if let Some(event @ Event::Refusal) = Event::from_response(&response) {
-            self.record_event(event);
-        }
-        response.ok()
+        self.followers.peers.call_committer(self.head, request).await?.ok()
     }
 
     /// Returns when this process has been dismissed, leaves, or has no committer.
@@ -152,7 +138,6 @@ impl Term<'_> {
                 ),
                 is_leaving,
             };
-            self.detector.lock().record_event(Event::Call, Instant::now());
             let call = self.call_committer(PeerRequest::Heartbeat(report));
             let mut interval = HEARTBEAT_INTERVAL;
             // Repeating a call that is only slow loses nothing, since any answer ends the silence.
@@ -165,8 +150,13 @@ impl Term<'_> {
                 if !is_member {
                     return;
                 }
-                *followers.standby_status.lock() = briefing.as_ref().map(|_| true);
+                let heartbeat = briefing.as_ref().map(|briefing| briefing.heartbeat);
+                followers
+                    .peers
+                    .committer
+                    .record_event(self.head.epoch, Event::Heartbeat(heartbeat));
                 if briefing.is_none() {
+                    followers.peers.subscribe_to_standby(self.head);
                     interval = BASE_TIMEOUT / 2;
                 }
                 let briefing = briefing.unwrap_or_default();
@@ -175,8 +165,7 @@ impl Term<'_> {
                 for address in briefing.witnesses.iter().filter(|it| !known.contains(it)) {
                     followers.open_connection(self.head, address, Lane::Heartbeats);
                 }
-                *self.sample_payload.lock() = briefing.sample_payload;
-                self.record_event(Event::Heartbeat(briefing.heartbeat));
+                self.add_samples(briefing.samples);
             } else if is_leaving {
                 return;
             }
@@ -188,14 +177,13 @@ impl Term<'_> {
     async fn await_release(&self) {
         let mut is_retry = false;
         loop {
-            let request = PeerRequest::AwaitRoleChange { sequence: self.head.sequence };
-            let response = timeout(BASE_TIMEOUT * 5, self.call_committer(request)).await;
-            match response {
+            let call = self.call_committer(PeerRequest::AwaitRoleChange);
+            match timeout(SUBSCRIPTION_DURATION * 2, call).await {
                 Ok(Some(PeerResponse::Head { stored: Some((bytes, etag)), .. })) => {
                     let _ = self.followers.heads.observe_head_object(bytes, etag, 0);
                     sleep(HEARTBEAT_INTERVAL).await;
                 }
-                Ok(Some(PeerResponse::Watching { .. })) | Err(_) => is_retry = false,
+                Ok(Some(PeerResponse::Acknowledged)) | Err(_) => is_retry = false,
                 // The first retry tells a broken connection from a closed port.
                 _ if !is_retry => is_retry = true,
                 _ => sleep(POLL_INTERVAL).await,
@@ -207,7 +195,7 @@ impl Term<'_> {
     async fn apply_log(&self) {
         let Followers { heads, peers, view, .. } = &**self.followers;
         loop {
-            if self.get_health() == Health::Reachable {
+            if !peers.committer.is_unreachable(self.head.epoch) {
                 let _ = timeout(BASE_TIMEOUT, peers.request_head(self.head, false)).await;
                 if let Ok(Some(published)) = heads.get_published_head()
                     && let Err(error) = view.catch_up(published).await

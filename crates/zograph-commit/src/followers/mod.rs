@@ -28,9 +28,10 @@ use coordinator::Coordinator;
 use load::LoadMeter;
 
 use crate::context::BranchScope;
-use crate::format::{Head, Role};
+use crate::format::{Epoch, Head, Role};
 use crate::heads::{Coalescer, HeadTracker, POLL_INTERVAL};
 use crate::log::View;
+use crate::observable::Observable;
 use crate::peer::{
     Applicant, BASE_TIMEOUT, PeerClient, PeerRequest, PeerResponse, Roster, scale_timeout,
 };
@@ -44,9 +45,6 @@ pub(crate) const MAX_ROSTER_AGE: Duration = Duration::from_secs(10);
 
 /// Longer than a sender's response timeout, so that an unanswered request marks the route.
 const ROSTER_TIMEOUT: Duration = scale_timeout(375);
-
-/// Shorter than the time after which a transport closes an idle connection.
-const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(60);
 
 /// The processes that work for a branch at present.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -66,8 +64,6 @@ struct Activity {
     /// The reads since `last_roster_request`, and the rate before it.
     read_count: u32,
     previous_reads_per_s: u32,
-    /// The standby that this process last called, and when.
-    standby_connection: Option<(String, Instant)>,
     /// This process is no candidate until then.
     unavailable_until: Option<Instant>,
 }
@@ -93,8 +89,7 @@ pub(crate) struct Followers {
     activity: Mutex<Activity>,
     roster_requests: Coalescer,
     is_following: AtomicBool,
-    /// While this process is the standby, whether the committer answers it.
-    standby_status: Mutex<Option<bool>>,
+    followed_epoch: Observable<Option<Epoch>>,
 }
 
 impl Followers {
@@ -104,7 +99,7 @@ impl Followers {
         view: Arc<View>,
         router: Arc<Router>,
     ) -> Arc<Self> {
-        let (load, activity, roster_requests, is_following, standby_status) = Default::default();
+        let (load, activity, roster_requests, is_following, followed_epoch) = Default::default();
         Arc::new(Self {
             scope: heads.scope.clone(),
             coordinator: Coordinator::new(heads.clone(), peers.clone()),
@@ -116,17 +111,12 @@ impl Followers {
             activity,
             roster_requests,
             is_following,
-            standby_status,
+            followed_epoch,
         })
     }
 
     pub(crate) fn is_following(&self) -> bool {
         self.is_following.load(Ordering::Relaxed)
-    }
-
-    /// Whether the committer answers this process; `None` unless this process is the standby.
-    pub(crate) fn get_standby_status(&self) -> Option<bool> {
-        *self.standby_status.lock()
     }
 
     /// Whether other processes may send this one their reads. A dismissed follower still answers
@@ -175,8 +165,8 @@ impl Followers {
         for _ in 0..2 {
             let head = &stored.head;
             if let Some(roster) = self.request_roster(head).await {
-                self.connect_to_standby(head, &roster);
                 self.adopt_roster(roster);
+                self.peers.subscribe_to_standby(head);
                 break;
             }
             if head.role == (Role::Vacant { is_contended: false }) {
@@ -221,19 +211,6 @@ impl Followers {
         match timeout(ROSTER_TIMEOUT, call).await.ok()??.ok()? {
             PeerResponse::Roster(roster, _) => Some(roster),
             _ => None,
-        }
-    }
-
-    /// Opens the connection that a takeover needs, before hundreds of processes all need it at once.
-    fn connect_to_standby(&self, head: &Head, roster: &Roster) {
-        let Some(address) = roster.get_standby_address() else { return };
-        let (now, mut activity) = (Instant::now(), self.activity.lock());
-        let is_connected = (activity.standby_connection.as_ref())
-            .is_some_and(|(old, time)| old == address && now - *time < KEEP_ALIVE_INTERVAL);
-        if !is_connected && self.scope.context.options.address.as_deref() != Some(address) {
-            activity.standby_connection = Some((address.to_owned(), now));
-            drop(activity);
-            self.open_connection(head, address, Lane::Commits);
         }
     }
 

@@ -9,7 +9,7 @@ use zograph_store::{StoreError, SwapOutcome, compute_backoff};
 use super::HeadTracker;
 use crate::Result;
 use crate::context::REQUEST_TIMEOUT;
-use crate::format::{Epoch, Head, Intent, IntentRef, decode_batches, encode_void_marker};
+use crate::format::{Batch, Epoch, Head, Intent, IntentRef, decode_batches, encode_void_marker};
 
 /// Intents are looked for this many at a time. Hundreds of processes may probe at once, and each
 /// concurrent get needs a connection.
@@ -23,6 +23,8 @@ const MAX_VOID_TRIES: u32 = 8;
 pub(crate) struct Recovery {
     pub(crate) finished_count: u64,
     pub(crate) undone_count: u64,
+    /// The batches of the finished intents.
+    pub(crate) batches: Vec<Batch>,
 }
 
 impl HeadTracker {
@@ -42,6 +44,7 @@ impl HeadTracker {
         let staged = staged?;
         let recent = unnamed.iter().filter(|intent| intent.time_ms >= oldest_time_ms);
         let candidates: Vec<_> = staged.iter().flatten().chain(recent).collect();
+        let mut finished_batches = Vec::new();
         loop {
             let position = head.state.position;
             let extensions = (candidates.iter())
@@ -55,13 +58,18 @@ impl HeadTracker {
                 decode_batches(self.scope.runtime(), key, intent.batches.clone(), position).await?;
             let reference = IntentRef { epoch: intent.epoch, number: intent.number, last_position };
             head.append_intent(reference, &batches);
+            finished_batches.extend(batches);
         }
         let is_finished = |intent: &&Intent| {
             intent.batches.last().is_some_and(|batch| batch.last_position <= head.state.position)
         };
         let finished_count = staged.iter().flatten().chain(&unnamed).filter(is_finished).count();
         let undone_count = staged.len() + unnamed.len() - finished_count;
-        Ok(Recovery { finished_count: finished_count as u64, undone_count: undone_count as u64 })
+        Ok(Recovery {
+            finished_count: finished_count as u64,
+            undone_count: undone_count as u64,
+            batches: finished_batches,
+        })
     }
 
     /// Returns a staged intent, or `None` once a void marker has its name.
@@ -104,7 +112,7 @@ impl HeadTracker {
                 Intent::decode(&key, &object.bytes, head.epoch, number).ok()
             });
             let found = join_all(probes).await;
-            let may_continue = found.iter().any(Option::is_some);
+            let may_continue = found.last().is_some_and(Option::is_some);
             intents.extend(found.into_iter().flatten());
             if !may_continue || self.has_advanced(head.sequence) {
                 break;

@@ -4,12 +4,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 use tokio::time::timeout;
 use zograph_store::{StoreError, decode_object};
 
 use crate::context::{BranchScope, LogReservation, Purpose};
 use crate::format::{
-    Batch, Checkpoint, CheckpointRef, Head, Intent, IntentIndex, IntentRef, Record, decode_batches,
+    Batch, Checkpoint, CheckpointRef, Epoch, Head, Intent, IntentIndex, IntentRef, Record,
+    decode_batches,
 };
 use crate::heads::HeadTracker;
 use crate::peer::{PeerClient, PeerRequest, PeerResponse};
@@ -35,11 +37,22 @@ pub(crate) struct LogReader {
     peers: Arc<PeerClient>,
     /// Whether this process is, or is becoming, the committer, for which every writer waits.
     pub(crate) is_urgent: AtomicBool,
+    /// The batches that the first swap of an epoch publishes, which its takeover has just read.
+    recovered: Mutex<Option<(Epoch, Vec<Batch>)>>,
 }
 
 impl LogReader {
     pub(crate) fn new(heads: Arc<HeadTracker>, peers: Arc<PeerClient>) -> Arc<Self> {
-        Arc::new(Self { scope: heads.scope.clone(), heads, peers, is_urgent: false.into() })
+        let (is_urgent, recovered) = Default::default();
+        Arc::new(Self { scope: heads.scope.clone(), heads, peers, is_urgent, recovered })
+    }
+
+    pub(crate) fn set_recovered_batches(&self, epoch: Epoch, batches: Vec<Batch>) {
+        *self.recovered.lock() = Some((epoch, batches));
+    }
+
+    pub(crate) fn take_recovered_batches(&self, epoch: Epoch) -> Option<Vec<Batch>> {
+        self.recovered.lock().take_if(|(it, _)| *it == epoch).map(|(_, batches)| batches)
     }
 
     /// Reads a checkpoint object of this branch.
@@ -136,6 +149,11 @@ impl LogReader {
     /// The batches from `after_position` to `head`, from the committer's memory if possible.
     pub(crate) async fn fetch_tail(&self, head: &Head, after_position: u64) -> Result<Vec<Batch>> {
         let last_position = head.state.position;
+        if let Some(batches) = self.take_recovered_batches(head.epoch)
+            && is_complete(&batches, after_position, last_position)
+        {
+            return Ok(batches);
+        }
         // The caller holds the view's lock, which a successor of the committer needs.
         if self.peers.can_reach_committer(head) {
             let request = PeerRequest::ReadBatches { after_position, last_position };

@@ -8,7 +8,8 @@ use tokio::time::{Instant, timeout};
 use zograph_store::{decode_object, encode_object};
 
 use super::monitor::CommitterMonitor;
-use super::{BASE_TIMEOUT, Envelope, EpochWatch, Event, PeerRequest, PeerResponse, Roster};
+use super::standby_client::Subscription;
+use super::{Envelope, EpochWatch, Event, PeerRequest, PeerResponse, Roster};
 use crate::context::BranchScope;
 use crate::format::{Head, Role, StoredHead};
 use crate::heads::{Coalescer, HeadTracker};
@@ -26,6 +27,7 @@ pub(crate) struct PeerClient {
     pub(crate) committer: CommitterMonitor,
     /// The newest roster, and when it arrived.
     roster: Mutex<Option<(Arc<Roster>, Instant)>>,
+    pub(super) subscription: Mutex<Option<Subscription>>,
     /// Set when the branch is opened.
     pub(crate) epoch_watch: OnceLock<Weak<dyn EpochWatch>>,
     head_reads: Coalescer,
@@ -33,9 +35,10 @@ pub(crate) struct PeerClient {
 
 impl PeerClient {
     pub(crate) fn new(heads: Arc<HeadTracker>) -> Arc<Self> {
-        let (scope, (roster, epoch_watch, head_reads)) = (heads.scope.clone(), Default::default());
+        let (scope, (roster, subscription, epoch_watch, head_reads)) =
+            (heads.scope.clone(), Default::default());
         let committer = CommitterMonitor::new(scope.clone());
-        Arc::new(Self { scope, heads, committer, roster, epoch_watch, head_reads })
+        Arc::new(Self { scope, heads, committer, roster, subscription, epoch_watch, head_reads })
     }
 
     /// Calls the committer that `head` names; `None` if this process has no route to it.
@@ -46,8 +49,15 @@ impl PeerClient {
     ) -> Option<Result<PeerResponse, TransportError>> {
         self.scope.context.options.transport.as_ref()?;
         let Role::Held { address: Some(address), .. } = &head.role else { return None };
-        self.committer.record_event(head.epoch, Event::Call);
-        let response = self.call_peer(address, Lane::Commits, head, request).await;
+        let lane = match request {
+            PeerRequest::Heartbeat(_) | PeerRequest::AwaitRoleChange => Lane::Heartbeats,
+            _ => Lane::Commits,
+        };
+        // The committer is not expected to answer that one.
+        if !matches!(request, PeerRequest::AwaitRoleChange) {
+            self.committer.record_event(head.epoch, Event::Call);
+        }
+        let response = self.call_peer(address, lane, head, request).await;
         if let Some(event) = Event::from_response(&response) {
             self.committer.record_event(head.epoch, event);
         }
@@ -82,46 +92,6 @@ impl PeerClient {
         let mut newest = self.roster.lock();
         if newest.as_ref().is_none_or(|(old, _)| old.revision <= roster.revision) {
             *newest = Some((Arc::new(roster), Instant::now()));
-        }
-    }
-
-    /// Returns once the standby has told this process of a head after `head` in which the role has
-    /// moved, or at once if no standby answers. Until then the takeover is left to the standby.
-    pub(crate) async fn await_standby_takeover(&self, head: &Head) {
-        let Some(roster) = self.find_roster(Duration::MAX) else { return };
-        let Some(address) = roster.get_standby_address() else { return };
-        let is_standby = self.scope.context.options.address.as_deref() == Some(address);
-        if is_standby || matches!(&head.role, Role::Held { address: Some(it), .. } if it == address)
-        {
-            return;
-        }
-        let mut is_committer_responsive = false;
-        loop {
-            self.committer
-                .record_event(head.epoch, Event::StandbyWatch { is_committer_responsive });
-            let request = PeerRequest::AwaitRoleChange { sequence: head.sequence };
-            let call = self.call_peer(address, Lane::Commits, head, request);
-            match timeout(BASE_TIMEOUT * 4, call).await {
-                Ok(Ok(PeerResponse::Watching { is_committer_responsive: is_responsive })) => {
-                    is_committer_responsive = is_responsive;
-                }
-                Ok(Ok(PeerResponse::Head { stored: Some((bytes, etag)), .. })) => {
-                    // Damage reaches the caller through the head tracker.
-                    break drop(self.heads.observe_head_object(bytes, etag, 0));
-                }
-                _ => break,
-            }
-        }
-        self.committer.record_event(head.epoch, Event::StandbyLoss);
-    }
-
-    /// The event of having just read `head` from the store.
-    pub(crate) fn describe_head(&self, head: &Head) -> Event {
-        Event::Head {
-            sequence: head.sequence,
-            version: head.state.version,
-            read_latency: self.heads.get_last_read_latency(),
-            put_latency: self.scope.store().get_median_put_latency(),
         }
     }
 

@@ -1,7 +1,14 @@
-//! The failure detector: a state machine that judges one peer from calls, heartbeats and heads.
+//! The failure detector: a state machine that judges one peer from calls, heartbeats, heads and probes.
 //!
 //! It reads no clock and makes no request. Its verdict chooses when to act, never an outcome.
 //! `journal/takeover.md` has the measurements behind each multiple of the base timeout.
+//!
+//! A committer has failed in two cases, and each needs evidence that the fault is the committer's:
+//!
+//! | Case | Judged by | Evidence against another cause |
+//! |---|---|---|
+//! | It is cut off | The standby | Witnesses answer, so the standby is not the one that is cut off |
+//! | Its head stalls | Any process with a waiting request | It no longer answers, or probe puts show that the store works |
 
 use std::time::Duration;
 
@@ -16,23 +23,20 @@ pub(crate) const fn scale_timeout(percent: u64) -> Duration {
     Duration::from_millis(BASE_TIMEOUT.as_millis() as u64 * percent / 100)
 }
 
-/// A sender's route fails after this long without a response. It covers a new connection.
+/// Nearly every request is answered sooner, so a healthy branch is not watched at all.
+pub(crate) const WATCH_DELAY: Duration = scale_timeout(150);
+/// A route fails after this long without a response. It covers a new connection.
 const RESPONSE_TIMEOUT: Duration = scale_timeout(350);
 /// A committer with pending requests swaps at least every 250 ms plus one put.
 const STALL_TIMEOUT: Duration = scale_timeout(400);
 /// Suffices if there is other evidence: unanswered calls, or the committer's own report.
 const CORROBORATED_STALL_TIMEOUT: Duration = scale_timeout(250);
+/// Replaces a shorter stall timeout while a standby answers, which leaves the takeover to it.
+const STANDBY_PRECEDENCE: Duration = scale_timeout(800);
 /// The stall timeout in median put latencies, for stores slower than S3.
 const STALL_PUT_COUNT: u32 = 13;
 /// The median put takes at most about this many times as long as a fast get.
 const READS_PER_PUT: u32 = 4;
-/// Senders leave the takeover to a standby for this long after it last answered, and at most for
-/// the second duration.
-const STANDBY_PRECEDENCE: Duration = scale_timeout(300);
-const MAX_STANDBY_PRECEDENCE: Duration = scale_timeout(800);
-/// Epochs that fail this quickly suggest an overload, which more takeovers would prolong. The second
-/// one doubles a sender's timeouts. They double again only if the store was slow too.
-const SHORT_EPOCH_DURATION: Duration = scale_timeout(2000);
 
 /// What an observer concludes about its peer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,9 +52,8 @@ pub(crate) enum Health {
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Observer {
     /// One of many processes that call the committer. Each delays its verdict by its own `stagger`.
+    /// The one that receives heartbeats is the standby.
     Sender { stagger: Duration },
-    /// The one follower that receives the committer's heartbeats in order to replace it.
-    Standby,
     /// A process that sends reads to a follower.
     Reader,
 }
@@ -65,25 +68,28 @@ pub(crate) struct Heartbeat {
     pub(crate) commits_per_s: u32,
 }
 
+/// A head of the committer's epoch that has just been read.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct HeadSample {
+    pub(crate) sequence: u64,
+    pub(crate) version: u64,
+    pub(crate) read_latency: Duration,
+    /// The median.
+    pub(crate) put_latency: Duration,
+    pub(crate) has_late_request: bool,
+    /// The committer has left a submission unread for a long time, so its swaps are no progress.
+    pub(crate) has_ignored_submission: bool,
+}
+
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Event {
     Call,
     Response,
     /// The connection was refused, or the peer does not have the role.
     Refusal,
-    Heartbeat(Heartbeat),
-    /// A head of the peer's epoch, with the latency of its read and the median latency of puts.
-    Head {
-        sequence: u64,
-        version: u64,
-        read_latency: Duration,
-        put_latency: Duration,
-    },
-    SlowHeadRead,
-    /// The committer has left a submission in the store unread for a long time.
-    IgnoredSubmission,
-    /// A request has begun to wait for the committer.
-    LateRequest,
+    /// `None` if this process is not, or is no longer, the standby.
+    Heartbeat(Option<Heartbeat>),
+    Head(HeadSample),
     /// The standby is watching, or is presumed to be.
     StandbyWatch {
         is_committer_responsive: bool,
@@ -91,8 +97,8 @@ pub(crate) enum Event {
     StandbyLoss,
     /// Other processes answer this one, so it is not cut off itself.
     WitnessResponse,
-    /// The latency of a put that tests the store.
-    ProbePut(Duration),
+    /// The latency of a put that tests the store; `None` if it failed.
+    ProbePut(Option<Duration>),
     /// Heads are no longer read, so what they have shown is void.
     WatchEnd,
 }
@@ -100,15 +106,23 @@ pub(crate) enum Event {
 /// What the store has shown since the observer began to watch it.
 #[derive(Clone, Copy)]
 struct Watch {
-    start: Instant,
-    first_version: u64,
-    version: u64,
-    sequence: u64,
-    /// When `sequence` was first and last seen.
-    first_read: Instant,
+    head: HeadSample,
     last_read: Instant,
+    /// When the head last advanced, or the store recovered from slow probes.
+    stall_start: Instant,
     put_latency: Duration,
-    is_submission_ignored: bool,
+    /// The probes of the present stall.
+    probes: Option<Probes>,
+    /// The first read since the committer last answered the standby.
+    first_silent_read: Option<(Instant, HeadSample)>,
+}
+
+#[derive(Clone, Copy)]
+struct Probes {
+    last_end: Instant,
+    last_latency: Duration,
+    /// How many of the last probes were fast.
+    fast_count: u32,
 }
 
 #[derive(Clone)]
@@ -121,17 +135,11 @@ pub(crate) struct FailureDetector {
     /// The committer has shown signs of running after its last answer, while the route was failing.
     has_outlived_failure: bool,
     watch: Option<Watch>,
-    heartbeat: Heartbeat,
-    /// The longest recent wait for a heartbeat.
-    peak_latency: Duration,
+    heartbeat: Option<Heartbeat>,
+    /// The standby's longest recent wait for a response.
+    peak_silence: Duration,
     has_witness: bool,
-    fast_put_count: u32,
-    standby_watch_time: Option<Instant>,
-    /// When this observer first used the epoch, if it was waiting for the previous one to end.
-    takeover_time: Option<Instant>,
-    last_late_request: Option<Instant>,
-    has_slow_head_read: bool,
-    backoff_exponent: u32,
+    is_standby_watching: bool,
 }
 
 impl FailureDetector {
@@ -143,121 +151,136 @@ impl FailureDetector {
             is_refused: false,
             has_outlived_failure: false,
             watch: None,
-            heartbeat: Heartbeat::default(),
+            heartbeat: None,
             // A new committer may be busy with the backlog of a takeover.
-            peak_latency: BASE_TIMEOUT / 2,
+            peak_silence: BASE_TIMEOUT / 2,
             has_witness: false,
-            fast_put_count: 0,
-            standby_watch_time: None,
-            takeover_time: None,
-            last_late_request: None,
-            has_slow_head_read: false,
-            backoff_exponent: 0,
+            is_standby_watching: false,
         }
-    }
-
-    /// The detector for the committer of the next epoch.
-    pub(crate) fn create_successor(&self, observer: Observer, now: Instant) -> Self {
-        let is_recent = |time: Instant| now - time < SHORT_EPOCH_DURATION;
-        let takeover_time = self.last_late_request.is_some_and(is_recent).then_some(now);
-        let backoff_exponent = match takeover_time.and(self.takeover_time).is_some_and(is_recent) {
-            true => (self.backoff_exponent + 1).min(if self.has_slow_head_read { 2 } else { 1 }),
-            false => 0,
-        };
-        Self { takeover_time, backoff_exponent, ..Self::new(observer) }
     }
 
     pub(crate) fn record_event(&mut self, event: Event, now: Instant) {
         match event {
             Event::Call => drop(self.unanswered_since.get_or_insert(now)),
             Event::Response => {
+                if self.is_standby() {
+                    let silence = self.get_silence(now).min(BASE_TIMEOUT * 2);
+                    self.peak_silence = self.peak_silence.max(silence);
+                }
                 (self.has_responded, self.unanswered_since) = (true, None);
                 (self.is_refused, self.has_outlived_failure) = (false, false);
+                self.has_witness = false;
+                self.watch.iter_mut().for_each(|watch| watch.first_silent_read = None);
             }
             Event::Refusal => self.is_refused = true,
             Event::Heartbeat(heartbeat) => {
-                let latency = self.get_silence(now).min(BASE_TIMEOUT * 2);
-                self.peak_latency = self.peak_latency.mul_f64(0.98).max(latency);
-                self.heartbeat = heartbeat;
-                self.record_event(Event::Response, now);
+                (self.heartbeat, self.peak_silence) = (heartbeat, self.peak_silence.mul_f64(0.98));
             }
-            Event::Head { sequence, version, read_latency, put_latency } => {
-                // A waiting process makes few puts, so their median can date from an earlier stall.
-                let put_latency = put_latency.min(read_latency * READS_PER_PUT);
-                let is_route_failing = self.is_route_failing(now);
-                let watch = self.watch.get_or_insert(Watch {
-                    start: now,
-                    first_version: version,
-                    version,
-                    sequence,
-                    first_read: now,
-                    last_read: now,
-                    put_latency,
-                    is_submission_ignored: false,
-                });
-                (watch.last_read, watch.put_latency) = (now, watch.put_latency.min(put_latency));
-                if sequence > watch.sequence {
-                    (watch.sequence, watch.version, watch.first_read) = (sequence, version, now);
-                    self.has_outlived_failure |= is_route_failing;
-                }
-            }
-            Event::SlowHeadRead => self.has_slow_head_read = true,
-            Event::IgnoredSubmission => {
-                self.watch.iter_mut().for_each(|watch| watch.is_submission_ignored = true);
-            }
-            Event::LateRequest => self.last_late_request = Some(now),
+            Event::Head(head) => self.record_head(head, now),
             Event::StandbyWatch { is_committer_responsive } => {
-                self.standby_watch_time = Some(now);
+                self.is_standby_watching = true;
                 self.has_outlived_failure |= is_committer_responsive && self.is_route_failing(now);
             }
-            Event::StandbyLoss => self.standby_watch_time = None,
+            Event::StandbyLoss => self.is_standby_watching = false,
             Event::WitnessResponse => self.has_witness = true,
-            Event::ProbePut(latency) if latency * 4 <= self.get_reported_stall_timeout() => {
-                self.fast_put_count += 1;
-            }
-            Event::ProbePut(_) => self.fast_put_count = 0,
-            Event::WatchEnd => {
-                (self.watch, self.has_witness, self.fast_put_count) = (None, false, 0)
+            Event::ProbePut(latency) => self.record_probe(latency, now),
+            Event::WatchEnd => self.watch = None,
+        }
+    }
+
+    fn record_head(&mut self, head: HeadSample, now: Instant) {
+        // A waiting process makes few puts, so their median can date from an earlier stall.
+        let put_latency = head.put_latency.min(head.read_latency * READS_PER_PUT);
+        let (is_route_failing, is_responsive) =
+            (self.is_route_failing(now), self.is_responsive(now));
+        let reported_stall = self.heartbeat.map_or(Duration::ZERO, |it| it.stall);
+        let watch = self.watch.get_or_insert(Watch {
+            head,
+            last_read: now,
+            stall_start: now.checked_sub(reported_stall).unwrap_or(now),
+            put_latency,
+            probes: None,
+            first_silent_read: None,
+        });
+        if head.sequence > watch.head.sequence {
+            self.has_outlived_failure |= is_route_failing;
+            if !head.has_ignored_submission {
+                (watch.stall_start, watch.probes) = (now, None);
             }
         }
+        (watch.head, watch.last_read) = (head, now);
+        watch.put_latency = watch.put_latency.min(put_latency);
+        if !is_responsive {
+            watch.first_silent_read.get_or_insert((now, head));
+        }
+    }
+
+    fn record_probe(&mut self, latency: Option<Duration>, now: Instant) {
+        let Some(mut watch) = self.watch else { return };
+        let is_fast = latency.is_some_and(|it| it * 3 <= self.get_stall_timeout(&watch, now));
+        let previous_count = watch.probes.map(|probes| probes.fast_count);
+        if is_fast && previous_count == Some(0) {
+            // The store has only now recovered, so the committer has not had its chance yet.
+            watch.stall_start = now;
+        }
+        let fast_count = if is_fast { previous_count.unwrap_or(0) + 1 } else { 0 };
+        let last_latency = latency.unwrap_or_default();
+        watch.probes = Some(Probes { last_end: now, last_latency, fast_count });
+        self.watch = Some(watch);
     }
 
     pub(crate) fn get_health(&self, now: Instant) -> Health {
         let has_failed = match (self.observer, &self.watch) {
             (Observer::Reader, _) => self.is_route_failing(now),
             (_, None) => false,
-            (Observer::Sender { .. }, Some(watch)) => {
-                self.get_failure_time(now).is_some_and(|time| time <= watch.last_read)
+            (_, Some(watch)) => {
+                self.is_cut_off(watch, now)
+                    || self.get_failure_time(watch, now).is_some_and(|time| time <= watch.last_read)
             }
-            (Observer::Standby, Some(watch)) => self.is_takeover_due(watch, now),
         };
         if has_failed {
             Health::Failed
-        } else if self.is_route_failing(now) || self.has_reported_stall() {
+        } else if self.get_suspicion_time(now).is_some_and(|time| time <= now) {
             Health::StoreOnly
         } else {
             Health::Reachable
         }
     }
 
-    /// When an unchanged head will show a sender that the committer has failed.
-    pub(crate) fn get_failure_time(&self, now: Instant) -> Option<Instant> {
-        let (Observer::Sender { stagger }, Some(watch)) = (self.observer, &self.watch) else {
-            return None;
+    /// When the peer stops being reachable, unless it answers first.
+    pub(crate) fn get_suspicion_time(&self, now: Instant) -> Option<Instant> {
+        if self.is_refused || self.has_reported_stall() {
+            return Some(now);
+        }
+        let timeout =
+            if self.is_standby() { BASE_TIMEOUT / 2 } else { self.get_response_timeout() };
+        self.unanswered_since.map(|start| start + timeout)
+    }
+
+    /// When to read the head again, if the last read began at `last_start`. Hundreds of senders poll
+    /// one key, but the standby acts alone.
+    pub(crate) fn get_read_time(&self, last_start: Instant, now: Instant) -> Instant {
+        let (min_interval, max_interval) = (BASE_TIMEOUT / 10, crate::heads::POLL_INTERVAL);
+        let interval = match self.is_standby() && !self.is_responsive(now) {
+            true => (self.get_silence(now) / 16).clamp(min_interval, max_interval),
+            false => max_interval,
         };
-        if watch.is_submission_ignored {
-            return Some(watch.start + stagger);
+        let failure_time = self.watch.and_then(|watch| {
+            self.get_failure_time(&watch, now).filter(|time| *time > watch.last_read)
+        });
+        failure_time.map_or(last_start + interval, |time| time.min(last_start + interval))
+    }
+
+    /// When to test the store with a put: twice before a verdict, and rarely while it is slow.
+    pub(crate) fn get_probe_time(&self, now: Instant) -> Option<Instant> {
+        let watch = self.watch.as_ref().filter(|_| !self.has_disappeared(now))?;
+        let deadline = self.get_stall_deadline(watch, now)?;
+        match watch.probes {
+            None => Some(deadline - STALL_TIMEOUT / 2),
+            Some(Probes { fast_count: 0, last_end, .. }) => Some(last_end + STALL_TIMEOUT),
+            Some(Probes { fast_count: 1, .. }) => Some(deadline - STALL_TIMEOUT / 8),
+            Some(_) => None,
         }
-        let mut timeout =
-            (STALL_TIMEOUT * self.get_backoff(now)).max(watch.put_latency * STALL_PUT_COUNT);
-        if self.is_refused && !self.has_outlived_failure {
-            timeout = Duration::ZERO;
-        } else if self.is_route_failing(now) && !self.may_be_running() {
-            timeout = timeout.mul_f64(CORROBORATED_STALL_TIMEOUT.div_duration_f64(STALL_TIMEOUT));
-        }
-        let standby_deadline = (self.standby_watch_time)
-            .map(|time| (time + STANDBY_PRECEDENCE).min(watch.first_read + MAX_STANDBY_PRECEDENCE));
-        Some((watch.first_read + timeout).max(standby_deadline.unwrap_or(watch.start)) + stagger)
     }
 
     /// Whether the route fails although the committer may be running.
@@ -268,9 +291,18 @@ impl FailureDetector {
         self.is_route_failing(now) && self.may_be_running()
     }
 
+    pub(crate) fn is_standby(&self) -> bool {
+        self.heartbeat.is_some()
+    }
+
     /// Whether the peer has probably exited, or has lost its role.
     pub(crate) fn is_refused(&self) -> bool {
         self.is_refused
+    }
+
+    /// Whether the committer answers as promptly as its standby expects.
+    pub(crate) fn is_responsive(&self, now: Instant) -> bool {
+        !self.is_refused && self.get_silence(now) < BASE_TIMEOUT / 2
     }
 
     /// For how long the peer has answered no call.
@@ -280,21 +312,14 @@ impl FailureDetector {
 
     /// Whether the peer has answered no call for longer than this observer waits.
     pub(crate) fn is_silent(&self, now: Instant) -> bool {
-        let timeout = match self.observer {
-            Observer::Standby => BASE_TIMEOUT / 2,
-            Observer::Reader if self.has_responded => scale_timeout(175),
-            Observer::Reader | Observer::Sender { .. } => RESPONSE_TIMEOUT * self.get_backoff(now),
-        };
-        self.get_silence(now) > timeout
+        self.get_silence(now) > self.get_response_timeout()
     }
 
-    /// Whether the heartbeats arrive, and say that the committer's requests wait for a swap.
-    pub(crate) fn has_reported_stall(&self) -> bool {
-        self.heartbeat.stall >= self.get_reported_stall_timeout() / 2
-    }
-
-    fn get_reported_stall_timeout(&self) -> Duration {
-        CORROBORATED_STALL_TIMEOUT.max(self.heartbeat.peak_stall.saturating_mul(2))
+    fn get_response_timeout(&self) -> Duration {
+        match self.observer {
+            Observer::Reader if self.has_responded => RESPONSE_TIMEOUT / 2,
+            Observer::Reader | Observer::Sender { .. } => RESPONSE_TIMEOUT,
+        }
     }
 
     fn is_route_failing(&self, now: Instant) -> bool {
@@ -305,28 +330,72 @@ impl FailureDetector {
         !self.has_responded || self.has_outlived_failure
     }
 
-    fn get_backoff(&self, now: Instant) -> u32 {
-        // An epoch that has lasted has outlived the overload.
-        let is_new = self.takeover_time.is_some_and(|time| now - time < SHORT_EPOCH_DURATION * 2);
-        if is_new { 1 << self.backoff_exponent } else { 1 }
+    /// Whether the committer has stopped answering and has shown no sign of running since, which a
+    /// slow store does not explain.
+    fn has_disappeared(&self, now: Instant) -> bool {
+        self.is_refused && !self.has_outlived_failure
+            || self.is_silent(now) && !self.may_be_running()
     }
 
-    /// A standby acts alone, so each verdict needs evidence that the fault is not its own or the
-    /// store's: a witness for a failed route, and fast puts for a stall.
-    fn is_takeover_due(&self, watch: &Watch, now: Instant) -> bool {
-        let (window, has_advanced) =
-            (watch.last_read - watch.start, watch.first_read > watch.start);
-        let silence_timeout = BASE_TIMEOUT.max(self.peak_latency * 3);
-        let silence_timeout = if has_advanced { silence_timeout * 3 / 2 } else { silence_timeout };
+    /// Whether the heartbeats say that the committer's requests have waited unusually long for a swap.
+    fn has_reported_stall(&self) -> bool {
+        self.heartbeat
+            .is_some_and(|it| it.stall >= it.peak_stall.max(CORROBORATED_STALL_TIMEOUT / 2))
+    }
+
+    fn get_stall_timeout(&self, watch: &Watch, now: Instant) -> Duration {
+        let full = STALL_TIMEOUT.max(watch.put_latency * STALL_PUT_COUNT);
+        let short = full.mul_f64(CORROBORATED_STALL_TIMEOUT.div_duration_f64(STALL_TIMEOUT));
+        if self.has_disappeared(now) {
+            return if self.is_refused { Duration::ZERO } else { short };
+        }
+        let timeout = match self.heartbeat.filter(|_| self.has_reported_stall()) {
+            Some(heartbeat) => short.max(heartbeat.peak_stall.saturating_mul(2)),
+            None => full,
+        };
+        watch.probes.map_or(timeout, |probes| timeout.max(probes.last_latency * 5))
+    }
+
+    /// When the present stall has lasted too long; `None` if nothing is known to wait for a swap.
+    fn get_stall_deadline(&self, watch: &Watch, now: Instant) -> Option<Instant> {
+        let deadline = watch.stall_start + self.get_stall_timeout(watch, now);
+        match self.observer {
+            _ if self.has_reported_stall() => Some(deadline),
+            Observer::Sender { stagger } if watch.head.has_late_request => {
+                let precedence = STANDBY_PRECEDENCE * u32::from(self.is_standby_watching);
+                Some(deadline.max(watch.stall_start + precedence) + stagger)
+            }
+            Observer::Sender { .. } | Observer::Reader => None,
+        }
+    }
+
+    /// From when an unchanged head shows that the committer has failed.
+    fn get_failure_time(&self, watch: &Watch, now: Instant) -> Option<Instant> {
+        let deadline = self.get_stall_deadline(watch, now)?;
+        match self.has_disappeared(now) {
+            true => Some(deadline),
+            false => {
+                watch.probes.filter(|it| it.fast_count >= 2).map(|it| it.last_end.max(deadline))
+            }
+        }
+    }
+
+    fn is_cut_off(&self, watch: &Watch, now: Instant) -> bool {
+        let (Some(heartbeat), Some((start, first_head))) =
+            (self.heartbeat, watch.first_silent_read)
+        else {
+            return false;
+        };
+        let timeout = BASE_TIMEOUT.max(self.peak_silence * 3);
+        let has_advanced = watch.head.sequence > first_head.sequence;
         // A committer that has lost most of its senders still commits for those on its own side.
-        let expected_count = window.as_secs_f64() * f64::from(self.heartbeat.commits_per_s);
-        let is_cut_off = self.get_silence(now) >= silence_timeout
+        let window = watch.last_read - start;
+        let expected_count = window.as_secs_f64() * f64::from(heartbeat.commits_per_s);
+        let has_lost_senders = self.get_silence(now)
+            >= if has_advanced { timeout * 3 / 2 } else { timeout }
             && window >= BASE_TIMEOUT / 3
-            && watch.version.saturating_sub(watch.first_version) as f64 <= expected_count / 4.0;
-        let is_stalled = self.heartbeat.stall >= self.get_reported_stall_timeout()
-            && self.fast_put_count >= 2
-            && !has_advanced;
-        self.has_witness && (self.is_refused || is_cut_off) || is_stalled
+            && watch.head.version.saturating_sub(first_head.version) as f64 <= expected_count / 4.0;
+        self.has_witness && (self.is_refused || has_lost_senders)
     }
 }
 
@@ -337,15 +406,29 @@ mod tests {
     const HEARTBEAT: Heartbeat =
         Heartbeat { stall: Duration::ZERO, peak_stall: Duration::ZERO, commits_per_s: 1000 };
 
-    fn create_head(sequence: u64, version: u64) -> Event {
+    fn create_head(sequence: u64, version: u64, has_late_request: bool) -> Event {
         let [read_latency, put_latency] = [20, 45].map(Duration::from_millis);
-        Event::Head { sequence, version, read_latency, put_latency }
+        let has_ignored_submission = false;
+        Event::Head(HeadSample {
+            sequence,
+            version,
+            read_latency,
+            put_latency,
+            has_late_request,
+            has_ignored_submission,
+        })
+    }
+
+    fn create_probe(latency_ms: u64) -> Event {
+        Event::ProbePut(Some(Duration::from_millis(latency_ms)))
     }
 
     /// The health at the last of `events`, each at a time in ms, after a healthy period.
-    fn replay_events(observer: Observer, events: &[(u64, Event)]) -> Health {
-        let (mut detector, start) = (FailureDetector::new(observer), Instant::now());
-        (0..100).for_each(|_| detector.record_event(Event::Heartbeat(HEARTBEAT), start));
+    fn replay_events(heartbeat: Option<Heartbeat>, events: &[(u64, Event)]) -> Health {
+        let mut detector = FailureDetector::new(Observer::Sender { stagger: Duration::ZERO });
+        let start = Instant::now() + Duration::from_secs(10);
+        detector.record_event(Event::Response, start);
+        (0..100).for_each(|_| detector.record_event(Event::Heartbeat(heartbeat), start));
         let mut now = start;
         for &(time_ms, event) in events {
             now = start + Duration::from_millis(time_ms);
@@ -356,16 +439,16 @@ mod tests {
 
     #[test]
     fn a_standby_replaces_a_silent_committer_only_with_a_witness_and_few_commits() {
+        let first_head = create_head(5, 500, false);
         for (witness, end_ms, last_head, expected) in [
-            (Event::WitnessResponse, 200, create_head(5, 500), Health::Failed),
-            (Event::WitnessResponse, 190, create_head(5, 500), Health::StoreOnly),
-            (Event::Call, 900, create_head(5, 500), Health::StoreOnly),
-            (Event::WitnessResponse, 320, create_head(9, 520), Health::Failed),
-            (Event::WitnessResponse, 320, create_head(9, 700), Health::StoreOnly),
+            (Event::WitnessResponse, 200, first_head, Health::Failed),
+            (Event::WitnessResponse, 190, first_head, Health::StoreOnly),
+            (Event::Call, 900, first_head, Health::StoreOnly),
+            (Event::WitnessResponse, 320, create_head(9, 520, false), Health::Failed),
+            (Event::WitnessResponse, 320, create_head(9, 700, false), Health::StoreOnly),
         ] {
-            let events =
-                [(0, Event::Call), (110, witness), (120, create_head(5, 500)), (end_ms, last_head)];
-            assert_eq!(replay_events(Observer::Standby, &events), expected, "{events:?}");
+            let events = [(0, Event::Call), (110, witness), (120, first_head), (end_ms, last_head)];
+            assert_eq!(replay_events(Some(HEARTBEAT), &events), expected, "{events:?}");
         }
     }
 
@@ -374,29 +457,45 @@ mod tests {
         for (put_ms, peak_ms, expected) in
             [(50, 0, Health::Failed), (300, 0, Health::StoreOnly), (50, 1000, Health::Reachable)]
         {
-            let [stall, peak_stall, put] = [600, peak_ms, put_ms].map(Duration::from_millis);
-            let events = [
-                (0, Event::Heartbeat(Heartbeat { stall, peak_stall, ..HEARTBEAT })),
-                (1, Event::ProbePut(put)),
-                (2, Event::ProbePut(put)),
-                (3, create_head(5, 500)),
-            ];
-            assert_eq!(replay_events(Observer::Standby, &events), expected, "{events:?}");
+            let [stall, peak_stall] = [600, peak_ms].map(Duration::from_millis);
+            let (head, probe) = (create_head(5, 500, false), create_probe(put_ms));
+            let events = [(0, head), (1, probe), (2, probe), (3, head)];
+            let heartbeat = Heartbeat { stall, peak_stall, ..HEARTBEAT };
+            assert_eq!(replay_events(Some(heartbeat), &events), expected, "{events:?}");
+        }
+    }
+
+    #[test]
+    fn a_sender_counts_a_stall_only_while_the_store_accepts_its_puts() {
+        let (fast, slow, failed) = (create_probe(50), create_probe(400), Event::ProbePut(None));
+        for (probes, end_ms, expected) in [
+            (&[][..], 9000, Health::Reachable),
+            (&[(400, fast), (750, fast)], 790, Health::Reachable),
+            (&[(400, fast), (750, fast)], 800, Health::Failed),
+            (&[(400, fast), (750, failed)], 9000, Health::Reachable),
+            (&[(400, failed), (3000, fast), (3100, fast)], 3700, Health::Reachable),
+            (&[(400, failed), (3000, fast), (3700, fast)], 3800, Health::Failed),
+            // A store that stays slow lengthens the timeout, and does not prevent the verdict.
+            (&[(800, slow), (2000, slow), (3900, slow)], 3990, Health::Reachable),
+            (&[(800, slow), (2000, slow), (3900, slow)], 4000, Health::Failed),
+        ] {
+            let head = create_head(5, 500, true);
+            let events = [&[(0, head)], probes, &[(end_ms, head)]].concat();
+            assert_eq!(replay_events(None, &events), expected, "{events:?}");
         }
     }
 
     #[test]
     fn a_sender_leaves_the_takeover_to_a_standby_for_a_limited_time() {
-        let sender = Observer::Sender { stagger: Duration::ZERO };
         let watch = Event::StandbyWatch { is_committer_responsive: false };
         for (standby_event, end_ms, expected) in [
             (Event::StandbyLoss, 20, Health::Failed),
             (watch, 1500, Health::StoreOnly),
             (watch, 1700, Health::Failed),
         ] {
-            let head = create_head(5, 500);
+            let head = create_head(5, 500, true);
             let events = [(0, Event::Refusal), (10, head), (end_ms, standby_event), (end_ms, head)];
-            assert_eq!(replay_events(sender, &events), expected, "{events:?}");
+            assert_eq!(replay_events(None, &events), expected, "{events:?}");
         }
     }
 }

@@ -5,6 +5,7 @@ mod detector;
 mod monitor;
 mod publication;
 mod roster;
+mod standby_client;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -12,10 +13,12 @@ use zograph_store::ETag;
 
 pub(crate) use client::PeerClient;
 pub(crate) use detector::{
-    BASE_TIMEOUT, Event, FailureDetector, Health, Heartbeat, Observer, scale_timeout,
+    BASE_TIMEOUT, Event, FailureDetector, HeadSample, Health, Heartbeat, Observer, WATCH_DELAY,
+    scale_timeout,
 };
 pub(crate) use publication::EpochWatch;
 pub(crate) use roster::{Applicant, FollowerReport, Roster, StandbyBriefing};
+pub(crate) use standby_client::SUBSCRIPTION_DURATION;
 
 use crate::flow::{Credit, Demand, SenderId, SizeClass};
 use crate::format::{EncodedBatch, Epoch, Head, Reply};
@@ -64,10 +67,9 @@ pub(crate) enum PeerRequest {
     ReadRoster(Applicant),
     /// Asks the committer for a heartbeat.
     Heartbeat(FollowerReport),
-    /// Asks the committer or its standby for the first head after `sequence` in which the role has moved.
-    AwaitRoleChange {
-        sequence: u64,
-    },
+    /// Asks the committer for the head that ends its epoch, or a follower for the one that starts the next.
+    AwaitRoleChange,
+    PingStandby,
     /// Asks a follower to run a read that starts after this request arrives.
     Read {
         affinity: u64,
@@ -98,7 +100,7 @@ pub(crate) enum PeerResponse {
     Failed,
     /// The briefing is for the standby.
     Roster(Roster, Option<StandbyBriefing>),
-    /// The role has not moved yet.
+    /// The answer of a standby.
     Watching {
         is_committer_responsive: bool,
     },

@@ -1,9 +1,10 @@
 //! Keeps the failure detector for the committer of the newest epoch.
 
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
-use tokio::time::Instant;
+use tokio::sync::Notify;
+use tokio::time::{Instant, timeout_at};
 
-use super::detector::{Event, FailureDetector, Health, Observer, scale_timeout};
+use super::detector::{BASE_TIMEOUT, Event, FailureDetector, Health, Observer, scale_timeout};
 use crate::context::BranchScope;
 use crate::format::{Epoch, Head, Role};
 
@@ -18,21 +19,23 @@ struct State {
 pub(crate) struct CommitterMonitor {
     scope: BranchScope,
     state: Mutex<State>,
+    /// Signals the events that can advance a deadline of the detector.
+    changes: Notify,
 }
 
 impl CommitterMonitor {
     pub(super) fn new(scope: BranchScope) -> Self {
         let epoch = Epoch::default();
         let detector = FailureDetector::new(create_observer(&scope, epoch));
-        Self { scope, state: Mutex::new(State { epoch, detector, generation: 0, last_ping: None }) }
+        let state = Mutex::new(State { epoch, detector, generation: 0, last_ping: None });
+        Self { scope, state, changes: Notify::new() }
     }
 
     /// The state for `epoch`, unless a later epoch is known.
     fn lock_epoch(&self, epoch: Epoch) -> Option<MappedMutexGuard<'_, State>> {
         let mut state = self.state.lock();
         if state.epoch.sequence < epoch.sequence {
-            let observer = create_observer(&self.scope, epoch);
-            let detector = state.detector.create_successor(observer, Instant::now());
+            let detector = FailureDetector::new(create_observer(&self.scope, epoch));
             *state = State { epoch, detector, generation: 0, last_ping: None };
         }
         MutexGuard::try_map(state, |state| (state.epoch == epoch).then_some(state)).ok()
@@ -40,8 +43,34 @@ impl CommitterMonitor {
 
     /// Returns false if a later epoch is known.
     pub(crate) fn record_event(&self, epoch: Epoch, event: Event) -> bool {
-        let state = self.lock_epoch(epoch);
-        state.map(|mut state| state.detector.record_event(event, Instant::now())).is_some()
+        let Some(mut state) = self.lock_epoch(epoch) else { return false };
+        state.detector.record_event(event, Instant::now());
+        drop(state);
+        if !matches!(event, Event::Call | Event::Response) {
+            self.changes.notify_waiters();
+        }
+        true
+    }
+
+    /// Waits until the time that `get_time` returns has come. That time may change meanwhile.
+    pub(crate) async fn wait_until(
+        &self,
+        epoch: Epoch,
+        get_time: impl Fn(&FailureDetector, Instant) -> Option<Instant>,
+    ) {
+        loop {
+            let change = self.changes.notified();
+            let time = self.query_detector(epoch, &get_time);
+            let next_check = Instant::now() + BASE_TIMEOUT / 2;
+            if time.is_some_and(|time| time <= Instant::now()) {
+                return;
+            }
+            let _ = timeout_at(time.map_or(next_check, |time| time.min(next_check)), change).await;
+        }
+    }
+
+    pub(crate) fn is_standby(&self, epoch: Epoch) -> bool {
+        self.query_detector(epoch, |detector, _| detector.is_standby())
     }
 
     /// Returns the default value if a later epoch is known.

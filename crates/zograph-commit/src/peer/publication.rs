@@ -10,13 +10,10 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::PeerClient;
+use super::{PeerClient, WATCH_DELAY};
 use crate::Result;
 use crate::format::{Head, StoredHead};
 use crate::heads::POLL_INTERVAL;
-
-/// A committer confirms its staged intents sooner, so a healthy one is not watched at all.
-const WATCH_DELAY: Duration = Duration::from_millis(300);
 
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
@@ -77,14 +74,15 @@ impl PeerClient {
                 if let Some(stored) = self.heads.get_known_head()?
                     && (stored.head.state.position >= position
                         || stored.head.staged.is_empty()
-                        || stored.head.epoch != head.epoch)
+                        || !stored.head.is_held_by(head.epoch))
                 {
                     return Ok(stored);
                 }
                 // Poll less often the longer the wait: hundreds of processes may be waiting.
                 let interval = (start.elapsed() / 8).clamp(MIN_POLL_INTERVAL, POLL_INTERVAL);
-                sleep(interval).await;
-                self.heads.read_recent_head(interval).await?;
+                if timeout(interval, self.heads.wait_for_epoch_end(head.epoch)).await.is_err() {
+                    self.heads.read_recent_head(interval).await?;
+                }
             }
         };
         let watch = async {

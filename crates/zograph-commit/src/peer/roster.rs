@@ -46,8 +46,8 @@ pub(crate) struct StandbyBriefing {
     pub(crate) heartbeat: Heartbeat,
     /// Processes that the standby calls to rule out that it is the one that is cut off.
     pub(crate) witnesses: Vec<String>,
-    /// The payload of a recent write, whose evaluation warms the standby's cache.
-    pub(crate) sample_payload: Option<bytes::Bytes>,
+    /// The write IDs and payloads of recent writes, whose evaluation warms the standby's cache.
+    pub(crate) samples: Vec<(String, bytes::Bytes)>,
 }
 
 impl Roster {

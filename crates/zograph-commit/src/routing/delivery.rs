@@ -17,10 +17,7 @@ use crate::format::Reply;
 use crate::format::StoredHead;
 use crate::observable::Observable;
 use crate::operations::Attempt;
-use crate::peer::{FailureDetector, PeerRequest, PeerResponse, scale_timeout};
-
-/// Nearly every reply arrives before this, so a healthy branch is not watched at all.
-const WATCH_DELAY: Duration = scale_timeout(150);
+use crate::peer::{FailureDetector, PeerRequest, PeerResponse, WATCH_DELAY};
 
 /// A connection loses no message silently, so this only covers a faulty transport or proxy.
 const FIRST_RESEND_DELAY: Duration = Duration::from_secs(4);
@@ -63,7 +60,15 @@ impl Router {
         }
         let fallback = async {
             if !self.peers.committer.query_detector(stored.head.epoch, FailureDetector::is_silent) {
-                let _ = timeout(WATCH_DELAY, delivery.wait_for_failure()).await;
+                tokio::select! {
+                    biased;
+                    () = delivery.wait_for_failure() => {}
+                    () = self.heads.wait_for_epoch_end(stored.head.epoch) => {}
+                    () = sleep(WATCH_DELAY) => {}
+                }
+            }
+            if delivery.has_epoch_ended() {
+                return Reply::NotCommitter;
             }
             Box::pin(delivery.run_fallback()).await
         };
@@ -102,6 +107,7 @@ impl Delivery<'_> {
             () = committer.wait_for_end() => return None,
         };
         let attempt = Attempt { generation: committer.get_generation(), ..self.attempt.clone() };
+        committer.yield_to_standby().await;
         let ((reply, credit), times) = committer.submit(attempt).await?;
         record_committer_times(times);
         self.router.flow.apply_credit(
@@ -160,9 +166,7 @@ impl Delivery<'_> {
     }
 
     async fn run_fallback(&self) -> Reply {
-        let Some(watcher) = self.router.join_watcher(&self.stored.head) else {
-            return Reply::NotCommitter;
-        };
+        let watcher = self.router.join_watcher(&self.stored.head, true);
         let store_route = async {
             tokio::select! {
                 biased;

@@ -5,8 +5,6 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
-use futures::FutureExt;
-use futures::future::BoxFuture;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 use zograph_store::{ETag, SwapOutcome, compute_backoff, encode_object};
@@ -16,25 +14,13 @@ use crate::committer::Committer;
 use crate::context::REQUEST_TIMEOUT;
 use crate::format::{Epoch, Head, Role, StagedIntent, StoredHead};
 use crate::heads::Recovery;
-use crate::peer::{EpochWatch, PeerRequest};
+use crate::peer::{FailureDetector, PeerRequest};
 use crate::{Counter, Error, ErrorCode, Result};
 
 const MAX_SWAP_TRIES: u32 = 12;
 
 /// A claim stages this many intents for the first record: its put, and one hedge.
 const RESERVED_INTENT_COUNT: u64 = 2;
-
-impl EpochWatch for Router {
-    fn watch_epoch(self: Arc<Self>, head: &Head) -> BoxFuture<'static, ()> {
-        let watcher = self.join_watcher(head);
-        async move {
-            if let Some(watcher) = watcher {
-                watcher.wait_for_epoch_end().await;
-            }
-        }
-        .boxed()
-    }
-}
 
 impl Router {
     /// Tries to replace `observed`, or to create the head. On success the role has an owner or the
@@ -61,6 +47,9 @@ impl Router {
         let acquisition = async move {
             router.log.is_urgent.store(true, Ordering::Relaxed);
             let result = router.start_epoch(epoch, observed).await;
+            if !matches!(result, Ok(Some(_))) {
+                router.log.take_recovered_batches(epoch);
+            }
             if let Ok(Some(committer)) = result {
                 let _ = sender.send(Ok(()));
                 committer.wait_for_end().await;
@@ -89,15 +78,21 @@ impl Router {
             Some(stored) => stored.head.clone(),
             None => Head::new(self.heads.choose_database_id()?),
         };
-        let mut recovery = None;
+        let (mut recovery, start) = (None, Instant::now());
         if matches!(head.role, Role::Held { .. }) {
             self.heads.ensure_marker(&head).await?;
-            recovery = Some(self.heads.finish_intents(&mut head).await?);
-            // Checking last keeps the window in which two processes both swap short.
-            self.heads.read_head().await?;
+            let finished = recovery.insert(self.heads.finish_intents(&mut head).await?);
+            // Checking last keeps the window in which two processes both swap short. A standby's only
+            // rival is the last swap of a committer that has exited just now.
+            let has_no_rival =
+                |detector: &FailureDetector, _| detector.is_standby() && !detector.is_refused();
+            if !self.peers.committer.query_detector(head.epoch, has_no_rival) {
+                self.heads.read_head().await?;
+            }
             if self.heads.has_advanced(head.sequence) {
                 return Ok(None);
             }
+            self.log.set_recovered_batches(epoch, std::mem::take(&mut finished.batches));
         }
         if let Some(stored) = observed.clone() {
             let router = self.clone();
@@ -124,6 +119,7 @@ impl Router {
                 last_position: position + 1,
             }));
         }
+        let start_times = [start, Instant::now()];
         let Some(stored) = self.swap_first_head(head, observed.as_deref()).await? else {
             self.scope.increment_counter(Counter::FailedSwaps);
             return Ok(None);
@@ -137,7 +133,9 @@ impl Router {
         let committer = Committer::start(self.heads.clone(), self.view.clone(), stored.clone());
         self.role.install_committer(committer.clone());
         match recovery.zip(observed) {
-            Some((recovery, replaced)) => self.report_takeover(&recovery, replaced, &stored),
+            Some((recovery, replaced)) => {
+                self.report_takeover(&recovery, replaced, &stored, start_times)
+            }
             None => self.scope.increment_counter(Counter::Claims),
         }
         Ok(Some(committer))
@@ -236,6 +234,7 @@ impl Router {
         recovery: &Recovery,
         replaced: Arc<StoredHead>,
         stored: &StoredHead,
+        [recovery_start, swap_start]: [Instant; 2],
     ) {
         let counters = &self.scope.context.counters;
         counters.increment(Counter::Takeovers);
@@ -247,6 +246,8 @@ impl Router {
             intents_finished = recovery.finished_count,
             intents_undone = recovery.undone_count,
             commits_finished = stored.head.state.version - replaced.head.state.version,
+            recovery_ms = (swap_start - recovery_start).as_millis(),
+            swap_ms = swap_start.elapsed().as_millis(),
             "took over the committer role"
         );
         let request =

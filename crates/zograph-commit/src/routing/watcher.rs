@@ -1,52 +1,69 @@
-//! Feeds the failure detector while requests are late, and takes over if it says so.
+//! Feeds the failure detector while requests are late or heartbeats are missing, and takes over if it says so.
 //!
 //! All slow requests of a process share one watcher. If each polled and retried by itself, a short
 //! stall at a high rate would cost enough CPU and store requests to make it permanent.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use futures::FutureExt;
+use futures::future::BoxFuture;
 use tokio::time::{Instant, sleep, timeout};
-use zograph_store::Task;
+use zograph_store::{Task, encode_object};
 
 use super::Router;
 use super::outbox::Outbox;
-use crate::format::Head;
-use crate::heads::POLL_INTERVAL;
+use crate::format::{Head, StoredHead};
 use crate::observable::Observable;
-use crate::peer::{Event, FailureDetector, Health, scale_timeout};
+use crate::operations::Attempt;
+use crate::peer::{EpochWatch, Event, FailureDetector, HeadSample, Health, scale_timeout};
 
 const CHECK_INTERVAL: Duration = scale_timeout(50);
-/// A head read that is slower is overtaken by another. The limit doubles each time.
-const FIRST_POLL_TIMEOUT: Duration = scale_timeout(150);
-const MAX_POLL_TIMEOUT: Duration = scale_timeout(1000);
+/// A head read or a probe that is slower is given up. The limit doubles each time.
+const FIRST_READ_TIMEOUT: Duration = scale_timeout(150);
+const FIRST_PROBE_TIMEOUT: Duration = scale_timeout(500);
+const MAX_STORE_TIMEOUT: Duration = scale_timeout(2000);
 
 struct Shared {
     router: Arc<Router>,
     /// A head of the watched epoch.
     head: Head,
     outbox: Outbox,
+    has_late_request: AtomicBool,
     needs_store_route: Observable<bool>,
     has_epoch_ended: Observable<bool>,
 }
 
-/// The watcher of one epoch. It stops when the last request drops it.
-pub(super) struct Watcher {
+/// The watcher of one epoch. It stops when the last user drops it.
+pub(crate) struct Watcher {
     shared: Arc<Shared>,
     _task: Task<()>,
 }
 
+impl EpochWatch for Router {
+    fn watch_epoch(self: Arc<Self>, head: &Head) -> BoxFuture<'static, ()> {
+        let watcher = self.join_watcher(head, true);
+        async move { watcher.wait_for_epoch_end().await }.boxed()
+    }
+}
+
 impl Router {
-    /// The watcher of the epoch of `head`, started if necessary; `None` if a later epoch is known.
-    pub(super) fn join_watcher(self: &Arc<Self>, head: &Head) -> Option<Arc<Watcher>> {
+    /// The watcher of the epoch of `head`, started if necessary. Only a request that waits for the
+    /// committer, `is_late_request`, makes a head that does not advance a stall.
+    pub(crate) fn join_watcher(
+        self: &Arc<Self>,
+        head: &Head,
+        is_late_request: bool,
+    ) -> Arc<Watcher> {
         let mut current = self.watcher.lock();
-        if !self.peers.committer.record_event(head.epoch, Event::LateRequest) {
-            return None;
-        }
         let running = current.1.upgrade().filter(|_| current.0 == head.epoch);
         let watcher = running.unwrap_or_else(|| Arc::new(Watcher::start(self, head)));
-        *current = (head.epoch, Arc::downgrade(&watcher));
-        Some(watcher)
+        if current.0.sequence <= head.epoch.sequence {
+            *current = (head.epoch, Arc::downgrade(&watcher));
+        }
+        watcher.shared.has_late_request.fetch_or(is_late_request, Relaxed);
+        watcher
     }
 }
 
@@ -56,6 +73,7 @@ impl Watcher {
             router: router.clone(),
             head: head.clone(),
             outbox: Outbox::default(),
+            has_late_request: AtomicBool::new(false),
             needs_store_route: Observable::new(false),
             has_epoch_ended: Observable::new(false),
         });
@@ -93,17 +111,18 @@ impl Shared {
 
     async fn run(self: Arc<Self>) {
         let epoch = self.head.epoch;
-        let await_standby = async {
-            self.router.peers.await_standby_takeover(&self.head).await;
+        let poll_standby = async {
+            self.router.peers.poll_standby(&self.head).await;
             std::future::pending().await
         };
         self.record_event(Event::WatchEnd);
         tokio::select! {
             biased;
             () = self.router.heads.wait_for_epoch_end(epoch) => {}
-            () = await_standby => {}
+            () = poll_standby => {}
             () = self.check_link() => {}
             () = self.check_progress() => {}
+            () = self.probe_store() => {}
             () = self.outbox.run(&self.router, epoch) => {}
         }
         // The first head of an epoch still has the replies of the previous one.
@@ -130,36 +149,63 @@ impl Shared {
 
     async fn check_progress(&self) {
         let (router, epoch) = (&self.router, self.head.epoch);
-        let mut poll_timeout = FIRST_POLL_TIMEOUT;
+        let (committer, mut read_timeout) = (&router.peers.committer, FIRST_READ_TIMEOUT);
         loop {
-            let mut delay = POLL_INTERVAL;
-            let read = timeout(poll_timeout, router.heads.poll_head(CHECK_INTERVAL)).await;
-            poll_timeout = match read {
-                Ok(_) => FIRST_POLL_TIMEOUT,
-                Err(_) => {
-                    self.record_event(Event::SlowHeadRead);
-                    MAX_POLL_TIMEOUT.min(poll_timeout * 2)
-                }
+            let start = Instant::now();
+            let read = match committer.is_standby(epoch) {
+                true => timeout(read_timeout, router.heads.read_head()).await,
+                false => timeout(read_timeout, router.heads.poll_head(CHECK_INTERVAL)).await,
+            };
+            read_timeout = match read {
+                Ok(_) => FIRST_READ_TIMEOUT,
+                Err(_) => MAX_STORE_TIMEOUT.min(read_timeout * 2),
             };
             if let Ok(Ok(Some(stored))) = read {
                 if !stored.head.is_held_by(epoch) {
                     return;
                 }
-                self.record_event(router.peers.describe_head(&stored.head));
-                if self.outbox.is_ignored() {
-                    self.record_event(Event::IgnoredSubmission);
-                }
+                self.record_head(&stored);
                 self.update_route();
                 if self.query_detector(|detector, now| detector.get_health(now) == Health::Failed) {
                     router.take_over(stored).await;
-                    self.record_event(Event::WatchEnd);
-                    delay = CHECK_INTERVAL;
-                } else if let Some(time) = self.query_detector(FailureDetector::get_failure_time) {
-                    // A timer's resolution, so that the loop always yields.
-                    delay = (time - Instant::now()).clamp(Duration::from_millis(1), delay);
                 }
+            } else {
+                sleep(CHECK_INTERVAL).await;
             }
-            sleep(delay).await;
+            // A timer's resolution, so that the loop always yields.
+            sleep(Duration::from_millis(1)).await;
+            committer.wait_until(epoch, |it, now| Some(it.get_read_time(start, now))).await;
+        }
+    }
+
+    fn record_head(&self, stored: &StoredHead) {
+        self.record_event(Event::Head(HeadSample {
+            sequence: stored.head.sequence,
+            version: stored.head.state.version,
+            read_latency: self.router.heads.get_last_read_latency(),
+            put_latency: self.router.scope.store().get_median_put_latency(),
+            has_late_request: self.has_late_request.load(Relaxed),
+            has_ignored_submission: self.outbox.is_ignored(),
+        }));
+    }
+
+    /// Times puts of an empty submission, which tell a stalled committer from a slow store.
+    async fn probe_store(&self) {
+        let (scope, epoch) = (&self.router.scope, self.head.epoch);
+        let (prefix, mut put_timeout) =
+            (scope.name().format_inbox_prefix(epoch), FIRST_PROBE_TIMEOUT);
+        loop {
+            self.router.peers.committer.wait_until(epoch, FailureDetector::get_probe_time).await;
+            let (key, start) =
+                (format!("{prefix}{:016x}", scope.runtime().generate_u64()), Instant::now());
+            let put = scope.store().put_immutable(&key, encode_object(&Vec::<Attempt>::new()));
+            let result = timeout(put_timeout, put).await;
+            if result.is_err() {
+                put_timeout = MAX_STORE_TIMEOUT.min(put_timeout * 2);
+            }
+            self.record_event(Event::ProbePut(
+                matches!(result, Ok(Ok(_))).then(|| start.elapsed()),
+            ));
         }
     }
 }

@@ -8,7 +8,7 @@ use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 use zograph::MAIN_BRANCH;
 use zograph_commit::Counter;
-use zograph_sim::environment::{Partition, ProcessId, StoreFault, StoreOperation};
+use zograph_sim::environment::{ClusterOptions, Partition, ProcessId, StoreFault, StoreOperation};
 use zograph_sim::workload::{Response, Session};
 
 use crate::scenario::*;
@@ -150,6 +150,43 @@ fn the_standby_alone_replaces_a_failed_committer_in_time() {
     }
 }
 
+/// The committer's own clients keep its head advancing, against which the standby's swap would lose.
+#[test]
+fn the_standby_replaces_a_committer_that_only_its_own_clients_reach() {
+    run_scenario(6, create_options(SERVER_COUNT), move |session| async move {
+        let [committer, standby, _] = start_followers(&session).await;
+        let healthy = Vec::from_iter((0..SERVER_COUNT).filter(|index| *index != committer));
+        let fault = async {
+            sleep(session.random().sample_duration(2200..=2400)).await;
+            inject_fault(&session, committer, Fault::Partition).await;
+        };
+        let own_clients = [committer];
+        let (samples, own_samples, ()) = futures::join!(
+            offer_load(&session, &healthy, Duration::from_millis(2), 2600),
+            offer_load(&session, &own_clients, Duration::from_millis(20), 160),
+            fault
+        );
+        let latencies = [samples, own_samples].map(|samples| get_max_latency(&samples));
+        println!("Partition with own clients: {latencies:?}");
+        assert!(latencies[0] < Duration::from_millis(750), "{latencies:?}");
+        assert_eq!(session.cluster.find_committer(MAIN_BRANCH), Some(standby));
+        session.cluster.network.heal();
+    });
+}
+
+#[test]
+fn a_server_without_a_write_during_a_takeover_learns_of_it_from_the_standby() {
+    run_scenario(3, create_options(SERVER_COUNT), move |session| async move {
+        let roles = start_followers(&session).await;
+        let others = Vec::from_iter((0..SERVER_COUNT).filter(|index| !roles.contains(index)));
+        inject_fault(&session, roles[0], Fault::Pause).await;
+        offer_load(&session, &others[..1], WRITE_INTERVAL, 100).await;
+        let latency = get_max_latency(&offer_load(&session, &others[1..], Duration::ZERO, 4).await);
+        assert!(latency < Duration::from_millis(250), "{latency:?}");
+        heal_servers(&session, &roles[..1], Fault::Pause);
+    });
+}
+
 #[test]
 fn any_waiter_takes_over_if_the_standby_fails_too() {
     for fault in [Fault::Kill, Fault::Pause] {
@@ -253,5 +290,37 @@ fn the_standby_does_not_take_over_while_the_store_is_slow_for_everyone() {
             futures::join!(offer_load(&session, &servers, WRITE_INTERVAL, 300), brownout);
             assert_eq!(session.cluster.find_committer(MAIN_BRANCH), Some(committer));
         });
+    }
+}
+
+#[test]
+fn nobody_takes_over_during_a_brownout_of_the_store_or_after_it() {
+    use StoreFault::{Drop, Fail, Stall, Throttle};
+    // With a standby, with too few commits for one, and without peer connections.
+    for (interval_ms, store_only_count) in [(20, 0), (200, 0), (50, SERVER_COUNT)] {
+        for (fault, hits_gets) in
+            [(Drop, false), (Drop, true), (Fail, false), (Throttle, true), (Stall, false)]
+        {
+            let options = ClusterOptions { store_only_count, ..create_options(SERVER_COUNT) };
+            run_scenario(2, options, move |session| async move {
+                let (cluster, servers) = (&session.cluster, Vec::from_iter(0..SERVER_COUNT));
+                let brownout = async {
+                    sleep(Duration::from_secs(4)).await;
+                    let takeover_count = cluster.sum_counter(Counter::Takeovers);
+                    cluster.store.set_interceptor(move |request| {
+                        (hits_gets || is_write(request)).then_some(fault)
+                    });
+                    sleep(session.random().sample_duration(1500..=4500)).await;
+                    cluster.store.clear_interceptor();
+                    takeover_count
+                };
+                let interval = Duration::from_millis(interval_ms.into());
+                let load = offer_load(&session, &servers, interval, 10_000 / interval_ms);
+                let (samples, takeover_count) = futures::join!(load, brownout);
+                get_max_latency(&samples);
+                let case = format!("{fault:?}, {hits_gets}, {interval_ms} ms");
+                assert_eq!(cluster.sum_counter(Counter::Takeovers), takeover_count, "{case}");
+            });
+        }
     }
 }

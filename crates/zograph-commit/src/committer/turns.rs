@@ -24,6 +24,8 @@ struct Contention<Waiter> {
     /// That winner may have read the next version and taken the turn of a loser that is yet to
     /// arrive, so the losers of this turn keep the front of the queue.
     is_turn_taken: bool,
+    /// The conflicts of taken turns that are not yet published. The next turn may start before that.
+    displaced_count: usize,
     /// When the present turn ends unused.
     deadline: Instant,
     release_count: usize,
@@ -54,7 +56,7 @@ impl<Waiter> Turns<Waiter> {
         waiter: Waiter,
         deadline: Instant,
     ) {
-        let Some(Contention { losers, is_turn_taken, .. }) = self.0.get_mut(&row) else {
+        let Some(Contention { losers, displaced_count, .. }) = self.0.get_mut(&row) else {
             let (losers, winners) = Default::default();
             self.0.insert(
                 row,
@@ -63,15 +65,18 @@ impl<Waiter> Turns<Waiter> {
                     winners,
                     is_winner_retrying: false,
                     is_turn_taken: false,
+                    displaced_count: 0,
                     deadline,
                     release_count: 1,
                 },
             );
             return;
         };
+        let is_displaced = *displaced_count > 0;
+        *displaced_count -= usize::from(is_displaced);
         if let Some((_, waiters)) = losers.iter_mut().find(|(other, _)| other == write_id) {
             waiters.push(waiter);
-        } else if *is_turn_taken && losers.len() < MAX_QUEUED_LOSERS {
+        } else if is_displaced && losers.len() < MAX_QUEUED_LOSERS {
             losers.push_front((write_id.to_owned(), vec![waiter]));
         } else if losers.len() < MAX_QUEUED_LOSERS {
             losers.push_back((write_id.to_owned(), vec![waiter]));
@@ -90,7 +95,10 @@ impl<Waiter> Turns<Waiter> {
 
     /// Records that a conflict on a guard of `row` is sequenced.
     pub(super) fn record_conflict(&mut self, row: u64) {
-        self.0.entry(row).and_modify(|contention| contention.is_winner_retrying = false);
+        self.0.entry(row).and_modify(|contention| {
+            contention.displaced_count += usize::from(contention.is_turn_taken);
+            contention.is_winner_retrying = false;
+        });
     }
 
     /// Takes a published commit, and starts the turn of the first loser.

@@ -5,7 +5,7 @@ use anyhow::Result;
 use crate::check::{CheckOptions, run_check};
 use crate::report::Report;
 use crate::scenarios::{
-    branches, bulk, cold_start, commits, compaction, day, naive, neighbours, reads,
+    branches, bulk, cold_start, commits, compaction, day, naive, neighbours, read_mix, reads,
 };
 use crate::versions;
 
@@ -33,6 +33,8 @@ enum Command {
     Naive(naive::NaiveOptions),
     /// Open-loop reads with warm caches, of the latest version or a stated one.
     Reads(reads::ReadsOptions),
+    /// Commits beside a mix of reads and queries, at several read rates in turn.
+    ReadMix(read_mix::ReadMixOptions),
     /// The first answer and cold reads of new server processes.
     ColdStart(cold_start::ColdStartOptions),
     /// Commit latency and cold starts, before and after a long history.
@@ -67,6 +69,7 @@ impl Arguments {
             Command::Neighbours(options) => neighbours::run_neighbours(options).await,
             Command::Naive(options) => naive::run_naive(options).await,
             Command::Reads(options) => reads::run_reads(options).await,
+            Command::ReadMix(options) => read_mix::run_read_mix(options).await,
             Command::ColdStart(options) => cold_start::run_cold_start(options).await,
             Command::History(options) => cold_start::run_history(options).await,
             Command::Idle(options) => branches::run_idle(options).await,

@@ -1,14 +1,14 @@
 //! Open-loop commits on `main`, with optional reads, committer faults and overload.
 
 use std::num::NonZeroUsize;
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 
 use super::failover::{FailoverOptions, find_committer};
 use super::overload::{OverloadClients, add_overload};
 use super::takeovers::count_epochs;
-use super::{add_writes, parse_rate, parse_resend_delay, parse_seconds, warm_up};
+use super::{add_writes, parse_rate, parse_resend_delay, parse_seconds, wait_for_start, warm_up};
 use crate::api::RetryPolicy;
 use crate::http::PROXY_TIMEOUT;
 use crate::meter::Meter;
@@ -115,13 +115,4 @@ pub(crate) async fn run_commits(options: CommitsOptions) -> Result<Report> {
     }
     meter.finish(session.cluster(), "commit", commit_count, &mut report).await;
     session.finish(report).await
-}
-
-/// Waits until `lead_time` before `start_time`, if there is one.
-async fn wait_for_start(start_time: Option<u64>, lead_time: Duration) -> Result<()> {
-    let Some(start_time) = start_time else { return Ok(()) };
-    let end = Duration::from_secs(start_time).saturating_sub(lead_time);
-    let delay = end.checked_sub(UNIX_EPOCH.elapsed()?);
-    tokio::time::sleep(delay.context("--start-time is too early for the warm-up")?).await;
-    Ok(())
 }

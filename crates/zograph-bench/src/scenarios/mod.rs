@@ -10,13 +10,14 @@ mod failover;
 pub(crate) mod naive;
 pub(crate) mod neighbours;
 mod overload;
+pub(crate) mod read_mix;
 pub(crate) mod reads;
 mod takeovers;
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 
 use crate::api::RetryPolicy;
 use crate::open_loop::Sample;
@@ -44,6 +45,15 @@ fn parse_resend_delay(text: &str) -> Result<Duration> {
     let delay = parse_seconds(text)?;
     ensure!(delay >= Duration::from_millis(100), "the resend delay must be at least 0.1 seconds");
     Ok(delay)
+}
+
+/// Waits until `lead_time` before `start_time`, if there is one.
+async fn wait_for_start(start_time: Option<u64>, lead_time: Duration) -> Result<()> {
+    let Some(start_time) = start_time else { return Ok(()) };
+    let end = Duration::from_secs(start_time).saturating_sub(lead_time);
+    let delay = end.checked_sub(UNIX_EPOCH.elapsed()?);
+    tokio::time::sleep(delay.context("--start-time is too early for the warm-up")?).await;
+    Ok(())
 }
 
 /// Runs unmeasured writes and reads, so that connections are open and caches are filled.

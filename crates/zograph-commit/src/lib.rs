@@ -22,7 +22,7 @@
 //! | `followers` | Appoints followers, applies the log as one, and takes over as the standby |
 //! | `reader` | Resolves versions, and sends reads to followers |
 //! | `branch`, `peer_handler`, `node`, `listing` | The public handles |
-//! | `jobs`, `pins`, `retention`, `compaction` | Long operations, and what must stay readable |
+//! | `jobs`, `pins`, `retention`, `deletion_fence`, `compaction` | Long operations, and what must stay readable |
 //! | `collection`, `verification`, `backup` | Deletes, checks and copies the retained objects |
 //!
 //! This crate knows nothing of graphs: an [`Evaluator`] gives payloads their meaning.
@@ -33,6 +33,7 @@ mod collection;
 mod committer;
 mod compaction;
 mod context;
+mod deletion_fence;
 mod error;
 mod evaluator;
 mod flow;

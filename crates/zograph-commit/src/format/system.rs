@@ -18,7 +18,7 @@ pub const SEGMENT_TREE: TreeId = TreeId(3);
 pub const PIN_TREE: TreeId = TreeId(4);
 /// Holds the final status of each job, until the collector deletes it.
 pub const JOB_TREE: TreeId = TreeId(5);
-/// Holds the retention period, if the branch name has its own.
+/// Holds the retention period, if the branch name has its own, and the deletion fence.
 pub const SETTING_TREE: TreeId = TreeId(6);
 /// The first user tree, reserved for the schema.
 pub const CATALOG_TREE: TreeId = TreeId(16);

@@ -14,6 +14,8 @@ use crate::format::{
 use crate::state::compute_order;
 use crate::{COLLECTION_JOB_KIND, Error, ErrorCode, Result, Transaction};
 
+pub(crate) const DELETION_FENCE_KEY: Bytes = Bytes::from_static(b"deletion-fence");
+
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum MaintenanceOperation {
     RequestCheckpoint,
@@ -31,6 +33,7 @@ pub(crate) enum MaintenanceOperation {
     Expiry(ExpiryOperation),
     DeleteSegments(Vec<Bytes>),
     SetRetention(Option<Duration>),
+    RaiseDeletionFence,
 }
 
 /// What protects the output files of a rewrite from the collector.
@@ -77,6 +80,10 @@ impl MaintenanceOperation {
             Self::SetRetention(retention) => {
                 transaction.put(SETTING_TREE, RETENTION_KEY, encode_row(retention));
                 ExpiryOperation::Cancel.decide(transaction);
+            }
+            Self::RaiseDeletionFence => {
+                let fence = transaction.snapshot().position() + 1;
+                transaction.put(SETTING_TREE, DELETION_FENCE_KEY, encode_row(&fence));
             }
         }
         Ok(Bytes::new())

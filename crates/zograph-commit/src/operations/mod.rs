@@ -11,7 +11,7 @@ mod writes;
 pub(crate) use expiry::{EXPIRY_JOB_KIND, ExpiryOperation, RETENTION_KEY};
 pub use job_status::{COLLECTION_JOB_KIND, JobRequest, JobState, JobStatus};
 pub(crate) use jobs::JobOperation;
-pub(crate) use maintenance::{MaintenanceOperation, RewriteWriter};
+pub(crate) use maintenance::{DELETION_FENCE_KEY, MaintenanceOperation, RewriteWriter};
 pub(crate) use pins::PinOperation;
 pub(crate) use request::{Attempt, Request, check_length};
 pub use request::{

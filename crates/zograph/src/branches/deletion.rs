@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use futures::future::try_join_all;
 use zograph_commit::{Error, ErrorCode, PinHolder, Result, Transaction};
 use zograph_graph::check_expected_version;
 
@@ -16,7 +17,7 @@ use crate::{
     history::{CommitDetails, describe_commit},
 };
 
-/// A checked deletion is tried again only after a concurrent commit that leaves the branch merged.
+/// A checked deletion is tried again after a concurrent commit or deletion that leaves it merged.
 const MAX_ATTEMPT_COUNT: usize = 3;
 const LOG_PAGE_LENGTH: usize = 100;
 
@@ -24,15 +25,19 @@ const LOG_PAGE_LENGTH: usize = 100;
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum MergeTargets {
     Existing,
-    /// Those that never expire. Two that have merged each other could otherwise expire at once.
+    /// Those that never expire, since an expiring one may discard its unmerged commits.
     Permanent,
 }
 
-pub(super) fn delete_branch(
+pub(super) async fn delete_branch(
     expected_version: Option<u64>,
+    expected_fence: Option<u64>,
     transaction: &mut Transaction,
 ) -> Result<()> {
     check_expected_version(expected_version, transaction)?;
+    if let Some(expected_fence) = expected_fence {
+        transaction.check_deletion_fence(expected_fence).await?;
+    }
     transaction.set_live(false);
     CommitDetails::new(CommitKind::DeleteBranch, Vec::new()).attach(transaction);
     Ok(())
@@ -41,6 +46,15 @@ pub(super) fn delete_branch(
 impl Database {
     /// Deletes a branch other than `main`. Its name can be used again, and its versions continue.
     pub async fn delete_branch(&self, request: DeleteBranchRequest) -> Result<WriteResponse> {
+        self.delete_merged_branch(request, MergeTargets::Existing).await
+    }
+
+    /// Without `force`, the commits of the branch must be merged into `targets`.
+    pub(super) async fn delete_merged_branch(
+        &self,
+        request: DeleteBranchRequest,
+        targets: MergeTargets,
+    ) -> Result<WriteResponse> {
         let DeleteBranchRequest { branch, expected_version, force, write_id, message, metadata } =
             request;
         if branch == MAIN_BRANCH {
@@ -53,19 +67,15 @@ impl Database {
             &("delete", expected_version),
         );
         if force {
-            return Ok(self
-                .submit_payload(&options, &Payload::Delete { expected_version })
-                .await?
-                .0);
+            let payload = Payload::Delete { expected_version, expected_fence: None };
+            return Ok(self.submit_payload(&options, &payload).await?.0);
         }
         options.validate()?;
         let mut attempt_count = 0;
         loop {
             attempt_count += 1;
-            let check = || self.check_merged(&branch, expected_version, MergeTargets::Existing);
-            let payload = match self.node().retry_read(check).await {
-                // The committer refuses the deletion if any commit has followed the check.
-                Ok(version) => Payload::Delete { expected_version: Some(version) },
+            let payload = match self.prepare_deletion(&branch, expected_version, targets).await {
+                Ok(payload) => payload,
                 Err(error) => return Ok(self.replay_or_refuse(&options, error).await?.0),
             };
             match self.submit_payload(&options, &payload).await {
@@ -76,13 +86,39 @@ impl Database {
         }
     }
 
-    /// Returns the latest version of `branch`, or a conflict if it has unmerged commits.
+    /// Returns a deletion that the committer refuses if the check has become outdated: by a commit,
+    /// or by the deletion of another branch that counts on this one. See `journal/branch-expiry.md`.
+    async fn prepare_deletion(
+        &self,
+        branch: &str,
+        expected_version: Option<u64>,
+        targets: MergeTargets,
+    ) -> Result<Payload> {
+        let (mut expected_fence, mut fenced_names) = (None, BTreeSet::new());
+        loop {
+            let check = || self.check_merged(branch, expected_version, targets);
+            let (version, target_names) = self.node().retry_read(check).await?;
+            if target_names.is_subset(&fenced_names) {
+                return Ok(Payload::Delete { expected_version: Some(version), expected_fence });
+            }
+            if expected_fence.is_none() {
+                expected_fence = Some(self.get_branch(branch)?.read_deletion_fence().await?);
+            }
+            let raise_fence =
+                async |name: &String| self.get_branch(name)?.raise_deletion_fence().await;
+            try_join_all(target_names.difference(&fenced_names).map(raise_fence)).await?;
+            fenced_names.extend(target_names);
+        }
+    }
+
+    /// Returns the latest version of `branch`, and the branches other than `main` that the check
+    /// counts on. Fails with a conflict if `branch` has unmerged commits.
     pub(super) async fn check_merged(
         &self,
         branch: &str,
         expected_version: Option<u64>,
         targets: MergeTargets,
-    ) -> Result<u64> {
+    ) -> Result<(u64, BTreeSet<String>)> {
         let state = self.open_state(branch, None).await?;
         let version = state.revision.version;
         check_expected_version(expected_version, &Transaction::read_only(state.snapshot.clone()))?;
@@ -111,7 +147,8 @@ impl Database {
                 }
             }
         }
-        Ok(version)
+        existence.retain(|name, exists| *exists && name != MAIN_BRANCH && name != branch);
+        Ok((version, existence.into_keys().collect()))
     }
 
     /// Adds the ancestors of `branch` to `merged`, and returns whether it is one of `targets`.

@@ -143,7 +143,7 @@ impl Database {
         dry_run: bool,
     ) -> Result<()> {
         let expected_version = Some(branch.version);
-        if !expiry.discard_unmerged {
+        if dry_run && !expiry.discard_unmerged {
             let check =
                 || self.check_merged(&branch.name, expected_version, MergeTargets::Permanent);
             self.node().retry_read(check).await?;
@@ -154,9 +154,10 @@ impl Database {
         let request = DeleteBranchRequest {
             branch: branch.name.clone(),
             expected_version,
+            force: expiry.discard_unmerged,
             message: Some(format!("Expired after {} s without a commit", expiry.idle_timeout_s)),
             ..DeleteBranchRequest::default()
         };
-        self.delete_branch(request).await.map(drop)
+        self.delete_merged_branch(request, MergeTargets::Permanent).await.map(drop)
     }
 }

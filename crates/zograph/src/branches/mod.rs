@@ -52,6 +52,7 @@ enum Payload {
     },
     Delete {
         expected_version: Option<u64>,
+        expected_fence: Option<u64>,
     },
     Restore {
         adoption: adoption::Adoption,
@@ -66,8 +67,8 @@ enum Payload {
 pub(crate) async fn evaluate(payload: Bytes, transaction: &mut Transaction) -> Result<Bytes> {
     match decode_payload(&payload)? {
         Payload::Create { branch, fork } => lifecycle::create_branch(&branch, fork, transaction)?,
-        Payload::Delete { expected_version } => {
-            deletion::delete_branch(expected_version, transaction)?;
+        Payload::Delete { expected_version, expected_fence } => {
+            deletion::delete_branch(expected_version, expected_fence, transaction).await?;
         }
         Payload::Restore { adoption, expected_version } => {
             lifecycle::restore_version(adoption, expected_version, transaction).await?;

@@ -119,6 +119,32 @@ async fn deletion_and_concurrent_commit_never_both_succeed() {
     assert_eq!(outcomes.len(), 2);
 }
 
+#[tokio::test(start_paused = true)]
+async fn concurrent_deletions_keep_a_branch_that_has_the_commits() {
+    let mut deleted_counts = std::collections::BTreeSet::new();
+    for seed in 0..60 {
+        let harness = Harness::create(seed).await;
+        let branches = &["a", "b", "c"][..2 + seed as usize % 2];
+        fork_and_commit(&harness, "a", "main").await;
+        for pair in branches.windows(2) {
+            harness.fork(pair[1], "main").await;
+            harness.merge(pair[0], pair[1], "fail").await.unwrap();
+        }
+        let delete = async |(index, branch): (usize, &&str)| {
+            for _ in 0..(index + seed as usize / 2) % branches.len() * (seed * seed) as usize / 8 {
+                tokio::task::yield_now().await;
+            }
+            let outcome = delete_if_merged(&harness, branch).await;
+            outcome.map_err(|error| assert_eq!(error.code, ErrorCode::Conflict, "{error}"))
+        };
+        let outcomes = futures::future::join_all(branches.iter().enumerate().map(delete)).await;
+        let deleted_count = outcomes.iter().flatten().count();
+        assert!(deleted_count < branches.len(), "seed {seed}: every branch was deleted");
+        deleted_counts.insert(deleted_count);
+    }
+    assert!(deleted_counts.contains(&2), "{deleted_counts:?}");
+}
+
 async fn create_expiring(harness: &Harness, branch: &str, discard_unmerged: bool) {
     let request =
         json!({"branch": branch, "idle_timeout_s": 100, "discard_unmerged": discard_unmerged});

@@ -17,6 +17,10 @@ mod rows;
 pub mod scip;
 mod text;
 
+pub use columnar::{
+    ARROW_MESSAGE_MARKER, ArrowMessage, ArrowStreamEncoder, build_batch, build_scalar_array,
+    find_arrow_message,
+};
 pub use digest::{InputDigest, PART_BYTES, PartId, SharedHasher};
 pub use input::{Chunk, Input, InputReader, RowSink, Source};
 pub use location::Locator;

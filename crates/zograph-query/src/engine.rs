@@ -5,16 +5,16 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, mpsc};
 use zograph_commit::{Error, ErrorCode};
-use zograph_graph::{Graph, Schema};
+use zograph_graph::Graph;
 use zograph_store::Runtime;
 
 use crate::alter::apply_schema_statement;
 use crate::bind::bind_plan;
 use crate::catalog::Catalog;
 use crate::error::{Reason, Result};
-use crate::execute::State;
+use crate::execute::{RowBatch, RowSink, State};
 use crate::function::procedure::{Procedure, list_builtin_procedures};
 use crate::limits::{Limits, MEBIBYTE};
 use crate::memory::Memory;
@@ -174,9 +174,36 @@ impl Engine {
             let message = Box::pin(apply_schema_statement(change, graph)).await?;
             return Ok(QueryOutput::from_message(&message));
         }
-        self.run_query(statement, parameters, graph, limits, seed)
+        self.run_query(statement, parameters, graph, limits, seed, None)
             .await
             .map_err(|error| error.into_error(&statement.text))
+    }
+
+    /// Like [`Self::execute`] for a read, whose rows go to `sender` in batches. The limits on the
+    /// time and on the result apply to each batch.
+    pub async fn stream_rows(
+        &self,
+        statement: &Arc<Statement>,
+        parameters: Parameters<'_>,
+        graph: &mut Graph<'_>,
+        limits: Limits,
+        seed: u64,
+        sender: mpsc::Sender<RowBatch>,
+    ) -> Result<(), Error> {
+        let run = async {
+            let plan = self.get_plan(statement, graph).await?;
+            let columns =
+                plan.query.columns.iter().cloned().zip(plan.list_column_types()).collect();
+            let mut sink = RowSink { sender, columns };
+            let row_sink = (statement.syntax.mode == Mode::Rows).then(|| sink.clone());
+            let output =
+                self.run_query(statement, parameters, graph, limits, seed, row_sink).await?;
+            if statement.syntax.mode != Mode::Rows {
+                sink.columns = output.columns.into_iter().map(|name| (name, None)).collect();
+            }
+            sink.send_last(output.rows).await
+        };
+        run.await.map_err(|error| error.into_error(&statement.text))
     }
 
     async fn run_query(
@@ -186,14 +213,14 @@ impl Engine {
         graph: &mut Graph<'_>,
         limits: Limits,
         seed: u64,
+        sink: Option<RowSink>,
     ) -> Result<QueryOutput> {
-        let runtime = graph.transaction().snapshot().tables().store().runtime();
-        let plan = self.get_plan(statement, graph.schema(), runtime).await?;
+        let plan = self.get_plan(statement, graph).await?;
         let mode = statement.syntax.mode;
         let mut profiles = None;
         if mode != Mode::Explain {
-            let budget = graph.transaction().snapshot().tables().memory();
-            let memory = Memory::new(budget, limits.memory_bytes);
+            let tables = graph.transaction().snapshot().tables();
+            let memory = Memory::new(tables.memory(), limits.memory_bytes);
             let mut values = Vec::with_capacity(plan.parameters.len());
             for parameter in &plan.parameters {
                 let value = parameters.get_value(parameter)?;
@@ -201,8 +228,9 @@ impl Engine {
                 values.push(value);
             }
             let profiled_count = (mode == Mode::Profile).then_some(plan.allocator.operator_count);
-            let state =
-                State::new(values, memory, seed, profiled_count, runtime.read_wall_clock_ms());
+            let start_time_ms = tables.store().runtime().read_wall_clock_ms();
+            let mut state = State::new(values, memory, seed, profiled_count, start_time_ms);
+            state.sink = sink;
             let rows = state.run_plan(&plan, graph, limits).await?;
             if mode == Mode::Rows {
                 return Ok(QueryOutput { columns: plan.query.columns.clone(), rows });
@@ -213,12 +241,9 @@ impl Engine {
         Ok(QueryOutput { columns, rows })
     }
 
-    async fn get_plan(
-        &self,
-        statement: &Arc<Statement>,
-        schema: &Arc<Schema>,
-        runtime: &Runtime,
-    ) -> Result<Arc<Plan>> {
+    async fn get_plan(&self, statement: &Arc<Statement>, graph: &Graph<'_>) -> Result<Arc<Plan>> {
+        let (schema, runtime) =
+            (graph.schema(), graph.transaction().snapshot().tables().store().runtime());
         if let Some(plan) =
             statement.plans.lock().iter().find(|plan| Arc::ptr_eq(&plan.catalog.schema, schema))
         {

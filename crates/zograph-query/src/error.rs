@@ -49,6 +49,7 @@ pub(crate) enum Reason {
     ProcedureNotFound,
     RelationshipUniquenessViolation,
     RequiresDirectedRelationship,
+    ResultTooLarge,
     SingleLabelRequired,
     UndefinedVariable,
     UnexpectedSyntax,
@@ -75,7 +76,7 @@ impl Reason {
     /// Creates an error without a position.
     pub(crate) fn to_error(self, message: impl Into<String>) -> QueryError {
         let code = match self {
-            Self::LimitExceeded => ErrorCode::LimitExceeded,
+            Self::LimitExceeded | Self::ResultTooLarge => ErrorCode::LimitExceeded,
             _ => ErrorCode::InvalidRequest,
         };
         let error = Error::new(code, message);

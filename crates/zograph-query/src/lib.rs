@@ -16,15 +16,20 @@ mod memory;
 mod parameters;
 mod parse;
 mod plan;
+mod result_type;
 mod types;
 mod value;
 
 pub use alter::MAX_INLINE_INDEX_ROWS;
 pub use engine::{Engine, EngineOptions, QueryOutput, Statement};
+pub use execute::RowBatch;
 pub use function::procedure::{Procedure, ProcedureBody};
 pub use limits::Limits;
 pub use parameters::Parameters;
 pub use parse::schema::IndexDefinition;
 pub use parse::split_statements;
+pub use result_type::ResultType;
 pub use types::Kinds;
-pub use value::{Collection, DateTime, Duration, Entity, Entries, Path, Value, annotate_list};
+pub use value::{
+    Collection, DateTime, Duration, Entity, Entries, Path, Value, annotate_list, hash_value,
+};

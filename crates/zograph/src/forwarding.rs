@@ -24,6 +24,7 @@ use crate::branches::{
     RowHistoryResponse,
 };
 use crate::query::QueryRequest;
+use crate::stream::QueryStreamRequest;
 use crate::{
     Database, LogRequest, LogResponse, MemoryClass, ReadOperation, ReadRequest, TablesRequest,
     TablesResponse, WriteReceiptRequest, WriteResponse, run_with_memory_budget,
@@ -96,6 +97,18 @@ impl FollowerRead for QueryRequest {
     }
 }
 
+impl FollowerRead for QueryStreamRequest {
+    const KIND: u8 = b'S';
+
+    fn get_route(&self) -> (&str, ReadRoute) {
+        (&self.branch, create_route(self.version, &(&self.query, &self.parameters), true))
+    }
+
+    async fn answer_locally(self, database: &Database) -> Result<Bytes> {
+        database.encode_single_batch(self).await
+    }
+}
+
 /// Implements [`FollowerRead`] for requests that one method of [`Database`] answers.
 macro_rules! define_follower_reads {
     ($($request:ty, $kind:literal, $method:ident, |$name:ident| $route:expr;)*) => {
@@ -116,6 +129,7 @@ macro_rules! define_follower_reads {
             match payload.split_first() {
                 Some((&ReadRequest::KIND, json)) => answer_json::<ReadRequest>(database, json).await,
                 Some((&QueryRequest::KIND, json)) => answer_json::<QueryRequest>(database, json).await,
+                Some((&QueryStreamRequest::KIND, json)) => answer_json::<QueryStreamRequest>(database, json).await,
                 $(Some(($kind, json)) => answer_json::<$request>(database, json).await,)*
                 _ => Err(Error::new(ErrorCode::Internal, "the forwarded read has an unknown kind")),
             }

@@ -40,6 +40,7 @@ pub mod query;
 mod read;
 mod response_memory;
 mod roles;
+pub mod stream;
 mod tables;
 mod write;
 

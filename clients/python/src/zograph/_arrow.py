@@ -1,9 +1,10 @@
-"""Conversions between Arrow and the JSON values of responses. Needs pyarrow."""
+"""Conversions of results and inputs to and from Arrow. Needs pyarrow."""
 
-import base64
 import itertools
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Iterable, Sequence
 from typing import IO, TYPE_CHECKING, Any
+
+import msgspec
 
 from ._json import NON_FINITE_FLOATS
 
@@ -16,52 +17,49 @@ try:
 except ImportError as error:
     raise ImportError("Arrow and pandas need pyarrow: install zograph[arrow]") from error
 
-_SCALAR_TYPES = {
-    "string": pa.string(),
-    "int64": pa.int64(),
-    "float64": pa.float64(),
-    "bool": pa.bool_(),
-    "bytes": pa.binary(),
-    "date": pa.date32(),
-    "timestamp": pa.timestamp("us", "UTC"),
-}
-_PARSERS: dict[str, Callable[[Any], Any]] = {"float64": float, "bytes": base64.b64decode}
 # The server parses the row groups of one file in parallel.
 _ROW_GROUP_LENGTH = 65_536
 
 
-def _map_scalars(parse: Callable[[Any], Any], values: Sequence[Any]) -> list[Any]:
-    def map_value(value: Any) -> Any:
-        if type(value) is list:
-            return _map_scalars(parse, value)
-        return None if value is None else parse(value)
-
-    return list(map(map_value, values))
+def assemble_table(header: bytes, batches: Sequence[pa.RecordBatch]) -> pa.Table:
+    """Returns the table of a stream whose first message is `header`."""
+    return pa.Table.from_batches(batches, pa.ipc.read_schema(pa.py_buffer(header)))
 
 
-def _build_array(values: Sequence[Any], type_name: str) -> pa.Array:
-    scalar_name = type_name.removeprefix("list<").removesuffix(">")
+def relax_schema(table: pa.Table) -> pa.Table:
+    """Returns `table` with the nullable fields that pyarrow gives its types by default."""
 
-    def wrap_type(scalar_type: pa.DataType) -> pa.DataType:
-        return scalar_type if scalar_name == type_name else pa.list_(scalar_type)
+    def relax_type(arrow_type: pa.DataType) -> pa.DataType:
+        return pa.list_(arrow_type.value_type) if pa.types.is_list(arrow_type) else arrow_type
 
-    arrow_type = wrap_type(_SCALAR_TYPES[scalar_name])
-    if scalar_name in ("date", "timestamp"):
-        return pa.array(values, wrap_type(pa.string())).cast(arrow_type)
-    if scalar_name in _PARSERS:
-        values = _map_scalars(_PARSERS[scalar_name], values)
-    return pa.array(values, arrow_type)
+    return table.cast(pa.schema([(field.name, relax_type(field.type)) for field in table.schema]))
 
 
-def build_typed_table(rows: Sequence[Mapping[str, Any]], types: Mapping[str, str]) -> pa.Table:
-    """Converts rows whose columns have the zograph `types`."""
-    return pa.table(
-        {name: _build_array([row[name] for row in rows], types[name]) for name in types}
-    )
+def _is_json(field: pa.Field) -> bool:
+    """Older releases of pyarrow do not know the extension type."""
+    name = (field.metadata or {}).get(b"ARROW:extension:name", b"").decode()
+    return str(getattr(field.type, "extension_name", name)) == "arrow.json"
 
 
-def concatenate_tables(tables: Sequence[pa.Table]) -> pa.Table:
-    return pa.concat_tables(tables)
+def _has_json(field: pa.Field) -> bool:
+    children = (field.type.field(index) for index in range(field.type.num_fields))
+    return _is_json(field) or any(map(_has_json, children))
+
+
+def _parse_json_values(value: Any, field: pa.Field) -> Any:
+    if value is None or not _has_json(field):
+        return value
+    if _is_json(field):
+        return msgspec.json.decode(value)
+    if isinstance(value, list):
+        return [_parse_json_values(item, field.type.value_field) for item in value]
+    return {name: _parse_json_values(item, field.type.field(name)) for name, item in value.items()}
+
+
+def reject_mixed_columns(table: pa.Table) -> pa.Table:
+    for field in filter(_has_json, table.schema):
+        raise TypeError(f"column {field.name!r} has values of different types")
+    return table
 
 
 def _normalize_values(values: list[Any]) -> list[Any]:
@@ -116,22 +114,41 @@ def convert_to_pandas(table: pa.Table) -> "pd.DataFrame":
     return frame
 
 
-def build_inferred_frame(columns: Sequence[str], rows: Sequence[Sequence[Any]]) -> "pd.DataFrame":
-    """Converts the rows of a query. Nested and mixed columns hold Python objects."""
+def _build_series(array: pa.Array | pa.ChunkedArray, field: pa.Field) -> Any:
     import pandas as pd
 
-    def build_series(name: str, values: list[Any]) -> Any:
+    if _has_json(field):
+        return pd.Series([_parse_json_values(it, field) for it in array.to_pylist()], dtype=object)
+    # On its way to pandas, a nested integer next to a null would become a float.
+    if pa.types.is_nested(field.type):
+        return pd.Series(array.to_pylist(), dtype=object)
+    return array.to_pandas(types_mapper=_select_pandas_type)
+
+
+def _assemble_frame(columns: Sequence[str], series: Iterable[Any]) -> "pd.DataFrame":
+    import pandas as pd
+
+    return pd.DataFrame(dict(enumerate(series))).set_axis(list(columns), axis="columns")
+
+
+def build_result_frame(table: pa.Table) -> "pd.DataFrame":
+    """Converts the Arrow result of a query. Nested and mixed columns hold Python objects."""
+    return _assemble_frame(table.column_names, map(_build_series, table.columns, table.schema))
+
+
+def build_inferred_frame(columns: Sequence[str], rows: Sequence[Sequence[Any]]) -> "pd.DataFrame":
+    """Like `build_result_frame`, for the rows of a query."""
+    import pandas as pd
+
+    def build_series(index: int, name: str) -> Any:
+        values = [row[index] for row in rows]
         try:
             array = _infer_array(name, values)
         except TypeError:
             return pd.Series(values, dtype=object)
-        # On its way to pandas, a nested integer next to a null would become a float.
-        if pa.types.is_nested(array.type):
-            return pd.Series(array.to_pylist(), dtype=object)
-        return array.to_pandas(types_mapper=_select_pandas_type)
+        return _build_series(array, pa.field(name, array.type))
 
-    series = {i: build_series(name, [row[i] for row in rows]) for i, name in enumerate(columns)}
-    return pd.DataFrame(series).set_axis(list(columns), axis="columns")
+    return _assemble_frame(columns, itertools.starmap(build_series, enumerate(columns)))
 
 
 def write_parquet(source: Any, file: IO[bytes]) -> None:

@@ -35,6 +35,20 @@ async def _prevent_resend(
         raise ReplyLostError(str(error)) from error
 
 
+class _AsyncioReader:
+    def __init__(self, response: aiohttp.ClientResponse) -> None:
+        self._response = response
+
+    async def read_chunk(self) -> bytes:
+        try:
+            return await self._response.content.readany()
+        except (aiohttp.ClientError, TimeoutError) as error:
+            raise ReplyLostError(str(error) or type(error).__name__) from error
+
+    def close(self) -> None:
+        self._response.close()
+
+
 class AsyncioTransport:
     """A transport for one event loop."""
 
@@ -65,15 +79,21 @@ class AsyncioTransport:
         headers: dict[str, str],
         body: bytes | None,
         timeout_s: float,
+        is_streamed: bool = False,
     ) -> Response:
         url = URL(origin + path, encoded=True)
         # aiohttp writes `bytes` in one call, which blocks the event loop for a large body.
         data = io.BytesIO(body) if body and len(body) > _MAX_UNSTREAMED_BYTES else body
         timeout = aiohttp.ClientTimeout(sock_connect=CONNECT_TIMEOUT_S, total=timeout_s)
+        if is_streamed:
+            timeout = aiohttp.ClientTimeout(sock_connect=CONNECT_TIMEOUT_S, sock_read=timeout_s)
         try:
-            async with self._get_session().request(
+            response = await self._get_session().request(
                 method, url, headers=headers, data=data, allow_redirects=False, timeout=timeout
-            ) as response:
+            )
+            if is_streamed and 200 <= response.status < 300:
+                return Response(response.status, None, b"", _AsyncioReader(response))
+            async with response:
                 content = await response.read()
         except (aiohttp.ClientError, TimeoutError) as error:
             raise ReplyLostError(str(error) or type(error).__name__) from error

@@ -11,6 +11,7 @@ from ._branches import BranchOperations
 from ._dispatch import Dispatcher
 from ._graph import GraphOperations
 from ._loads import LoadOperations
+from ._queries import QueryOperations
 from ._servers import ServerPool
 from ._session import Session
 from ._threads import run_coroutine
@@ -24,7 +25,9 @@ DEFAULT_URL = "http://127.0.0.1:7400"
 DEFAULT_REQUEST_TIMEOUT_S = 35.0
 
 
-class AsyncClient(GraphOperations, BranchOperations, LoadOperations, AdministrationOperations):
+class AsyncClient(
+    GraphOperations, QueryOperations, BranchOperations, LoadOperations, AdministrationOperations
+):
     """A client for one asyncio event loop, with the arguments of `Client`."""
 
     def __init__(
@@ -170,6 +173,10 @@ class Client:
     get_write_status = _wrap_call(AsyncClient.get_write_status)
     get_write = _wrap_call(AsyncClient.get_write)
     query = _wrap_call(AsyncClient.query)
+    iterate_query = _wrap_iterator(AsyncClient.iterate_query)
+    iterate_arrow = _wrap_iterator(AsyncClient.iterate_arrow)
+    query_arrow = _wrap_call(AsyncClient.query_arrow)
+    query_pandas = _wrap_call(AsyncClient.query_pandas)
     execute = _wrap_call(AsyncClient.execute)
     read = _wrap_call(AsyncClient.read)
     get_version = _wrap_call(AsyncClient.get_version)

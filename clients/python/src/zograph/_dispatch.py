@@ -4,13 +4,13 @@ import contextlib
 import math
 import time
 from copy import copy as copy_object
-from typing import NamedTuple, Self
+from typing import NamedTuple, Self, cast
 
 import msgspec
 
 from . import errors
 from ._servers import PROBE_INTERVAL_S, Server, ServerPool
-from ._transport import NotSentError, ReplyLostError, Response, Task, Transport
+from ._transport import BodyReader, NotSentError, ReplyLostError, Response, Task, Transport
 from .models import ErrorInfo
 
 _MAX_COPY_COUNT = 4
@@ -36,6 +36,7 @@ class Request(NamedTuple):
     wait_s: float = 0
     # Whether an error of one copy is the answer for all of them.
     is_read: bool = False
+    is_streamed: bool = False
 
 
 class Attempts:
@@ -105,7 +106,13 @@ class Dispatcher:
         path, timeout_s = server.path_prefix + request.path, self.request_timeout_s + request.wait_s
         try:
             response = await self.transport.send_request(
-                request.method, server.origin, path, headers, request.body, timeout_s
+                request.method,
+                server.origin,
+                path,
+                headers,
+                request.body,
+                timeout_s,
+                request.is_streamed,
             )
         except (NotSentError, ReplyLostError):
             server.failure_time = time.monotonic()
@@ -114,6 +121,19 @@ class Dispatcher:
         return response
 
     async def send_copy(self, server: Server, request: Request) -> bytes | _Failure:
+        outcome = await self._fetch_response(server, request)
+        return outcome if isinstance(outcome, _Failure) else outcome.body
+
+    async def open_stream(self, request: Request, attempts: Attempts) -> BodyReader:
+        """Sends one copy, since a second would run the whole query too."""
+        request = request._replace(is_streamed=True)
+        outcome = await self._fetch_response(self.pool.choose_server(()), request)
+        if isinstance(outcome, _Failure):
+            attempts.retry_after_s = outcome.retry_after_s
+            raise outcome.error
+        return cast(BodyReader, outcome.reader)
+
+    async def _fetch_response(self, server: Server, request: Request) -> Response | _Failure:
         self.pool.add_pending(server, 1)
         try:
             response = await self._exchange(server, request)
@@ -127,7 +147,7 @@ class Dispatcher:
             self.pool.add_pending(server, -1)
         self.pool.has_connected = True
         if 200 <= response.status < 300:
-            return response.body
+            return response
         failure = _parse_failure(response)
         cause = failure.error
         if cause.is_transient and cause.code != "write_in_progress" and not cause._is_timeout:

@@ -1,18 +1,16 @@
-"""Commits, reads and queries."""
+"""Commits and reads."""
 
 from collections.abc import AsyncIterator, Iterable, Mapping
 from datetime import datetime
-from functools import partial
 from typing import TYPE_CHECKING, Any, Unpack
 
 from msgspec import Struct
 
-from . import errors
-from ._annotations import annotate_parameters, decode_annotated
-from ._column_types import get_column_types
 from ._json import has_ambiguous_value
 from ._operations import Operations
-from .models import CommitInfo, QueryResult, ReadResult, Receipt, Row, TableInfo, WriteStatus
+from ._queries import fetch_table
+from ._streams import ArrowDecoder, ResultStream
+from .models import CommitInfo, ReadResult, Receipt, Row, TableInfo, WriteStatus
 from .mutations import Mutation, Record
 from .options import BranchOptions, SnapshotOptions, VersionOptions, WriteOptions
 
@@ -21,7 +19,6 @@ if TYPE_CHECKING:
     import pyarrow as pa
 
 _ROW_PAGE_LENGTH = 10_000
-_TABLE_PAGE_LENGTH = 100_000
 
 
 class _LogPage(Struct):
@@ -31,24 +28,6 @@ class _LogPage(Struct):
 
 class _Version(Struct):
     version: int
-
-
-def _build_statement(query: str, parameters: Record | None, typed_results: bool) -> dict[str, Any]:
-    """Unused fields are None, and so omitted, because a server of 0.1.0 refuses them."""
-    return {
-        "query": query,
-        "parameters": parameters,
-        "parameter_types": annotate_parameters(parameters),
-        "typed_results": typed_results or None,
-    }
-
-
-def _decode_rows(result: QueryResult) -> QueryResult:
-    for index, annotation in enumerate(result.column_types or ()):
-        values = decode_annotated([row[index] for row in result.rows], annotation)
-        for row, value in zip(result.rows, values, strict=True):
-            row[index] = value
-    return result
 
 
 class GraphOperations(Operations):
@@ -85,39 +64,6 @@ class GraphOperations(Operations):
     async def get_write(self, write_id: str, **options: Unpack[BranchOptions]) -> Receipt | None:
         """Returns the receipt of a committed write. After None, the write may still commit."""
         return await self._fetch_receipt(self._build_fields(options, write_id=write_id))
-
-    async def query(
-        self,
-        query: str,
-        parameters: Record | None = None,
-        *,
-        typed_results: bool = False,
-        **options: Unpack[SnapshotOptions],
-    ) -> QueryResult:
-        """Runs a query that only reads. `$name` in `query` refers to `parameters["name"]`.
-
-        With `typed_results`, the rows hold `bytes`, dates, datetimes and non-finite floats instead
-        of their JSON strings.
-        """
-        statement = _build_statement(query, parameters, typed_results)
-        fields = self._build_fields(options, **statement, read_only=True)
-        result = await self._session.fetch_json("POST", "/v1/query", fields, QueryResult)
-        return _decode_rows(result)
-
-    async def execute(
-        self,
-        query: str,
-        parameters: Record | None = None,
-        *,
-        typed_results: bool = False,
-        expected_version: int | None = None,
-        **options: Unpack[WriteOptions],
-    ) -> QueryResult:
-        """Runs a query that may write, as one commit. The arguments are as for `query`."""
-        statement = _build_statement(query, parameters, typed_results)
-        fields = self._build_fields(options, **statement, expected_version=expected_version)
-        result = await self._session.send_write("POST", "/v1/query", fields, QueryResult)
-        return _decode_rows(result)
 
     async def read(
         self, requests: Iterable[Mapping[str, Any]], **options: Unpack[SnapshotOptions]
@@ -184,20 +130,9 @@ class GraphOperations(Operations):
         """Returns all rows of `table`, with the Arrow types that match its columns."""
         from . import _arrow
 
-        branch, version = self._build_fields(options)["branch"], await self.get_version(**options)
-        types = get_column_types(await self.list_tables(branch=branch, version=version)).get(table)
-        if types is None:
-            raise errors.NotFoundError(f"table {table!r} does not exist")
-        request = {"op": "scan", "table": table, "limit": _TABLE_PAGE_LENGTH}
-        pages = [
-            await self._session.transport.run_blocking(
-                partial(_arrow.build_typed_table, rows, types)
-            )
-            async for rows in self._iterate_row_pages(
-                request, {"branch": branch, "version": version}
-            )
-        ]
-        return _arrow.concatenate_tables(pages)
+        fields = self._build_fields(options, table=table)
+        stream = ResultStream(self._session, "GET", "/v1/table-stream", fields, ArrowDecoder())
+        return _arrow.relax_schema(await fetch_table(stream))
 
     async def read_pandas(self, table: str, **options: Unpack[SnapshotOptions]) -> "pd.DataFrame":
         """Returns `read_arrow(table)` as a DataFrame whose integers and booleans are nullable."""

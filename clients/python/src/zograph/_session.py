@@ -13,6 +13,7 @@ from . import errors
 from ._dispatch import Attempts, Dispatcher, Race, Request
 from ._json import encode_json
 from ._servers import RANDOM
+from ._transport import BodyReader
 from .models import WriteStatus
 
 T = TypeVar("T")
@@ -71,6 +72,13 @@ class Session:
             message = f"the reply is not the expected JSON: {error}"
             raise errors.OutcomeUnknownError(message) from None
 
+    async def open_stream(self, request: Request, attempts: Attempts) -> BodyReader:
+        """Makes one attempt, and returns the unread body of its success."""
+        return await self._dispatcher.open_stream(request, attempts)
+
+    def has_retries(self) -> bool:
+        return self._retry_timeout_s > 0
+
     async def run_with_retries(
         self, run_attempt: Callable[[Attempts], Awaitable[T]], attempts: Attempts
     ) -> T:
@@ -106,11 +114,15 @@ class Session:
         self, request: Request, response_type: type[T], attempts: Attempts | None = None
     ) -> T:
         """Sends a request that has no effect, or the same effect however often it is sent."""
+        return await self.run_idempotent(
+            lambda attempts: self.send_once(request, response_type, attempts), attempts
+        )
+
+    async def run_idempotent(
+        self, run_attempt: Callable[[Attempts], Awaitable[T]], attempts: Attempts | None = None
+    ) -> T:
         try:
-            return await self.run_with_retries(
-                lambda attempts: self.send_once(request, response_type, attempts),
-                attempts or Attempts(),
-            )
+            return await self.run_with_retries(run_attempt, attempts or Attempts())
         except errors.OutcomeUnknownError as error:
             if error._is_timeout:
                 raise

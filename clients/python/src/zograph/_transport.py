@@ -19,12 +19,22 @@ T_co = TypeVar("T_co", covariant=True)
 
 CONNECT_TIMEOUT_S = 3.0
 _MAX_IDLE_CONNECTIONS = 256
+_CHUNK_BYTES = 256 << 10
+
+
+class BodyReader(Protocol):
+    async def read_chunk(self) -> bytes:
+        """Returns no bytes at the end of the body. Raises `ReplyLostError`."""
+
+    def close(self) -> None: ...
 
 
 class Response(NamedTuple):
     status: int
     retry_after: str | None
     body: bytes
+    # Replaces the body of a streamed success.
+    reader: BodyReader | None = None
 
 
 class NotSentError(Exception):
@@ -51,8 +61,12 @@ class Transport(Protocol):
         headers: dict[str, str],
         body: bytes | None,
         timeout_s: float,
+        is_streamed: bool = False,
     ) -> Response:
-        """Sends the request at most once. Raises `NotSentError` or `ReplyLostError`."""
+        """Sends the request at most once. Raises `NotSentError` or `ReplyLostError`.
+
+        If `is_streamed`, `timeout_s` applies to each chunk of the response.
+        """
 
     def start_task(self, coroutine: Coroutine[Any, Any, T]) -> Task[T]: ...
 
@@ -70,6 +84,22 @@ class Transport(Protocol):
         """Returns the results in order, or raises the first error once none is running."""
 
     async def close(self) -> None: ...
+
+
+class _BlockingReader:
+    def __init__(self, response: urllib3.BaseHTTPResponse) -> None:
+        self._response = response
+        self._chunks = response.stream(_CHUNK_BYTES)
+
+    async def read_chunk(self) -> bytes:
+        try:
+            return next(self._chunks, b"")
+        except urllib3.exceptions.HTTPError as error:
+            raise ReplyLostError(str(error)) from error
+
+    def close(self) -> None:
+        self._response.close()
+        self._response.release_conn()
 
 
 class BlockingTransport:
@@ -100,12 +130,22 @@ class BlockingTransport:
         headers: dict[str, str],
         body: bytes | None,
         timeout_s: float,
+        is_streamed: bool = False,
     ) -> Response:
         timeout = urllib3.Timeout(connect=min(CONNECT_TIMEOUT_S, timeout_s), read=timeout_s)
         try:
             response = self._get_pool(origin).urlopen(
-                method, path, body, headers, redirect=False, timeout=timeout
+                method,
+                path,
+                body,
+                headers,
+                redirect=False,
+                timeout=timeout,
+                preload_content=not is_streamed,
             )
+            if is_streamed and 200 <= response.status < 300:
+                return Response(response.status, None, b"", _BlockingReader(response))
+            content = response.data
         except urllib3.exceptions.ConnectTimeoutError as error:
             # This is also the base class of a refused connection and of a failed name lookup.
             raise NotSentError(str(error.__cause__ or error)) from error
@@ -113,7 +153,7 @@ class BlockingTransport:
             if any(isinstance(cause, ssl.SSLCertVerificationError) for cause in error.args):
                 raise NotSentError(str(error)) from error
             raise ReplyLostError(str(error)) from error
-        return Response(response.status, response.headers.get("retry-after"), response.data)
+        return Response(response.status, response.headers.get("retry-after"), content)
 
     def start_task(self, coroutine: Coroutine[Any, Any, T]) -> Task[T]:
         return self._threads.start_task(coroutine)

@@ -5,6 +5,7 @@ mod local;
 mod race;
 mod retry;
 mod servers;
+mod stream;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,6 +26,7 @@ use self::backend::Backend;
 pub use self::local::IfMissing;
 use self::local::LocalService;
 use self::servers::ServerPool;
+pub use self::stream::{Record, ResultStream};
 
 /// A server answers within 25 s, and a proxy gives up at 30 s.
 pub const DEFAULT_REQUEST_TIMEOUT_S: u32 = 35;

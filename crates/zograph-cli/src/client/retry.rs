@@ -81,6 +81,18 @@ async fn read_failure(response: Response<Body>) -> Failure {
     Failure { retry_after: Duration::from_secs(retry_after_s.unwrap_or(0).into()), ..error.into() }
 }
 
+impl Server {
+    /// Makes other servers preferred, if they might not have `error`.
+    pub(super) fn record_failure(&self, error: &Error) {
+        use ErrorCode::{OutcomeUnknown, StoreDenied, Throttled, Unavailable};
+        if matches!(error.code, OutcomeUnknown | StoreDenied | Throttled | Unavailable)
+            && !is_timeout_error(error)
+        {
+            self.health.lock().failure_time = Some(Instant::now());
+        }
+    }
+}
+
 impl Client {
     pub(super) async fn send_once(
         &self,
@@ -137,14 +149,7 @@ impl Client {
             let response = self.send_once(server, method.clone(), path_and_query, body).await?;
             to_bytes(response.into_body(), usize::MAX).await.map_err(build_lost_reply)
         };
-        exchange.await.inspect_err(|Failure { error, .. }| {
-            use ErrorCode::{OutcomeUnknown, StoreDenied, Throttled, Unavailable};
-            if matches!(error.code, OutcomeUnknown | StoreDenied | Throttled | Unavailable)
-                && !is_timeout_error(error)
-            {
-                server.health.lock().failure_time = Some(Instant::now());
-            }
-        })
+        exchange.await.inspect_err(|failure| server.record_failure(&failure.error))
     }
 
     async fn send_attempt<T: DeserializeOwned>(
@@ -162,10 +167,17 @@ impl Client {
         &self,
         request: &EncodedRequest,
     ) -> Result<T, Failure> {
+        self.retry_attempts(|| self.send_attempt(request)).await
+    }
+
+    pub(super) async fn retry_attempts<T, F: Future<Output = Result<T, Failure>>>(
+        &self,
+        run_attempt: impl Fn() -> F,
+    ) -> Result<T, Failure> {
         let mut first_failure_time = None;
         let (mut is_uncertain, mut is_connected, mut retry_index) = (false, false, 0);
         loop {
-            let failure = match self.send_attempt(request).await {
+            let failure = match run_attempt().await {
                 Ok(response) => return Ok(response),
                 Err(failure) => failure,
             };

@@ -1,6 +1,7 @@
 //! `zograph query`: one statement, a script, or the interactive shell.
 
 mod shell;
+mod stream;
 
 use std::io::{self, IsTerminal};
 use std::path::{Path, PathBuf};
@@ -14,6 +15,7 @@ use zograph::query::{
 };
 use zograph::{ColumnType, ErrorCode, Runtime};
 
+use self::stream::{ResultFormat, print_stream};
 use super::maintenance::jobs::{print_progress, require_success, wait_for_job};
 use super::{
     BranchArgument, Client, Output, Result, SnapshotArguments, Subcommand, WriteArguments,
@@ -45,6 +47,9 @@ pub(super) enum Command {
         /// Refuse statements that write
         #[arg(long)]
         read_only: bool,
+        /// Stream the result of one read to stdout in this format
+        #[arg(long, conflicts_with = "expected_version")]
+        format: Option<ResultFormat>,
         #[command(flatten)]
         write: WriteArguments,
         /// Refuse a write unless the branch is at this version
@@ -77,6 +82,7 @@ pub(super) async fn run_command(command: Command, client: &Client, output: Outpu
         branch,
         snapshot: SnapshotArguments { version, tag, time },
         read_only,
+        format,
         write,
         expected_version,
     } = command;
@@ -100,7 +106,7 @@ pub(super) async fn run_command(command: Command, client: &Client, output: Outpu
     let script = match (statements, file) {
         (Some(statements), _) => statements,
         (None, Some(file)) => read_text(&file)?.1,
-        (None, None) if io::stdin().is_terminal() => {
+        (None, None) if io::stdin().is_terminal() && format.is_none() => {
             ensure!(!is_guarded, guard_error);
             return shell::run_shell(template, client, output).await;
         }
@@ -109,6 +115,12 @@ pub(super) async fn run_command(command: Command, client: &Client, output: Outpu
     let (mut statements, remainder) = split_statements(&script);
     statements.extend((!remainder.is_empty() || statements.is_empty()).then_some(remainder));
     ensure!(statements.len() == 1 || !is_guarded, guard_error);
+    if let Some(format) = format {
+        ensure!(statements.len() == 1, "--format applies to one statement");
+        ensure!(!output.is_json, "give only one of --format and --json");
+        let request = QueryRequest { query: statements[0].to_owned(), ..template };
+        return print_stream(request, format, client).await;
+    }
     for (position, statement) in statements.iter().enumerate() {
         let result = run_statement(statement, &template, client, output).await;
         match statements.len() {
@@ -135,9 +147,15 @@ async fn run_statement(
     let request =
         QueryRequest { query: text.to_owned(), write_id: Some(write_id), ..template.clone() };
     let response = match is_write_statement(text, &Runtime::system()).await {
-        // The server's error has the same text, and one path reports them all.
-        Ok(false) | Err(_) => client.post_json("/v1/query", &request).await?,
         Ok(true) => send_write_query(&request, client).await?,
+        // The server's error has the same text, and one path reports them all.
+        Ok(false) | Err(_) => match client.post_json("/v1/query", &request).await {
+            Err(error) if error.get_details()["reason"] == "ResultTooLarge" => {
+                let format = if output.is_json { ResultFormat::Json } else { ResultFormat::Table };
+                return print_stream(request, format, client).await;
+            }
+            response => response?,
+        },
     };
     output.print_value(&response, format_response)
 }
@@ -161,19 +179,21 @@ async fn send_write_query(request: &QueryRequest, client: &Client) -> Result<Que
     Ok(send_request().await?)
 }
 
-fn format_response(response: &QueryResponse) -> String {
+fn format_rows(columns: &[String], rows: &[Vec<Json>]) -> String {
     let format_value =
         |value: &Json| value.as_str().map_or_else(|| value.to_string(), str::to_owned);
-    let mut lines = Vec::new();
-    let mut summary = Vec::new();
+    format_table(columns, rows.iter().map(|row| row.iter().map(format_value).collect()))
+}
+
+fn format_row_count(row_count: usize) -> String {
+    format!("{row_count} row{}", if row_count == 1 { "" } else { "s" })
+}
+
+fn format_response(response: &QueryResponse) -> String {
+    let (mut lines, mut summary) = (Vec::new(), Vec::new());
     if !response.columns.is_empty() {
-        let rows = response.rows.iter().map(|row| row.iter().map(format_value).collect());
-        lines.push(format_table(&response.columns, rows));
-        summary.push(format!(
-            "{} row{}",
-            response.rows.len(),
-            if response.rows.len() == 1 { "" } else { "s" }
-        ));
+        lines.push(format_rows(&response.columns, &response.rows));
+        summary.push(format_row_count(response.rows.len()));
     }
     summary.push(match (&response.write_id, response.replayed) {
         (Some(write_id), replayed) => {

@@ -20,5 +20,6 @@ mod memory;
 mod queries;
 mod restarts;
 mod schemas;
+mod streams;
 mod support;
 mod upgrades;

@@ -1,5 +1,7 @@
 //! Arrow batches and Parquet files.
 
+mod arrays;
+mod arrow_stream;
 mod batches;
 mod cells;
 mod footer;
@@ -10,6 +12,10 @@ mod pages;
 mod parquet_reader;
 mod parquet_writer;
 
+pub use arrays::{build_batch, build_scalar_array};
+pub use arrow_stream::{
+    ARROW_MESSAGE_MARKER, ArrowMessage, ArrowStreamEncoder, find_arrow_message,
+};
 pub(crate) use batches::{BatchReader, hash_batches};
 pub(crate) use parquet_reader::ParquetReader;
 pub(crate) use parquet_writer::ParquetWriter;

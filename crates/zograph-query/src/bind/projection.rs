@@ -91,6 +91,9 @@ impl Binder<'_> {
             .collect();
         let outputs: Vec<_> =
             columns.iter().map(|(name, variable)| (name.clone(), variable.slot)).collect();
+        for (_, Variable { slot, value_type }) in &columns {
+            self.allocator.slots[*slot].value_type = value_type.clone();
+        }
         let projected: Variables = columns.into_iter().collect();
         if clause.is_distinct {
             ignore_duplicates(operators);

@@ -20,6 +20,7 @@ mod result;
 mod scan;
 mod scheduler;
 mod shortest;
+mod sink;
 mod sort;
 mod subquery;
 mod traverse;
@@ -36,6 +37,8 @@ use profile::Profiler;
 use regex::Regex;
 use result::ResultBuilder;
 use scheduler::Scheduler;
+pub use sink::RowBatch;
+pub(crate) use sink::RowSink;
 use zograph_commit::Transaction;
 use zograph_graph::{Direction, Graph};
 
@@ -67,6 +70,8 @@ pub(crate) struct State {
     profiler: Option<Profiler>,
     /// The wall clock at the start of the run, which every call of `datetime()` returns.
     start_time_ms: u64,
+    /// Receives all but the last rows of a streamed result.
+    pub(crate) sink: Option<RowSink>,
 }
 
 /// The context of every operator and expression.
@@ -100,6 +105,7 @@ impl State {
             join_tables: JoinTables::default(),
             profiler: profiled_operator_count.map(Profiler::new),
             start_time_ms,
+            sink: None,
         }
     }
 

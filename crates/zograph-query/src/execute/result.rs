@@ -1,13 +1,16 @@
 //! The rows of a result, in which every node and relationship has its current columns.
 
+use std::mem::{replace, take};
 use std::sync::Arc;
 
 use futures::TryStreamExt;
 use indexmap::IndexSet;
+use serde_json::json;
+use tokio::time::Instant;
 
 use super::aggregate::copy_slots;
-use super::{Execution, Rows};
-use crate::error::{Reason, Result};
+use super::{Execution, RowSink, Rows, State};
+use crate::error::{QueryError, Reason, Result};
 use crate::memory::{Memory, Reservation};
 use crate::plan::Slot;
 use crate::value::{Entity, GroupKey, Path, Value};
@@ -18,7 +21,9 @@ const FIELD_BYTES: usize = 64;
 pub(super) struct ResultBuilder {
     pub(super) rows: Vec<Vec<Value>>,
     /// Present for `UNION`.
-    seen: Option<IndexSet<GroupKey>>,
+    seen: Option<(IndexSet<GroupKey>, Reservation)>,
+    /// The time at which the previous batch of a streamed result was sent.
+    batch_start: Instant,
     byte_count: usize,
     limit_bytes: usize,
     reservation: Reservation,
@@ -36,10 +41,11 @@ fn list_entities(value: &Value, entities: &mut Vec<Arc<Entity>>) {
 
 impl ResultBuilder {
     pub(super) fn new(is_distinct: bool, limit_bytes: usize, memory: &Memory) -> Self {
-        let seen = is_distinct.then(IndexSet::new);
+        let seen = is_distinct.then(|| (IndexSet::new(), memory.create_reservation()));
         Self {
             rows: Vec::new(),
             seen,
+            batch_start: Instant::now(),
             byte_count: 0,
             limit_bytes,
             reservation: memory.create_reservation(),
@@ -59,23 +65,43 @@ impl ResultBuilder {
             execution.load_entities(copy_slots(&row, outputs).0).await.map(Some)
         });
         while let Some((values, byte_count)) = rows.try_next().await? {
-            if let Some(seen) = &mut self.seen
-                && !execution.insert_key(seen, GroupKey(values.clone()), &mut self.reservation)?
+            if let Some((seen, reservation)) = &mut self.seen
+                && !execution.insert_key(seen, GroupKey(values.clone()), reservation)?
             {
                 continue;
             }
             self.byte_count += byte_count;
             if self.byte_count > self.limit_bytes {
-                return Reason::LimitExceeded.fail(format!(
-                    "the result exceeds {} KiB after {} rows; add LIMIT, or return fewer properties",
-                    self.limit_bytes / 1_024,
-                    self.rows.len()
-                ));
+                return Err(self.create_size_error(execution));
             }
             self.reservation.grow(execution.state.memory.track_values(&values)?)?;
             self.rows.push(values);
+            let State { sink, memory, scheduler, .. } = execution.state;
+            if let Some(sink) = sink
+                && RowSink::is_batch_due(self.byte_count, self.batch_start)
+            {
+                let reservation = replace(&mut self.reservation, memory.create_reservation());
+                sink.send_partial(take(&mut self.rows), reservation, scheduler).await?;
+                (self.byte_count, self.batch_start) = (0, Instant::now());
+            }
         }
         Ok(())
+    }
+
+    fn create_size_error(&self, execution: Execution<'_>) -> QueryError {
+        let (limit_kib, row_count) = (self.limit_bytes / 1_024, self.rows.len());
+        let prefix = format!("the result exceeds {limit_kib} KiB after {row_count} rows");
+        if execution.state.sink.is_some() {
+            Reason::LimitExceeded.to_error(format!("one row of the result exceeds {limit_kib} KiB"))
+        } else if execution.plan.is_write {
+            Reason::ResultTooLarge
+                .to_error(format!("{prefix}; add LIMIT, or return fewer properties"))
+        } else {
+            let version = execution.transaction.snapshot().version();
+            let details = json!({"version": version, "columns": execution.plan.query.columns});
+            let message = format!("{prefix}; add LIMIT, or stream it with /v1/query-stream");
+            Reason::ResultTooLarge.to_error(message).with_details(details)
+        }
     }
 }
 

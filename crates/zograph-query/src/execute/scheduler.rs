@@ -7,7 +7,9 @@ use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::task::{Context, Poll};
+use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::error::{Reason, Result};
@@ -23,6 +25,8 @@ pub(crate) struct Scheduler {
     work_units: AtomicUsize,
     /// The futures that wait in all [`super::concurrent`] queues.
     pub(super) queued_count: AtomicUsize,
+    /// The time from which the time limit counts, if that is not the start of the query.
+    timeout_start: Mutex<Option<Instant>>,
 }
 
 impl Scheduler {
@@ -51,6 +55,11 @@ impl Scheduler {
         poll_fn(|context| self.poll_slice(context))
     }
 
+    /// Makes the time limit start again after `delay`, for a query of any size that makes progress.
+    pub(super) fn restart_timeout(&self, delay: Duration) {
+        *self.timeout_start.lock() = Some(Instant::now() + delay);
+    }
+
     /// Runs `query`, with a new time slice at each poll.
     pub(super) async fn run_query<T>(
         &self,
@@ -62,18 +71,23 @@ impl Scheduler {
             self.work_units.store(0, Relaxed);
             query.as_mut().poll(context)
         });
-        let start = Instant::now();
-        let compute_deadline = || match counts_queueing {
-            true => start + timeout,
-            false => start + timeout + zograph_store::read_queued_duration(),
+        let first_start = Instant::now();
+        let compute_deadline = || {
+            let start = self.timeout_start.lock().unwrap_or(first_start);
+            match counts_queueing {
+                true => start + timeout,
+                false => start + timeout + zograph_store::read_queued_duration(),
+            }
         };
         while Instant::now() < compute_deadline() {
-            if let Ok(result) = tokio::time::timeout_at(compute_deadline(), &mut sliced).await {
+            // A restart can also bring the deadline forward.
+            let check_time = compute_deadline().min(Instant::now() + timeout);
+            if let Ok(result) = tokio::time::timeout_at(check_time, &mut sliced).await {
                 return result;
             }
         }
         Reason::LimitExceeded.fail(format!(
-                "the query exceeded its time limit of {timeout:?}; EXPLAIN shows whether it scans a table"
-            ))
+            "the query exceeded its time limit of {timeout:?}; EXPLAIN shows whether it scans a table"
+        ))
     }
 }

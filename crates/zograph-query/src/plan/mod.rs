@@ -27,6 +27,7 @@ use crate::function::procedure::Procedure;
 use crate::parameters::ParameterUse;
 pub(crate) use crate::parse::ast::Shortest;
 use crate::parse::ast::Span;
+use crate::types::Type;
 use crate::value::Coercion;
 
 /// The position of a variable in a row. All rows of a plan have the same length.
@@ -39,6 +40,8 @@ pub(crate) struct SlotUsage {
     pub(crate) read_count: usize,
     /// An expression reads the slot, or a pattern repeats its variable.
     pub(crate) is_referenced: bool,
+    /// Known only for the columns of a projection.
+    pub(crate) value_type: Type,
 }
 
 /// The slots and operator IDs that a plan has used so far.
@@ -52,7 +55,12 @@ pub(crate) struct Allocator {
 impl Allocator {
     pub(crate) fn create_slot(&mut self, name: Option<&str>) -> Slot {
         let name = name.map(str::to_owned);
-        self.slots.push(SlotUsage { name, read_count: 0, is_referenced: false });
+        self.slots.push(SlotUsage {
+            name,
+            read_count: 0,
+            is_referenced: false,
+            value_type: Type::Any,
+        });
         self.slots.len() - 1
     }
 

@@ -184,7 +184,7 @@ impl Hash for GroupKey {
 }
 
 /// Hashes `value` consistently with the equivalence of [`order_values`].
-pub(crate) fn hash_value<H: Hasher>(value: &Value, hasher: &mut H) {
+pub fn hash_value<H: Hasher>(value: &Value, hasher: &mut H) {
     hasher.write_u8(get_type_rank(value));
     match value {
         Value::Null => {}

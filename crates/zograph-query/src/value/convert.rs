@@ -1,10 +1,11 @@
 //! Conversions to and from stored values and JSON.
 
-use serde_json::{Map, Value as Json, json};
+use serde::ser::{Serialize, SerializeMap, Serializer};
+use serde_json::Value as Json;
 use zograph_graph::{ColumnType, ScalarType, Value as Stored};
 
 use super::duration::MICROSECOND;
-use super::{Domain, Entity, Value};
+use super::{Domain, Value};
 use crate::error::{Reason, Result};
 
 impl Value {
@@ -25,7 +26,7 @@ impl Value {
     }
 
     /// Converts a scalar; `None` for null and for a value that no scalar column holds.
-    pub(crate) fn to_stored_scalar(&self) -> Option<Stored> {
+    pub fn to_stored_scalar(&self) -> Option<Stored> {
         Some(match self {
             Self::Boolean(flag) => Stored::Bool(*flag),
             Self::Integer(integer) => Stored::Int(*integer),
@@ -119,27 +120,67 @@ impl Value {
     /// Returns the JSON form. Scalars are as in `/v1/read`. A node or relationship is an object
     /// of its columns and `_label`; a path is `{"_nodes": [...], "_relationships": [...]}`.
     pub fn to_json(&self) -> Json {
-        let convert_all = |values: &[Self]| values.iter().map(Self::to_json).collect::<Json>();
+        serde_json::to_value(self).unwrap_or_default()
+    }
+
+    /// Returns the scalar type that holds this value in a result. What no column holds is text.
+    pub fn get_result_scalar(&self) -> Option<ScalarType> {
         match self {
-            Self::Integer(integer) => Json::from(*integer),
-            Self::String(text) => Json::from(&**text),
-            Self::DateTime(time) => time.format_rfc3339().into(),
-            Self::Duration(duration) => duration.to_string().into(),
-            Self::List(list) => convert_all(list),
-            Self::Map(map) => map.iter().map(|(key, value)| (&**key, value.to_json())).collect(),
-            Self::Node(entity) | Self::Relationship(entity) => convert_entity(entity),
-            Self::Path(path) => json!({
-                "_nodes": convert_all(&path.nodes),
-                "_relationships": convert_all(&path.relationships),
-            }),
-            scalar => scalar.to_stored_scalar().map_or(Json::Null, |stored| stored.to_json()),
+            Self::DateTime(time) if time.get_instant() % MICROSECOND != 0 => {
+                Some(ScalarType::String)
+            }
+            Self::Duration(_) => Some(ScalarType::String),
+            other => other.get_scalar_type(),
+        }
+    }
+
+    /// Returns whether the JSON form is an object.
+    pub fn has_fields(&self) -> bool {
+        matches!(self, Self::Map(_) | Self::Node(_) | Self::Relationship(_) | Self::Path(_))
+    }
+
+    /// Calls `visit` with each entry of the JSON object of a map, node, relationship or path.
+    pub fn visit_fields(&self, mut visit: impl FnMut(&str, &Self)) {
+        match self {
+            Self::Map(map) => map.iter().for_each(|(key, value)| visit(key, value)),
+            Self::Node(entity) | Self::Relationship(entity) => {
+                if entity.list_columns().all(|(name, _)| name != "_label") {
+                    visit("_label", &entity.get_label().map_or(Self::Null, Self::from));
+                }
+                entity.list_columns().for_each(|(name, value)| visit(name, value));
+            }
+            Self::Path(path) => {
+                for (name, values) in
+                    [("_nodes", &path.nodes), ("_relationships", &path.relationships)]
+                {
+                    // A part of a path is within the limits that the path is.
+                    visit(name, &Self::create_list(values.clone()).unwrap_or_default());
+                }
+            }
+            _ => {}
         }
     }
 }
 
-fn convert_entity(entity: &Entity) -> Json {
-    let mut fields = Map::new();
-    fields.insert("_label".to_owned(), entity.get_label().into());
-    fields.extend(entity.list_columns().map(|(name, value)| (name.to_owned(), value.to_json())));
-    fields.into()
+impl Serialize for Value {
+    /// Writes the form of [`Value::to_json`].
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match self {
+            Self::Integer(integer) => serializer.serialize_i64(*integer),
+            Self::String(text) => serializer.serialize_str(text),
+            Self::DateTime(time) => serializer.serialize_str(&time.format_rfc3339()),
+            Self::Duration(duration) => serializer.collect_str(duration),
+            Self::List(list) => serializer.collect_seq(list.iter()),
+            record if record.has_fields() => {
+                let (mut map, mut result) = (serializer.serialize_map(None)?, Ok(()));
+                record.visit_fields(|name, value| {
+                    if result.is_ok() {
+                        result = map.serialize_entry(name, value);
+                    }
+                });
+                result.and_then(|()| map.end())
+            }
+            scalar => scalar.to_stored_scalar().serialize(serializer),
+        }
+    }
 }

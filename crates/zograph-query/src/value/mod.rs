@@ -15,7 +15,8 @@ use std::sync::Arc;
 
 pub use annotation::annotate_list;
 pub(crate) use coercion::{Coercion, Domain};
-pub(crate) use compare::{GroupKey, hash_value, order_values};
+pub use compare::hash_value;
+pub(crate) use compare::{GroupKey, order_values};
 pub use datetime::DateTime;
 pub(crate) use datetime::{Zone, create_range_error, parse_instant};
 pub use duration::Duration;

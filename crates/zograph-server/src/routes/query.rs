@@ -1,11 +1,24 @@
 //! Queries.
 
-use zograph::query::{QueryRequest, QueryResponse, is_write_statement};
+use std::time::Duration;
 
-use super::{Caller, Json, JsonResult, OpenApiRouter, Right, routes};
+use axum::body::Body;
+use axum::http::header;
+use axum::response::{IntoResponse, Response};
+use futures::TryStreamExt;
+use zograph::query::{QueryRequest, QueryResponse, is_write_statement};
+use zograph::stream::{EncodedStream, QueryStreamRequest, StreamFormat, TableStreamRequest};
+
+use super::{ApiError, Caller, Json, JsonResult, OpenApiRouter, Query, Right, routes};
+
+/// The time for which a failed stream stays open, so that the chunk with its error is sent.
+const ERROR_FLUSH_DELAY: Duration = Duration::from_millis(50);
 
 pub(super) fn build_router() -> OpenApiRouter {
-    OpenApiRouter::new().routes(routes!(run_query))
+    OpenApiRouter::new()
+        .routes(routes!(run_query))
+        .routes(routes!(stream_query))
+        .routes(routes!(stream_table))
 }
 
 /// Run one statement of the query language.
@@ -24,4 +37,45 @@ async fn run_query(
         database = caller.authorize_write(&request.branch, &mut request.write_id)?;
     }
     Ok(Json(database.query(request).await?))
+}
+
+/// A failure aborts the body, so that no HTTP client takes the response for complete.
+fn build_stream_response(format: StreamFormat, chunks: EncodedStream) -> Response {
+    let chunks = chunks.or_else(|error| async move {
+        tracing::debug!(code = ?error.code, "a streamed result failed");
+        tokio::time::sleep(ERROR_FLUSH_DELAY).await;
+        Err(error)
+    });
+    ([(header::CONTENT_TYPE, format.get_content_type())], Body::from_stream(chunks)).into_response()
+}
+
+/// Stream the result of a statement that only reads, of any size, from one snapshot.
+///
+/// JSON Lines are complete only if the last is `{"complete": true}`, and Arrow only with its
+/// end-of-stream marker. A failure after the first batch sends the error and aborts the body. The
+/// cursor of the last batch received continues the stream on any server.
+#[utoipa::path(post, path = "/v1/query-stream", request_body = QueryStreamRequest,
+    responses((status = 200, description = "The rows, in batches", content(
+        (String = "application/jsonl"), (String = "application/vnd.apache.arrow.stream")))))]
+async fn stream_query(
+    caller: Caller,
+    Json(request): Json<QueryStreamRequest>,
+) -> Result<Response, ApiError> {
+    caller.record_query(&request.query);
+    let database = caller.authorize_branch(Right::Read, &request.branch)?;
+    Ok(build_stream_response(request.format, database.encode_query_stream(request).await?))
+}
+
+/// Stream all rows of a table as Arrow, in primary key order, from one snapshot.
+///
+/// Failures and cursors are as for `/v1/query-stream`.
+#[utoipa::path(get, path = "/v1/table-stream", params(TableStreamRequest),
+    responses((status = 200, description = "The rows, in batches", body = String,
+        content_type = "application/vnd.apache.arrow.stream")))]
+async fn stream_table(
+    caller: Caller,
+    Query(request): Query<TableStreamRequest>,
+) -> Result<Response, ApiError> {
+    let database = caller.authorize_branch(Right::Read, &request.branch)?;
+    Ok(build_stream_response(StreamFormat::Arrow, database.encode_table_stream(request).await?))
 }

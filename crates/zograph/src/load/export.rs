@@ -77,21 +77,30 @@ impl TableExporter {
         Ok(ExportSummary { table, row_count: self.row_count, escaped_count })
     }
 
-    fn write_entries(&mut self, entries: &[Entry]) -> Result<()> {
-        // Defaults and lists make a decoded row far larger than its entry.
-        let (mut rows, mut byte_count) = (Vec::new(), 0);
-        for Entry { key, value, .. } in entries {
-            let value = value.as_deref().unwrap_or_default();
-            let row = self.table.decode_row(Direction::Outgoing, key, value)?;
-            byte_count += estimate_row_bytes(&row);
-            rows.push(row);
-            if byte_count >= MAX_BATCH_BYTES {
-                self.write_rows(&std::mem::take(&mut rows))?;
-                byte_count = 0;
-            }
+    fn write_entries(&mut self, mut entries: &[Entry]) -> Result<()> {
+        while !entries.is_empty() {
+            let rows = decode_entries(&self.table, entries)?;
+            entries = &entries[rows.len()..];
+            self.write_rows(&rows)?;
         }
-        self.write_rows(&rows)
+        Ok(())
     }
+}
+
+/// Decodes as many of the first `entries` as fill one batch. Defaults and lists make a decoded row
+/// far larger than its entry.
+pub(crate) fn decode_entries(table: &TableSchema, entries: &[Entry]) -> Result<Vec<Row>> {
+    let (mut rows, mut byte_count) = (Vec::new(), 0);
+    for Entry { key, value, .. } in entries {
+        let row =
+            table.decode_row(Direction::Outgoing, key, value.as_deref().unwrap_or_default())?;
+        byte_count += estimate_row_bytes(&row);
+        rows.push(row);
+        if byte_count >= MAX_BATCH_BYTES {
+            break;
+        }
+    }
+    Ok(rows)
 }
 
 async fn read_page(scanner: &mut Scanner) -> Result<Vec<Entry>> {
@@ -108,7 +117,7 @@ async fn read_page(scanner: &mut Scanner) -> Result<Vec<Entry>> {
 }
 
 /// A scan of one version that continues in newer files if the collector deletes the ones it reads.
-struct TableScan {
+pub(crate) struct TableScan {
     branch: Branch,
     version: u64,
     tree: TreeId,
@@ -117,7 +126,12 @@ struct TableScan {
 }
 
 impl TableScan {
-    async fn read_next_page(&mut self) -> Result<Vec<Entry>> {
+    pub(crate) fn new(branch: Branch, version: u64, tree: TreeId, range: KeyRange) -> Self {
+        Self { branch, version, tree, remaining: range, scanner: None }
+    }
+
+    /// Returns the next entries, or none at the end.
+    pub(crate) async fn read_next_page(&mut self) -> Result<Vec<Entry>> {
         let result = match &mut self.scanner {
             Some(scanner) => Some(read_page(scanner).await),
             None => None,
@@ -160,9 +174,7 @@ impl Database {
         let (branch, version) = (self.get_branch(&request.branch)?, request.version);
         let schema = self.read_schema(&request.branch, Some(version)).await?;
         let table = schema.get_table(&request.table)?.clone();
-        let tree = table.get_primary_tree();
-        let mut scan =
-            TableScan { branch, version, tree, remaining: KeyRange::all(), scanner: None };
+        let mut scan = TableScan::new(branch, version, table.get_primary_tree(), KeyRange::all());
         let mut exporter = TableExporter::create(table, request.options, output)?;
         let runtime = self.store().runtime();
         let mut page = scan.read_next_page().await?;

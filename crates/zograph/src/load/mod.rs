@@ -41,6 +41,7 @@ mod write;
 
 pub use api::*;
 pub use export::{ExportRequest, ExportSummary, TableExporter};
+pub(crate) use export::{TableScan, decode_entries};
 pub use inline::SmallImport;
 pub use progress::LoadProgress;
 pub(crate) use publish::evaluate;

@@ -9,7 +9,7 @@ use super::Parameter;
 use crate::{Metadata, RowCounts, get_main_branch};
 
 /// Reads null as no parameters, as for every other optional field of a query.
-fn deserialize_parameters<'de, D: Deserializer<'de>>(
+pub(crate) fn deserialize_parameters<'de, D: Deserializer<'de>>(
     deserializer: D,
 ) -> Result<Map<String, Json>, D::Error> {
     Option::deserialize(deserializer).map(Option::unwrap_or_default)

@@ -11,12 +11,13 @@ mod payload;
 
 use std::sync::{Arc, LazyLock};
 
+pub(crate) use api::deserialize_parameters;
 pub use api::{QueryRequest, QueryResponse};
 pub use parameter::Parameter;
 pub(crate) use payload::evaluate;
 use payload::{QueryPayload, encode_statement};
 use serde::{Deserialize, Serialize};
-use serde_json::Value as Json;
+use serde_json::{Map, Value as Json};
 use zograph_commit::{Error, ErrorCode, Result, Snapshot, Transaction, WriteError, compute_digest};
 use zograph_graph::Graph;
 pub use zograph_query::split_statements;
@@ -28,10 +29,11 @@ use crate::write::{WriteOptions, decode_result};
 use crate::{Database, Runtime, WriteResponse};
 
 /// A result with more rows is converted to JSON on a blocking thread.
-const MAX_INLINE_RESULT_ROWS: usize = 2_048;
+pub(crate) const MAX_INLINE_RESULT_ROWS: usize = 2_048;
 
 /// Shared by all databases of the process, which gives their queries one memory limit.
-static ENGINE: LazyLock<Engine> = LazyLock::new(|| Engine::new(EngineOptions::default()));
+pub(crate) static ENGINE: LazyLock<Engine> =
+    LazyLock::new(|| Engine::new(EngineOptions::default()));
 
 /// The columns, rows and column types of a write, as stored with its commit.
 #[derive(Serialize, Deserialize)]
@@ -43,6 +45,18 @@ struct StoredResult(
 
 fn reject_request<T>(message: impl Into<String>) -> Result<T> {
     Err(Error::new(ErrorCode::InvalidRequest, message))
+}
+
+pub(crate) fn check_parameter_types(
+    values: &Map<String, Json>,
+    types: &Map<String, Json>,
+) -> Result<()> {
+    match types.keys().find(|name| !values.contains_key(*name)) {
+        Some(name) => {
+            reject_request(format!("`parameter_types` has {name:?}, but `parameters` does not"))
+        }
+        None => Ok(()),
+    }
 }
 
 fn convert_output(output: QueryOutput, typed_results: bool) -> StoredResult {
@@ -108,12 +122,7 @@ impl Database {
     /// # Ok(()) }
     /// ```
     pub async fn query(&self, request: QueryRequest) -> Result<QueryResponse> {
-        let mut typed_names = request.parameter_types.keys();
-        if let Some(name) = typed_names.find(|name| !request.parameters.contains_key(*name)) {
-            return reject_request(format!(
-                "`parameter_types` has {name:?}, but `parameters` does not"
-            ));
-        }
+        check_parameter_types(&request.parameters, &request.parameter_types)?;
         let statement = ENGINE.prepare(&request.query, self.store().runtime()).await?;
         if statement.is_write() {
             Box::pin(self.write_query(&statement, request)).await

@@ -3,6 +3,7 @@
 mod code_graph;
 mod indexes;
 mod parameters;
+mod streams;
 mod transactions;
 
 use serde_json::{Value as Json, json};

@@ -1,0 +1,99 @@
+//! Results of any size, in batches, from one version and in bounded memory.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `rows` | Runs a query while its rows are consumed, and runs it again to continue after a cursor |
+//! | `json_lines`, `arrow` | Encode the batches of a query |
+//! | `table` | Encodes the rows of a table |
+
+mod api;
+mod arrow;
+mod json_lines;
+mod rows;
+mod table;
+
+use bytes::Bytes;
+use futures::stream::{self, BoxStream};
+use futures::{Stream, StreamExt, TryStreamExt};
+use zograph_commit::{Error, Result};
+use zograph_table::{MemoryBudget, MemoryClass, Reservation};
+
+pub use self::api::{QueryStreamRequest, StreamFormat, TableStreamRequest};
+pub use self::arrow::{ARROW_CURSOR_KEY, ARROW_ERROR_KEY};
+pub use self::rows::QueryStream;
+use crate::Database;
+pub use zograph_formats::{ARROW_MESSAGE_MARKER, ArrowMessage, find_arrow_message};
+
+/// The chunks of an encoded result. After a failure, one chunk describes the error to a reader of
+/// the format, and then the stream returns that error.
+pub type EncodedStream = BoxStream<'static, Result<Bytes>>;
+
+/// A chunk that counts against the memory of the process until it has been sent.
+struct ReservedChunk(Bytes, #[expect(dead_code, reason = "it is only dropped")] Reservation);
+
+impl AsRef<[u8]> for ReservedChunk {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+fn describe_error(error: &Error) -> serde_json::Value {
+    let Error { code, message, .. } = error;
+    serde_json::json!({"code": code, "message": message, "details": error.get_details()})
+}
+
+/// Returns `header`, `batches` and the end of a stream. It awaits the first batch, so that most
+/// errors precede the first byte. `encode_end` gets the error, if there is one.
+async fn assemble_stream(
+    memory: MemoryBudget,
+    header: Bytes,
+    batches: impl Stream<Item = Result<Bytes>> + Send + 'static,
+    encode_end: impl Fn(Option<&Error>) -> Bytes + Send + 'static,
+) -> Result<EncodedStream> {
+    let reserve_chunk = move |chunk: Result<Bytes>| {
+        let chunk = chunk?;
+        let reservation = memory.try_reserve(MemoryClass::Request, chunk.len())?;
+        Ok(Bytes::from_owner(ReservedChunk(chunk, reservation)))
+    };
+    let mut batches = batches.map(reserve_chunk).fuse().boxed();
+    let first_chunks = std::iter::once(header).chain(batches.try_next().await?);
+    let remainder = stream::unfold(Some((batches, encode_end)), |state| async move {
+        let (mut batches, encode_end) = state?;
+        Some(match batches.try_next().await {
+            Ok(Some(chunk)) => (vec![Ok(chunk)], Some((batches, encode_end))),
+            Ok(None) => (vec![Ok(encode_end(None))], None),
+            Err(error) => (vec![Ok(encode_end(Some(&error))), Err(error)], None),
+        })
+    });
+    Ok(stream::iter(first_chunks.map(Ok)).chain(remainder.flat_map(stream::iter)).boxed())
+}
+
+async fn encode_rows(rows: QueryStream, request: &QueryStreamRequest) -> Result<EncodedStream> {
+    match request.format {
+        StreamFormat::Jsonl => {
+            json_lines::encode_rows(rows, request.typed_results == Some(true)).await
+        }
+        StreamFormat::Arrow => arrow::encode_rows(rows, request.typed_results != Some(false)).await,
+    }
+}
+
+impl Database {
+    /// Runs a statement that only reads, and returns its result in the format of `request`. A
+    /// follower of the branch answers if the result is one batch.
+    pub async fn encode_query_stream(&self, request: QueryStreamRequest) -> Result<EncodedStream> {
+        match self.forward_request(&request).await.transpose()? {
+            Some(answer) if !answer.is_empty() => Ok(stream::iter([Ok(answer)]).boxed()),
+            _ => encode_rows(self.open_query_stream(&request).await?, &request).await,
+        }
+    }
+
+    /// Returns the whole encoded result of `request`, or nothing if it has more than one batch.
+    pub(crate) async fn encode_single_batch(&self, request: QueryStreamRequest) -> Result<Bytes> {
+        let rows = self.open_query_stream(&request).await?;
+        if !rows.has_only_last_batch() {
+            return Ok(Bytes::new());
+        }
+        let chunks: Vec<_> = encode_rows(rows, &request).await?.try_collect().await?;
+        Ok(chunks.concat().into())
+    }
+}

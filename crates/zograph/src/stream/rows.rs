@@ -1,0 +1,271 @@
+//! Runs a query while its rows are consumed.
+//!
+//! A running query is never stored. To continue one, any process runs it again on the same version
+//! and skips the rows that were delivered. Their digest proves that they are the same rows.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::Shared;
+use serde::{Deserialize, Serialize};
+use serde_json::Value as Json;
+use tokio::sync::mpsc;
+use xxhash_rust::xxh3::Xxh3;
+use zograph_commit::{Branch, Error, ErrorCode, Result, Snapshot, Transaction};
+use zograph_graph::Graph;
+use zograph_query::{Limits, Parameters, ResultType, RowBatch, Statement, Value, hash_value};
+use zograph_store::Task;
+
+use super::QueryStreamRequest;
+use crate::Database;
+use crate::cursor::{CursorScope, decode_cursor, encode_cursor};
+use crate::query::{ENGINE, MAX_INLINE_RESULT_ROWS, check_parameter_types};
+
+/// The rows of a result that have been delivered.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Prefix {
+    row_count: u64,
+    digest: u64,
+}
+
+/// One run of the query. Dropping it ends the run.
+struct Run {
+    version: u64,
+    batches: mpsc::Receiver<RowBatch>,
+    task: Shared<Task<Result<()>>>,
+    row_count: u64,
+    hasher: Box<Xxh3>,
+}
+
+impl Run {
+    fn get_prefix(&self) -> Prefix {
+        Prefix { row_count: self.row_count, digest: self.hasher.digest() }
+    }
+
+    fn count_rows(&mut self, rows: &[Vec<Value>]) {
+        rows.iter().flatten().for_each(|value| hash_value(value, &mut *self.hasher));
+        self.row_count += rows.len() as u64;
+    }
+
+    async fn receive_batch(&mut self) -> Result<RowBatch> {
+        if let Some(batch) = self.batches.recv().await {
+            return Ok(batch);
+        }
+        self.task.clone().await?;
+        Err(Error::new(ErrorCode::Internal, "the query ended without its last batch"))
+    }
+
+    /// Returns the first rows after `prefix`.
+    async fn skip_prefix(&mut self, prefix: Prefix) -> Result<RowBatch> {
+        loop {
+            let mut batch = self.receive_batch().await?;
+            let skipped_count = (prefix.row_count - self.row_count).min(batch.rows.len() as u64);
+            self.count_rows(&batch.rows[..skipped_count as usize]);
+            batch.rows.drain(..skipped_count as usize);
+            if batch.rows.is_empty() && !batch.is_last {
+                continue;
+            }
+            if prefix.row_count > 0 && self.get_prefix() != prefix {
+                let message = format!(
+                    "the result cannot continue after row {}: this run of the query has returned \
+                     other rows, as one with rand() or the current time does; start it again",
+                    prefix.row_count
+                );
+                return Err(Error::new(ErrorCode::Conflict, message));
+            }
+            return Ok(batch);
+        }
+    }
+}
+
+struct Source {
+    branch: Branch,
+    statement: Arc<Statement>,
+    request: Arc<QueryStreamRequest>,
+}
+
+impl Source {
+    fn start_run(&self, snapshot: Snapshot) -> Run {
+        let (version, runtime) = (snapshot.version(), snapshot.tables().store().runtime().clone());
+        let (statement, request) = (Arc::clone(&self.statement), Arc::clone(&self.request));
+        let ((sender, batches), seed) = (mpsc::channel(1), runtime.generate_u64());
+        let task = runtime.spawn(async move {
+            let mut transaction = Transaction::read_only(snapshot);
+            let mut graph = Graph::open(&mut transaction).await?;
+            let parameters =
+                Parameters { values: &request.parameters, types: Some(&request.parameter_types) };
+            ENGINE.stream_rows(&statement, parameters, &mut graph, Limits::READ, seed, sender).await
+        });
+        Run { version, batches, task: task.shared(), row_count: 0, hasher: Box::default() }
+    }
+
+    /// Starts a run on `version`, and returns it with its first rows after `prefix`.
+    async fn open_run(&self, version: Option<u64>, prefix: Prefix) -> Result<(Run, RowBatch)> {
+        let open = |snapshot| async move {
+            let mut run = self.start_run(snapshot);
+            run.skip_prefix(prefix).await.map(|batch| (run, batch))
+        };
+        self.branch.read(version, open).await
+    }
+}
+
+/// The result of a query, which runs only about two batches ahead of its consumer.
+pub struct QueryStream {
+    pub(super) database: Database,
+    source: Source,
+    scope: CursorScope<(&'static str, String, u64)>,
+    columns: Arc<[(String, Option<ResultType>)]>,
+    run: Run,
+    /// A batch of `run` that is not yet delivered.
+    pending: Option<RowBatch>,
+    delivered: Prefix,
+    /// The outcome, once the last batch is delivered or an error has ended the stream.
+    ending: Option<Result<()>>,
+}
+
+impl QueryStream {
+    /// Returns the version that the query reads.
+    pub fn get_version(&self) -> u64 {
+        self.run.version
+    }
+
+    /// Returns the names of the columns.
+    pub fn list_columns(&self) -> Vec<String> {
+        self.columns.iter().map(|(name, _)| name.clone()).collect()
+    }
+
+    /// Returns the cursor with which any process continues after the rows returned so far.
+    pub fn get_cursor(&self) -> String {
+        encode_cursor(&self.scope, &(self.run.version, self.delivered))
+    }
+
+    /// Returns the next rows, or `None` once the result is complete. After an error, every later
+    /// call returns that error.
+    pub async fn read_rows(&mut self) -> Result<Option<Vec<Vec<Json>>>> {
+        let convert_row = |row: &Vec<Value>| row.iter().map(Value::to_json).collect();
+        Ok(self.read_batch().await?.map(|batch| batch.rows.iter().map(convert_row).collect()))
+    }
+
+    pub(super) fn has_only_last_batch(&self) -> bool {
+        self.pending.as_ref().is_some_and(|batch| batch.is_last)
+    }
+
+    async fn read_batch(&mut self) -> Result<Option<RowBatch>> {
+        if let Some(ending) = &self.ending {
+            return ending.clone().map(|()| None);
+        }
+        let batch = self.receive_batch().await;
+        let batch = batch.inspect_err(|error| self.ending = Some(Err(error.clone())))?;
+        self.run.count_rows(&batch.rows);
+        (self.delivered, self.ending) = (self.run.get_prefix(), batch.is_last.then_some(Ok(())));
+        Ok(Some(batch).filter(|batch| !batch.rows.is_empty()))
+    }
+
+    async fn receive_batch(&mut self) -> Result<RowBatch> {
+        loop {
+            if let Some(batch) = self.pending.take() {
+                return Ok(batch);
+            }
+            match self.run.receive_batch().await {
+                // The collector has deleted a file of the snapshot, or the run has stopped waiting.
+                Err(Error { code: ErrorCode::Damaged | ErrorCode::Unavailable, .. }) => {
+                    self.restart_run(self.delivered).await?
+                }
+                result => return result,
+            }
+        }
+    }
+
+    /// Returns what `encode` makes of the next rows and of the cursor after them.
+    pub(super) async fn encode_next_batch(
+        &mut self,
+        encode: impl FnOnce(&[Vec<Value>], &str) -> Result<Bytes> + Send + 'static,
+    ) -> Result<Option<Bytes>> {
+        let Some(batch) = self.read_batch().await? else { return Ok(None) };
+        let (cursor, runtime) = (self.get_cursor(), self.database.store().runtime());
+        let is_short = batch.is_last && batch.rows.len() <= MAX_INLINE_RESULT_ROWS;
+        let encode = move || encode(&batch.rows, &cursor).map(Some);
+        if is_short { encode() } else { runtime.run_blocking(encode).await }
+    }
+
+    /// Returns the type of each column. Unless the plan determines them, or the result is one
+    /// batch, this takes a run over all rows.
+    pub(super) async fn infer_column_types(&mut self) -> Result<Vec<ResultType>> {
+        let mut types: Vec<_> =
+            self.columns.iter().map(|(_, known)| known.clone().unwrap_or_default()).collect();
+        let unknown_indexes: Vec<_> =
+            (0..types.len()).filter(|&index| self.columns[index].1.is_none()).collect();
+        let mut include_batch = |batch: &RowBatch| {
+            for row in &batch.rows {
+                unknown_indexes.iter().for_each(|&index| types[index].include_value(&row[index]));
+            }
+            batch.is_last
+        };
+        let is_from_start = self.delivered.row_count == 0;
+        if unknown_indexes.is_empty()
+            || is_from_start && self.pending.as_ref().is_some_and(&mut include_batch)
+        {
+            return Ok(types);
+        }
+        if !is_from_start {
+            self.restart_run(Prefix::default()).await?;
+        }
+        let mut is_last = self.pending.take().is_some_and(|batch| include_batch(&batch));
+        while !is_last {
+            is_last = include_batch(&self.run.receive_batch().await?);
+        }
+        self.restart_run(self.delivered).await.map(|()| types)
+    }
+
+    async fn restart_run(&mut self, prefix: Prefix) -> Result<()> {
+        self.run.batches.close();
+        let (run, batch) = self.source.open_run(Some(self.run.version), prefix).await?;
+        (self.run, self.pending) = (run, Some(batch));
+        Ok(())
+    }
+}
+
+impl Database {
+    /// Runs a statement that only reads, and returns its rows in batches.
+    ///
+    /// ```
+    /// # #[tokio::main] async fn main() -> zograph::Result<()> {
+    /// # let store = zograph::Store::in_memory(zograph::Runtime::system());
+    /// # let database = zograph::Database::from_store(store, Default::default()).await?;
+    /// use zograph::query::QueryRequest;
+    ///
+    /// # database.query(QueryRequest::new("CREATE NODE TABLE File(path STRING PRIMARY KEY)")).await?;
+    /// let request = QueryRequest::new("UNWIND range(1, 100000) AS n RETURN n");
+    /// let (mut stream, mut row_count) = (database.open_query_stream(&request.into()).await?, 0);
+    /// while let Some(rows) = stream.read_rows().await? {
+    ///     row_count += rows.len();
+    /// }
+    /// assert_eq!(row_count, 100_000);
+    /// # Ok(()) }
+    /// ```
+    pub async fn open_query_stream(&self, request: &QueryStreamRequest) -> Result<QueryStream> {
+        let QueryStreamRequest { branch, query, parameters, parameter_types, .. } = request;
+        check_parameter_types(parameters, parameter_types)?;
+        let statement = ENGINE.prepare(query, self.store().runtime()).await?;
+        if statement.is_write() {
+            let message = "the statement writes, but only the result of a read can be streamed";
+            return Err(Error::new(ErrorCode::InvalidRequest, message));
+        }
+        let text = serde_json::to_vec(&(query, parameters, parameter_types)).unwrap_or_default();
+        let identity = ("query", branch.clone(), xxhash_rust::xxh3::xxh3_64(&text));
+        let scope = self.create_cursor_scope(identity).await?;
+        let position: Option<(u64, Prefix)> = decode_cursor(&scope, request.cursor.as_deref())?;
+        let (tag, time) = (request.tag.as_deref(), request.time.as_deref());
+        let version = match position {
+            Some((version, _)) => Some(version),
+            None => self.select_version(branch, request.version, tag, time, None).await?,
+        };
+        let delivered = position.map(|(_, prefix)| prefix).unwrap_or_default();
+        let source =
+            Source { branch: self.get_branch(branch)?, statement, request: request.clone().into() };
+        let (run, batch) = source.open_run(version, delivered).await?;
+        let (database, columns, pending) = (self.clone(), Arc::clone(&batch.columns), Some(batch));
+        Ok(QueryStream { database, source, scope, columns, run, pending, delivered, ending: None })
+    }
+}

@@ -1,0 +1,67 @@
+//! The rows of a table as an Arrow IPC stream, with the scan and the arrays of an export.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{TryStreamExt, stream};
+use zograph_commit::Result;
+use zograph_formats::build_batch;
+use zograph_graph::Schema;
+use zograph_table::{Entry, KeyRange};
+
+use super::arrow::{BatchEncoder, convert_error};
+use super::{EncodedStream, TableStreamRequest};
+use crate::Database;
+use crate::cursor::{decode_cursor, encode_cursor};
+use crate::load::{TableScan, decode_entries};
+
+impl Database {
+    /// Returns the rows of a table, in primary key order, as an Arrow IPC stream.
+    pub async fn encode_table_stream(&self, request: TableStreamRequest) -> Result<EncodedStream> {
+        let TableStreamRequest { branch: name, table, version, tag, time, cursor } = request;
+        let scope = self.create_cursor_scope(("table", name.clone(), table.clone())).await?;
+        let (version, range) = match decode_cursor::<(u64, Bytes)>(&scope, cursor.as_deref())? {
+            Some((version, last_key)) => (Some(version), KeyRange::all().after(&last_key)),
+            None => {
+                let (tag, time) = (tag.as_deref(), time.as_deref());
+                (self.select_version(&name, version, tag, time, None).await?, KeyRange::all())
+            }
+        };
+        let branch = self.get_branch(&name)?;
+        let read_schema = |snapshot| async move {
+            Ok((Schema::read_snapshot(&snapshot).await?, snapshot.version()))
+        };
+        let (schema, version) = branch.read(version, read_schema).await?;
+        let table = schema.get_table(&table)?.clone();
+        let encoder =
+            BatchEncoder::create(&build_batch(&table, &[]).map_err(convert_error)?, version)?;
+        let scan = TableScan::new(branch, version, table.get_primary_tree(), range);
+        let pages = stream::try_unfold(scan, |mut scan| async move {
+            let page = scan.read_next_page().await?;
+            Result::<_>::Ok((!page.is_empty()).then_some((page, scan)))
+        });
+        let page_encoder = encoder.clone();
+        // Defaults can make the rows of one page far larger than a batch should be.
+        let encode_slice = Arc::new(move |page: &[Entry]| {
+            let rows = decode_entries(&table, page)?;
+            let cursor = encode_cursor(&scope, &(version, &page[rows.len() - 1].key));
+            let batch = build_batch(&table, &rows).map_err(convert_error)?;
+            Ok((page_encoder.encode_batch(batch, &cursor)?, rows.len()))
+        });
+        let runtime = self.store().runtime().clone();
+        let encode_page = move |page: Vec<Entry>| {
+            let state = (Arc::new(page), 0, Arc::clone(&encode_slice), runtime.clone());
+            stream::try_unfold(state, |(page, start, encode_slice, runtime)| async move {
+                if start == page.len() {
+                    return Ok(None);
+                }
+                let (entries, encode) = (Arc::clone(&page), Arc::clone(&encode_slice));
+                let encoded: Result<_> =
+                    runtime.run_blocking(move || encode(&entries[start..])).await;
+                let (chunk, row_count) = encoded?;
+                Ok(Some((chunk, (page, start + row_count, encode_slice, runtime))))
+            })
+        };
+        encoder.assemble_stream(self, pages.map_ok(encode_page).try_flatten()).await
+    }
+}

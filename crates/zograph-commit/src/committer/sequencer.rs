@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tokio::sync::mpsc;
 use tokio::time::Instant;
@@ -27,6 +28,9 @@ pub(super) const MAX_QUEUED_INPUTS: usize = 1024;
 /// A light request reserves its reads after this many losses. Its second evaluation usually finds
 /// them cached, and so needs no reservation.
 const MAX_UNRESERVED_LOSSES: u32 = 3;
+
+/// The writes that were in flight during a takeover have arrived within this time.
+const FIRST_SWAP_LIFETIME: Duration = Duration::from_secs(1);
 
 #[expect(clippy::large_enum_variant, reason = "nearly every input is the large variant")]
 pub(super) enum Input {
@@ -62,6 +66,8 @@ struct Sequencer {
     released: BTreeMap<(bool, Ticket), (QueuedRequest, Evaluation)>,
     /// The remains of the light requests of `group`, which are freed together.
     finished: Vec<(Arc<Request>, ReadSet)>,
+    /// The version that the epoch's first swap has confirmed, and until when that counts as recent.
+    inherited: (u64, Instant),
 }
 
 impl Group {
@@ -76,6 +82,7 @@ pub(super) async fn run_sequencer(
     mut inputs: Inputs,
     groups: mpsc::UnboundedSender<Group>,
 ) {
+    let inherited = (stored.head.state.version, Instant::now() + FIRST_SWAP_LIFETIME);
     let Some(snapshot) = load_state(&committer, stored).await else { return };
     committer.speculative.send_replace(Some(snapshot.clone()));
     committer.wake_maintenance();
@@ -87,6 +94,7 @@ pub(super) async fn run_sequencer(
         reservations: Reservations::default(),
         released: BTreeMap::new(),
         finished: Vec::new(),
+        inherited,
     };
     let mut light = Vec::new();
     loop {
@@ -262,11 +270,15 @@ impl Sequencer {
         let (reply, cost) = (Reply::from_outcome(outcome), queued.request.get_cost());
         self.release_reservation(queued.ticket);
         self.reservations.record_sequenced(queued.ticket);
-        if matches!(&reply, Reply::Declined(error) if error.code == ErrorCode::Throttled)
-            && !queued.came_through_store
-        {
-            // It rests on no state, so it need not wait for the store, which may be its cause.
-            self.committer.scope.increment_counter(Counter::Throttled);
+        // A refusal for overload rests on no state, and the store may be its cause.
+        let is_throttled =
+            matches!(&reply, Reply::Declined(error) if error.code == ErrorCode::Throttled);
+        // A replay of a commit that the takeover has just published rests only on its swap.
+        let is_confirmed = matches!(&reply, Reply::Decided(Ok(it)) if it.version <= self.inherited.0)
+            && queued.request.get_write().is_some()
+            && Instant::now() < self.inherited.1;
+        if (is_throttled || is_confirmed) && !queued.came_through_store {
+            self.committer.scope.context.counters.add(Counter::Throttled, is_throttled.into());
             let mut units = PerClass::default();
             units[cost.class] = cost.units;
             let mut attempts = self.committer.attempts.lock();

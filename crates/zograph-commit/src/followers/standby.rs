@@ -84,8 +84,10 @@ impl Term<'_> {
             };
             let round = timeout(SAMPLE_TIMEOUT, AssertUnwindSafe(round).catch_unwind());
             drop(context.pools.evaluations.spawn(round).await);
-            // A slow round may have been an expensive one.
-            sleep(start.elapsed()).await;
+            // Only expensive writes take longer than a few gets.
+            if start.elapsed() > SAMPLE_TIMEOUT / 2 {
+                sleep(start.elapsed()).await;
+            }
         }
     }
 }

@@ -186,13 +186,18 @@ impl Router {
         creates_head: bool,
     ) -> Result<Option<Arc<StoredHead>>> {
         // A swap checks a stale head, but nothing checks a stale `not_found`.
+        let is_contended =
+            |it: &&Arc<StoredHead>| it.head.role == Role::Vacant { is_contended: true };
         let mut latest = match known.is_some() || creates_head {
-            true => self.heads.read_recent_head(VACANCY_MAX_AGE).await?,
+            // The standby may announce its claim before the read has returned.
+            true => tokio::select! {
+                biased;
+                () = self.heads.wait_for_sequence(known.map_or(u64::MAX, |it| it.head.sequence + 1)) => self.heads.get_known_head()?,
+                latest = self.heads.read_recent_head(VACANCY_MAX_AGE) => latest?,
+            },
             false => self.heads.read_head().await?,
         };
-        if let Some(stored) = &latest
-            && stored.head.role == (Role::Vacant { is_contended: true })
-        {
+        if let Some(stored) = latest.as_ref().filter(is_contended) {
             let vacant = &stored.head;
             if !vacant.has_replies() {
                 let _ = timeout(BASE_TIMEOUT * 2, self.peers.await_standby_takeover(vacant)).await;

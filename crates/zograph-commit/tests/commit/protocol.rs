@@ -135,7 +135,9 @@ async fn a_committer_that_its_peers_cannot_reach_hands_the_role_over() -> Result
     };
     let (outcomes, ()) = tokio::join!(run_increments(&cluster, 0..8, 200.0, 2000, 1), fault);
     assert_consecutive(&outcomes?, 2);
-    assert_eq!(cluster.sum_counter(Counter::Resignations), 1);
+    let moves = [Counter::Resignations, Counter::Takeovers].map(|it| cluster.sum_counter(it));
+    // The role moves exactly once: the standby may act before the committer resigns.
+    assert!(matches!(moves, [1, 0] | [0, 1]), "{moves:?}");
     assert!(cluster.get_node(0).get_statistics().committer_branches.is_empty());
 
     // Only the requests of the disconnected node still go through the store.

@@ -95,7 +95,7 @@ impl SingleRequestClient {
             .no_brotli()
             .no_zstd()
             .no_deflate()
-            .dns_resolver(ShufflingResolver)
+            .dns_resolver(ShufflingResolver::default())
             .connect_timeout(CONNECT_TIMEOUT)
             .pool_idle_timeout(POOL_IDLE_TIMEOUT);
         if let Some(proxy) = &settings.proxy {

@@ -1,13 +1,30 @@
 //! Name resolution that spreads connections over a store's addresses.
 
+use std::collections::HashMap;
 use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
 
 use reqwest::dns::{Addrs, Name, Resolve, Resolving};
+use tokio::sync::Mutex;
+use tokio::time::Instant;
 
 use crate::Runtime;
 
 /// The system's resolver sorts addresses, so every connection of a host would use the same one.
-pub(super) struct ShufflingResolver;
+#[derive(Default)]
+pub(super) struct ShufflingResolver(
+    parking_lot::Mutex<HashMap<String, Arc<Mutex<Option<Lookup>>>>>,
+);
+
+/// A lookup occupies a thread, so the hundreds of connections that a cold process opens at once
+/// share one. S3's own answers live for 5 s.
+const LOOKUP_LIFETIME: Duration = Duration::from_secs(1);
+
+struct Lookup {
+    addresses: Vec<SocketAddr>,
+    end: Instant,
+}
 
 fn shuffle_addresses(addresses: impl Iterator<Item = SocketAddr>, runtime: &Runtime) -> Addrs {
     let mut addresses = Vec::from_iter(addresses);
@@ -17,9 +34,18 @@ fn shuffle_addresses(addresses: impl Iterator<Item = SocketAddr>, runtime: &Runt
 
 impl Resolve for ShufflingResolver {
     fn resolve(&self, name: Name) -> Resolving {
+        let slot = self.0.lock().entry(name.as_str().to_owned()).or_default().clone();
         Box::pin(async move {
-            // The client replaces the port.
-            let addresses = tokio::net::lookup_host((name.as_str(), 0)).await?;
+            let mut slot = slot.lock().await;
+            let lookup = match slot.take().filter(|it| it.end.elapsed() < LOOKUP_LIFETIME) {
+                Some(lookup) => lookup,
+                None => {
+                    // The client replaces the port.
+                    let addresses = tokio::net::lookup_host((name.as_str(), 0)).await?.collect();
+                    Lookup { addresses, end: Instant::now() }
+                }
+            };
+            let addresses = slot.insert(lookup).addresses.iter().copied();
             Ok(shuffle_addresses(addresses, &Runtime::system()))
         })
     }
@@ -30,6 +56,19 @@ mod tests {
     use std::collections::BTreeSet;
 
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_lookup_is_reused_only_for_its_lifetime() {
+        let (resolver, old_address) =
+            (ShufflingResolver::default(), SocketAddr::from(([127, 0, 0, 9], 0)));
+        let lookup = Lookup { addresses: vec![old_address], end: Instant::now() };
+        resolver.0.lock().insert("127.0.0.1".to_owned(), Arc::new(Mutex::new(Some(lookup))));
+        for expected in [old_address, SocketAddr::from(([127, 0, 0, 1], 0))] {
+            let addresses = resolver.resolve("127.0.0.1".parse().unwrap()).await.unwrap();
+            assert_eq!(Vec::from_iter(addresses), [expected]);
+            tokio::time::advance(LOOKUP_LIFETIME).await;
+        }
+    }
 
     #[tokio::test]
     async fn every_address_comes_first_sometimes() {

@@ -2,6 +2,9 @@
 //!
 //! The first committer has two records in three intents. Its successor may commit a third record,
 //! at whichever position is free.
+//!
+//! A swap is one step. One that is in flight could equally be sent at the moment of its effect: it
+//! applies only to the head that it expects, and what its committer may put into it only grows.
 
 use std::collections::BTreeSet;
 
@@ -48,6 +51,8 @@ enum Safeguard {
     SameEpoch,
     /// A follower reads up to the acknowledged position, not up to the last streamed batch.
     AcknowledgedPosition,
+    /// A reader that finds an acknowledged intent collected reads the head again.
+    RetryAfterMissingIntent,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -96,8 +101,6 @@ struct Read {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 struct State {
     head: Head,
-    /// A swap that expects the current head. One that loses a race is one that is never applied.
-    swap: Option<Head>,
     objects: [Object; INTENTS.len()],
     /// The newest head of its epoch that the first committer has seen.
     known_head: Head,
@@ -111,6 +114,8 @@ struct State {
     revealed: Vec<char>,
     has_contradiction: bool,
     has_stale_read: bool,
+    /// A reader has missed an acknowledged intent, although no later head lets it do without.
+    has_false_damage: bool,
     /// The shortest log beyond which a takeover has declared the first committer's records undone.
     undone_position: Option<usize>,
 }
@@ -122,8 +127,7 @@ enum Action {
     ObserveDurability(usize),
     ObserveHead,
     Acknowledge,
-    SendSwap(Head),
-    ApplySwap,
+    Swap(Head),
     ReadStoredReply,
     StartTakeover,
     ResolveIntent(usize),
@@ -134,6 +138,8 @@ enum Action {
     StartRead,
     ReadHead,
     ReadAcknowledgedPosition,
+    /// A follower that lacks the streamed batches fetches the acknowledged intents.
+    FetchIntents,
     AnswerRead(Vec<char>),
 }
 
@@ -177,8 +183,14 @@ impl State {
         }
     }
 
+    fn answer_read(&mut self, log: &[char]) -> Option<()> {
+        self.has_stale_read |= log.len() < self.read.take()?.min_length;
+        self.reveal_log(log);
+        Some(())
+    }
+
     fn replace_head(&mut self, head: Head) {
-        (self.head, self.swap) = (head, None);
+        self.head = head;
         self.takeover.iter_mut().for_each(|takeover| takeover.is_current = false);
     }
 }
@@ -186,6 +198,12 @@ impl State {
 impl StagingModel {
     fn has(&self, safeguard: Safeguard) -> bool {
         self.omitted != Some(safeguard)
+    }
+
+    /// With both a collector and a reader, a deletion arrives once, and a takeover resolves all its
+    /// intents in one step. The models with either one cover the schedules that this leaves out.
+    fn is_reduced(&self) -> bool {
+        self.has_collector && self.has_reader
     }
 
     fn list_next_heads(&self, state: &State) -> BTreeSet<Head> {
@@ -250,6 +268,29 @@ impl StagingModel {
         is_listed && (state.head.owner != Owner::First || INTENTS[index].1 <= position)
     }
 
+    fn fetch_intents(&self, state: &mut State) -> Option<()> {
+        let read = state.read.clone()?;
+        let base_position = read.head.filter(|head| head.owner == Owner::First)?.confirmed.len();
+        let end = find_chain_end(base_position, |index| state.objects[index] == Object::Intent);
+        // With every intent, the answer is the one from the streamed batches.
+        read.acknowledged_position.filter(|&position| end < position)?;
+        if !self.has(Safeguard::RetryAfterMissingIntent) {
+            return state.answer_read(&FIRST_LOG[..end]);
+        }
+        state.has_false_damage |= state.head.confirmed.len() <= end;
+        state.read = Some(Read { head: None, acknowledged_position: None, ..read });
+        Some(())
+    }
+
+    fn resolve_intent(&self, state: &mut State, index: usize) -> Option<()> {
+        let takeover = state.takeover.as_mut().filter(|it| it.head.staged[index])?;
+        if state.objects[index] == Object::Absent && self.has(Safeguard::VoidMarker) {
+            state.objects[index] = Object::VoidMarker;
+        }
+        takeover.found[index].get_or_insert(state.objects[index]);
+        Some(())
+    }
+
     fn finish_takeover(&self, state: &mut State) -> Option<()> {
         let Takeover { head, is_current, found } = state.takeover.take()?;
         if (0..INTENTS.len()).any(|index| head.staged[index] && found[index].is_none()) {
@@ -283,7 +324,7 @@ impl Model for StagingModel {
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         use Action::*;
-        actions.extend([ObserveHead, Acknowledge, ApplySwap, ReadStoredReply]);
+        actions.extend([ObserveHead, Acknowledge, ReadStoredReply]);
         actions.extend([StartTakeover, FinishTakeover, CommitAsSuccessor]);
         for index in 0..INTENTS.len() {
             actions.extend([ApplyPut, ObserveDurability, ResolveIntent].map(|new| new(index)));
@@ -291,17 +332,15 @@ impl Model for StagingModel {
                 actions.extend([SendDeletion(index), ApplyDeletion(index)]);
             }
         }
-        if state.known_head == state.head
-            && state.head.owner == Owner::First
-            && state.swap.is_none()
-        {
+        if state.known_head == state.head && state.head.owner == Owner::First {
             let heads = self.list_next_heads(state).into_iter();
-            actions.extend(heads.filter(|head| *head != state.head).map(SendSwap));
+            actions.extend(heads.filter(|head| *head != state.head).map(Swap));
         }
         match &state.read {
             None => actions.extend(self.has_reader.then_some(StartRead)),
             Some(read) => {
                 actions.extend([ReadHead, ReadAcknowledgedPosition]);
+                actions.extend(self.has_collector.then_some(FetchIntents));
                 actions.extend(self.list_answers(state, read).into_iter().map(AnswerRead));
             }
         }
@@ -333,21 +372,18 @@ impl Model for StagingModel {
                 state.acknowledged_position = position.max(state.acknowledged_position);
                 state.reveal_log(&FIRST_LOG[..position]);
             }
-            Action::SendSwap(head) => state.swap = Some(head),
-            Action::ApplySwap => state.replace_head(previous.swap.clone()?),
+            Action::Swap(head) => state.replace_head(head),
             Action::ReadStoredReply => state.reveal_log(&FIRST_LOG[..previous.head.reply_position]),
             Action::StartTakeover if state.head.owner == Owner::Successor => {}
             Action::StartTakeover => {
                 let (head, found) = (state.head.clone(), Default::default());
                 state.takeover = Some(Takeover { head, is_current: true, found });
-            }
-            Action::ResolveIntent(index) => {
-                let takeover = state.takeover.as_mut().filter(|it| it.head.staged[index])?;
-                if state.objects[index] == Object::Absent && self.has(Safeguard::VoidMarker) {
-                    state.objects[index] = Object::VoidMarker;
+                if self.is_reduced() {
+                    (0..INTENTS.len()).for_each(|it| _ = self.resolve_intent(&mut state, it));
+                    self.finish_takeover(&mut state)?;
                 }
-                takeover.found[index].get_or_insert(state.objects[index]);
             }
+            Action::ResolveIntent(index) => self.resolve_intent(&mut state, index)?,
             Action::FinishTakeover => self.finish_takeover(&mut state)?,
             Action::CommitAsSuccessor => {
                 if state.head.owner == Owner::Successor
@@ -356,6 +392,10 @@ impl Model for StagingModel {
                     state.head.confirmed.push(SUCCESSOR_RECORD);
                     state.reveal_log(&state.head.confirmed.clone());
                 }
+            }
+            Action::SendDeletion(index) if self.is_reduced() => {
+                state.objects[index] =
+                    self.is_collectable(previous, index).then_some(Object::Absent)?;
             }
             Action::SendDeletion(index) => {
                 state.deletions[index] |= self.is_collectable(previous, index);
@@ -378,10 +418,8 @@ impl Model for StagingModel {
                 };
                 state.read.as_mut()?.acknowledged_position.get_or_insert(position);
             }
-            Action::AnswerRead(log) => {
-                state.has_stale_read |= log.len() < state.read.take()?.min_length;
-                state.reveal_log(&log);
-            }
+            Action::FetchIntents => self.fetch_intents(&mut state)?,
+            Action::AnswerRead(log) => state.answer_read(&log)?,
         }
         (state != *previous).then_some(state)
     }
@@ -403,6 +441,9 @@ impl Model for StagingModel {
             Property::always("a read sees all that was revealed before", |_, state: &State| {
                 !state.has_stale_read
             }),
+            Property::always("a later head replaces a collected intent", |_, state: &State| {
+                !state.has_false_damage
+            }),
             Property::sometimes("a reply precedes its confirmation", |_, state: &State| {
                 state.acknowledged_position > state.head.confirmed.len()
             }),
@@ -414,11 +455,15 @@ impl Model for StagingModel {
                 state.head.confirmed == [SUCCESSOR_RECORD]
                     && state.objects == [Object::VoidMarker, Object::VoidMarker, Object::Intent]
             }),
-            Property::sometimes("a committer outlives a void marker", |_, state: &State| {
-                state.head.owner == Owner::First
-                    && state.objects[0] == Object::VoidMarker
-                    && state.head.confirmed == FIRST_LOG
-            }),
+            Property::sometimes(
+                "a committer outlives a void marker",
+                |model: &Self, state: &State| {
+                    model.is_reduced()
+                        || state.head.owner == Owner::First
+                            && state.objects[0] == Object::VoidMarker
+                            && state.head.confirmed == FIRST_LOG
+                },
+            ),
         ]
     }
 }
@@ -431,6 +476,11 @@ fn acknowledged_records_survive_takeovers_and_collection() {
 #[test]
 fn direct_readers_and_followers_see_every_revealed_record() {
     verify_model(StagingModel { has_collector: false, has_reader: true, omitted: None });
+}
+
+#[test]
+fn readers_see_every_revealed_record_while_intents_are_collected() {
+    verify_model(StagingModel { has_collector: true, has_reader: true, omitted: None });
 }
 
 #[test]
@@ -455,8 +505,10 @@ fn each_staging_safeguard_is_necessary() {
         (NoStagedFetch, stale_read),
         (SameEpoch, stale_read),
         (AcknowledgedPosition, loss),
+        (RetryAfterMissingIntent, stale_read),
     ] {
-        let has_collector = matches!(safeguard, KeepVoidMarkers | StagedRoots);
+        let has_collector =
+            matches!(safeguard, KeepVoidMarkers | StagedRoots | RetryAfterMissingIntent);
         let has_reader = expected == stale_read || safeguard == AcknowledgedPosition;
         let model = StagingModel { has_collector, has_reader, omitted: Some(safeguard) };
         assert_eq!(find_violated_property(model), Some(expected), "without {safeguard:?}");

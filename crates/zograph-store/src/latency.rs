@@ -10,6 +10,8 @@ const WINDOW_SIZE: usize = 128;
 /// A sliding window of latencies, kept sorted so that a quantile is one lookup.
 pub(crate) struct LatencyEstimator {
     initial_median: Duration,
+    /// The percentile of the latencies at which a request is hedged.
+    hedge_percent: usize,
     window: Mutex<Window>,
 }
 
@@ -20,8 +22,8 @@ struct Window {
 }
 
 impl LatencyEstimator {
-    pub(crate) fn new(initial_median: Duration) -> Self {
-        Self { initial_median, window: Mutex::default() }
+    pub(crate) fn new(initial_median: Duration, hedge_percent: usize) -> Self {
+        Self { initial_median, hedge_percent, window: Mutex::default() }
     }
 
     pub(crate) fn record_latency(&self, latency: Duration) {
@@ -50,12 +52,13 @@ impl LatencyEstimator {
         }
     }
 
-    /// Returns how long a small request may run before it is hedged: the 90th percentile.
+    /// Returns how long a small request may run before it is hedged.
     ///
     /// The lower bounds keep a store with constant latency from being hedged on scheduling noise.
-    /// The upper bound keeps hedging effective when more than a tenth of the requests stall.
+    /// The upper bound keeps hedging effective when many requests stall.
     pub(crate) fn get_hedge_delay(&self) -> Duration {
         let median = self.get_median();
-        self.get_percentile(90).clamp(median * 3 / 2, median * 3).max(Duration::from_millis(10))
+        let delay = self.get_percentile(self.hedge_percent);
+        delay.clamp(median * 3 / 2, median * 3).max(Duration::from_millis(10))
     }
 }

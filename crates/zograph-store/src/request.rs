@@ -39,7 +39,8 @@ const MAX_BULK_IN_FLIGHT: usize = 64;
 
 /// Sends the requests of one operation, and holds what it has learned from them.
 pub(crate) struct RequestSender {
-    pub(crate) latency: LatencyEstimator,
+    operation: &'static str,
+    pub(crate) latency: Arc<LatencyEstimator>,
     pub(crate) statistics: Mutex<OperationStatistics>,
     pub(crate) errors: ErrorLog,
     interactive_permits: Semaphore,
@@ -55,12 +56,13 @@ impl RequestSender {
         operation: &'static str,
         runtime: Runtime,
         budget: Arc<Budget>,
-        initial_median: Duration,
+        latency: Arc<LatencyEstimator>,
         max_in_flight: usize,
         is_hedged: bool,
     ) -> Self {
         Self {
-            latency: LatencyEstimator::new(initial_median),
+            operation,
+            latency,
             statistics: Mutex::default(),
             errors: ErrorLog::new(operation),
             interactive_permits: Semaphore::new(max_in_flight),
@@ -177,7 +179,16 @@ impl RequestSender {
         request: impl Future<Output = Result<T>>,
     ) -> Result<Result<T>> {
         self.statistics.lock().request_count += 1;
+        let start = Instant::now();
         let result = run_with_timeout(key, size, request).await;
+        tracing::trace!(
+            operation = self.operation,
+            key,
+            byte_count = size.get_bytes(),
+            duration_ms = start.elapsed().as_millis() as u64,
+            error = result.as_ref().err().map(ToString::to_string),
+            "store request ended"
+        );
         match &result {
             Ok(_) | Err(StoreError::NotFound { .. }) => {
                 self.success_count.fetch_add(1, Ordering::Relaxed);

@@ -12,6 +12,7 @@ use crate::backend::MAX_KEYS_PER_REQUEST;
 use crate::budget::Budget;
 use crate::clock::StoreClock;
 use crate::key::check_key;
+use crate::latency::LatencyEstimator;
 use crate::request::RequestSender;
 use crate::{
     Backend, ETag, MemoryBackend, Object, Result, Runtime, StoreError, StoreStatistics,
@@ -52,27 +53,32 @@ impl Store {
     pub fn new(backend: Arc<dyn Backend>, runtime: Runtime) -> Self {
         let is_hedged = backend.benefits_from_hedging();
         let budget = Arc::new(Budget::new());
-        let create_sender = |operation, initial_median_ms, max_in_flight, is_hedged| {
-            let initial_median = Duration::from_millis(initial_median_ms);
+        let create_sender = |operation, latency, max_in_flight, is_hedged| {
             RequestSender::new(
                 operation,
                 runtime.clone(),
                 budget.clone(),
-                initial_median,
+                latency,
                 max_in_flight,
                 is_hedged,
             )
         };
+        let create_estimator = |median_ms, hedge_percent| {
+            Arc::new(LatencyEstimator::new(Duration::from_millis(median_ms), hedge_percent))
+        };
+        // Shared, so that the swaps of the start-up check give a new process its first samples.
+        // Few puts are hedged by this store, and a fork or a submitted request waits for them.
+        let put_latency = create_estimator(50, 70);
         let shared = Shared {
             clock: backend.get_clock(),
             backend,
             condition_check: OnceCell::new(),
-            gets: create_sender("get", 20, 512, is_hedged),
-            puts: create_sender("put", 50, 512, is_hedged),
-            swaps: create_sender("swap", 50, 512, is_hedged),
-            lists: create_sender("list", 40, 64, is_hedged),
+            gets: create_sender("get", create_estimator(20, 90), 512, is_hedged),
+            puts: create_sender("put", put_latency.clone(), 512, is_hedged),
+            swaps: create_sender("swap", put_latency, 512, is_hedged),
+            lists: create_sender("list", create_estimator(40, 90), 64, is_hedged),
             // Nothing waits for a delete on a latency-critical path.
-            deletes: create_sender("delete", 50, 16, false),
+            deletes: create_sender("delete", create_estimator(50, 90), 16, false),
             runtime,
         };
         Self { shared: Arc::new(shared) }

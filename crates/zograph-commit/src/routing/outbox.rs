@@ -15,6 +15,7 @@ use zograph_store::encode_object;
 use super::Router;
 use crate::format::Reply;
 use crate::format::{Epoch, Head, ShortReply, StoredHead, unpack_result};
+use crate::heads::POLL_INTERVAL;
 use crate::operations::Attempt;
 use crate::{Counter, Error, ErrorCode, Receipt, Result};
 
@@ -31,7 +32,7 @@ const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(5);
 const PUT_SPACING: f64 = 0.4;
 
 /// In median put latencies: a reply needs the submission, a listing, a get, an intent and a swap.
-const FIRST_POLL_DELAY: f64 = 3.5;
+const FIRST_POLL_DELAY: f64 = 3.0;
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Replies grow a head to tens of KB, so during a partition a larger head is polled less often.
@@ -86,7 +87,14 @@ impl Outbox {
 
     /// Never returns.
     pub(super) async fn run(&self, router: &Arc<Router>, epoch: Epoch) {
-        futures::join!(self.put_attempts(router, epoch), self.poll_replies(router));
+        let watch_heads = async {
+            let mut heads = router.heads.subscribe();
+            heads.mark_changed();
+            while heads.changed().await.is_ok() {
+                router.heads.get_latest().inspect(|stored| self.deliver_replies(stored));
+            }
+        };
+        futures::join!(self.put_attempts(router, epoch), self.poll_head(router), watch_heads);
     }
 
     async fn put_attempts(&self, router: &Arc<Router>, epoch: Epoch) {
@@ -147,10 +155,9 @@ impl Outbox {
         }
     }
 
-    async fn poll_replies(&self, router: &Arc<Router>) {
+    async fn poll_head(&self, router: &Arc<Router>) {
         // A process with a transport is here because of a partition, and so are hundreds of others.
         let has_transport = router.scope.context.options.transport.is_some();
-        let mut last_sequence = 0;
         loop {
             let Some(queued_at) = self.entries.lock().values().map(|entry| entry.queued_at).min()
             else {
@@ -161,25 +168,23 @@ impl Outbox {
                 queued_at + router.scope.store().get_median_put_latency().mul_f64(FIRST_POLL_DELAY),
             )
             .await;
-            let (interval, head) = if has_transport {
+            if has_transport {
                 let head_bytes = router.heads.get_latest().map_or(0, |stored| stored.bytes.len());
                 let interval = (POLL_INTERVAL_PER_BYTE * head_bytes as u32)
                     .clamp(MAX_POLL_INTERVAL, MAX_PARTITION_POLL_INTERVAL);
-                let poll =
-                    timeout(MAX_PARTITION_POLL_INTERVAL * 2, router.heads.poll_head(interval));
-                (interval, poll.await.unwrap_or(Ok(None)))
+                _ = timeout(MAX_PARTITION_POLL_INTERVAL * 2, router.heads.poll_head(interval))
+                    .await;
+                sleep(interval).await;
             } else {
                 // Poll less often the longer the wait: hundreds of processes may be waiting.
                 let interval =
-                    (queued_at.elapsed() / 16).clamp(Duration::from_millis(1), MAX_POLL_INTERVAL);
-                (interval, router.heads.read_recent_head(interval).await)
-            };
-            if let Ok(Some(stored)) = head
-                && std::mem::replace(&mut last_sequence, stored.head.sequence) != last_sequence
-            {
-                self.deliver_replies(&stored);
+                    (queued_at.elapsed() / 10).clamp(Duration::from_millis(1), MAX_POLL_INTERVAL);
+                // Polls overlap so that a slow one delays no reply, except on a stalled store.
+                let time_limit =
+                    if interval < MAX_POLL_INTERVAL { interval } else { POLL_INTERVAL };
+                let poll = timeout(time_limit, router.heads.poll_head(interval / 2));
+                _ = futures::join!(poll, sleep(interval));
             }
-            sleep(interval).await;
         }
     }
 

@@ -125,7 +125,9 @@ impl SwapSender {
         }
         let is_hedge = round.swap_count > round.failure_count;
         round.swap_count += 1;
-        let hedge_delay = scope.context.swap_hedge_delay.get_delay(put_latency) * round.swap_count;
+        // The first hedges are evenly spaced, and then the delay grows exponentially.
+        let hedge_delay =
+            scope.context.swap_hedge_delay.get_delay(put_latency).max((now - round.start) / 2);
         round.retry_at = now + hedge_delay.min(MAX_RETRY_DELAY);
         let is_hedging = is_urgent && now >= self.hedging_resumes_at;
         round.next_swap_at = if is_hedging { round.retry_at } else { now + MAX_RETRY_DELAY };

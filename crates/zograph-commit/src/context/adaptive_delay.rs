@@ -13,7 +13,7 @@ const GAIN: f64 = 0.05;
 const MAX_DELAY: f64 = 2.5;
 
 /// The share of hedged swaps that should beat the swap before them.
-const TARGET_SUCCESS_RATE: f64 = 0.05;
+const TARGET_SUCCESS_RATE: f64 = 0.02;
 
 /// A hedge pays off more often the later it starts, because the swap that it races is then known to
 /// be slow. This finds the earliest start at which enough of them do; see `journal/staged-commits.md`.
@@ -56,7 +56,7 @@ mod tests {
         let initial_delay = hedge.get_delay(PUT_LATENCY);
         (0..200).for_each(|index| hedge.record_outcome(index % 4 == 0));
         assert!(hedge.get_delay(PUT_LATENCY) < initial_delay.mul_f64(1.05));
-        (0..1000).for_each(|_| hedge.record_outcome(false));
+        (0..2000).for_each(|_| hedge.record_outcome(false));
         assert_eq!(hedge.get_delay(PUT_LATENCY), PUT_LATENCY.mul_f64(MAX_DELAY));
         (0..100).for_each(|_| hedge.record_outcome(true));
         assert_eq!(hedge.get_delay(PUT_LATENCY), initial_delay);

@@ -176,6 +176,17 @@ impl Branch {
         Ok(FileNamer { owner: self.name().owner(), sequence })
     }
 
+    /// Like [`create_namer`](Self::create_namer), and faster if the name has never been used.
+    pub async fn create_first_namer(&self) -> Result<FileNamer> {
+        let sequence = self.0.heads.read_unused_head().await?.map_or(0, |it| it.head.sequence);
+        Ok(FileNamer { owner: self.name().owner(), sequence })
+    }
+
+    /// Whether the branch exists in the newest head that this process has seen. It makes no request.
+    pub fn is_known_live(&self) -> bool {
+        self.0.heads.get_latest().is_some_and(|stored| stored.head.state.control.is_live)
+    }
+
     /// Returns once a checkpoint holds every commit acknowledged before this call.
     pub async fn checkpoint(&self) -> Result<()> {
         let mut first_position = None;

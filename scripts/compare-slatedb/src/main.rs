@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::Parser;
+use slatedb::config::ScanOptions;
 use slatedb::object_store::ObjectStore;
 use slatedb::object_store::aws::AmazonS3Builder;
 use slatedb::{Db, Settings, WriteBatch};
@@ -78,7 +79,8 @@ async fn run_commits(options: &Options, database: Arc<Db>) -> Result<(u64, Vec<D
 }
 
 async fn verify_rows(database: &Db, expected_count: u64) -> Result<()> {
-    let (mut rows, mut row_count) = (database.scan(..).await?, 0);
+    let options = ScanOptions { read_ahead_bytes: 4 << 20, ..ScanOptions::default() };
+    let (mut rows, mut row_count) = (database.scan_with_options(.., &options).await?, 0);
     while let Some(row) = rows.next().await? {
         let row_index: u64 = std::str::from_utf8(&row.value)?.parse()?;
         let is_expected = row_index < expected_count && row.key == build_row(row_index).0;

@@ -1,5 +1,6 @@
 //! Forks, merges, and the first request to an idle branch.
 
+use std::num::NonZeroUsize;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -11,6 +12,7 @@ use super::{parse_rate, parse_seconds, run_under_commits};
 use crate::api::{ReadResponse, Receipt, RetryPolicy};
 use crate::dataset::{Group, JsonRow};
 use crate::http::encode_body;
+use crate::meter::Meter;
 use crate::open_loop::{Sample, measure};
 use crate::report::Report;
 use crate::session::{PAGE_SIZE, ReadKind, Session, SessionOptions, WriteResult};
@@ -19,11 +21,17 @@ use crate::workload::{Change, Write, WriteKind};
 const SETUP_CONCURRENCY: usize = 32;
 const MEASUREMENT_CONCURRENCY: usize = 4;
 
+/// An idle committer has given up its role by then, so that all its requests are counted.
+const RELEASE_DELAY: Duration = Duration::from_secs(4);
+
 #[derive(Clone, Debug, clap::Args)]
 pub(crate) struct BranchesOptions {
     /// Forks of `main` to measure.
     #[arg(long = "forks", default_value_t = 200)]
     fork_count: usize,
+    /// Forks in flight at once.
+    #[arg(long, default_value = "4")]
+    fork_concurrency: NonZeroUsize,
     /// Merges of 1,000 changed rows into `main` to measure, one after another.
     #[arg(long = "merges", default_value_t = 20)]
     merge_count: usize,
@@ -171,9 +179,13 @@ pub(super) async fn create_written_forks(
 pub(crate) async fn run_branches(options: BranchesOptions) -> Result<Report> {
     let session = Session::start(&options.session, &[], options.commit_rate).await?;
     run_under_commits(&session, WriteKind::Small, options.commit_rate, async |report| {
+        let (meter, start) = (Meter::start(session.cluster()).await, Instant::now());
         let forks = stream::iter(0..options.fork_count).map(|_| Fork::create(&session));
-        let forks = forks.buffer_unordered(MEASUREMENT_CONCURRENCY).map_ok(|fork| fork.creation);
+        let forks =
+            forks.buffer_unordered(options.fork_concurrency.get()).map_ok(|fork| fork.creation);
         report.add_latency("fork", &forks.try_collect::<Vec<_>>().await?);
+        report.add_number("fork_total_s", start.elapsed().as_secs_f64());
+        meter.finish(session.cluster(), "fork", options.fork_count, report).await;
         let merges = stream::iter(0..options.merge_count).then(|_| measure_merge(&session));
         report.add_latency("merge", &merges.try_collect::<Vec<_>>().await?);
         Ok(())
@@ -227,8 +239,11 @@ pub(crate) async fn run_idle(options: IdleOptions) -> Result<Report> {
         let statuses = stream::iter(status_forks)
             .map(measure_status)
             .buffer_unordered(MEASUREMENT_CONCURRENCY);
+        let meter = Meter::start(session.cluster()).await;
         let (writes, statuses): (Vec<_>, Vec<_>) =
             tokio::try_join!(writes.try_collect(), statuses.try_collect())?;
+        tokio::time::sleep(RELEASE_DELAY).await;
+        meter.finish(session.cluster(), "request", forks.len(), report).await;
         report.add_latency("idle_write", &writes);
         report.add_latency("idle_status", &statuses);
         Ok(())

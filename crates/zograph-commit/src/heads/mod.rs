@@ -108,7 +108,7 @@ impl HeadTracker {
 
     /// The time between the reads that look for the effect of a swap which was sent `elapsed` ago.
     pub(crate) fn get_probe_interval(&self, elapsed: Duration) -> Duration {
-        let interval = self.scope.store().get_median_get_latency() / 2;
+        let interval = self.scope.store().get_median_get_latency() / 4;
         (elapsed / 8).min(MAX_PROBE_INTERVAL).max(interval).max(MIN_PROBE_INTERVAL)
     }
 
@@ -133,6 +133,26 @@ impl HeadTracker {
         self.store_reads
             .refresh(self.scope.runtime(), self.get_read_spacing(), create_read)
             .await?;
+        self.get_known_head()
+    }
+
+    /// Like [`read_head`](Self::read_head), for a name that is probably unused. It takes one round
+    /// trip then, because it looks for the evidence of a lost head at the same time.
+    pub(crate) async fn read_unused_head(self: &Arc<Self>) -> Result<Option<Arc<StoredHead>>> {
+        let heads = self.clone();
+        let read = async move {
+            // A copy may have heads that its interrupted backup has yet to put.
+            if heads.guard.get_sequence() == 0
+                && !heads.is_in_copy()
+                && let (Ok(None), Ok(None)) =
+                    futures::join!(heads.get_head_object(true), heads.find_head_evidence())
+                && !heads.is_in_copy()
+            {
+                return Ok(());
+            }
+            heads.fetch_head(true).await
+        };
+        self.store_reads.refresh(self.scope.runtime(), self.get_read_spacing(), || read).await?;
         self.get_known_head()
     }
 
@@ -264,6 +284,8 @@ impl HeadTracker {
                 let reason = format!("it {state}, although it had sequence {min_sequence}");
                 return Err(self.record_damage(&reason));
             }
+            // A probe waits for the first head, and concludes nothing from its absence.
+            None if !is_hedged => None,
             object => Box::pin(self.resolve_first_head(object)).await?,
         };
         let Some(object) = object else { return Ok(()) };

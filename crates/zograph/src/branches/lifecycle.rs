@@ -157,22 +157,28 @@ impl Database {
         let options = WriteOptions { creates_branch: true, ..options };
         options.validate()?;
         let (handle, source) = (&self.get_branch(&branch)?, &source);
-        let namer = handle.create_namer().shared();
+        let namer = handle.create_first_namer().shared();
+        let claim = async {
+            let namer = namer.clone().await?;
+            handle.claim_role().await.map(|()| namer)
+        };
+        let claim = claim.shared();
+        // A head is never deleted, so a request that may have no valid source creates none yet.
+        let has_source = (source_version, &source_tag) == (None, &None)
+            && self.get_branch(source).is_ok_and(|source| source.is_known_live());
+        let first_step =
+            if has_source { claim.clone().left_future() } else { namer.clone().right_future() };
         let prepare_fork = |snapshot| {
-            let namer = namer.clone();
-            async move {
-                // The head comes first: the collector finds a file through its owner's head.
-                let namer = namer.await?;
-                handle.claim_role().await?;
-                Fork::prepare(source, snapshot, &namer).await
-            }
+            let claim = claim.clone();
+            // The head comes first: the collector finds a file through its owner's head.
+            async move { Fork::prepare(source, snapshot, &claim.await?).await }
         };
         let pin_source = async {
             let version =
                 self.resolve_version(source, source_version, source_tag.as_deref()).await?;
             self.pin_source(source, version, &options, prepare_fork).await
         };
-        let (pin, fork) = match futures::join!(pin_source, namer.clone()).0 {
+        let (pin, fork) = match futures::join!(pin_source, first_step).0 {
             Ok(prepared) => prepared,
             Err(error) => return Ok(self.replay_or_refuse(&options, error).await?.0),
         };

@@ -26,6 +26,11 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(3);
 
 const CHECKPOINT_BYTES: u64 = 96 << 20;
 
+/// Every fork and every new reader pays for the memtables. So this much is written early once a
+/// burst has ended, which it has if one `BURST_WINDOW` adds less than a 32nd.
+const MIN_BURST_BYTES: u64 = 4 << 20;
+const BURST_WINDOW: Duration = Duration::from_millis(500);
+
 /// A committer leaves at most this much log behind, which bounds the cost of opening a quiet branch.
 const IDLE_TAIL_INTENTS: usize = 16;
 const IDLE_TAIL_BYTES: u64 = 1 << 20;
@@ -58,6 +63,8 @@ struct Maintenance {
     lone_reply_at: Option<Instant>,
     /// When to abort each job that has missed its deadline; `None` once that is under way.
     overdue_jobs: BTreeMap<JobId, Option<Instant>>,
+    /// The start of the present `BURST_WINDOW`, and the size of the memtables then.
+    memtable_sample: (Instant, u64),
     /// This branch's part of the memtables of the process.
     memtable_reservation: Option<Reservation>,
 }
@@ -73,6 +80,7 @@ pub(super) async fn run_maintenance(committer: Arc<Committer>) {
         next_merge_at: Instant::now() + FIRST_MERGE_DELAY * u32::from(has_backlog),
         lone_reply_at: None,
         overdue_jobs: BTreeMap::new(),
+        memtable_sample: (Instant::now(), 0),
         memtable_reservation: None,
     };
     loop {
@@ -137,6 +145,15 @@ impl Maintenance {
         self.tasks.push(self.committer.scope.runtime().spawn(task));
     }
 
+    fn has_burst_ended(&mut self, memtable_bytes: u64) -> bool {
+        let (start, start_bytes) = self.memtable_sample;
+        if start.elapsed() < BURST_WINDOW {
+            return false;
+        }
+        self.memtable_sample = (Instant::now(), memtable_bytes);
+        memtable_bytes >= MIN_BURST_BYTES && memtable_bytes.abs_diff(start_bytes) < start_bytes / 32
+    }
+
     fn schedule_checkpoint(&mut self, published: &Published, is_leaving: bool) {
         let intent_limit = self.committer.scope.context.options.checkpoint_intent_count;
         let (intent_limit, byte_limit) = match is_leaving {
@@ -154,6 +171,7 @@ impl Maintenance {
         // A checkpoint's own records never justify the next one.
         let is_due = published.head.head.count_tail_intents() >= intent_limit.max(4)
             || memtable_bytes >= byte_limit
+            || self.has_burst_ended(memtable_bytes)
             || control.requested_position > control.get_checkpoint_position();
         if is_due && !self.is_checkpointing {
             self.is_checkpointing = true;

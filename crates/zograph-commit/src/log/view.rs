@@ -3,6 +3,8 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use zograph_table::{KeyRange, ScanOptions};
+
 use super::LogReader;
 use crate::context::{BranchScope, MAX_READ_RETRIES};
 use crate::format::{Epoch, StoredHead};
@@ -11,7 +13,7 @@ use crate::identity::HeadGuard;
 use crate::observable::Observable;
 use crate::peer::PeerClient;
 use crate::state::Layout;
-use crate::{Counter, Error, ErrorCode, Result, Snapshot};
+use crate::{CATALOG_TREE, Counter, Error, ErrorCode, Result, Snapshot};
 
 /// A follower defers checkpoints and rewrites up to these limits; see `Layout::deferred_edits`.
 const MAX_DEFERRED_EDITS: usize = 128;
@@ -199,6 +201,15 @@ impl View {
                 self.replace(published.clone(), Appender::Follower);
                 return Ok(published);
             }
+        }
+    }
+
+    /// Loads the state at `head` and its catalog, which nearly every evaluation reads first. The
+    /// committer reports a failure.
+    pub(crate) async fn preload_state(self: Arc<Self>, head: Arc<StoredHead>) {
+        if let Ok(Published { snapshot, .. }) = self.catch_up(head).await {
+            let options = ScanOptions { limit_hint: Some(1), ..ScanOptions::default() };
+            _ = snapshot.scan(CATALOG_TREE, KeyRange::all(), options).next().await;
         }
     }
 

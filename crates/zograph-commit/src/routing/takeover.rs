@@ -95,11 +95,7 @@ impl Router {
             self.log.set_recovered_batches(epoch, std::mem::take(&mut finished.batches));
         }
         if let Some(stored) = observed.clone() {
-            let router = self.clone();
-            self.scope
-                .runtime()
-                .spawn(async move { drop(router.view.catch_up(stored).await) })
-                .detach();
+            self.scope.runtime().spawn(self.view.clone().preload_state(stored)).detach();
         }
         let address = self.scope.context.options.address.clone();
         // The claim of an idle branch also names the intent of its first record, which then needs
@@ -212,8 +208,7 @@ impl Router {
         };
         let probes = async {
             sleep(put_latency.mul_f64(options.probe_delay)).await;
-            // A name without a head is not probed: reading a missing head takes several requests.
-            while options.probes_head && expected.is_some() {
+            while options.probes_head {
                 let probe = self.heads.clone().fetch_head(false);
                 scope.runtime().spawn(probe).detach();
                 sleep(self.heads.get_probe_interval(start.elapsed())).await;

@@ -80,8 +80,6 @@ pub(super) async fn run_publisher(
     mut groups: mpsc::UnboundedReceiver<Group>,
 ) -> EndReason {
     committer.heads.set_local_epoch(committer.epoch);
-    let mut heads = committer.heads.subscribe();
-    heads.mark_changed();
     let mut next = stored.head.clone();
     next.clear_replies();
     let mut publisher = Publisher {
@@ -105,10 +103,8 @@ pub(super) async fn run_publisher(
         let is_accepting = matches!(publisher.next.role, Role::Held { .. });
         tokio::select! {
             biased;
-            Ok(()) = heads.changed() => {
-                let Some(stored) = heads.borrow_and_update().clone() else {
-                    return EndReason::Damaged;
-                };
+            stored = committer.heads.wait_for_next_head(publisher.current.head.sequence) => {
+                let Some(stored) = stored else { return EndReason::Damaged };
                 if let Some(end_reason) = publisher.handle_head(stored) {
                     return end_reason;
                 }
@@ -248,9 +244,6 @@ impl Publisher {
     }
 
     fn handle_head(&mut self, stored: Arc<StoredHead>) -> Option<EndReason> {
-        if stored.head.sequence <= self.current.head.sequence {
-            return None;
-        }
         if stored.head.epoch != self.committer.epoch {
             return Some(EndReason::Replaced);
         }

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::sync::{OnceCell, watch};
+use tokio::sync::OnceCell;
 use tokio::time::Instant;
 use zograph_store::{ETag, Object, StoreError, read_format_version};
 
@@ -23,6 +23,7 @@ pub(crate) use upgrade::upgrade_database;
 use crate::context::BranchScope;
 use crate::format::{Epoch, Head, StoredHead};
 use crate::identity::HeadGuard;
+use crate::observable::Observable;
 use crate::{Result, register_branch};
 
 /// The time between the head reads of a process that waits for a committer. Hundreds of processes
@@ -39,7 +40,7 @@ pub(crate) struct HeadTracker {
     pub(crate) scope: BranchScope,
     pub(crate) guard: Arc<HeadGuard>,
     /// `None` before the first head, and again once the guard has found damage.
-    latest: watch::Sender<Option<Arc<StoredHead>>>,
+    latest: Observable<Option<Arc<StoredHead>>>,
     /// The furthest acknowledged head; see [`StoredHead::from_acknowledged`].
     acknowledged: Mutex<Option<Arc<StoredHead>>>,
     /// The last epoch whose committer has recorded its acknowledged heads here.
@@ -77,8 +78,12 @@ impl HeadTracker {
         self.latest.borrow().clone()
     }
 
-    pub(crate) fn subscribe(&self) -> watch::Receiver<Option<Arc<StoredHead>>> {
-        self.latest.subscribe()
+    /// Returns the first head that this process sees after `sequence`, or `None` after damage.
+    pub(crate) async fn wait_for_next_head(&self, sequence: u64) -> Option<Arc<StoredHead>> {
+        let is_next = |latest: &Option<Arc<StoredHead>>| {
+            latest.as_ref().is_none_or(|stored| stored.head.sequence > sequence)
+        };
+        self.latest.wait_for(is_next).await.clone()
     }
 
     /// Waits until this process has seen a head in which `epoch` has ended, or damage.
@@ -86,7 +91,7 @@ impl HeadTracker {
         let has_ended = |latest: &Option<Arc<StoredHead>>| {
             latest.as_ref().is_none_or(|stored| !stored.head.is_held_by(epoch))
         };
-        drop(self.subscribe().wait_for(has_ended).await);
+        drop(self.latest.wait_for(has_ended).await);
     }
 
     /// Waits until this process has seen a stored head that confirms `position`.
@@ -94,7 +99,7 @@ impl HeadTracker {
         let is_confirmed = |latest: &Option<Arc<StoredHead>>| {
             latest.as_ref().is_none_or(|stored| stored.head.state.position >= position)
         };
-        drop(self.subscribe().wait_for(is_confirmed).await);
+        drop(self.latest.wait_for(is_confirmed).await);
         self.get_known_head()?.ok_or_else(|| self.scope.create_not_found_error())
     }
 
@@ -103,7 +108,7 @@ impl HeadTracker {
         let is_reached = |latest: &Option<Arc<StoredHead>>| {
             latest.as_ref().is_some_and(|stored| stored.head.sequence >= sequence)
         };
-        drop(self.subscribe().wait_for(is_reached).await);
+        drop(self.latest.wait_for(is_reached).await);
     }
 
     /// The time between the reads that look for the effect of a swap which was sent `elapsed` ago.

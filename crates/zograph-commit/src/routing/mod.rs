@@ -232,7 +232,7 @@ impl Router {
     /// Waits until the head has advanced beyond the vacancy at `sequence`.
     pub(crate) async fn wait_for_claim(self: &Arc<Self>, sequence: u64) {
         while !self.heads.has_advanced(sequence) {
-            if timeout(POLL_INTERVAL, self.heads.subscribe().changed()).await.is_err() {
+            if timeout(POLL_INTERVAL, self.heads.wait_for_sequence(sequence + 1)).await.is_err() {
                 let _ = self.heads.poll_head(POLL_INTERVAL).await;
             }
         }

@@ -88,10 +88,10 @@ impl Outbox {
     /// Never returns.
     pub(super) async fn run(&self, router: &Arc<Router>, epoch: Epoch) {
         let watch_heads = async {
-            let mut heads = router.heads.subscribe();
-            heads.mark_changed();
-            while heads.changed().await.is_ok() {
-                router.heads.get_latest().inspect(|stored| self.deliver_replies(stored));
+            let mut sequence = 0;
+            while let Some(stored) = router.heads.wait_for_next_head(sequence).await {
+                sequence = stored.head.sequence;
+                self.deliver_replies(&stored);
             }
         };
         futures::join!(self.put_attempts(router, epoch), self.poll_head(router), watch_heads);

@@ -208,19 +208,18 @@ impl Router {
         };
         let probes = async {
             sleep(put_latency.mul_f64(options.probe_delay)).await;
-            while options.probes_head {
+            loop {
                 let probe = self.heads.clone().fetch_head(false);
                 scope.runtime().spawn(probe).detach();
                 sleep(self.heads.get_probe_interval(start.elapsed())).await;
             }
-            std::future::pending().await
         };
         tokio::select! {
             biased;
             _ = responses.recv() => {}
             () = self.heads.wait_for_sequence(head.sequence) => {}
             () = hedge => {}
-            () = probes => {}
+            () = probes, if options.probes_head => {}
         }
     }
 

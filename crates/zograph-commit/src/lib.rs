@@ -86,7 +86,9 @@ pub use operations::{
 pub use options::{NodeOptions, PublishOptions, ThreadPools};
 pub use reader::{Commit, ReadRoute};
 pub use retention::{DEFAULT_RETENTION, Retention};
-pub use state::{HeldMemory, MAX_COMMIT_BYTES, Prefetcher, ScanPage, Snapshot, Transaction};
+pub use state::{
+    HeldMemory, MAX_COMMIT_BYTES, Prefetcher, ScanPage, Snapshot, Transaction, WriteVisibility,
+};
 pub use statistics::{BATCH_SIZE_BOUNDS, Counter, FollowerInfo, NodeStatistics};
 pub use transport::{Lane, Transport, TransportError};
 pub use verification::VerificationReport;

@@ -44,7 +44,10 @@ pub(crate) fn encode_definition_key(table: TableId) -> Bytes {
 impl Schema {
     /// Reads the schema, which joins the read set of `transaction`.
     pub async fn read(transaction: &Transaction) -> Result<Arc<Self>> {
-        Self::decode(transaction.get(CATALOG_TREE, SCHEMA_KEY).await?)
+        match transaction.convert_cached_value(CATALOG_TREE, SCHEMA_KEY, Self::find_decoded) {
+            Some(schema) => Ok(schema),
+            None => Self::decode(Box::pin(transaction.get(CATALOG_TREE, SCHEMA_KEY)).await?),
+        }
     }
 
     /// Reads the schema of `snapshot`.
@@ -52,12 +55,16 @@ impl Schema {
         Self::decode(snapshot.get(CATALOG_TREE, SCHEMA_KEY).await?.and_then(|cell| cell.value))
     }
 
+    fn find_decoded(stored: &[u8]) -> Option<Arc<Self>> {
+        Some(CACHE.get(&u128::from_le_bytes(*stored.first_chunk()?))?.0)
+    }
+
     fn decode(stored: Option<Bytes>) -> Result<Arc<Self>> {
         let Some(stored) = stored else { return Ok(Arc::default()) };
         let create_damage_error = || create_damaged_error("the stored schema cannot be decoded");
         let (hash, body) = stored.split_first_chunk().ok_or_else(create_damage_error)?;
         let hash = u128::from_le_bytes(*hash);
-        if let Some((schema, _)) = CACHE.get(&hash) {
+        if let Some(schema) = Self::find_decoded(&stored) {
             return Ok(schema);
         }
         let schema = match body.strip_prefix(&FORMAT_MARKER) {

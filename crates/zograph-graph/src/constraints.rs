@@ -3,10 +3,10 @@
 use std::mem;
 
 use bytes::Bytes;
-use zograph_commit::{Error, ErrorCode, Result};
+use zograph_commit::{Error, ErrorCode, Result, WriteVisibility};
 
 use crate::{
-    Direction, Graph, TableId, TableSchema, create_row_error, run_concurrently, run_sorted_lookups,
+    Direction, Graph, TableId, TableSchema, check_existence, create_row_error, run_concurrently,
 };
 
 /// The most violations of each kind that one check reports.
@@ -52,6 +52,7 @@ impl Graph<'_> {
     async fn list_dangling_edges(&self, edges: &[(TableId, Bytes)]) -> Result<Vec<Error>> {
         // Each element is a node table, a node key, the edge's position and the endpoint's column.
         let mut endpoints = Vec::with_capacity(edges.len() * 2);
+        let mut targets = Vec::with_capacity(edges.len());
         let mut tables = Vec::<Option<&TableSchema>>::with_capacity(edges.len());
         for (position, (table_id, key)) in edges.iter().enumerate() {
             let last_table = tables.last().copied().flatten().filter(|last| last.id == *table_id);
@@ -60,17 +61,19 @@ impl Graph<'_> {
             // A table that this transaction dropped has no edges left.
             if let Some(table @ TableSchema { endpoints: Some(nodes), .. }) = table {
                 let [from, to, _] = table.split_edge_key(Direction::Outgoing, key)?;
-                endpoints.extend([(nodes.from, from, position, 0), (nodes.to, to, position, 1)]);
+                endpoints.push((nodes.from, from, position, 0));
+                targets.push((nodes.to, to, position, 1));
             }
         }
-        endpoints.sort_unstable();
+        // The edges of a replacement are sorted, and the stable sort merges such series.
+        endpoints.append(&mut targets);
+        endpoints.sort();
         let groups: Vec<_> =
             endpoints.chunk_by(|left, right| (left.0, left.1) == (right.0, right.1)).collect();
-        let lookups = run_sorted_lookups(groups.len(), |position| {
-            let (node_table, node_key, ..) = groups[position][0];
-            self.transaction.contains(node_table.get_tree(Direction::Outgoing), node_key)
-        });
-        let exists = lookups.await?;
+        let keys =
+            groups.iter().map(|group| (group[0].0.get_tree(Direction::Outgoing), group[0].1));
+        let keys = Vec::from_iter(keys);
+        let exists = check_existence(self.transaction, &keys, WriteVisibility::Visible).await?;
         let mut violations = Vec::new();
         for (group, _) in groups.iter().zip(exists).filter(|(_, exists)| !exists) {
             for &(node_table, _, position, column) in *group {

@@ -133,7 +133,7 @@ impl<'a> Graph<'a> {
         for ((edge_table, direction), _) in orders.iter().zip(has_edges).filter(|(_, has)| *has) {
             let (order, range) = (SortOrder::Key(*direction), KeyRange::with_prefix(key));
             for (edge_key, value) in self.list_rows(edge_table, order, range).await? {
-                self.replace_entry(edge_table, edge_key, Some(&value), None)?;
+                self.replace_read_entry(edge_table, edge_key, Some(&value), None)?;
                 edge_count += 1;
             }
         }
@@ -188,11 +188,11 @@ impl<'a> Graph<'a> {
         value: Option<Bytes>,
     ) -> Result<()> {
         self.transaction.yield_if_due(1).await;
-        let mut previous = None;
-        if !table.indexes.is_empty() {
-            previous = self.transaction.get(table.get_primary_tree(), &key).await?;
+        if table.indexes.is_empty() {
+            return self.replace_entry(table, key, None, value);
         }
-        self.replace_entry(table, key, previous.as_deref(), value)
+        let previous = Box::pin(self.transaction.get(table.get_primary_tree(), &key)).await?;
+        self.replace_read_entry(table, key, previous.as_deref(), value)
     }
 
     /// Like [`Self::write_entry`], given the `previous` row, whose index entries it deletes.
@@ -204,7 +204,19 @@ impl<'a> Graph<'a> {
         value: Option<Bytes>,
     ) -> Result<()> {
         self.recheck_change(table, &key, value.is_some());
-        self.write_trees(table, key, previous, value)
+        self.write_trees(table, key, previous, value, None)
+    }
+
+    /// Like [`Self::replace_entry`], where a recorded read of this transaction has shown `previous`.
+    pub(crate) fn replace_read_entry(
+        &mut self,
+        table: &TableSchema,
+        key: Bytes,
+        previous: Option<&[u8]>,
+        value: Option<Bytes>,
+    ) -> Result<()> {
+        self.recheck_change(table, &key, value.is_some());
+        self.write_trees(table, key, previous, value, Some(previous.is_some()))
     }
 
     /// Overwrites a row that this transaction has read as `previous`. The nodes in its key exist
@@ -219,7 +231,7 @@ impl<'a> Graph<'a> {
         if table.owner.is_some() && !table.has_owner_in_key() {
             self.recheck_change(table, &key, true);
         }
-        self.write_trees(table, key, Some(previous), Some(value))
+        self.write_trees(table, key, Some(previous), Some(value), Some(true))
     }
 
     fn write_trees(
@@ -228,14 +240,15 @@ impl<'a> Graph<'a> {
         key: Bytes,
         previous: Option<&[u8]>,
         value: Option<Bytes>,
+        exists: Option<bool>,
     ) -> Result<()> {
         self.transaction.check_size()?;
         self.check_change_count(table, 1)?;
         self.changed_row_count += 1;
         self.record_table_change(&table.name);
-        table.visit_tree_writes(key, previous, value, |tree, key, value| match value {
-            Some(value) => self.transaction.put(tree, key, value),
-            None => self.transaction.delete(tree, key),
+        table.visit_tree_writes(key, previous, value, |tree, key, value| {
+            let exists = exists.filter(|_| tree == table.get_primary_tree());
+            self.transaction.write_entry(tree, key, value, exists);
         })
     }
 

@@ -11,6 +11,7 @@ mod column_type;
 mod concurrency;
 mod constraints;
 mod errors;
+mod existence;
 mod graph;
 mod guards;
 mod identity;
@@ -33,6 +34,7 @@ mod visitor;
 
 pub use column_type::{ColumnType, ScalarType};
 pub use concurrency::{run_concurrently, run_sorted_lookups};
+pub use existence::check_existence;
 pub use graph::{Graph, create_row_error};
 pub use guards::check_expected_version;
 pub use identity::Identity;

@@ -11,12 +11,13 @@ use std::task::Poll;
 
 use bytes::Bytes;
 use futures::future::{Either, select};
-use zograph_commit::{ErrorCode, Prefetcher, Result, Transaction};
+use zograph_commit::{ErrorCode, Prefetcher, Result, Transaction, WriteVisibility};
 use zograph_table::{KeyRange, TreeId};
 
 use crate::{
     Direction, Graph, Mutation, MutationBatch, Precondition, Record, Schema, SortOrder,
-    TableSchema, Value, run_sorted_lookups, sort_order::Selection,
+    TableSchema, Value, existence::check_cached_existence, run_sorted_lookups,
+    sort_order::Selection,
 };
 
 /// The most reads of a window. They are sorted, so that a window loads each block once.
@@ -56,14 +57,26 @@ struct Read<'a> {
 enum ReadKind<'a> {
     Value,
     Existence,
-    Range { end: Option<Bytes>, table: &'a TableSchema, order: SortOrder<'a>, is_detached: bool },
+    /// Read together with all others of its kind after the last mutation, so it may become cold.
+    FinalExistence,
+    Range {
+        end: Option<Bytes>,
+        table: &'a TableSchema,
+        order: SortOrder<'a>,
+        is_detached: bool,
+    },
 }
 
 impl Read<'_> {
     /// Among the reads of one key, that of its value sorts first.
-    fn get_sort_key(&self) -> (TreeId, bool, &Bytes, bool) {
-        let is_range = matches!(self.kind, ReadKind::Range { .. });
-        (self.tree, is_range, &self.key, matches!(self.kind, ReadKind::Existence))
+    fn get_sort_key(&self) -> (TreeId, bool, &Bytes, u8) {
+        let (is_range, rank) = match self.kind {
+            ReadKind::Value => (false, 0),
+            ReadKind::Existence => (false, 1),
+            ReadKind::FinalExistence => (false, 2),
+            ReadKind::Range { .. } => (true, 0),
+        };
+        (self.tree, is_range, &self.key, rank)
     }
 }
 
@@ -120,6 +133,7 @@ async fn fetch_reads(
             let [left, right] = [left, right].map(|read| read.get_sort_key());
             (left.0, left.1, left.2) == (right.0, right.1, right.2)
         });
+        drop_cached_reads(prefetcher, &mut reads).await?;
         // The further reads count before they are fetched, so that they cannot fill the memory.
         let (further_count, current_reads) = (&AtomicUsize::new(0), &reads);
         let fetch = |position: usize| async move {
@@ -145,6 +159,16 @@ async fn fetch_reads(
     Ok(())
 }
 
+/// Removes those of the sorted `reads` that are of the kind `FinalExistence` and need no load.
+async fn drop_cached_reads(prefetcher: &Prefetcher, reads: &mut Vec<Read<'_>>) -> Result<()> {
+    let is_final = |read: &Read<'_>| matches!(read.kind, ReadKind::FinalExistence);
+    let keys = Vec::from_iter(reads.iter().filter(|it| is_final(it)).map(|it| (it.tree, &*it.key)));
+    let results = check_cached_existence(prefetcher.reader(), &keys, WriteVisibility::Hidden);
+    let mut results = results.await?.into_iter();
+    reads.retain(|read| !is_final(read) || results.next().flatten().is_none());
+    Ok(())
+}
+
 struct ReadList<'a> {
     schema: &'a Schema,
     reads: Vec<Read<'a>>,
@@ -167,8 +191,12 @@ impl<'a> ReadList<'a> {
                 let key = encode_row_key(table, row, &[])?;
                 self.add_endpoints(table, &key)?;
                 // Even an upsert needs to know whether the row exists, for the counts of the commit.
-                let is_upsert = matches!(mutation, Mutation::Upsert { .. });
-                self.add_row(table, key, is_upsert && !table.indexes.is_empty());
+                let kind = match mutation {
+                    Mutation::Upsert { .. } if table.indexes.is_empty() => ReadKind::FinalExistence,
+                    Mutation::Upsert { .. } => ReadKind::Value,
+                    _ => ReadKind::Existence,
+                };
+                self.reads.push(Read { tree: table.get_primary_tree(), key, kind });
             }
             Mutation::Update { table, key, .. } => {
                 let table = self.schema.get_table(table)?;
@@ -262,7 +290,7 @@ impl<'a> ReadList<'a> {
             for (node_table, node_key) in [(endpoints.from, from), (endpoints.to, to)] {
                 let (tree, key) =
                     (node_table.get_tree(Direction::Outgoing), key.slice_ref(node_key));
-                self.reads.push(Read { tree, key, kind: ReadKind::Existence });
+                self.reads.push(Read { tree, key, kind: ReadKind::FinalExistence });
             }
         }
         Ok(())

@@ -59,33 +59,27 @@ impl Graph<'_> {
             old_rows.sort_by(|left, right| left.0.cmp(&right.0));
         }
         let (mut old_rows, mut removed_rows) = (old_rows.into_iter().peekable(), Vec::new());
-        let (mut replaced, tree) = (ReplacedRows::default(), table.get_primary_tree());
+        let mut replaced = ReplacedRows::default();
         for (key, value) in rows {
             removed_rows
                 .extend(std::iter::from_fn(|| old_rows.next_if(|(old_key, _)| *old_key < key)));
             if let Some((_, previous)) = old_rows.next_if(|(old_key, _)| *old_key == key) {
                 if !table.are_values_equal(&key, &previous, &value)? {
-                    self.transaction.record_existence(tree, &key, true);
                     self.update_entry(table, key, &previous, value)?;
                     replaced.updated_count += 1;
                 }
                 continue;
             }
             replaced.added_keys.push(key.clone());
-            match is_selected_by_key {
-                true => {
-                    if matches!(order, SortOrder::Key(_)) {
-                        self.transaction.record_existence(tree, &key, false);
-                    }
-                    self.replace_entry(table, key, None, Some(value))?;
-                }
-                false => self.write_entry(table, key, Some(value)).await?,
-            }
+            match (is_selected_by_key, order) {
+                (true, SortOrder::Key(_)) => self.replace_read_entry(table, key, None, Some(value)),
+                (true, SortOrder::Index(_)) => self.replace_entry(table, key, None, Some(value)),
+                (false, _) => self.write_entry(table, key, Some(value)).await,
+            }?;
         }
         let mut deleted_keys = Vec::new();
         for (key, previous) in removed_rows.into_iter().chain(old_rows) {
-            self.transaction.record_existence(tree, &key, true);
-            self.replace_entry(table, key.clone(), Some(&previous), None)?;
+            self.replace_read_entry(table, key.clone(), Some(&previous), None)?;
             deleted_keys.push(key);
         }
         replaced.deleted_count = deleted_keys.len() as u64;

@@ -224,7 +224,13 @@ impl Cache {
     }
 
     pub(crate) fn count_hit(&self) {
-        self.hit_count.fetch_add(1, Relaxed);
+        self.count_hits(1);
+    }
+
+    pub(crate) fn count_hits(&self, count: u64) {
+        if count > 0 {
+            self.hit_count.fetch_add(count, Relaxed);
+        }
     }
 
     pub(crate) fn get_extent_capacity(&self) -> u64 {

@@ -7,6 +7,7 @@
 //! bounded cache. Nothing here knows about branches, schemas or graphs.
 
 mod cache;
+mod cached_lookup;
 mod disk_cache;
 pub mod encoding;
 mod entry;

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use zograph_commit::{Result, Transaction, format::encode_row};
-use zograph_graph::{Schema, TableSchema, run_sorted_lookups};
+use zograph_commit::{Result, Transaction, WriteVisibility, format::encode_row};
+use zograph_graph::{Schema, TableSchema, check_existence};
 use zograph_table::{KeyRange, Layer, ScanOptions, TreeId};
 
 use crate::RowCounts;
@@ -50,7 +50,12 @@ pub(crate) async fn attach_counts(result: Bytes, transaction: &Transaction) -> R
     };
     let mut writes = Vec::new();
     for tree in transaction.list_written_trees().filter(is_counted) {
-        writes.extend(transaction.list_written_keys(tree).map(|(key, exists)| (tree, key, exists)));
+        for (key, existed, exists) in transaction.list_written_keys(tree) {
+            match existed {
+                Some(existed) => counts.add_change(existed, exists),
+                None => writes.push((tree, key, exists)),
+            }
+        }
     }
     count_writes(transaction, &writes, &mut counts).await?;
     Ok([&encode_row(&(COUNTS_MARKER, counts))[..], &result].concat().into())
@@ -62,8 +67,8 @@ async fn count_writes(
     writes: &[(TreeId, &Bytes, bool)],
     counts: &mut RowCounts,
 ) -> Result<()> {
-    let read = |index: usize| transaction.contained_before(writes[index].0, writes[index].1);
-    let lookups = run_sorted_lookups(writes.len(), read).await?;
+    let keys = Vec::from_iter(writes.iter().map(|&(tree, key, _)| (tree, &key[..])));
+    let lookups = check_existence(transaction, &keys, WriteVisibility::Hidden).await?;
     lookups
         .into_iter()
         .zip(writes)
@@ -154,7 +159,7 @@ async fn count_bulk_changes(
         let old_rows =
             read_layers(transaction, old_layers.unwrap_or_default(), &mut free_bytes).await?;
         let (Some(mut new_rows), Some(old_rows)) = (new_rows, old_rows) else { return Ok(false) };
-        for (key, _) in transaction.list_written_keys(tree) {
+        for (key, ..) in transaction.list_written_keys(tree) {
             new_rows.insert(key.clone(), transaction.get(tree, key).await?);
         }
         if old_layers.is_none() {

@@ -19,4 +19,4 @@ pub use prefetched::Prefetcher;
 pub(crate) use read_set::{GuardCheck, ReadSet, Validity};
 pub use snapshot::Snapshot;
 pub(crate) use snapshot_list::SnapshotList;
-pub use transaction::{MAX_COMMIT_BYTES, ScanPage, Transaction};
+pub use transaction::{MAX_COMMIT_BYTES, ScanPage, Transaction, WriteVisibility};

@@ -109,12 +109,11 @@ impl TreeReads<'_> {
         }
         let mut memtables =
             tree.list_memtables().take_while(|memtable| memtable.get_last_version() > stamp);
-        let is_changed = if self.ranges.is_empty() && self.keys.len() <= MAX_PROBED_KEYS {
-            // Endpoint checks are most reads, and most trees see no deletion.
-            let has_deletion =
-                memtables.clone().any(|memtable| memtable.get_last_deletion_version() > stamp);
-            let mut reads =
-                self.keys.iter().filter(|read| has_deletion || read.existed != Some(true));
+        // Endpoint checks are most reads, and most trees see no deletion.
+        let has_deletion =
+            memtables.clone().any(|memtable| memtable.get_last_deletion_version() > stamp);
+        let mut reads = self.keys.iter().filter(|read| has_deletion || read.existed != Some(true));
+        let is_changed = if self.ranges.is_empty() && reads.clone().nth(MAX_PROBED_KEYS).is_none() {
             reads.any(|read| {
                 let cell =
                     memtables.clone().find_map(|table| table.get(self.get_key(read), u64::MAX));
@@ -134,6 +133,12 @@ impl TreeReads<'_> {
     async fn has_change(&self, stamp: u64, current: &Snapshot, meter: &Meter) -> Result<bool> {
         if current.get_tree_version(self.tree) <= stamp {
             return Ok(false);
+        }
+        // Changes after `current` may count too, which the sequencer would find anyway.
+        meter.wait_for_slice().await;
+        match self.check_memtables(stamp, current) {
+            Validity::Unknown => {}
+            validity => return Ok(validity != Validity::Valid),
         }
         // A dropped tombstone hides a deletion, but no write ID is ever deleted.
         if self.tree != WRITE_ID_TREE && current.get_purged_version(self.tree) > stamp {
@@ -200,7 +205,8 @@ impl ReadSet {
     /// Orders the reads by tree and key, and merges those that overlap.
     pub(crate) fn sort(&mut self) {
         let locate = |read: &KeyRead| (read.tree, &self.key_bytes[read.key.clone()]);
-        self.keys.sort_unstable_by(|left, right| locate(left).cmp(&locate(right)));
+        // The stable sort merges the ascending series in which most keys are read.
+        self.keys.sort_by(|left, right| locate(left).cmp(&locate(right)));
         self.keys.dedup_by(|read, kept| {
             let is_same_key = locate(read) == locate(kept);
             if is_same_key && read.existed != kept.existed {

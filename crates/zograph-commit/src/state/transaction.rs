@@ -1,6 +1,7 @@
 //! A snapshot, the writes made on top of it, and the reads that they depend on.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry as MapEntry;
 use std::ops::Bound;
 use std::sync::{Arc, OnceLock};
 
@@ -45,7 +46,20 @@ fn create_size_error(subject: &str) -> Error {
     Error::new(ErrorCode::LimitExceeded, message)
 }
 
-type Rows = BTreeMap<Bytes, Option<Bytes>>;
+/// Whether a read sees the writes of its own transaction.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum WriteVisibility {
+    Visible,
+    Hidden,
+}
+
+struct WrittenRow {
+    value: Option<Bytes>,
+    /// Whether the key existed before this transaction, if a recorded read has shown it.
+    existed: Option<bool>,
+}
+
+type Rows = BTreeMap<Bytes, WrittenRow>;
 
 /// One evaluation of a request. Reads take `&self`, so that they can run concurrently, and see the
 /// transaction's own writes.
@@ -60,8 +74,6 @@ pub struct Transaction {
     size_error: Option<Error>,
     writes: BTreeMap<TreeId, Rows>,
     written_bytes: usize,
-    /// Whether keys existed before this transaction, as far as its recorded reads have shown.
-    prior_existence: BTreeMap<TreeId, HashMap<Bytes, bool>>,
     /// The layers of the trees that have bulk edits.
     edited_layers: BTreeMap<TreeId, Vec<Layer>>,
     pub(crate) edits: Vec<Edit>,
@@ -123,7 +135,6 @@ impl Transaction {
             size_error: None,
             writes: BTreeMap::new(),
             written_bytes: 0,
-            prior_existence: BTreeMap::new(),
             edited_layers: BTreeMap::new(),
             edits: Vec::new(),
             commit: None,
@@ -149,36 +160,75 @@ impl Transaction {
         Ok(self.read_cell(tree, key, true).await?.and_then(|cell| cell.value))
     }
 
+    /// Returns what `convert` makes of the value of `key`, which is not copied. `None` if that needs
+    /// a load, or the key has no row.
+    pub fn convert_cached_value<T>(
+        &self,
+        tree: TreeId,
+        key: &[u8],
+        convert: impl Fn(&[u8]) -> Option<T>,
+    ) -> Option<T> {
+        if let Some(value) = self.find_write(tree, key) {
+            return convert(value.as_ref()?);
+        }
+        let (layers, stamp, mut result) =
+            (self.get_layers(tree), self.snapshot.get_stamp(tree), None);
+        let visit = |(), value: Option<&[u8]>| result = value.and_then(&convert);
+        self.snapshot.tables().visit_cached_values(layers, [((), key)], stamp, visit);
+        result.inspect(|_| self.record_read(|reads| reads.add_key(tree, key, None)))
+    }
+
     /// Whether `key` exists. Concurrent changes to its value do not invalidate the transaction.
     pub async fn contains(&self, tree: TreeId, key: &[u8]) -> Result<bool> {
+        self.check_key(tree, key, WriteVisibility::Visible).await
+    }
+
+    /// Like [`Self::contains`], with or without this transaction's writes.
+    pub async fn check_key(
+        &self,
+        tree: TreeId,
+        key: &[u8],
+        visibility: WriteVisibility,
+    ) -> Result<bool> {
         self.begin_read().await?;
-        if let Some(value) = self.find_write(tree, key) {
-            return Ok(value.is_some());
-        }
-        let exists =
-            self.read_cell(tree, key, false).await?.is_some_and(|cell| cell.value.is_some());
+        let cell = match visibility {
+            WriteVisibility::Hidden => self.read_stored_cell(tree, key, false).await?,
+            WriteVisibility::Visible => match self.find_write(tree, key) {
+                Some(value) => return Ok(value.is_some()),
+                None => self.read_cell(tree, key, false).await?,
+            },
+        };
+        let exists = cell.is_some_and(|cell| cell.value.is_some());
         self.record_read(|reads| reads.add_key(tree, key, Some(exists)));
         Ok(exists)
     }
 
-    /// Like [`Self::contains`], for the state before this transaction.
-    pub async fn contained_before(&self, tree: TreeId, key: &[u8]) -> Result<bool> {
-        if let Some(&existed) = self.prior_existence.get(&tree).and_then(|keys| keys.get(key)) {
-            return Ok(existed);
+    /// Calls `visit` with the tag and the result of [`Self::check_key`] for each of the tagged
+    /// `keys` that needs no load. The caller counts the work.
+    pub fn check_cached_keys<'a>(
+        &self,
+        tree: TreeId,
+        keys: impl Iterator<Item = (usize, &'a [u8])>,
+        visibility: WriteVisibility,
+        mut visit: impl FnMut(usize, bool),
+    ) -> Result<()> {
+        let (layers, writes) = match visibility {
+            WriteVisibility::Hidden => (self.snapshot.get_layers(tree), None),
+            WriteVisibility::Visible => (self.get_layers(tree), self.writes.get(&tree)),
+        };
+        let mut stored_keys = Vec::with_capacity(keys.size_hint().0);
+        for (tag, key) in keys {
+            match writes.and_then(|rows| rows.get(key)) {
+                Some(row) => visit(tag, row.value.is_some()),
+                None => stored_keys.push(((tag, key), key)),
+            }
         }
-        self.begin_read().await?;
-        let existed =
-            self.read_stored_cell(tree, key, false).await?.is_some_and(|cell| cell.value.is_some());
-        self.record_read(|reads| reads.add_key(tree, key, Some(existed)));
-        Ok(existed)
-    }
-
-    /// Spares [`Self::contained_before`] the lookup of `key`, which is about to be written. An
-    /// earlier read of this transaction must have shown whether it `exists` now.
-    pub fn record_existence(&mut self, tree: TreeId, key: &Bytes, exists: bool) {
-        if !self.edited_layers.contains_key(&tree) && self.find_write(tree, key).is_none() {
-            self.prior_existence.entry(tree).or_default().insert(key.clone(), exists);
-        }
+        let (tables, stamp) = (self.snapshot.tables(), self.snapshot.get_stamp(tree));
+        tables.visit_cached_values(layers, stored_keys, stamp, |(tag, key), value| {
+            self.record_read(|reads| reads.add_key(tree, key, Some(value.is_some())));
+            visit(tag, value.is_some());
+        });
+        self.check_size()
     }
 
     /// The version of the last change to `key` before this transaction. For a key without a row
@@ -271,11 +321,11 @@ impl Transaction {
             };
             let mut is_overridden = false;
             while !page.is_full
-                && let Some((key, value)) = writes
+                && let Some((key, row)) = writes
                     .next_if(|(key, _)| stored.as_ref().is_none_or(|entry| **key <= entry.key))
             {
                 is_overridden = stored.as_ref().is_some_and(|entry| entry.key == *key);
-                push_row(&mut page, key.clone(), value.clone());
+                push_row(&mut page, key.clone(), row.value.clone());
             }
             let Some(entry) = stored else { break };
             if !is_overridden && !page.is_full {
@@ -336,12 +386,12 @@ impl Transaction {
 
     /// Sets the value of `key`.
     pub fn put(&mut self, tree: TreeId, key: Bytes, value: Bytes) {
-        self.write_entry(tree, key, Some(value));
+        self.write_entry(tree, key, Some(value), None);
     }
 
     /// Deletes `key`.
     pub fn delete(&mut self, tree: TreeId, key: Bytes) {
-        self.write_entry(tree, key, None);
+        self.write_entry(tree, key, None, None);
     }
 
     /// Fails if the writes exceed [`MAX_COMMIT_BYTES`], or the committer has no memory for them.
@@ -356,7 +406,14 @@ impl Transaction {
         self.meter.as_deref().map_or(Ok(()), Meter::reserve_memory)
     }
 
-    fn write_entry(&mut self, tree: TreeId, key: Bytes, value: Option<Bytes>) {
+    /// Sets or deletes `key`. An earlier read of this transaction may have shown whether it `exists`.
+    pub fn write_entry(
+        &mut self,
+        tree: TreeId,
+        key: Bytes,
+        value: Option<Bytes>,
+        exists: Option<bool>,
+    ) {
         let (key_bytes, entry_bytes) =
             (measure_entry(&key, None), measure_entry(&key, value.as_ref()));
         self.written_bytes += entry_bytes;
@@ -367,10 +424,19 @@ impl Transaction {
         }
         if let Err(error) = self.check_size() {
             self.size_error = Some(error);
-        } else if let Some(previous) = self.writes.entry(tree).or_default().insert(key, value) {
-            let freed_bytes = key_bytes + previous.map_or(0, |value| value.len());
-            self.written_bytes -= freed_bytes;
-            self.meter.iter().for_each(|meter| meter.subtract_memory(freed_bytes));
+            return;
+        }
+        match self.writes.entry(tree).or_default().entry(key) {
+            MapEntry::Vacant(entry) => {
+                let existed = exists.filter(|_| !self.edited_layers.contains_key(&tree));
+                entry.insert(WrittenRow { value, existed });
+            }
+            MapEntry::Occupied(mut entry) => {
+                let previous = std::mem::replace(&mut entry.get_mut().value, value);
+                let freed_bytes = key_bytes + previous.map_or(0, |value| value.len());
+                self.written_bytes -= freed_bytes;
+                self.meter.iter().for_each(|meter| meter.subtract_memory(freed_bytes));
+            }
         }
     }
 
@@ -423,9 +489,14 @@ impl Transaction {
         self.log_details = [&self.log_details, suffix].concat().into();
     }
 
-    /// The keys of `tree` that this transaction writes, in order, each with whether it has a value.
-    pub fn list_written_keys(&self, tree: TreeId) -> impl Iterator<Item = (&Bytes, bool)> {
-        self.writes.get(&tree).into_iter().flatten().map(|(key, value)| (key, value.is_some()))
+    /// The keys of `tree` that this transaction writes, in order, each with whether it existed
+    /// before, if that is known, and whether it has a value now.
+    pub fn list_written_keys(
+        &self,
+        tree: TreeId,
+    ) -> impl Iterator<Item = (&Bytes, Option<bool>, bool)> {
+        let rows = self.writes.get(&tree).into_iter().flatten();
+        rows.map(|(key, row)| (key, row.existed, row.value.is_some()))
     }
 
     /// The effects of [`Self::add_run`] and [`Self::replace_tree`], in order.
@@ -495,8 +566,9 @@ impl Transaction {
 
     pub(crate) fn finish(self) -> (Record, ReadSet) {
         assert!(self.size_error.is_none(), "a transaction that has lost writes is being committed");
-        let changes =
-            self.writes.into_iter().map(|(tree, rows)| Changes::encode(tree, rows.iter()));
+        let changes = self.writes.into_iter().map(|(tree, rows)| {
+            Changes::encode(tree, rows.iter().map(|(key, row)| (key, &row.value)))
+        });
         let record = Record {
             commit: self.commit,
             edits: self.edits,
@@ -523,7 +595,7 @@ impl Transaction {
     }
 
     fn find_write(&self, tree: TreeId, key: &[u8]) -> Option<&Option<Bytes>> {
-        self.writes.get(&tree)?.get(key)
+        self.writes.get(&tree)?.get(key).map(|row| &row.value)
     }
 
     fn get_layers(&self, tree: TreeId) -> &[Layer] {

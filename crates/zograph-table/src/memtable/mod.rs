@@ -274,7 +274,7 @@ impl Memtable {
         low
     }
 
-    fn find_entry(&self, key: &[u8], max_version: u64) -> Option<&Entry> {
+    pub(crate) fn find_entry(&self, key: &[u8], max_version: u64) -> Option<&Entry> {
         let mut record = self.get_record(self.probe(key, hash_key(key)).position?);
         while record.entry.version > max_version {
             if record.depth == 0 {

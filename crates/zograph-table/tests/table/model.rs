@@ -176,7 +176,17 @@ async fn assert_matches_model(tables: &TableStore, layers: &[Layer], model: &Mod
             model.get(key).map(|it| Cell { value: it.value.clone(), version: it.version });
         assert_eq!(tables.get(layers, key, reads.max_version).await.unwrap(), expected, "{key:?}");
     }
+    let keys = Vec::from_iter(model.keys().chain(&reads.keys));
+    let mut visit_counts = vec![0; keys.len()];
+    let tagged_keys = keys.iter().map(|key| &key[..]).enumerate();
+    tables.visit_cached_values(layers, tagged_keys, reads.max_version, |index, value| {
+        let expected = model.get(keys[index]).and_then(|entry| entry.value.as_deref());
+        assert_eq!(value, expected, "{:?}", keys[index]);
+        visit_counts[index] += 1;
+    });
     let statistics = tables.get_cache_statistics();
+    let min_visit_count = u32::from(layers.iter().all(|it| matches!(it, Layer::Memory(_))));
+    assert!(visit_counts.iter().all(|count| (min_visit_count..=1).contains(count)));
     assert!(statistics.used_bytes <= statistics.capacity_bytes, "{statistics:?}");
 }
 

@@ -26,6 +26,7 @@ use crate::format::{Block, BloomFilter, Extent, FragmentIndex};
 use crate::memory::Handover;
 use crate::response_cache::ResponseCache;
 use crate::run::Manifest;
+use crate::scan::Listing;
 use crate::{Cell, FileId, Result, RunId};
 
 /// The cache's own entry, plus the headers of the value and of its allocations.
@@ -80,8 +81,15 @@ type Item = Arc<dyn Cacheable>;
 /// The result of a load. It is dropped when every waiter has taken the item.
 type Loaded = (Item, Option<Arc<Handover>>);
 type Flight = Shared<oneshot::Receiver<Result<Loaded>>>;
-/// A file and the offset of an extent. Files are immutable, so entries never become stale.
-type ExtentKey = (FileId, u64);
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum ItemKey {
+    /// A file and the offset of an extent. Files are immutable, so entries never become stale.
+    Extent(FileId, u64),
+    /// The hash of a tree and a range.
+    Listing(u64),
+}
+
 /// A run and the hash of a key.
 type RowKey = (RunId, u64);
 
@@ -95,8 +103,8 @@ struct CachedRow {
 #[derive(Clone)]
 pub(crate) struct MemoryWeighter;
 
-impl Weighter<ExtentKey, Item> for MemoryWeighter {
-    fn weight(&self, _: &ExtentKey, item: &Item) -> u64 {
+impl Weighter<ItemKey, Item> for MemoryWeighter {
+    fn weight(&self, _: &ItemKey, item: &Item) -> u64 {
         (item.get_memory_bytes() + EXTENT_OVERHEAD_BYTES) as u64
     }
 }
@@ -134,10 +142,10 @@ where
 
 /// Decoded extents, single rows and responses, each with a fixed share of one memory budget.
 pub(crate) struct Cache {
-    extents: BoundedMap<ExtentKey, Item>,
+    extents: BoundedMap<ItemKey, Item>,
     rows: BoundedMap<RowKey, CachedRow>,
     pub responses: ResponseCache,
-    flights: Mutex<HashMap<ExtentKey, Flight>>,
+    flights: Mutex<HashMap<ItemKey, Flight>>,
     hit_count: AtomicU64,
     miss_count: AtomicU64,
 }
@@ -159,16 +167,16 @@ impl Cache {
     }
 
     pub(crate) fn get<T: Cacheable>(&self, file: FileId, extent: &Extent) -> Option<Arc<T>> {
-        downcast_item(self.extents.get(&(file, extent.offset))?)
+        downcast_item(self.extents.get(&ItemKey::Extent(file, extent.offset))?)
     }
 
     pub(crate) fn contains(&self, file: FileId, extent: &Extent) -> bool {
-        self.extents.contains_key(&(file, extent.offset))
+        self.extents.contains_key(&ItemKey::Extent(file, extent.offset))
     }
 
     /// Like [`get`](Self::get), but does not count as a use for eviction.
     pub(crate) fn peek<T: Cacheable>(&self, file: FileId, extent: &Extent) -> Option<Arc<T>> {
-        downcast_item(self.extents.peek(&(file, extent.offset))?)
+        downcast_item(self.extents.peek(&ItemKey::Extent(file, extent.offset))?)
     }
 
     /// Returns the cached value or joins its load. If there is neither, it also returns a
@@ -181,7 +189,7 @@ impl Cache {
         if let Some(value) = self.get(file, extent) {
             return (Load::Ready(value), None);
         }
-        let key = (file, extent.offset);
+        let key = ItemKey::Extent(file, extent.offset);
         match self.flights.lock().entry(key) {
             MapEntry::Occupied(flight) => (Load::Pending(flight.get().clone()), None),
             MapEntry::Vacant(vacancy) => {
@@ -200,8 +208,16 @@ impl Cache {
 
     pub(crate) fn fill(&self, fill: CacheFill) {
         for (offset, item) in fill.items {
-            self.extents.insert((fill.file, offset), item);
+            self.extents.insert(ItemKey::Extent(fill.file, offset), item);
         }
+    }
+
+    pub(crate) fn get_listing(&self, range_hash: u64) -> Option<Arc<Listing>> {
+        downcast_item(self.extents.get(&ItemKey::Listing(range_hash))?)
+    }
+
+    pub(crate) fn insert_listing(&self, range_hash: u64, listing: Listing) {
+        self.extents.insert(ItemKey::Listing(range_hash), Arc::new(listing));
     }
 
     pub(crate) fn get_row(&self, run: RunId, key: &[u8], hash: u64) -> Option<Cell> {
@@ -280,7 +296,7 @@ impl<T: Cacheable> Future for Load<T> {
 /// Removes a load from the table of loads in flight, also when its task is cancelled.
 struct Registration {
     cache: Arc<Cache>,
-    key: ExtentKey,
+    key: ItemKey,
     is_active: bool,
 }
 

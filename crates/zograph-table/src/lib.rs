@@ -37,7 +37,7 @@ pub use memory_budget::{
 pub use memtable::{HashedRow, Memtable, PREFETCH_ROW_COUNT, prefetch_rows};
 pub use merge::TombstonePolicy;
 pub use run::{Run, RunId};
-pub use scan::{EmptyRanges, ScanOptions, Scanner};
+pub use scan::{EmptyRanges, ScanOptions, ScannedTree, Scanner};
 pub use table_store::{TableOptions, TableStore};
 pub use verify::{RunVerifier, StoredFile};
 pub use writer::RunWriter;

@@ -131,7 +131,7 @@ impl Prefetcher {
             limit_hint: Some(MAX_RANGE_ROW_COUNT),
             ..ScanOptions::default()
         };
-        let mut scanner = self.reader.snapshot().scan_past_tombstones(tree, range.clone(), options);
+        let mut scanner = self.reader.snapshot().scan_whole_range(tree, range.clone(), options);
         let (mut rows, mut byte_count) = (Vec::new(), 0);
         while let Some(row) = self.reader.read_next_row(&mut scanner).await? {
             byte_count +=

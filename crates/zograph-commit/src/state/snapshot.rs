@@ -6,10 +6,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use zograph_table::{
-    Cell, FileNamer, KeyRange, Layer, Run, ScanOptions, Scanner, TableStore, TreeId,
+    Cell, FileNamer, KeyRange, Layer, Run, ScanOptions, ScannedTree, Scanner, TableStore, TreeId,
 };
 
 use super::Layout;
+use super::layout::Tree;
 use crate::Result;
 use crate::format::{
     Checkpoint, CheckpointTree, Control, LOG_TREE, LogEntry, LogState, OrderedRun, decode_row,
@@ -87,6 +88,19 @@ impl Snapshot {
         };
         let scanner = self.tables.scan(&tree.layers, range, stamp, options);
         scanner.with_empty_ranges(tree.empty_ranges.clone())
+    }
+
+    /// Like [`Self::scan_past_tombstones`], for a caller that expects to read the whole `range`.
+    pub(super) fn scan_whole_range(
+        &self,
+        id: TreeId,
+        range: KeyRange,
+        options: ScanOptions,
+    ) -> Scanner {
+        let Some(tree) = self.layout.trees.get(&id) else { return self.scan(id, range, options) };
+        let Tree { layers, empty_ranges, purged_version, .. } = &**tree;
+        let tree = ScannedTree { id, empty_ranges, purged_version: *purged_version };
+        self.tables.scan_whole_range(&tree, layers, range, self.get_stamp(id), options)
     }
 
     /// Estimates the size of the row of each of the sorted `keys`, without reading any.

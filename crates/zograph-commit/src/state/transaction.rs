@@ -298,6 +298,10 @@ impl Transaction {
                 scanner = Some(snapshot.tables().scan(layers, range.clone(), stamp, options));
             }
             (None, Some(rows)) => prefetched_rows = rows.iter(),
+            // Only a page has a limit that it is expected to reach, and a probe.
+            (None, None) if max_bytes > MAX_PAGE_BYTES && limit > 1 => {
+                scanner = Some(snapshot.scan_whole_range(tree, range.clone(), options));
+            }
             (None, None) => {
                 scanner = Some(snapshot.scan_past_tombstones(tree, range.clone(), options));
             }

@@ -44,7 +44,7 @@ fn is_bit_set(bitmap: &[u8], index: usize) -> bool {
 
 impl Block {
     /// Appends `row`, whose key shares `shared_length` bytes with the last key.
-    pub(super) fn push(&mut self, row: RowRef<'_>, shared_length: usize) {
+    pub(crate) fn push(&mut self, row: RowRef<'_>, shared_length: usize) {
         let index = self.keys.len();
         if index.is_multiple_of(8) {
             self.value_bitmap.push(0);

@@ -27,6 +27,8 @@ use crate::{Cell, Entry, KeyRange};
 const NO_RECORD: u32 = u32::MAX;
 /// Every 64th record of a key is the target of skip links, which shorten reads at old versions.
 const SKIP_INTERVAL: u32 = 64;
+/// A search for changes tries one key of the sorted index for this many records of the log.
+const RECORDS_PER_INDEXED_KEY: u32 = 16;
 /// A record plus its share of the hash index and of the sorted index.
 const RECORD_OVERHEAD_BYTES: usize = size_of::<Record>() + 64;
 
@@ -197,6 +199,25 @@ impl Memtable {
             is_newest(record) && range.contains(&record.entry.key)
         });
         records.into_iter().map(|(_, position)| &self.get_record(position).entry).collect()
+    }
+
+    /// Like [`Self::sort_entries`], but may also return the entries of keys that have not changed.
+    pub(crate) fn read_changes(
+        &self,
+        range: &KeyRange,
+        after_version: u64,
+        max_version: u64,
+    ) -> Vec<Entry> {
+        let start = self.count_records_up_to(after_version);
+        let key_limit = (self.record_count.load(Acquire) - start) / RECORDS_PER_INDEXED_KEY;
+        // A narrow range has fewer keys than the log has changes, if the index is worth updating.
+        if key_limit >= RECORDS_PER_INDEXED_KEY
+            && self.sorted_index.read().record_count >= start
+            && let (entries, None) = self.read_range(range, max_version, key_limit as usize)
+        {
+            return entries;
+        }
+        self.sort_entries(range, Some(after_version), max_version).into_iter().cloned().collect()
     }
 
     /// Examines the first `key_limit` keys of `range`. Returns their entries at `max_version`, and

@@ -56,6 +56,12 @@ pub(super) struct BlockRows {
     _reservation: Option<Reservation>,
 }
 
+impl BlockRows {
+    pub(super) fn from_block(block: Arc<Block>) -> Self {
+        Self { indexes: 0..block.keys.len(), block, version: None, _reservation: None }
+    }
+}
+
 enum BlockSource {
     Cache(Load<Block>),
     /// A request shared with adjacent blocks. The consumer's thread decodes the block.

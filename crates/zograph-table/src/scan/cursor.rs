@@ -3,9 +3,10 @@
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
-use super::ReadPolicy;
 use super::block_reader::{BlockReader, BlockRows};
+use super::{Listing, ReadPolicy};
 use crate::entry::RowRef;
+use crate::format::Block;
 use crate::{Entry, KeyRange, Layer, Memtable, Result, Run, TableStore};
 
 /// A memtable is read in batches that double between these numbers of keys.
@@ -32,13 +33,28 @@ pub(crate) struct MemoryCursor {
 }
 
 pub(crate) struct RunCursor {
-    reader: BlockReader,
+    source: BlockSource,
     /// `rows.indexes.start` is the current row.
     rows: Option<BlockRows>,
     key: Vec<u8>,
 }
 
+#[expect(clippy::large_enum_variant, reason = "nearly every source is the large variant")]
+enum BlockSource {
+    Run(BlockReader),
+    /// The only block, until it is taken.
+    Listing(Option<Arc<Block>>),
+}
+
 impl Cursor {
+    pub(super) fn from_listing(listing: &Listing) -> Self {
+        Self::from_blocks(BlockSource::Listing(Some(listing.rows.clone())))
+    }
+
+    fn from_blocks(source: BlockSource) -> Self {
+        Self::Run(Box::new(RunCursor { source, rows: None, key: Vec::new() }))
+    }
+
     pub(super) fn from_memtable(
         memtable: &Arc<Memtable>,
         range: &KeyRange,
@@ -65,13 +81,17 @@ impl Cursor {
     ) -> Option<Self> {
         let range = run.clip_range(range).filter(|_| !policy.can_skip(run.max_version()))?;
         let reader = BlockReader::new(tables.clone(), run.clone(), range, policy);
-        Some(Self::Run(Box::new(RunCursor { reader, rows: None, key: Vec::new() })))
+        Some(Self::from_blocks(BlockSource::Run(reader)))
     }
 
-    pub(super) fn get_layer(&self) -> Layer {
+    /// `None` for a listing.
+    pub(super) fn get_layer(&self) -> Option<Layer> {
         match self {
-            Self::Memory(cursor) => Layer::Memory(cursor.memtable.clone()),
-            Self::Run(cursor) => Layer::Run(cursor.reader.run.clone()),
+            Self::Memory(cursor) => Some(Layer::Memory(cursor.memtable.clone())),
+            Self::Run(cursor) => match &cursor.source {
+                BlockSource::Run(reader) => Some(Layer::Run(reader.run.clone())),
+                BlockSource::Listing(_) => None,
+            },
         }
     }
 
@@ -127,9 +147,8 @@ impl MemoryCursor {
             let Some(range) = self.remaining_range.take() else { return false };
             let Self { memtable, max_version, skip_up_to_version, .. } = self;
             self.index = 0;
-            if skip_up_to_version.is_some() {
-                let changes = memtable.sort_entries(&range, *skip_up_to_version, *max_version);
-                self.batch = changes.into_iter().cloned().collect();
+            if let Some(after_version) = *skip_up_to_version {
+                self.batch = memtable.read_changes(&range, after_version, *max_version);
             } else {
                 let (batch, next_key) = memtable.read_range(&range, *max_version, self.batch_keys);
                 self.batch = batch;
@@ -138,6 +157,15 @@ impl MemoryCursor {
             }
         }
         true
+    }
+}
+
+impl BlockSource {
+    fn poll_block(&mut self, context: &mut Context<'_>) -> Poll<Result<Option<BlockRows>>> {
+        match self {
+            Self::Run(reader) => reader.poll_block(context),
+            Self::Listing(block) => Poll::Ready(Ok(block.take().map(BlockRows::from_block))),
+        }
     }
 }
 
@@ -157,7 +185,7 @@ impl RunCursor {
             return Poll::Ready(Ok(true));
         }
         self.rows = None;
-        while let Some(rows) = ready!(self.reader.poll_block(context))? {
+        while let Some(rows) = ready!(self.source.poll_block(context))? {
             if !rows.indexes.is_empty() {
                 self.key.reserve(INITIAL_KEY_CAPACITY.saturating_sub(self.key.len()));
                 rows.block.keys.read_key(rows.indexes.start, &mut self.key);

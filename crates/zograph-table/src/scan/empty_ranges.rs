@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -62,7 +62,20 @@ struct Starts {
 #[derive(Clone, Default)]
 pub struct EmptyRanges(Arc<Mutex<Starts>>);
 
+/// Equal for the clones of one [`EmptyRanges`], and only for those.
+pub(super) struct HistoryId(Weak<Mutex<Starts>>);
+
+impl PartialEq for HistoryId {
+    fn eq(&self, other: &Self) -> bool {
+        self.0.ptr_eq(&other.0)
+    }
+}
+
 impl EmptyRanges {
+    pub(super) fn get_history_id(&self) -> HistoryId {
+        HistoryId(Arc::downgrade(&self.0))
+    }
+
     /// Returns a range that contains `key`, and was empty at `version` or earlier.
     fn find_range(&self, key: &[u8], version: u64) -> Option<EmptyRange> {
         let Starts { by_key, use_count } = &mut *self.0.lock();

@@ -26,7 +26,7 @@ impl Merger {
 
     /// The layers that may have rows in the range of the cursors.
     pub(super) fn list_layers(&self) -> Vec<Layer> {
-        self.cursors.iter().map(Cursor::get_layer).collect()
+        self.cursors.iter().filter_map(Cursor::get_layer).collect()
     }
 
     /// The current row; the same one until [`consume_row`](Self::consume_row) is called. Every

@@ -3,6 +3,7 @@
 mod block_reader;
 mod cursor;
 mod empty_ranges;
+mod listing;
 mod merger;
 
 use std::collections::VecDeque;
@@ -17,6 +18,9 @@ pub(crate) use self::block_reader::ReadPolicy;
 pub(crate) use self::cursor::Cursor;
 pub use self::empty_ranges::EmptyRanges;
 use self::empty_ranges::{EmptyRange, TombstoneTracker};
+pub(crate) use self::listing::Listing;
+use self::listing::ListingRecorder;
+pub use self::listing::ScannedTree;
 pub(crate) use self::merger::Merger;
 use crate::entry::RowRef;
 use crate::{Entry, KeyRange, Layer, MAX_BATCH_BYTES, Result, Run, TableStore};
@@ -59,22 +63,48 @@ impl TableStore {
         max_version: u64,
         options: ScanOptions,
     ) -> Scanner {
-        let merger = self.open_merger(layers, &range, max_version, &options);
-        let (tables, tombstones, skip) = (self.clone(), None, None);
-        Scanner {
-            rows: SelectedRows { tables, range, max_version, options, merger, tombstones, skip },
-            output_buffer: BytesMut::new(),
-            page: VecDeque::new(),
-        }
+        let cursors = self.open_cursors(layers, &range, max_version, &options);
+        Scanner::new(self, cursors, range, max_version, options)
     }
 
-    fn open_merger(
+    /// Like [`Self::scan`] and [`Scanner::with_empty_ranges`], for a caller that expects to read
+    /// the whole `range`. A range with mostly tombstones then costs only its rows and its changes
+    /// since the previous such scan.
+    pub fn scan_whole_range(
+        &self,
+        tree: &ScannedTree<'_>,
+        layers: &[Layer],
+        range: KeyRange,
+        max_version: u64,
+        options: ScanOptions,
+    ) -> Scanner {
+        let listing = tree.find_listing(&self.0.cache, &range);
+        let is_newer = listing.as_ref().is_none_or(|listing| listing.version < max_version);
+        let mut recorder = is_newer.then(|| Box::new(ListingRecorder::new(tree, &range)));
+        let mut scanner = match listing.filter(|listing| listing.version <= max_version) {
+            Some(listing) => {
+                // Each entry of these cursors is the newest of its key, even if it is no change.
+                let changes = ScanOptions { changed_after: Some(listing.version), ..options };
+                let mut cursors = self.open_cursors(layers, &range, max_version, &changes);
+                cursors.push(Cursor::from_listing(&listing));
+                recorder.iter_mut().for_each(|recorder| recorder.record_skip());
+                Scanner::new(self, cursors, range, max_version, options)
+            }
+            None => (self.scan(layers, range, max_version, options))
+                .with_empty_ranges(tree.empty_ranges.clone()),
+        };
+        scanner.rows.recorder = recorder;
+        scanner
+    }
+
+    /// Returns a cursor for each of `layers` that may have rows to return, newest first.
+    fn open_cursors(
         &self,
         layers: &[Layer],
         range: &KeyRange,
         max_version: u64,
         options: &ScanOptions,
-    ) -> Merger {
+    ) -> Vec<Cursor> {
         let ScanOptions { changed_after, bypass_cache, limit_hint, .. } = *options;
         let policy = ReadPolicy {
             skip_up_to_version: None,
@@ -107,7 +137,7 @@ impl TableStore {
             skip_up_to_version = skip_up_to_version.filter(|&version| layer_version <= version);
         }
         cursors.reverse();
-        Merger::new(cursors)
+        cursors
     }
 
     /// Gives `run` its part, by size, of the read-ahead that [`ScanOptions::preceding_bytes`] earn.
@@ -151,6 +181,28 @@ pub struct Scanner {
 }
 
 impl Scanner {
+    fn new(
+        tables: &TableStore,
+        cursors: Vec<Cursor>,
+        range: KeyRange,
+        max_version: u64,
+        options: ScanOptions,
+    ) -> Self {
+        let (tables, merger) = (tables.clone(), Merger::new(cursors));
+        let (tombstones, skip, recorder) = Default::default();
+        let rows = SelectedRows {
+            tables,
+            range,
+            max_version,
+            options,
+            merger,
+            tombstones,
+            skip,
+            recorder,
+        };
+        Self { rows, output_buffer: BytesMut::new(), page: VecDeque::new() }
+    }
+
     /// Skips the tombstones in `known_ranges`, even with `include_tombstones`, and adds the long
     /// series of them that it passes. The scan must have all layers of the tree at its
     /// `max_version`, and no `changed_after`.
@@ -231,6 +283,7 @@ struct SelectedRows {
     merger: Merger,
     tombstones: Option<TombstoneTracker>,
     skip: Option<Box<Skip>>,
+    recorder: Option<Box<ListingRecorder>>,
 }
 
 /// The search for the first row of a range that was empty at an earlier version.
@@ -254,6 +307,9 @@ impl SelectedRows {
             }
             let Some(row) = ready!(self.merger.poll_row(context))? else {
                 self.tombstones.iter_mut().for_each(|tracker| tracker.end_scan(&self.range));
+                if let Some(recorder) = self.recorder.take() {
+                    recorder.finish(&self.tables.0.cache, self.range.clone(), self.max_version);
+                }
                 return Poll::Ready(Ok(None));
             };
             if let Some(tracker) = &mut self.tombstones {
@@ -269,6 +325,11 @@ impl SelectedRows {
                 && self.options.changed_after.is_none_or(|version| row.version > version);
             let flow =
                 if is_selected { visit(&self.tables, row)? } else { ControlFlow::Continue(()) };
+            if let Some(recorder) = &mut self.recorder
+                && !recorder.add_row(row)
+            {
+                self.recorder = None;
+            }
             self.merger.consume_row();
             if let ControlFlow::Break(result) = flow {
                 return Poll::Ready(Ok(Some(result)));
@@ -283,7 +344,9 @@ impl SelectedRows {
         let (layers, range) =
             (self.merger.list_layers(), KeyRange { start, end: empty_range.end.clone() });
         let options = ScanOptions { changed_after: Some(empty_range.version), ..self.options };
-        let changes = self.tables.open_merger(&layers, &range, self.max_version, &options);
+        let changes =
+            Merger::new(self.tables.open_cursors(&layers, &range, self.max_version, &options));
+        self.recorder.iter_mut().for_each(|recorder| recorder.record_skip());
         self.skip = Some(Box::new(Skip { layers, changes, empty_range }));
     }
 
@@ -302,7 +365,8 @@ impl SelectedRows {
         };
         let layers = if start.is_some() { &skip.layers[..] } else { &[] };
         let range = KeyRange { start: start.unwrap_or_default(), end: self.range.end.clone() };
-        self.merger = self.tables.open_merger(layers, &range, self.max_version, &self.options);
+        self.merger =
+            Merger::new(self.tables.open_cursors(layers, &range, self.max_version, &self.options));
         self.skip = None;
         Poll::Ready(Ok(()))
     }

@@ -1,12 +1,16 @@
 //! Scans that skip the tombstones which earlier scans have passed.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
-use zograph_table::{EmptyRanges, KeyRange, Layer, Memtable, ScanOptions, TableStore};
+use zograph_table::{
+    EmptyRanges, KeyRange, Layer, Memtable, Run, ScanOptions, ScannedTree, Scanner, TableStore,
+    TreeId,
+};
 
 use crate::fixture::{
     Fixture, LARGE_CACHE_BYTES, NAMER, create_key, create_small_options, run_with_paused_clock,
@@ -18,6 +22,7 @@ struct Tree {
     tables: TableStore,
     layers: Vec<Layer>,
     version: u64,
+    purged_version: u64,
     empty_ranges: EmptyRanges,
     model: BTreeMap<Bytes, Bytes>,
 }
@@ -26,7 +31,7 @@ impl Tree {
     fn new(tables: TableStore) -> Self {
         let (layers, (empty_ranges, model)) =
             (vec![Layer::Memory(Arc::default())], Default::default());
-        Self { tables, layers, version: 0, empty_ranges, model }
+        Self { tables, layers, version: 0, purged_version: 0, empty_ranges, model }
     }
 
     fn get_memtable(&self) -> Arc<Memtable> {
@@ -52,12 +57,18 @@ impl Tree {
         self.layers.splice(..1, [Layer::Memory(Arc::default())].into_iter().chain(runs));
     }
 
-    async fn merge_newest_runs(&mut self, run_count: usize) {
+    async fn merge_newest_runs(&mut self, run_count: usize, drops_tombstones: bool) {
         let end = self.layers.len().min(1 + run_count);
         let get_run =
             |layer: &Layer| if let Layer::Run(run) = layer { Some(run.clone()) } else { None };
         let runs: Vec<_> = self.layers[1..end].iter().filter_map(get_run).collect();
-        let run = self.tables.merge_runs(&NAMER, &runs, KeyRange::all(), false, 1).await.unwrap();
+        let is_bottom = drops_tombstones && end == self.layers.len();
+        let run =
+            self.tables.merge_runs(&NAMER, &runs, KeyRange::all(), is_bottom, 1).await.unwrap();
+        if is_bottom {
+            self.purged_version =
+                runs.iter().map(Run::max_version).fold(self.purged_version, u64::max);
+        }
         self.layers.splice(1..end, run.map(Layer::Run));
     }
 
@@ -65,7 +76,26 @@ impl Tree {
     async fn check_scan(&self, range: KeyRange, limit: usize) -> usize {
         let options = ScanOptions { include_tombstones: true, ..ScanOptions::default() };
         let scanner = self.tables.scan(&self.layers, range.clone(), self.version, options);
-        let mut scanner = scanner.with_empty_ranges(self.empty_ranges.clone());
+        self.check_rows(scanner.with_empty_ranges(self.empty_ranges.clone()), range, limit).await
+    }
+
+    /// Like `check_scan`, for a scan that may start from a listing.
+    async fn check_whole_range(&self, range: KeyRange, limit: usize) -> usize {
+        let options = ScanOptions { include_tombstones: true, ..ScanOptions::default() };
+        let Self { empty_ranges, purged_version, layers, version, .. } = self;
+        let tree = ScannedTree { id: TreeId(1), empty_ranges, purged_version: *purged_version };
+        let scanner = self.tables.scan_whole_range(&tree, layers, range.clone(), *version, options);
+        self.check_rows(scanner, range, limit).await
+    }
+
+    /// Makes `row_count` random keys the only ones of `numbers`.
+    fn replace_keys(&mut self, numbers: Range<u64>, row_count: usize, random: &mut impl RngExt) {
+        let old_numbers = numbers.clone().filter(|&it| self.model.contains_key(&create_key(it)));
+        self.commit_keys(Vec::from_iter(old_numbers), true);
+        self.commit_keys((0..row_count).map(|_| random.random_range(numbers.clone())), false);
+    }
+
+    async fn check_rows(&self, mut scanner: Scanner, range: KeyRange, limit: usize) -> usize {
         let (mut rows, mut tombstone_count) = (Vec::new(), 0);
         while rows.len() < limit
             && let Some(entry) = scanner.next().await.unwrap()
@@ -96,7 +126,7 @@ fn scans_of_any_version_match_a_map_while_rows_reappear_and_layers_change() {
                     0..3 => tree.commit_keys(start.saturating_sub(700)..start + 100, true),
                     3..6 => tree.commit_keys(start..start + random.random_range(1..4), false),
                     6..9 => tree.flush_memtable().await,
-                    _ => tree.merge_newest_runs(random.random_range(2..6)).await,
+                    _ => tree.merge_newest_runs(random.random_range(2..6), false).await,
                 }
                 states.push(tree.clone());
                 for state in [&tree, &states[random.random_range(0..states.len())]] {
@@ -109,6 +139,58 @@ fn scans_of_any_version_match_a_map_while_rows_reappear_and_layers_change() {
             }
         });
     }
+}
+
+fn create_range(numbers: &Range<u64>) -> KeyRange {
+    KeyRange { start: create_key(numbers.start), end: Some(create_key(numbers.end)) }
+}
+
+#[test]
+fn whole_ranges_of_any_version_and_history_match_a_map_while_layers_change() {
+    const RANGES: [Range<u64>; 4] = [0..400, 0..900, 400..900, 900..1_000];
+    for seed in 0..12 {
+        run_with_paused_clock(async {
+            let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
+            let tables = Fixture::new(create_small_options()).open_tables(LARGE_CACHE_BYTES);
+            let mut trees = [Tree::new(tables.clone()), Tree::new(tables)];
+            let mut states = Vec::new();
+            for _ in 0..250 {
+                let tree = &mut trees[usize::from(random.random_bool(0.1))];
+                let numbers = RANGES[random.random_range(0..RANGES.len())].clone();
+                match random.random_range(0..10) {
+                    0..3 => tree.replace_keys(numbers, random.random_range(0..150), &mut random),
+                    3..6 => tree.commit_keys([random.random_range(numbers)], random.random()),
+                    6..8 => tree.flush_memtable().await,
+                    _ => tree.merge_newest_runs(random.random_range(2..9), random.random()).await,
+                }
+                states.push(tree.clone());
+                for state in [&*tree, &states[random.random_range(0..states.len())]] {
+                    let range = create_range(&RANGES[random.random_range(0..RANGES.len())]);
+                    state.check_whole_range(range, 1 << random.random_range(5..12)).await;
+                }
+            }
+        });
+    }
+}
+
+#[test]
+fn a_replaced_range_costs_the_same_after_any_number_of_replacements() {
+    run_with_paused_clock(async {
+        let mut random = Xoshiro256PlusPlus::seed_from_u64(1);
+        let mut tree =
+            Tree::new(Fixture::new(create_small_options()).open_tables(LARGE_CACHE_BYTES));
+        let range = create_range(&(0..3_000));
+        for index in 0..60 {
+            tree.replace_keys(0..3_000, 100, &mut random);
+            let tombstone_count = tree.check_whole_range(range.clone(), usize::MAX).await;
+            assert!(tombstone_count <= 300, "{tombstone_count} after {index} replacements");
+            if index % 4 == 0 {
+                tree.flush_memtable().await;
+                tree.merge_newest_runs(2, false).await;
+            }
+        }
+        assert!(tree.check_scan(range, usize::MAX).await > 2_000);
+    });
 }
 
 #[test]
@@ -127,7 +209,7 @@ fn the_front_of_a_queue_costs_the_same_after_any_number_of_deletes() {
             tree.commit_keys([number], true);
             if number % 40 == 0 {
                 tree.flush_memtable().await;
-                tree.merge_newest_runs(if number % 120 == 0 { 9 } else { 2 }).await;
+                tree.merge_newest_runs(if number % 120 == 0 { 9 } else { 2 }, false).await;
             }
             fixture.take_read_count();
             assert!(tree.check_scan(KeyRange::all(), 1).await < 64);

@@ -6,8 +6,9 @@ use bytes::Bytes;
 use zograph_commit::{Error, ErrorCode, Result};
 
 use crate::{
-    Graph, Mutation, MutationBatch, Record, Schema, TableSchema, Value, create_row_error,
-    errors::add_context, errors::create_limit_exceeded_error, limits::MAX_INLINE_INDEX_ROWS,
+    Direction, Graph, Mutation, MutationBatch, Record, Schema, TableSchema, Value,
+    create_row_error, errors::add_context, errors::create_limit_exceeded_error,
+    limits::MAX_INLINE_INDEX_ROWS,
 };
 
 impl Graph<'_> {
@@ -31,8 +32,8 @@ impl Graph<'_> {
         match mutation {
             Mutation::Upsert { table, row } => {
                 let table = schema.get_table(&table)?;
-                let row = table.convert_row(row)?;
-                self.put_row(table, table.encode_key(&row)?, &row).await
+                let (key, value) = self.encoder.encode_record(table, row, &[])?;
+                self.write_entry(table, key, Some(value)).await
             }
             Mutation::Insert { table, row } => {
                 let table = schema.get_table(&table)?;
@@ -40,7 +41,7 @@ impl Graph<'_> {
             }
             Mutation::InsertIfAbsent { table, row } => {
                 let table = schema.get_table(&table)?;
-                let mut fields = table.convert_fields(row)?.into_iter().map(Cow::into_owned);
+                let mut fields = table.convert_fields(row, &[])?.into_iter().map(Cow::into_owned);
                 let mut row: Vec<_> = fields.by_ref().take(table.key_column_count).collect();
                 let key = table.encode_key(&row)?;
                 if self.contains_row(table, &key).await? {
@@ -120,9 +121,10 @@ impl Graph<'_> {
             }
             changes.push((position, value));
         }
-        let Some(mut row) = self.get_row(table, &key).await? else {
+        let Some(previous) = self.transaction.get(table.get_primary_tree(), &key).await? else {
             return Err(create_row_error(ErrorCode::Conflict, table, &key, "does not exist"));
         };
+        let mut row = table.decode_row(Direction::Outgoing, &key, &previous)?;
         for (change_position, (position, mut value)) in changes.into_iter().enumerate() {
             if change_position >= set_count {
                 let sum = add_numbers(&row[position], value);
@@ -130,7 +132,7 @@ impl Graph<'_> {
             }
             row[position] = value;
         }
-        self.put_row(table, key, &row).await
+        self.replace_read_entry(table, key, Some(&previous), Some(table.encode_value(&row)?))
     }
 }
 

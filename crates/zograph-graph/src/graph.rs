@@ -8,7 +8,8 @@ use zograph_table::KeyRange;
 
 use crate::{
     Direction, Row, Schema, SortOrder, TableId, TableSchema, Value,
-    errors::create_limit_exceeded_error, limits::MAX_CHANGED_ROW_COUNT, run_concurrently,
+    errors::create_limit_exceeded_error, limits::MAX_CHANGED_ROW_COUNT, row_encoder::RowEncoder,
+    run_concurrently,
 };
 
 /// A transaction seen as tables. Reads see the transaction's own writes, and may run concurrently.
@@ -24,6 +25,7 @@ pub struct Graph<'a> {
     pub(crate) written_rows: Vec<(TableId, Bytes)>,
     /// Keys of the deleted nodes, which must have no edges and own no rows.
     pub(crate) deleted_nodes: Vec<(TableId, Bytes)>,
+    pub(crate) encoder: RowEncoder,
     changed_table_names: Vec<String>,
     changed_row_count: usize,
 }
@@ -37,6 +39,7 @@ impl<'a> Graph<'a> {
             stored_schema: None,
             written_rows: Vec::new(),
             deleted_nodes: Vec::new(),
+            encoder: RowEncoder::default(),
             changed_table_names: Vec::new(),
             changed_row_count: 0,
         })

@@ -3,7 +3,7 @@
 //! A key is the concatenation of its columns' encodings. Each encoding is self-delimiting, so an
 //! edge key starts with the key of one node, followed by the key of the other.
 
-use std::borrow::Cow;
+use std::borrow::{Borrow, Cow};
 
 use bytes::Bytes;
 use zograph_commit::{Error, Result};
@@ -143,10 +143,10 @@ impl TableSchema {
     }
 
     /// Appends what [`Self::encode_key`] returns.
-    pub fn write_key(&self, row: &[Value], output: &mut Vec<u8>) -> Result<()> {
+    pub fn write_key(&self, row: &[impl Borrow<Value>], output: &mut Vec<u8>) -> Result<()> {
         for (column, value) in self.get_key_columns().iter().zip(row) {
-            self.check_key_value(column, value)?;
-            encode_key_value(value, output);
+            self.check_key_value(column, value.borrow())?;
+            encode_key_value(value.borrow(), output);
         }
         Ok(())
     }

@@ -25,6 +25,7 @@ mod record;
 mod released_names;
 mod replace;
 mod row;
+mod row_encoder;
 mod schema;
 mod sort_order;
 mod table;

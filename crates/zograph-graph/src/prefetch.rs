@@ -23,6 +23,10 @@ use crate::{
 /// The most reads of a window. They are sorted, so that a window loads each block once.
 const MAX_WINDOW_READ_COUNT: usize = 1 << 15;
 
+/// A window includes the final reads of this many completed steps. So a commit of a few upserts,
+/// which first waits after its last step, loads its endpoints and its own keys in one round trip.
+const MAX_COMPLETED_STEP_COUNT: usize = 256;
+
 /// Applies the [`MutationBatch`] in `encoded_batch`, checks the constraints, and returns the names
 /// of the changed tables.
 pub async fn evaluate_batch(
@@ -68,6 +72,10 @@ enum ReadKind<'a> {
 }
 
 impl Read<'_> {
+    fn is_final(&self) -> bool {
+        matches!(self.kind, ReadKind::FinalExistence)
+    }
+
     /// Among the reads of one key, that of its value sorts first.
     fn get_sort_key(&self) -> (TreeId, bool, &Bytes, u8) {
         let (is_range, rank) = match self.kind {
@@ -86,7 +94,8 @@ async fn prefetch_batch(encoded_batch: &[u8], prefetcher: &Prefetcher) -> Result
     let (mut next_step, mut max_read_count) = (0, MAX_WINDOW_READ_COUNT);
     let step_count = preconditions.len() + mutations.len();
     while next_step < step_count {
-        let first_step = next_step.max(prefetcher.count_completed_steps());
+        let completed_count = prefetcher.count_completed_steps();
+        let first_step = next_step.max(completed_count.saturating_sub(MAX_COMPLETED_STEP_COUNT));
         let mut list = ReadList { schema: &schema, reads: Vec::new() };
         next_step = first_step;
         while next_step < step_count && list.reads.len() < max_read_count {
@@ -96,6 +105,9 @@ async fn prefetch_batch(encoded_batch: &[u8], prefetcher: &Prefetcher) -> Result
                 None => list.add_mutation(&mutations[next_step - preconditions.len()]),
             };
             next_step += 1;
+            if next_step == completed_count {
+                list.reads.retain(Read::is_final);
+            }
             prefetcher.reader().yield_if_due(1).await;
         }
         let (listed_count, fetched_count) = (list.reads.len(), AtomicUsize::new(0));
@@ -161,11 +173,11 @@ async fn fetch_reads(
 
 /// Removes those of the sorted `reads` that are of the kind `FinalExistence` and need no load.
 async fn drop_cached_reads(prefetcher: &Prefetcher, reads: &mut Vec<Read<'_>>) -> Result<()> {
-    let is_final = |read: &Read<'_>| matches!(read.kind, ReadKind::FinalExistence);
-    let keys = Vec::from_iter(reads.iter().filter(|it| is_final(it)).map(|it| (it.tree, &*it.key)));
+    let keys =
+        Vec::from_iter(reads.iter().filter(|it| it.is_final()).map(|it| (it.tree, &*it.key)));
     let results = check_cached_existence(prefetcher.reader(), &keys, WriteVisibility::Hidden);
     let mut results = results.await?.into_iter();
-    reads.retain(|read| !is_final(read) || results.next().flatten().is_none());
+    reads.retain(|read| !read.is_final() || results.next().flatten().is_none());
     Ok(())
 }
 

@@ -1,15 +1,13 @@
 //! Replacement of a set of rows. Only the differences are written, so an indexer's unchanged rows
 //! cost no storage.
 
-use std::collections::BTreeMap;
-
 use bytes::Bytes;
 use zograph_commit::{ErrorCode, Result};
 use zograph_table::KeyRange;
 
 use crate::{
     Direction, Graph, Record, SortOrder, TableSchema, Value, create_row_error, errors::add_context,
-    sort_order::Selection,
+    row_encoder::RowEncoder, sort_order::Selection,
 };
 
 /// The rows that a replacement changed.
@@ -32,11 +30,11 @@ impl Graph<'_> {
         rows: Vec<Record>,
     ) -> Result<()> {
         let Selection { order, range, values } = table.select_rows(filter)?;
-        let rows = table.encode_replacements(&values, rows)?;
+        let rows = table.encode_replacements(&mut self.encoder, &values, rows)?;
         let measure_row = |key: &Bytes, value: &Bytes| key.len() + value.len();
-        let byte_count = rows.iter().map(|(key, value)| measure_row(key, value)).sum();
+        let byte_count = rows.iter().map(|(key, value, _)| measure_row(key, value)).sum();
         let mut memory = self.transaction.hold_memory(byte_count)?;
-        let rows = rows.into_iter().map(move |(key, value)| {
+        let rows = rows.into_iter().map(move |(key, value, _)| {
             memory.release_bytes(measure_row(&key, &value));
             (key, value)
         });
@@ -114,39 +112,32 @@ impl TableSchema {
         Ok(fields.filter_map(|(name, value)| Some((name, value?))).collect())
     }
 
-    /// Encodes `rows`, which take the `values` of their selection, by primary key.
-    pub(crate) fn encode_replacements(
+    /// Encodes `rows`, which take the `values` of their selection. Returns the key, the value and
+    /// the index of each, in key order.
+    fn encode_replacements(
         &self,
+        encoder: &mut RowEncoder,
         values: &[(usize, Value)],
         rows: Vec<Record>,
-    ) -> Result<BTreeMap<Bytes, Bytes>> {
-        let (mut encoded, mut byte_count) = (BTreeMap::new(), 0);
-        let mut add_row = |mut record: Record| {
-            for (position, value) in values {
-                let column = &self.columns[*position];
-                match record.get(&column.name) {
-                    None => record.0.push((column.name.clone(), value.clone())),
-                    Some(given) if self.convert_value(*position, given.clone())? == *value => {}
-                    Some(_) => {
-                        return Err(self.reject_value(column, "it differs from the mutation's"));
-                    }
-                }
-            }
-            let row = self.convert_row(record)?;
-            let key = self.encode_key(&row)?;
-            let value = self.encode_value(&row)?;
-            byte_count += key.len() + value.len();
-            self.check_listed_bytes(byte_count)?;
-            match encoded.insert(key.clone(), value) {
-                Some(_) => {
-                    Err(create_row_error(ErrorCode::InvalidRequest, self, &key, "is given twice"))
-                }
-                None => Ok(()),
-            }
-        };
+    ) -> Result<Vec<(Bytes, Bytes, usize)>> {
+        let add_index = |error, index| add_context(error, format_args!("rows[{index}]"));
+        let (mut encoded, mut byte_count) = (Vec::with_capacity(rows.len()), 0);
         for (index, record) in rows.into_iter().enumerate() {
-            add_row(record).map_err(|error| add_context(error, format_args!("rows[{index}]")))?;
+            let row = encoder.encode_record(self, record, values).and_then(|(key, value)| {
+                byte_count += key.len() + value.len();
+                self.check_listed_bytes(byte_count).map(|()| (key, value, index))
+            });
+            encoded.push(row.map_err(|error| add_index(error, index))?);
         }
-        Ok(encoded)
+        encoded.sort_by(|left, right| left.0.cmp(&right.0));
+        let repeats = encoded.windows(2).filter(|pair| pair[0].0 == pair[1].0);
+        match repeats.map(|pair| &pair[1]).min_by_key(|row| row.2) {
+            Some((key, _, index)) => {
+                let error =
+                    create_row_error(ErrorCode::InvalidRequest, self, key, "is given twice");
+                Err(add_index(error, *index))
+            }
+            None => Ok(encoded),
+        }
     }
 }

@@ -4,11 +4,15 @@
 //! the column ID above a 4-bit wire type. Decoders skip unknown IDs and use the default of a
 //! column that has no field, so adding, dropping and renaming a column rewrite no row.
 
-use std::{borrow::Cow, collections::BTreeMap, ops::Range};
+use std::{
+    borrow::{Borrow, Cow},
+    collections::BTreeMap,
+    ops::Range,
+};
 
 use bytes::Bytes;
 use zograph_commit::Result;
-use zograph_table::encoding::{read_varint, read_zigzag, write_varint, write_zigzag};
+use zograph_table::encoding::{read_slice, read_varint, read_zigzag, write_slice, write_zigzag};
 
 use crate::{
     ColumnId, ColumnType, Direction, Record, RowVisitor, ScalarType, TableSchema, Value,
@@ -25,17 +29,6 @@ const WIRE_NULL: u32 = 0;
 const WIRE_VARINT: u32 = 1;
 const WIRE_FIXED_64: u32 = 2;
 const WIRE_LENGTH_PREFIXED: u32 = 3;
-
-fn write_slice(bytes: &[u8], output: &mut Vec<u8>) {
-    write_varint(output, bytes.len() as u64);
-    output.extend_from_slice(bytes);
-}
-
-#[inline]
-fn read_slice<'a>(input: &mut &'a [u8]) -> Option<&'a [u8]> {
-    let length = usize::try_from(read_varint(input)?).ok()?;
-    input.split_off(..length)
-}
 
 fn estimate_heap_bytes(value: &Value) -> usize {
     match value {
@@ -137,11 +130,16 @@ impl TableSchema {
     /// Converts a row given by column name. Omitted columns take their default; unknown, repeated
     /// and missing required columns are errors.
     pub fn convert_row(&self, record: Record) -> Result<Row> {
-        Ok(self.convert_fields(record)?.into_iter().map(Cow::into_owned).collect())
+        Ok(self.convert_fields(record, &[])?.into_iter().map(Cow::into_owned).collect())
     }
 
-    /// Like [`Self::convert_row`], without copying the defaults, which may be large.
-    pub(crate) fn convert_fields(&self, record: Record) -> Result<Vec<Cow<'_, Value>>> {
+    /// Like [`Self::convert_row`], without copying the defaults, which may be large. The `selected`
+    /// columns have the given values.
+    pub(crate) fn convert_fields<'a>(
+        &'a self,
+        record: Record,
+        selected: &'a [(usize, Value)],
+    ) -> Result<Vec<Cow<'a, Value>>> {
         let mut given: Vec<Option<Value>> = vec![None; self.columns.len()];
         for (name, value) in record.0 {
             let position = self.get_column_position(&name)?;
@@ -149,12 +147,19 @@ impl TableSchema {
                 return Err(self.reject_value(&self.columns[position], "it is given twice"));
             }
         }
-        let convert = |(position, value): (usize, Option<Value>)| match (
-            value,
-            &self.columns[position].default,
-        ) {
-            (None, default) if !default.is_null() => Ok(Cow::Borrowed(default)),
-            (value, _) => self.convert_value(position, value.unwrap_or_default()).map(Cow::Owned),
+        let convert = |(position, value): (usize, Option<Value>)| {
+            let column = &self.columns[position];
+            match (value, selected.iter().find(|it| it.0 == position)) {
+                (None, Some((_, selected))) => Ok(Cow::Borrowed(selected)),
+                (None, None) if !column.default.is_null() => Ok(Cow::Borrowed(&column.default)),
+                (value, selected) => {
+                    let value = self.convert_value(position, value.unwrap_or_default())?;
+                    match selected.is_none_or(|(_, selected)| *selected == value) {
+                        true => Ok(Cow::Owned(value)),
+                        false => Err(self.reject_value(column, "it differs from the mutation's")),
+                    }
+                }
+            }
         };
         given.into_iter().enumerate().map(convert).collect()
     }
@@ -181,9 +186,10 @@ impl TableSchema {
     }
 
     /// Appends what [`Self::encode_value`] returns.
-    pub fn write_value(&self, row: &[Value], output: &mut Vec<u8>) -> Result<()> {
+    pub fn write_value(&self, row: &[impl Borrow<Value>], output: &mut Vec<u8>) -> Result<()> {
         let start = output.len();
         for (column, value) in self.columns.iter().zip(row).skip(self.key_column_count) {
+            let value = value.borrow();
             if !(value.is_null() && column.default.is_null()) {
                 output.extend((column.id.0 << 4 | get_wire_type(value)).to_le_bytes());
                 write_value(value, output);

@@ -1,5 +1,37 @@
 //! The byte-level primitives that fragments, rows and the sort files of a load share.
 
+use bytes::{Bytes, BytesMut};
+
+/// [`copy_bytes`] fills buffers of this size, which bounds what one copy keeps alive.
+pub(crate) const SHARED_BUFFER_BYTES: usize = 4096;
+
+/// Copies `bytes`, without an allocation if they are few and fit the remainder of `buffer`.
+#[inline]
+pub fn copy_bytes(buffer: &mut BytesMut, bytes: &[u8]) -> Bytes {
+    if bytes.is_empty() || bytes.len() > SHARED_BUFFER_BYTES / 4 {
+        return Bytes::copy_from_slice(bytes);
+    }
+    if buffer.capacity() < bytes.len() {
+        *buffer = BytesMut::with_capacity(SHARED_BUFFER_BYTES);
+    }
+    buffer.extend_from_slice(bytes);
+    buffer.split().freeze()
+}
+
+/// Appends `bytes` after their length.
+#[inline]
+pub fn write_slice(bytes: &[u8], output: &mut Vec<u8>) {
+    write_varint(output, bytes.len() as u64);
+    output.extend_from_slice(bytes);
+}
+
+/// Removes the output of [`write_slice`] from `input`.
+#[inline]
+pub fn read_slice<'a>(input: &mut &'a [u8]) -> Option<&'a [u8]> {
+    let length = usize::try_from(read_varint(input)?).ok()?;
+    input.split_off(..length)
+}
+
 /// Appends `value` as an unsigned LEB128 integer.
 #[inline]
 pub fn write_varint(output: &mut Vec<u8>, mut value: u64) {

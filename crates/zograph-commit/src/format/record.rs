@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zograph_store::{StoreError, deserialize_counter};
+use zograph_table::encoding::{read_slice, write_slice};
 use zograph_table::{Run, RunId, TreeId};
 
 use super::{AttemptId, Reply};
@@ -141,6 +142,14 @@ impl Record {
     }
 }
 
+fn read_row<'a>(input: &mut &'a [u8]) -> Option<(&'a [u8], Option<&'a [u8]>)> {
+    match (read_slice(input)?, input.split_off_first()?) {
+        (key, 0) => Some((key, None)),
+        (key, 1) => Some((key, Some(read_slice(input)?))),
+        _ => None,
+    }
+}
+
 impl Changes {
     pub(crate) fn encode<'a>(
         tree: TreeId,
@@ -150,9 +159,10 @@ impl Changes {
             key.len() + value.as_ref().map_or(0, Bytes::len) + 6
         };
         let mut buffer = Vec::with_capacity(rows.clone().map(measure_row).sum());
-        for row in rows {
-            // Extending a vector with byte strings cannot fail.
-            let _ = postcard::to_extend(&row, &mut buffer);
+        for (key, value) in rows {
+            write_slice(key, &mut buffer);
+            buffer.push(value.is_some().into());
+            value.iter().for_each(|value| write_slice(value, &mut buffer));
         }
         Self { tree, rows: buffer.into() }
     }
@@ -168,14 +178,9 @@ impl Changes {
     ) -> Result<(), StoreError> {
         let mut remainder = &self.rows[..];
         while !remainder.is_empty() {
-            let ((key, value), rest) = postcard::take_from_bytes::<(&[u8], Option<&[u8]>)>(
-                remainder,
-            )
-            .map_err(|error| {
-                StoreError::damaged("intent", format!("cannot decode a row: {error:?}"))
-            })?;
+            let (key, value) = read_row(&mut remainder)
+                .ok_or_else(|| StoreError::damaged("intent", "cannot decode a row"))?;
             visitor(self.rows.slice_ref(key), value.map(|value| self.rows.slice_ref(value)));
-            remainder = rest;
         }
         Ok(())
     }

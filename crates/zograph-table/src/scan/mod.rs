@@ -22,11 +22,10 @@ pub(crate) use self::listing::Listing;
 use self::listing::ListingRecorder;
 pub use self::listing::ScannedTree;
 pub(crate) use self::merger::Merger;
+use crate::encoding::{SHARED_BUFFER_BYTES, copy_bytes};
 use crate::entry::RowRef;
 use crate::{Entry, KeyRange, Layer, MAX_BATCH_BYTES, Result, Run, TableStore};
 
-/// Entries are copied into shared buffers of this size, which bounds what one entry can pin.
-const OUTPUT_BUFFER_BYTES: usize = 4096;
 const DEFAULT_LIMIT_HINT: usize = 100;
 const CACHED_READ_AHEAD_BYTES: u64 = 2 << 20;
 const UNCACHED_READ_AHEAD_BYTES: u64 = 8 << 20;
@@ -262,7 +261,7 @@ impl Scanner {
         let buffer = &mut self.output_buffer;
         let copy_row = |tables: &TableStore, row: RowRef<'_>| {
             let value = match row.value {
-                Some(value) if is_counted && value.len() >= OUTPUT_BUFFER_BYTES => {
+                Some(value) if is_counted && value.len() >= SHARED_BUFFER_BYTES => {
                     Some(tables.0.memory.copy_value(value)?)
                 }
                 value => value.map(|value| copy_bytes(buffer, value)),
@@ -370,15 +369,4 @@ impl SelectedRows {
         self.skip = None;
         Poll::Ready(Ok(()))
     }
-}
-
-fn copy_bytes(buffer: &mut BytesMut, bytes: &[u8]) -> Bytes {
-    if bytes.is_empty() || bytes.len() > OUTPUT_BUFFER_BYTES / 4 {
-        return Bytes::copy_from_slice(bytes);
-    }
-    if buffer.capacity() < bytes.len() {
-        *buffer = BytesMut::with_capacity(OUTPUT_BUFFER_BYTES);
-    }
-    buffer.extend_from_slice(bytes);
-    buffer.split().freeze()
 }

@@ -90,3 +90,24 @@ async fn cold_keys_of_one_commit_load_concurrently() {
     // An upsert reads its key only for the counts.
     assert!(count_round_trips("upsert").await <= round_trip_count);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_cold_edge_loads_together_with_its_endpoints() {
+    let harness = Harness::create_in(create_delayed_store(1)).await;
+    let node = json!({"op": "create_table", "table": "N", "kind": "node", "primary_key": "id",
+        "columns": [{"name": "id", "type": "int64"}]});
+    let edge = json!({"op": "create_table", "table": "E", "kind": "edge", "from": "N", "to": "N"});
+    let edge_row = upsert("E", json!({"from": 1, "to": 1}));
+    for mutations in [json!([node, edge, upsert("N", json!({"id": 1}))]), json!([edge_row])] {
+        harness.commit("main", mutations).await;
+        harness.database.node().get_branch("main").unwrap().checkpoint().await.unwrap();
+    }
+    let peer = harness.open_peer().await;
+    let branch = peer.database.node().get_branch("main").unwrap();
+    let snapshot = branch.get_snapshot(None).await.unwrap();
+    zograph_graph::Schema::read_snapshot(&snapshot).await.unwrap();
+    let request = parse::<zograph::CommitRequest>(json!({"mutations": [edge_row]}));
+    let (payload, start) = (request.into_payload().unwrap(), Instant::now());
+    PayloadEvaluator.evaluate(&payload, &mut Transaction::new(snapshot)).await.unwrap();
+    assert_eq!(start.elapsed().as_millis() / READ_LATENCY.as_millis(), 1);
+}

@@ -34,7 +34,7 @@ pub use memory::{MAX_BATCH_BYTES, count_batch_rows, run_with_row_class};
 pub use memory_budget::{
     DEFAULT_CACHE_BYTES, MemoryBudget, MemoryClass, Reservation, compute_default_memory_bytes,
 };
-pub use memtable::{HashedRow, Memtable, PREFETCH_ROW_COUNT, prefetch_rows};
+pub use memtable::{HashedRow, Memtable, PREFETCH_ROW_COUNT, Series, prefetch_rows};
 pub use merge::TombstonePolicy;
 pub use run::{Run, RunId};
 pub use scan::{EmptyRanges, ScanOptions, ScannedTree, Scanner};

@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 
 use crate::format::{Edit, Record};
-use crate::state::ReadSet;
+use crate::state::{PreparedRows, ReadSet};
 
 /// Orders the requests of an epoch by their admission.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -33,7 +33,7 @@ impl<Waiter> Default for Reservations<Waiter> {
 }
 
 impl<Waiter> Reservation<Waiter> {
-    fn conflicts_with(&self, record: &Record) -> bool {
+    fn conflicts_with(&self, record: &Record, rows: &PreparedRows) -> bool {
         let ReadSet { depends_on_version, depends_on_position, .. } = self.reads;
         let is_conflicting_edit = |edit: &Edit| match edit {
             _ if self.covers_control => edit.invalidates_evaluations(),
@@ -44,16 +44,7 @@ impl<Waiter> Reservation<Waiter> {
         };
         ((depends_on_version || depends_on_position) && record.commit.is_some())
             || record.edits.iter().any(is_conflicting_edit)
-            || record.changes.iter().any(|changes| {
-                let (reads, mut is_affected) = (self.reads.get_tree_reads(changes.tree), false);
-                if !reads.is_empty() {
-                    // This process has encoded the rows, so they decode.
-                    let _ = changes.visit_rows(|key, value| {
-                        is_affected = is_affected || reads.is_affected_by(&key, value.is_some());
-                    });
-                }
-                is_affected
-            })
+            || rows.affects_reads(&self.reads)
     }
 }
 
@@ -74,10 +65,16 @@ impl<Waiter> Reservations<Waiter> {
         self.0.insert(ticket, Reservation { reads, covers_control, is_overtaken: false, waiters });
     }
 
-    /// The latest of the requests before `ticket` whose reserved reads `record` would change.
-    pub(super) fn find_holder(&self, ticket: Ticket, record: &Record) -> Option<Ticket> {
+    /// The latest of the requests before `ticket` whose reserved reads `record`, with its `rows`,
+    /// would change.
+    pub(super) fn find_holder(
+        &self,
+        ticket: Ticket,
+        record: &Record,
+        rows: &PreparedRows,
+    ) -> Option<Ticket> {
         let mut earlier = self.0.range(..ticket).rev();
-        earlier.find(|(_, held)| held.conflicts_with(record)).map(|(holder, _)| *holder)
+        earlier.find(|(_, held)| held.conflicts_with(record, rows)).map(|(holder, _)| *holder)
     }
 
     /// Keeps `waiter` until `holder`, a result of [`find_holder`](Self::find_holder), releases.

@@ -167,7 +167,8 @@ impl Sequencer {
     /// Appends the record of `queued`, or arranges for the request to come back.
     fn sequence_request(&mut self, mut queued: QueuedRequest, mut evaluation: Evaluation) {
         loop {
-            if let Some(holder) = self.reservations.find_holder(queued.ticket, &evaluation.record) {
+            let Evaluation { record, rows, .. } = &evaluation;
+            if let Some(holder) = self.reservations.find_holder(queued.ticket, record, rows) {
                 self.committer.scope.increment_counter(Counter::ReservationWaits);
                 self.release_reservation(queued.ticket);
                 return self.reservations.add_waiter(holder, queued.ticket, (queued, evaluation));

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use zograph_table::{HashedRow, PREFETCH_ROW_COUNT, TreeId, prefetch_rows};
 
-use super::{Layout, Snapshot};
+use super::{Layout, ReadSet, Snapshot};
 use crate::Result;
 use crate::format::{
     CommitInfo, LOG_TREE, LogEntry, LogState, Record, WRITE_ID_TREE, WriteRecord, encode_row,
@@ -28,6 +28,16 @@ impl PreparedRows {
             parts.push((changes.tree, rows.len() - start));
         }
         Ok(Self { rows, parts })
+    }
+
+    /// Whether appending the rows would change any of `reads`.
+    pub(crate) fn affects_reads(&self, reads: &ReadSet) -> bool {
+        let (get_write, mut end) = (|index: usize| self.rows[index].get_change(), 0);
+        self.parts.iter().any(|&(tree, row_count)| {
+            end += row_count;
+            let reads = reads.get_tree_reads(tree);
+            !reads.is_empty() && reads.is_affected_by_series(end - row_count..end, &get_write)
+        })
     }
 
     /// Adds the rows of the write-ID index and of the commit log for the commit that led to `state`.

@@ -12,6 +12,9 @@ use crate::format::{LogState, WRITE_ID_TREE, is_system_tree};
 /// Up to this many keys of a tree are looked up. For more, the changes are searched in the keys.
 const MAX_PROBED_KEYS: usize = 256;
 
+/// A series of up to this many writes is compared with the reads one by one.
+const MAX_LINEAR_WRITE_COUNT: usize = 8;
+
 struct KeyRead {
     tree: TreeId,
     /// Indexes `ReadSet::key_bytes`.
@@ -53,6 +56,7 @@ pub(crate) enum Validity {
 }
 
 /// The reads of one tree.
+#[derive(Clone, Copy)]
 pub(crate) struct TreeReads<'a> {
     tree: TreeId,
     keys: &'a [KeyRead],
@@ -75,11 +79,33 @@ impl TreeReads<'_> {
     }
 
     /// Whether the reads differ after a write that leaves `key` with a row, or without one.
-    pub(crate) fn is_affected_by(&self, key: &[u8], exists: bool) -> bool {
+    fn is_affected_by(&self, key: &[u8], exists: bool) -> bool {
         let range_count = self.ranges.partition_point(|(_, range)| range.start <= key);
         let key_index = self.keys.binary_search_by(|read| self.get_key(read).cmp(key));
         self.ranges[..range_count].last().is_some_and(|(_, range)| range.contains(key))
             || key_index.is_ok_and(|index| self.keys[index].existed != Some(exists))
+    }
+
+    /// Whether one of the writes at `indexes`, whose keys ascend, affects the reads. It skips the
+    /// writes between two reads, so that two large commits with few common keys cost little.
+    pub(crate) fn is_affected_by_series<'k>(
+        mut self,
+        indexes: Range<usize>,
+        get_write: &impl Fn(usize) -> (&'k [u8], bool),
+    ) -> bool {
+        if indexes.len() <= MAX_LINEAR_WRITE_COUNT {
+            return indexes.map(get_write).any(|(key, exists)| self.is_affected_by(key, exists));
+        }
+        let (first, last) = (get_write(indexes.start).0, get_write(indexes.end - 1).0);
+        let keys = &self.keys[self.keys.partition_point(|read| self.get_key(read) < first)..];
+        self.keys = &keys[..keys.partition_point(|read| self.get_key(read) <= last)];
+        let is_before = |range: &KeyRange| range.end.as_ref().is_some_and(|end| end <= first);
+        let ranges = &self.ranges[self.ranges.partition_point(|(_, range)| is_before(range))..];
+        self.ranges = &ranges[..ranges.partition_point(|(_, range)| range.start <= last)];
+        let middle = indexes.start.midpoint(indexes.end);
+        !self.is_empty()
+            && (self.is_affected_by_series(indexes.start..middle, get_write)
+                || self.is_affected_by_series(middle..indexes.end, get_write))
     }
 
     fn get_key(&self, read: &KeyRead) -> &[u8] {
@@ -107,7 +133,7 @@ impl TreeReads<'_> {
         if tree.run_version.max(tree.purged_version) > stamp {
             return Validity::Unknown;
         }
-        let mut memtables =
+        let memtables =
             tree.list_memtables().take_while(|memtable| memtable.get_last_version() > stamp);
         // Endpoint checks are most reads, and most trees see no deletion.
         let has_deletion =
@@ -122,9 +148,12 @@ impl TreeReads<'_> {
                 })
             })
         } else {
-            memtables.any(|memtable| {
-                let mut changes = memtable.list_changes_after(stamp);
-                changes.any(|entry| self.is_affected_by(&entry.key, entry.value.is_some()))
+            memtables.flat_map(|memtable| memtable.list_changes_after(stamp)).any(|series| {
+                let get_write = |index| {
+                    let entry = series.get_entry(index);
+                    (&entry.key[..], entry.value.is_some())
+                };
+                self.is_affected_by_series(0..series.count_entries(), &get_write)
             })
         };
         if is_changed { Validity::Invalid(Some(self.tree)) } else { Validity::Valid }
@@ -292,5 +321,41 @@ impl ReadSet {
             }
         }
         Ok(Validity::Valid)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::{btree_map, vec};
+    use proptest::prelude::*;
+    use proptest::test_runner::RngSeed;
+
+    use super::*;
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), cases: 4000, ..Default::default() })]
+
+        #[test]
+        fn a_series_affects_the_reads_if_one_of_its_writes_does(
+            keys in vec(any::<([u8; 1], Option<bool>)>(), 0..6),
+            ranges in vec((any::<u8>(), 1..5u8), 0..3),
+            writes in btree_map(any::<[u8; 1]>(), any::<bool>(), 0..60),
+        ) {
+            let (mut reads, tree, writes) = (ReadSet::default(), TreeId(9), Vec::from_iter(writes));
+            keys.iter().for_each(|(key, existed)| _ = reads.add_key(tree, key, *existed));
+            let ranges = Vec::from_iter(ranges.into_iter().map(|(start, length)| KeyRange {
+                start: vec![start].into(),
+                end: start.checked_add(length).map(|end| vec![end].into()),
+            }));
+            ranges.iter().for_each(|range| _ = reads.add_range(tree, range.clone()));
+            reads.sort();
+            let expected = writes.iter().any(|(key, exists)| {
+                ranges.iter().any(|range| range.contains(key))
+                    || keys.iter().any(|read| read.0 == *key && read.1 != Some(*exists))
+            });
+            let get_write = |index: usize| (&writes[index].0[..], writes[index].1);
+            let actual = reads.get_tree_reads(tree).is_affected_by_series(0..writes.len(), &get_write);
+            prop_assert_eq!(actual, expected);
+        }
     }
 }

@@ -11,7 +11,7 @@ use std::hash::BuildHasher;
 use std::ops::{Bound, Range};
 use std::sync::LazyLock;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 
 use bytes::Bytes;
 use foldhash::fast::RandomState;
@@ -51,6 +51,11 @@ impl HashedRow {
     pub fn new(key: Bytes, value: Option<Bytes>) -> Self {
         Self { hash: hash_key(&key), key, value }
     }
+
+    /// The key, and whether it has a value.
+    pub fn get_change(&self) -> (&[u8], bool) {
+        (&self.key, self.value.is_some())
+    }
 }
 
 /// One insert. The links are log positions of other records with the same key.
@@ -84,7 +89,28 @@ pub struct Memtable {
     key_count: Mutex<usize>,
     byte_count: AtomicU64,
     last_deletion_version: AtomicU64,
+    /// Whether the keys of some version were not inserted in ascending order.
+    is_unordered: AtomicBool,
     sorted_index: RwLock<SortedIndex>,
+}
+
+/// Consecutive inserts of one version, whose keys ascend.
+pub struct Series<'a> {
+    memtable: &'a Memtable,
+    positions: Range<u32>,
+}
+
+impl<'a> Series<'a> {
+    /// The number of inserts, which is at least 1.
+    pub fn count_entries(&self) -> usize {
+        self.positions.len()
+    }
+
+    /// Panics unless `index` is below [`Self::count_entries`].
+    pub fn get_entry(&self, index: usize) -> &'a Entry {
+        assert!(index < self.positions.len(), "index {index} is beyond the series");
+        &self.memtable.get_record(self.positions.start + index as u32).entry
+    }
 }
 
 impl Memtable {
@@ -112,6 +138,10 @@ impl Memtable {
         let byte_count = RECORD_OVERHEAD_BYTES + key.len() + value.as_ref().map_or(0, Bytes::len);
         if value.is_none() {
             self.last_deletion_version.store(version, Relaxed);
+        }
+        let last = position.checked_sub(1).map(|position| &self.get_record(position).entry);
+        if last.is_some_and(|last| last.version == version && last.key >= key) {
+            self.is_unordered.store(true, Relaxed);
         }
         self.latest_records.reserve(*key_count + 1);
         let slot = self.probe(&key, hash);
@@ -144,12 +174,26 @@ impl Memtable {
         Some(Cell { value: entry.value.clone(), version: entry.version })
     }
 
-    /// The inserts with a version greater than `after_version`, newest first.
-    pub fn list_changes_after(&self, after_version: u64) -> impl Iterator<Item = &Entry> {
-        (0..self.record_count.load(Acquire))
-            .rev()
-            .map(|position| &self.get_record(position).entry)
-            .take_while(move |entry| entry.version > after_version)
+    /// The inserts with a version greater than `after_version`, as series of ascending keys, newest
+    /// first. A series is a whole version, unless some version was inserted in another order.
+    pub fn list_changes_after(&self, after_version: u64) -> impl Iterator<Item = Series<'_>> {
+        let mut end = self.record_count.load(Acquire);
+        let is_unordered = self.is_unordered.load(Relaxed);
+        std::iter::from_fn(move || {
+            let version = self.get_record(end.checked_sub(1)?).entry.version;
+            if version <= after_version {
+                return None;
+            }
+            let mut length = 1;
+            if !is_unordered {
+                while length < end && self.get_record(end - length - 1).entry.version == version {
+                    length = end.min(2 * length);
+                }
+                length = end - self.search_version(end - length..end - length / 2, version - 1);
+            }
+            end -= length;
+            Some(Series { memtable: self, positions: end..end + length })
+        })
     }
 
     /// The version of the last insert, or 0 if there was none.
@@ -283,7 +327,12 @@ impl Memtable {
     }
 
     fn count_records_up_to(&self, version: u64) -> u32 {
-        let (mut low, mut high) = (0, self.record_count.load(Acquire));
+        self.search_version(0..self.record_count.load(Acquire), version)
+    }
+
+    /// The first of `positions` whose record has a version greater than `version`, or their end.
+    fn search_version(&self, positions: Range<u32>, version: u64) -> u32 {
+        let (mut low, mut high) = (positions.start, positions.end);
         while low < high {
             let middle = low.midpoint(high);
             if self.get_record(middle).entry.version <= version {

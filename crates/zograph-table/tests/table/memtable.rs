@@ -8,7 +8,7 @@ use proptest::prelude::*;
 use zograph_table::{Cell, Entry, KeyRange, Layer, Memtable, ScanOptions};
 
 use crate::fixture::*;
-use crate::model::{generate_entries, generate_key, generate_range};
+use crate::model::{generate_entries, generate_key};
 
 proptest! {
     #![proptest_config(create_seeded_config(200))]
@@ -16,7 +16,6 @@ proptest! {
     #[test]
     fn queries_match_the_inserts(
         entries in generate_entries(),
-        range in generate_range(),
         (after_version, max_version) in (0..30u64, 0..32u64),
     ) {
         let memtable = create_memtable(&entries);
@@ -31,9 +30,19 @@ proptest! {
         let tables = Fixture::new(create_small_options()).open_tables(0);
         let mut scanner = tables.scan(&[Layer::Memory(memtable.clone())], KeyRange::all(), max_version, options);
         prop_assert_eq!(block_on(scanner.next_page(usize::MAX)).unwrap(), changes.collect::<Vec<_>>());
-        let has_change = entries.iter().any(|it| it.version > after_version && range.contains(&it.key));
-        let mut changes = memtable.list_changes_after(after_version);
-        prop_assert_eq!(changes.any(|entry| range.contains(&entry.key)), has_change);
+        let mut sorted_entries = entries.clone();
+        sorted_entries.sort_by(|left, right| (left.version, &left.key).cmp(&(right.version, &right.key)));
+        sorted_entries.dedup_by(|left, right| (left.version, &left.key) == (right.version, &right.key));
+        for (entries, is_sorted) in [(&entries, false), (&sorted_entries, true)] {
+            let (memtable, mut listed) = (create_memtable(entries), Vec::<&Entry>::new());
+            for series in memtable.list_changes_after(after_version) {
+                let series = Vec::from_iter((0..series.count_entries()).map(|it| series.get_entry(it)));
+                prop_assert!(series.is_sorted_by(|left, right| left.key < right.key));
+                prop_assert!(!is_sorted || listed.first().is_none_or(|it| it.version > series[0].version));
+                listed.splice(..0, series);
+            }
+            prop_assert_eq!(listed, Vec::from_iter(entries.iter().filter(|it| it.version > after_version)));
+        }
         prop_assert_eq!(memtable.get_last_version_at(max_version), visible().map(|it| it.version).max());
         prop_assert_eq!(memtable.get_last_version(), entries.last().map_or(0, |it| it.version));
     }

@@ -6,6 +6,7 @@ use std::sync::{Arc, OnceLock};
 use axum::extract::FromRequestParts;
 use axum::http::Extensions;
 use axum::http::request::Parts;
+use tokio::runtime::{Handle, RuntimeFlavor};
 use zograph::Database;
 use zograph_commit::{Error, ErrorCode, Result};
 
@@ -31,6 +32,7 @@ struct Context {
     principal: Option<Arc<Principal>>,
     permit: Arc<Permit>,
     may_have_effect: AtomicBool,
+    has_large_body: AtomicBool,
     write: OnceLock<WriteIdentity>,
     /// The first branch that the handler has named.
     branch: OnceLock<String>,
@@ -49,16 +51,29 @@ impl Caller {
         principal: Option<Arc<Principal>>,
         permit: Permit,
     ) -> Self {
-        let (may_have_effect, write, branch, query) = Default::default();
+        let (may_have_effect, has_large_body, write, branch, query) = Default::default();
         Self(Arc::new(Context {
             state,
             principal,
             permit: Arc::new(permit),
             may_have_effect,
+            has_large_body,
             write,
             branch,
             query,
         }))
+    }
+
+    pub(crate) fn record_large_body(&self) {
+        self.0.has_large_body.store(true, Ordering::Relaxed);
+    }
+
+    /// Runs `step` of the request's handler. Converting, encoding and dropping a large parsed body
+    /// cannot yield, so the runtime's other tasks then move to another thread.
+    pub(crate) fn run_step<T>(&self, step: impl FnOnce() -> T) -> T {
+        let must_move = self.0.has_large_body.load(Ordering::Relaxed)
+            && Handle::current().runtime_flavor() == RuntimeFlavor::MultiThread;
+        if must_move { tokio::task::block_in_place(step) } else { step() }
     }
 
     pub(crate) fn from_extensions(extensions: &Extensions) -> Result<Self> {

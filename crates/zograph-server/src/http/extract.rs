@@ -23,6 +23,9 @@ use super::json_shape::JsonShape;
 /// Larger bodies are parsed on a blocking thread, since 1 MiB takes several milliseconds.
 const MAX_INLINE_PARSE_BYTES: usize = 128 << 10;
 
+/// A parsed form of this size takes about 10 ms to encode and drop.
+const LARGE_PARSED_BYTES: usize = 16 << 20;
+
 /// A JSON request or response body. The request's `Content-Type` is not checked.
 pub(crate) struct Json<T>(pub(crate) T);
 
@@ -140,6 +143,9 @@ impl JsonBody {
             let shape = JsonShape::measure_text(&bytes);
             shape.check_value_count()?;
             caller.get_permit().replace_reservation(shape.estimate_peak_bytes(), false)?;
+            if shape.estimate_peak_bytes() >= LARGE_PARSED_BYTES {
+                caller.record_large_body();
+            }
             let value = parse_json(&bytes)?;
             caller.get_permit().replace_reservation(estimate_result_bytes(&shape), true)?;
             Ok(value)

@@ -1,5 +1,6 @@
 //! The steps around every handler: authentication, admission, the deadline, metrics and the log.
 
+use std::future::poll_fn;
 use std::net::IpAddr;
 use std::panic::AssertUnwindSafe;
 use std::pin::pin;
@@ -50,13 +51,15 @@ pub(crate) async fn run_request(
         };
         let caller = Caller::new(state.clone(), principal, state.admission.admit_request(client)?);
         let permit = caller.get_permit().clone();
-        request.extensions_mut().insert(admitted_caller.insert(caller).clone());
+        let caller = admitted_caller.insert(caller);
+        request.extensions_mut().insert(caller.clone());
         let reserve_bytes = Arc::new(move |bytes| {
             permit.start_read_response();
             permit.reserve_bytes(bytes)
         });
-        let Ok(response) =
-            run_with_memory_budget(reserve_bytes, router.clone().oneshot(request)).await;
+        let mut handler =
+            pin!(run_with_memory_budget(reserve_bytes, router.clone().oneshot(request)));
+        let Ok(response) = poll_fn(|context| caller.run_step(|| handler.poll_unpin(context))).await;
         Ok(response)
     };
     let request_timeout = own_timeout.unwrap_or(state.limits.request_timeout);

@@ -49,7 +49,7 @@ Peak resident memory in MiB, dev build, two threads, one run each:
 The limits are separate, and their sum exceeds 2 GiB. 70 clients that mixed commits of 200 MB, sorting queries, batched gets,
 scans, diffs and feeds over incompressible rows of 1 MB ended a server with that limit in four of four runs. Without it the server
 peaked at 2,086 MiB resident and 3,332 MiB of data segment. Neither evaluating one write above 128 MiB at a time nor a smaller
-allocator arena was enough. It needs one total that all the limits draw on.
+allocator arena was enough. It needs one total that all the limits draw on, which [memory-budget.md](memory-budget.md) describes.
 
 A batch of format 1 is decoded whole. One of 1.1 GB took 1.1 GiB to open and 2.7 GiB with the feed and older versions; with 2 GiB
 of data segment, of which the allocator reserves half at the start, its reads are `throttled`. Each feed page of it decodes

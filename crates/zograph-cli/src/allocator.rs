@@ -7,17 +7,18 @@ use std::ffi::c_long;
 use mimalloc::sys::{mi_option_arena_purge_immediate_size, mi_option_arena_reserve};
 use mimalloc::{Arena, ReserveOptions};
 
+/// The allocator maps this much before `main` starts.
+pub(crate) const FIRST_ARENA_BYTES: u64 = 1 << 30;
+
 /// Gives the allocator arenas for the block cache and three sevenths of the other memory. A block
 /// that does not fit them goes back to the system as soon as it is freed. See
 /// `journal/memory-budget.md`.
 pub(crate) fn limit_retained_memory(memory_bytes: u64, cache_bytes: u64) {
     let arena_bytes = cache_bytes + (memory_bytes - cache_bytes) / 7 * 3;
-    // The first arena exists before `main` starts.
-    let first_bytes = (mimalloc::option_get(mi_option_arena_reserve) as u64) << 10;
-    if memory_bytes < 2 * first_bytes {
+    if memory_bytes < 2 * FIRST_ARENA_BYTES {
         release_large_blocks_immediately();
     }
-    let added_bytes = arena_bytes.saturating_sub(first_bytes) as usize;
+    let added_bytes = arena_bytes.saturating_sub(FIRST_ARENA_BYTES) as usize;
     let options = ReserveOptions { commit: true, ..ReserveOptions::default() };
     if added_bytes < Arena::min_size() || Arena::reserve_from_os(added_bytes, options).is_some() {
         mimalloc::option_set(mi_option_arena_reserve, 0);

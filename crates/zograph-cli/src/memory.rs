@@ -4,8 +4,13 @@ use rustix::process::{Resource, getrlimit};
 use sysinfo::{MemoryRefreshKind, ProcessRefreshKind, ProcessesToUpdate, System};
 use zograph::{DEFAULT_CACHE_BYTES, Error, ErrorCode, compute_default_memory_bytes};
 
-/// The least `--memory-mib`. Half of it must remain beside the block cache.
-pub(crate) const MIN_MEMORY_MIB: i64 = 256;
+use crate::allocator::FIRST_ARENA_BYTES;
+
+/// The least `--memory-mib`.
+pub(crate) const MIN_MEMORY_MIB: i64 = 512;
+
+/// The least memory beside the block cache.
+const MIN_REMAINING_BYTES: u64 = 128 << 20;
 
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) struct MemoryPlan {
@@ -33,6 +38,26 @@ fn read_system_limit() -> Option<u64> {
     Some(cgroup.map_or(system.total_memory(), |it| it.total_memory.min(system.total_memory())))
 }
 
+/// Returns how much more this process can allocate, with a margin for what is reserved but not yet
+/// allocated. Without `/proc` there is no limit.
+pub(crate) fn measure_headroom(memory_bytes: u64) -> usize {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let read_bytes = |name: &str| {
+        let line = status.lines().find_map(|line| line.strip_prefix(name))?;
+        Some(line.trim_end_matches("kB").trim().parse::<u64>().ok()? << 10)
+    };
+    let (Some(resident_bytes), Some(data_bytes)) = (read_bytes("RssAnon:"), read_bytes("VmData:"))
+    else {
+        return usize::MAX;
+    };
+    // The data segment includes the free part of the arenas, so only its last part says anything.
+    let is_data_full = getrlimit(Resource::Data).current.is_some_and(|limit| {
+        data_bytes + limit.saturating_sub(FIRST_ARENA_BYTES).min(limit / 2) / 3 > limit
+    });
+    let headroom_bytes = (memory_bytes / 8 * 7).saturating_sub(resident_bytes);
+    if is_data_full { 0 } else { headroom_bytes as usize }
+}
+
 /// Resolves `--memory-mib` and `--cache-mib` for a process that can get `limit_bytes`.
 pub(crate) fn plan_memory(
     memory_mib: Option<u32>,
@@ -44,7 +69,7 @@ pub(crate) fn plan_memory(
     let default_bytes = compute_default_memory_bytes(chosen_cache.unwrap_or(0));
     let memory_bytes = chosen_memory.unwrap_or(default_bytes.min(limit_bytes));
     let cache_bytes = chosen_cache.unwrap_or(DEFAULT_CACHE_BYTES.min(memory_bytes / 8));
-    let min_bytes = cache_bytes + ((MIN_MEMORY_MIB as u64 / 2) << 20);
+    let min_bytes = cache_bytes + MIN_REMAINING_BYTES;
     if let Some(memory_mib) = memory_mib.filter(|_| memory_bytes < min_bytes) {
         let (cache_mib, min_mib) = (cache_bytes >> 20, min_bytes >> 20);
         let message = format!(

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::time::Instant;
 use zograph_store::Store;
-use zograph_table::{TableOptions, TableStore};
+use zograph_table::{MemoryClass, Reservation, TableOptions, TableStore};
 
 use crate::context::{AdaptiveDelay, Context, LogBudget, REQUEST_TIMEOUT, ReadQuota};
 use crate::heads::{read_database_id, upgrade_database};
@@ -24,7 +24,7 @@ use crate::{
     UpgradeReport, peer_handler,
 };
 
-/// The memory that the states of unused branches may hold.
+/// The memory that the states of unused branches may hold, besides the most recent one.
 const MAX_IDLE_BRANCH_BYTES: u64 = 192 << 20;
 
 const EVICTION_INTERVAL: Duration = Duration::from_secs(1);
@@ -33,6 +33,8 @@ struct OpenBranches {
     /// Each branch with the time of its last use.
     by_name: BTreeMap<String, (Branch, Instant)>,
     next_eviction: Instant,
+    /// The states that an eviction could drop.
+    reservation: Reservation,
 }
 
 /// Runs the payload of [`Branch::forward_read`] on a follower's node. It must read as it would for a
@@ -68,11 +70,18 @@ impl Node {
             let thread_count = Handle::try_current().map_or(1, |it| it.metrics().num_workers());
             ThreadPools { commits, reads, evaluations, thread_count }
         };
-        let branches = OpenBranches { by_name: BTreeMap::new(), next_eviction: Instant::now() };
+        let reservation = tables.memory().create_reservation(MemoryClass::Cache);
+        let branches =
+            OpenBranches { by_name: BTreeMap::new(), next_eviction: Instant::now(), reservation };
+        let history = HistoryCache::new(tables.memory());
         let branches = Arc::new(Mutex::new(branches));
         let weak_branches = Arc::downgrade(&branches);
-        let evict_branches =
-            move || weak_branches.upgrade().iter().for_each(|it| it.lock().evict_idle_branches());
+        let evict_branches = move || {
+            weak_branches
+                .upgrade()
+                .iter()
+                .for_each(|it| it.lock().evict_idle_branches(MAX_IDLE_BRANCH_BYTES))
+        };
         let context = Context {
             pools: options.thread_pools.clone().unwrap_or_else(shared_pools),
             read_quota: ReadQuota::default(),
@@ -85,12 +94,18 @@ impl Node {
             evaluator,
             options,
             counters: Counters::default(),
-            history: HistoryCache::default(),
+            history,
             identity: Identity::default(),
             is_shut_down: AtomicBool::new(false),
             last_shed_write: Mutex::default(),
         };
-        Self { context: Arc::new(context), branches, read_handler: Arc::default() }
+        let context = Arc::new(context);
+        let caches = (Arc::downgrade(&context), Arc::downgrade(&branches));
+        context.tables.memory().add_evictor(MemoryClass::Cache, move || {
+            caches.0.upgrade().inspect(|context| context.history.evict_all());
+            caches.1.upgrade().inspect(|branches| branches.lock().evict_idle_branches(0));
+        });
+        Self { context, branches, read_handler: Arc::default() }
     }
 
     /// The object store.
@@ -109,7 +124,7 @@ impl Node {
         let mut branches = self.branches.lock();
         if now >= branches.next_eviction {
             branches.next_eviction = now + EVICTION_INTERVAL;
-            branches.evict_idle_branches();
+            branches.evict_idle_branches(MAX_IDLE_BRANCH_BYTES);
         }
         if let Some((branch, last_use)) = branches.by_name.get_mut(name) {
             *last_use = now;
@@ -210,8 +225,9 @@ impl Node {
 }
 
 impl OpenBranches {
-    /// Drops the least recently used branches that nothing refers to, beyond the memory limit.
-    fn evict_idle_branches(&mut self) {
+    /// Drops the least recently used branches that nothing refers to, beyond `max_bytes` or the budget.
+    fn evict_idle_branches(&mut self, max_bytes: u64) {
+        let max_bytes = max_bytes.min(self.reservation.compute_reachable_bytes() as u64);
         let idle = self.by_name.iter().filter(|(_, (branch, _))| {
             Arc::strong_count(&branch.0) == 1
                 && !branch.0.router.role.is_claimed()
@@ -219,13 +235,15 @@ impl OpenBranches {
         });
         let mut idle: Vec<_> = idle.collect();
         idle.sort_by_key(|(_, (_, last_use))| std::cmp::Reverse(*last_use));
-        let mut total_bytes = 0;
-        let evicted = idle.into_iter().enumerate().filter_map(|(index, (name, (branch, _)))| {
+        let (mut total_bytes, mut kept_bytes) = (0, 0);
+        let evicted = idle.into_iter().skip(1).filter_map(|(name, (branch, _))| {
             total_bytes += branch.0.view.get_byte_count();
-            (index > 0 && total_bytes > MAX_IDLE_BRANCH_BYTES).then(|| name.clone())
+            kept_bytes = if total_bytes > max_bytes { kept_bytes } else { total_bytes };
+            (total_bytes > max_bytes).then(|| name.clone())
         });
         for name in evicted.collect::<Vec<_>>() {
             self.by_name.remove(&name);
         }
+        self.reservation.force_resize(kept_bytes as usize);
     }
 }

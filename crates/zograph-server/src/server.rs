@@ -9,10 +9,12 @@ use std::time::Duration;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
+use zograph::{MemoryBudget, MemoryClass};
 use zograph_commit::ErrorCode;
 use zograph_store::{Store, compute_backoff};
 
 use crate::commit_pool::CommitPool;
+use crate::http::admission::MAX_SMALL_REQUEST_BYTES;
 use crate::http::connection::Frontend;
 use crate::http::start_up::refuse_requests;
 use crate::peer::PeerAcceptor;
@@ -159,12 +161,21 @@ impl Server {
             tokio::spawn(async move { loaded_secret.prepare_credentials(None).await.is_ok() });
             PeerAcceptor::new(secret, commit_pool.get_handle(), move |request| {
                 let node = node.clone();
-                async move { node.handle_peer_request(request).await }
+                // The message has arrived, and credits bound the sum of such messages.
+                let reservation = (request.len() > MAX_SMALL_REQUEST_BYTES).then(|| {
+                    node.tables().memory().force_reserve(MemoryClass::Request, request.len())
+                });
+                async move { (node.handle_peer_request(request).await, reservation).0 }
             })
         });
         let (connections, shutdown) = Default::default();
         let frontend = Frontend { service, peers, tls: options.tls.clone(), connections, shutdown };
         Ok(Self { listener, address, frontend: Arc::new(frontend), options, commit_pool })
+    }
+
+    /// Returns the budget from which the server's work reserves its memory.
+    pub fn get_memory(&self) -> &MemoryBudget {
+        self.frontend.service.get_database().node().tables().memory()
     }
 
     /// Returns the bound address as an `http` or `https` URL.

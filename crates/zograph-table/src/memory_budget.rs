@@ -4,8 +4,8 @@
 //! Each [`MemoryClass`] has a share that no other can take. Beyond its share it draws on a common
 //! pool, up to a maximum. A holder never waits for more memory, so holders cannot deadlock.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicIsize, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::RwLock;
 use tokio::runtime::Handle;
@@ -24,6 +24,9 @@ const DEFAULT_MEMORY_BYTES_PER_THREAD: u64 = 256 << 20;
 /// The part of the memory outside the block cache that can be reserved. The remainder is for
 /// stacks, connections, temporary copies and the allocator's free blocks.
 const RESERVABLE_PERCENT: u64 = 75;
+
+/// The measured headroom is read again when this much has been reserved beyond the shares.
+const MEASUREMENT_INTERVAL_BYTES: usize = 8 << 20;
 
 /// What memory is reserved for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -104,6 +107,9 @@ struct Accounts {
     /// The part of the common pool that no class uses. Forced reservations can make it negative.
     free_bytes: AtomicIsize,
     evictors: RwLock<Vec<(MemoryClass, Evictor)>>,
+    measure_headroom: OnceLock<Box<dyn Fn() -> usize + Send + Sync>>,
+    /// What can be reserved before the next measurement.
+    unmeasured_bytes: AtomicUsize,
 }
 
 /// The reservable memory of a process. Clones share it.
@@ -137,7 +143,15 @@ impl MemoryBudget {
             release: Notify::new(),
         });
         let free_bytes = AtomicIsize::new((common_percent * percent_bytes) as isize);
-        Self(Arc::new(Accounts { by_class, capacity_bytes, free_bytes, evictors: <_>::default() }))
+        let (evictors, measure_headroom, unmeasured_bytes) = Default::default();
+        Self(Arc::new(Accounts {
+            by_class,
+            capacity_bytes,
+            free_bytes,
+            evictors,
+            measure_headroom,
+            unmeasured_bytes,
+        }))
     }
 
     /// Returns the sum that the reservations may reach.
@@ -170,6 +184,12 @@ impl MemoryBudget {
     /// So it must not wait for a lock that is held around such a reservation.
     pub fn add_evictor(&self, class: MemoryClass, evict: impl Fn() + Send + Sync + 'static) {
         self.0.evictors.write().push((class, Box::new(evict)));
+    }
+
+    /// Makes a reservation beyond a share fail unless `measure` returns at least its size. That covers
+    /// the memory that nothing reserves, or that was estimated too low. Only the first call counts.
+    pub fn set_headroom_source(&self, measure: impl Fn() -> usize + Send + Sync + 'static) {
+        self.0.measure_headroom.get_or_init(|| Box::new(measure));
     }
 
     /// Returns an empty reservation that can grow.
@@ -230,11 +250,24 @@ impl MemoryBudget {
         if byte_count > self.compute_available_bytes(class) {
             return false;
         }
-        let fits = self.change_usage(class, byte_count as isize);
+        let fits = self.change_usage(class, byte_count as isize)
+            && (!self.exceeds_share(class) || self.has_headroom(byte_count));
         if !fits {
             self.change_usage(class, -(byte_count as isize));
         }
         fits
+    }
+
+    fn has_headroom(&self, byte_count: usize) -> bool {
+        let Accounts { measure_headroom, unmeasured_bytes, .. } = &*self.0;
+        let Some(measure) = measure_headroom.get() else { return true };
+        unmeasured_bytes.fetch_update(Relaxed, Relaxed, |it| it.checked_sub(byte_count)).is_ok()
+            || {
+                let remainder = measure().checked_sub(byte_count);
+                unmeasured_bytes
+                    .store(remainder.unwrap_or(0).min(MEASUREMENT_INTERVAL_BYTES), Relaxed);
+                remainder.is_some()
+            }
     }
 
     /// Returns how much more `class` could reserve now.
@@ -273,6 +306,11 @@ impl Reservation {
     /// Returns the reserved bytes.
     pub fn get_byte_count(&self) -> usize {
         self.byte_count
+    }
+
+    /// Returns the size to which it could grow now.
+    pub fn compute_reachable_bytes(&self) -> usize {
+        self.byte_count + self.budget.compute_available_bytes(self.class)
     }
 
     /// Sets the size to `byte_count`, or keeps it and fails with `Overloaded`. Shrinking succeeds.

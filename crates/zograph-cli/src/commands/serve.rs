@@ -11,11 +11,12 @@ use clap::builder::BoolishValueParser;
 use clap::{Args, value_parser};
 use rustix::process::{Resource, getrlimit};
 use zograph::{Error, ErrorCode};
+use zograph_commit::NodeOptions;
 use zograph_server::{AnonymousAccess, Limits, Server, ServerOptions, TlsIdentity};
 
 use super::target::StoreArguments;
 use crate::allocator::limit_retained_memory;
-use crate::memory::MIN_MEMORY_MIB;
+use crate::memory::{MIN_MEMORY_MIB, measure_headroom};
 use crate::output::print_line;
 use crate::process::listen_for_stop_signal;
 
@@ -135,15 +136,18 @@ pub(super) async fn run_server(arguments: ServeArguments) -> Result<()> {
         );
         return Err(Error::new(ErrorCode::InvalidRequest, message).into());
     }
-    let node = &options.service.node;
-    node.memory_bytes.inspect(|&bytes| limit_retained_memory(bytes, node.cache_bytes));
-    let memory_mib = node.memory_bytes.map(|bytes| bytes >> 20);
+    let NodeOptions { memory_bytes, cache_bytes, .. } = options.service.node;
+    memory_bytes.inspect(|&bytes| limit_retained_memory(bytes, cache_bytes));
     let mut stop_signal = pin!(listen_for_stop_signal()?);
     let store = arguments.store_arguments.open_store().await?;
     let server = tokio::select! {
         server = Server::bind(store, options) => server?,
         () = &mut stop_signal => return Ok(()),
     };
+    if let Some(memory_bytes) = memory_bytes {
+        server.get_memory().set_headroom_source(move || measure_headroom(memory_bytes));
+    }
+    let memory_mib = memory_bytes.map(|bytes| bytes >> 20);
     let (url, store_url) = (server.get_url(), arguments.store_arguments.get_store_url());
     tracing::info!(url, store_url, memory_mib, "server started");
     if server.requires_tokens() {

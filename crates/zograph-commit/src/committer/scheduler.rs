@@ -41,11 +41,9 @@ const MICROSECONDS_PER_WORK_UNIT: u128 = 4;
 /// A heavy evaluation moves to the queue of the long ones after this much thread time.
 const MAX_SHORT_DURATION: Duration = Duration::from_millis(50);
 
-/// How often a queued evaluation checks whether it can still end in time.
+/// How often a queued evaluation checks whether it can still end in time. It needs a third more
+/// than the estimate, since it may be larger than the mean or be repeated.
 const SHEDDING_INTERVAL: Duration = Duration::from_millis(500);
-
-/// The time that it must then have left, since it may be larger than the mean or be repeated.
-const SHEDDING_MARGIN: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(super) struct EvaluationQueue {
@@ -106,10 +104,9 @@ impl Evaluating {
                 ready!(tick.poll_unpin(context));
                 let now = Instant::now();
                 tick.as_mut().reset(now + SHEDDING_INTERVAL);
-                meter.is_shed.store(
-                    now + entry.estimate_remaining_time() + SHEDDING_MARGIN > deadline,
-                    Relaxed,
-                );
+                meter
+                    .is_shed
+                    .store(now + entry.estimate_remaining_time() * 4 / 3 > deadline, Relaxed);
             }
             meter.start_slice();
             let start = Instant::now();

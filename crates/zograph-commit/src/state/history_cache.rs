@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use zograph_table::OwnerId;
+use zograph_table::{MemoryBudget, MemoryClass, OwnerId, Reservation};
 
 use super::{Snapshot, SnapshotList};
 use crate::format::{Batch, Record};
@@ -22,7 +22,7 @@ const MAX_CACHED_RANGES: usize = 256;
 
 /// The size of the snapshots that are reconstructed ahead of a reader.
 const MAX_PREFETCHED_BYTES: u64 = 48 << 20;
-const MAX_PREFETCHED_RANGES: u64 = 8;
+const MAX_PREFETCHED_RANGES: u64 = 32;
 /// Applies until the size of a branch's snapshots is known.
 const INITIAL_PREFETCHED_RANGES: u64 = 2;
 
@@ -42,13 +42,28 @@ struct CachedRange {
 }
 
 /// Reconstructed snapshots and ranges of the logs of all branches, most recently used first.
-#[derive(Default)]
 pub(crate) struct HistoryCache {
     snapshots: Mutex<SnapshotList<OwnerId>>,
     ranges: Mutex<VecDeque<CachedRange>>,
+    /// The memory of `snapshots`, and that of `ranges`.
+    reservations: [Mutex<Reservation>; 2],
 }
 
 impl HistoryCache {
+    pub(crate) fn new(budget: &MemoryBudget) -> Self {
+        let reservations = [(); 2].map(|()| budget.create_reservation(MemoryClass::Cache).into());
+        Self { snapshots: Mutex::default(), ranges: Mutex::default(), reservations }
+    }
+
+    pub(crate) fn evict_all(&self) {
+        *self.snapshots.lock() = SnapshotList::default();
+        self.ranges
+            .lock()
+            .iter_mut()
+            .for_each(|range| (range.batches, range.batch_bytes) = (None, 0));
+        self.reservations.iter().for_each(|reservation| reservation.lock().force_resize(0));
+    }
+
     pub(crate) fn find_snapshot(&self, owner: OwnerId, version: u64) -> Option<Snapshot> {
         let mut entries = self.snapshots.lock();
         let (index, snapshot) = entries.find_snapshot(owner, version)?;
@@ -68,7 +83,10 @@ impl HistoryCache {
         let byte_count = snapshot.estimate_memory_bytes();
         let mut entries = self.snapshots.lock();
         entries.push_front(owner, snapshot, byte_count);
-        entries.evict_entries(MAX_CACHED_BYTES, 1..=MAX_CACHED_SNAPSHOTS);
+        let mut reservation = self.reservations[0].lock();
+        let max_bytes = MAX_CACHED_BYTES.min(reservation.compute_reachable_bytes() as u64);
+        entries.evict_entries(max_bytes, 1..=MAX_CACHED_SNAPSHOTS);
+        reservation.force_resize(entries.count_bytes().min(max_bytes) as usize);
     }
 
     /// Keeps `snapshot`, and the `batches` of the range `key` that it was built from if they fit.
@@ -81,13 +99,16 @@ impl HistoryCache {
         let range = open_range(&mut ranges, key);
         (range.batches, range.batch_bytes) = (Some(batches), batch_bytes);
         range.snapshot_bytes = snapshot_bytes;
-        let mut free_bytes = MAX_CACHED_BATCH_BYTES;
+        let mut reservation = self.reservations[1].lock();
+        let max_bytes = MAX_CACHED_BATCH_BYTES.min(reservation.compute_reachable_bytes());
+        let mut free_bytes = max_bytes;
         for range in ranges.iter_mut() {
             match free_bytes.checked_sub(range.batch_bytes) {
                 Some(remaining_bytes) => free_bytes = remaining_bytes,
                 None => (range.batches, range.batch_bytes) = (None, 0),
             }
         }
+        reservation.force_resize(max_bytes - free_bytes);
     }
 
     /// How many ranges may be loaded ahead of a reader, judging by the size of the recent ones.

@@ -34,11 +34,13 @@ impl<K: PartialEq> SnapshotList<K> {
     /// unless there are fewer.
     pub(crate) fn evict_entries(&mut self, max_bytes: u64, counts: RangeInclusive<usize>) {
         self.0.truncate(*counts.end());
-        while self.0.len() > *counts.start()
-            && self.0.iter().map(|entry| entry.2).sum::<u64>() > max_bytes
-        {
+        while self.0.len() > *counts.start() && self.count_bytes() > max_bytes {
             self.0.pop_back();
         }
+    }
+
+    pub(crate) fn count_bytes(&self) -> u64 {
+        self.0.iter().map(|entry| entry.2).sum()
     }
 
     pub(crate) fn remove_entries(&mut self, key: K) {

@@ -18,6 +18,8 @@ use crate::http::extract::Path;
 
 /// The number of compactions, collections and verifications that one process runs at once.
 const MAX_JOB_COUNT: usize = 16;
+/// The buffers of one job, besides those of its merges of runs.
+const JOB_MEMORY_BYTES: usize = 32 << 20;
 
 /// Jobs of these kinds need the admin right to start, and also to cancel or to read: their results
 /// may name rows of other branches.
@@ -73,6 +75,9 @@ async fn spawn_job<T: Send + 'static>(
         let message = format!("this server is running {MAX_JOB_COUNT} maintenance jobs");
         ApiError::new(ErrorCode::Throttled, message)
     })?;
+    let reservation =
+        database.node().tables().memory().try_reserve(zograph::MemoryClass::Job, JOB_MEMORY_BYTES);
+    let reservation = reservation.map_err(zograph::Error::from)?;
     let job = start.await?;
     let accepted = JobAccepted { job_id: job.job_id().to_owned() };
     let run_job = async move {
@@ -81,7 +86,7 @@ async fn spawn_job<T: Send + 'static>(
             Ok(_) => tracing::info!(%job_id, "job succeeded"),
             Err(error) => tracing::warn!(%job_id, %error, "job failed"),
         }
-        drop(permit);
+        drop((permit, reservation));
     };
     database.store().runtime().spawn(run_job).detach();
     Ok((StatusCode::ACCEPTED, Json(accepted)))

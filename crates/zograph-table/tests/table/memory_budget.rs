@@ -75,6 +75,19 @@ fn a_forced_reservation_takes_the_common_pool_but_no_share() {
 }
 
 #[test]
+fn the_measured_headroom_limits_the_common_pool_but_no_share() {
+    let (budget, headroom_bytes) = (MemoryBudget::new(CAPACITY_BYTES), Arc::new(Mutex::new(1_000)));
+    let source = headroom_bytes.clone();
+    budget.set_headroom_source(move || *source.lock().unwrap());
+    assert!(budget.try_reserve(MemoryClass::Query, 1_001).is_err());
+    let _query = budget.try_reserve(MemoryClass::Query, 1_000).unwrap();
+    *headroom_bytes.lock().unwrap() = 0;
+    assert!(budget.try_reserve(MemoryClass::Query, 1).is_err());
+    assert!(budget.try_reserve(MemoryClass::SmallWrite, 5_000).is_ok());
+    assert_eq!(sum_usage(&budget), 1_000);
+}
+
+#[test]
 fn waiters_run_one_at_a_time_and_in_order_while_the_common_pool_is_full() {
     let budget = MemoryBudget::new(CAPACITY_BYTES);
     let _job = fill_class(&budget, MemoryClass::Job);

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use zograph_commit::{Error, ErrorCode, Job, JobRequest, JobStart, Result, WriteError};
+use zograph_table::{MemoryClass, Reservation};
 
 use super::WriteOptions;
 use crate::{Database, WriteResponse};
@@ -16,6 +17,10 @@ use crate::{Database, WriteResponse};
 const PUBLISH_TIMEOUT: Duration = Duration::from_secs(120);
 
 pub(crate) const RETRY_INTERVAL: Duration = Duration::from_millis(500);
+
+/// The buffers of a merge, and of an index build. A load has a size of its own.
+const MERGE_BUFFER_BYTES: usize = 160 << 20;
+const INDEX_BUFFER_BYTES: usize = 64 << 20;
 
 /// A write of the job that has left this process without a decision.
 struct UndecidedWrite {
@@ -31,6 +36,7 @@ pub(crate) struct WriteJob {
     job: Job,
     /// It can commit for as long as the job is open, whatever becomes of later writes.
     undecided: Mutex<Option<UndecidedWrite>>,
+    _reservation: Reservation,
 }
 
 impl Deref for WriteJob {
@@ -48,10 +54,21 @@ impl Database {
         branch: &str,
         request: JobRequest,
     ) -> Result<Option<WriteJob>> {
+        let memory = self.node().tables().memory();
+        let buffer_bytes = match &*request.kind {
+            "merge" => MERGE_BUFFER_BYTES,
+            "index" => INDEX_BUFFER_BYTES,
+            _ => 0,
+        };
+        let buffer_bytes = buffer_bytes.min(memory.get_max_bytes(MemoryClass::Job) / 2);
+        let _reservation = memory.try_reserve(MemoryClass::Job, buffer_bytes)?;
         Ok(match self.get_branch(branch)?.open_job(request).await? {
-            JobStart::Opened(job) => {
-                Some(WriteJob { database: self.clone(), job, undecided: Mutex::default() })
-            }
+            JobStart::Opened(job) => Some(WriteJob {
+                database: self.clone(),
+                job,
+                undecided: Mutex::default(),
+                _reservation,
+            }),
             JobStart::AlreadyCommitted { .. } => None,
         })
     }

@@ -64,7 +64,7 @@ struct Charge {
 struct Entry {
     client: ClientId,
     charge: Charge,
-    /// The bytes of `charge` in the budget of the process.
+    /// `reserved_bytes` in the budget of the process, up to `Table::max_reserved_bytes`.
     reservation: Reservation,
     /// The class of a small request. Reads leave the share of small bodies to commits.
     small_class: MemoryClass,
@@ -83,6 +83,7 @@ type TransferKey = (SizeClass, Instant, u64);
 struct Table {
     capacity: Usage,
     large_capacity_bytes: usize,
+    max_reserved_bytes: usize,
     total: Charge,
     by_client: HashMap<ClientId, Charge>,
     requests: HashMap<u64, Entry>,
@@ -207,6 +208,7 @@ impl Table {
         let reserved_bytes = compute_bytes(entry.reserved_bytes);
         let class = classify_request(reserved_bytes, entry.declared_bytes);
         let new = self.compute_charge(class, reserved_bytes);
+        let budget_bytes = reserved_bytes.min(self.max_reserved_bytes);
         loop {
             let has_share = self.has_memory(&client, old, new);
             let entry = self.requests.get_mut(&request_id).ok_or_else(build_eviction_error)?;
@@ -215,18 +217,18 @@ impl Table {
                 SizeClass::Large => MemoryClass::Request,
             };
             let reservation = &mut entry.reservation;
-            let refusal =
-                match has_share.then(|| reservation.try_move(memory_class, new.get_bytes())) {
-                    Some(Ok(())) => break,
-                    refusal => refusal,
-                };
+            let refusal = match has_share.then(|| reservation.try_move(memory_class, budget_bytes))
+            {
+                Some(Ok(())) => break,
+                refusal => refusal,
+            };
             if self.evict_transfer(class)
                 || (class == SizeClass::Small && self.evict_transfer(SizeClass::Large))
             {
                 continue;
             }
             if is_forced {
-                let resize = |entry: &mut Entry| entry.reservation.force_resize(new.get_bytes());
+                let resize = |entry: &mut Entry| entry.reservation.force_resize(budget_bytes);
                 self.requests.entry(request_id).and_modify(resize);
                 break;
             }
@@ -255,10 +257,11 @@ impl Table {
 
 impl Admission {
     pub(crate) fn new(capacity: Usage, budget: MemoryBudget) -> Arc<Self> {
-        // The other half is for the evaluation of the largest request.
-        let large_capacity_bytes =
-            (capacity.bytes / 4 * 3).min(budget.get_max_bytes(MemoryClass::Request) / 2);
-        let table = Table { capacity, large_capacity_bytes, ..Table::default() };
+        // The remainder is for the evaluation of the largest request.
+        let max_reserved_bytes = budget.get_max_bytes(MemoryClass::Request) / 10 * 7;
+        let large_capacity_bytes = (capacity.bytes / 4 * 3).min(max_reserved_bytes);
+        let table =
+            Table { capacity, large_capacity_bytes, max_reserved_bytes, ..Table::default() };
         let admission = Arc::new(Self(Mutex::new(table), budget));
         let weak_admission = Arc::downgrade(&admission);
         admission.1.add_evictor(MemoryClass::Request, move || {

@@ -1,6 +1,6 @@
 //! Admits each attempt once, and tracks it until its reply. A state machine without I/O.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 
 use tokio::sync::oneshot;
 use tokio::time::Instant;
@@ -11,7 +11,7 @@ use super::request_queue::Priority;
 use crate::flow::{Cost, Credit, Demand, MAX_COST_UNITS, PerClass, SenderId, SizeClass};
 use crate::format::{AttemptId, Reply};
 use crate::operations::{Attempt, Request};
-use crate::{Error, ErrorCode};
+use crate::{Error, ErrorCode, compute_digest};
 
 /// The least queue of small requests, which leaves room for a burst on a quiet branch.
 const MIN_SMALL_QUEUE_UNITS: usize = 4096;
@@ -35,10 +35,21 @@ struct Pending {
     waiters: Vec<oneshot::Sender<Answer>>,
     sender: SenderId,
     cost: Cost,
+    /// Its key in `pending_writes`, if it has one.
+    write_key: Option<WriteKey>,
+}
+
+/// The digests of a write ID and of its payload.
+pub(super) type WriteKey = [[u8; 16]; 2];
+
+pub(super) fn compute_write_key(request: &Request) -> Option<WriteKey> {
+    request.get_write().map(|write| [compute_digest(&write.write_id), write.digest])
 }
 
 pub(super) struct AttemptTable {
     pending: BTreeMap<AttemptId, Pending>,
+    /// The first pending attempt of each write, with the nonce of its request.
+    pending_writes: HashMap<WriteKey, (AttemptId, u64)>,
     decisions: DecisionCache,
     credits: PerClass<CreditAllocator>,
     is_closed: bool,
@@ -57,6 +68,7 @@ impl AttemptTable {
         let large_limits = MAX_COST_UNITS * 2 * thread_count..=max_large_units;
         Self {
             pending: BTreeMap::new(),
+            pending_writes: HashMap::new(),
             decisions: DecisionCache::new(max_pending_count),
             credits: PerClass([
                 CreditAllocator::new(SizeClass::Small, small_limits, now),
@@ -114,7 +126,24 @@ impl AttemptTable {
         (!self.is_closed).then(|| self.apply_backlog(class, credit))
     }
 
-    pub(super) fn admit_attempt(&mut self, attempt: &Attempt, now: Instant) -> Admission {
+    /// Waits for another pending attempt of the write with `key`, and returns the nonce of its request.
+    pub(super) fn join_write(
+        &mut self,
+        key: &WriteKey,
+        id: AttemptId,
+    ) -> Option<(oneshot::Receiver<Answer>, u64)> {
+        let &(original_id, nonce) = self.pending_writes.get(key).filter(|it| it.0 != id)?;
+        let (waiter, receiver) = oneshot::channel();
+        self.pending.get_mut(&original_id)?.waiters.push(waiter);
+        Some((receiver, nonce))
+    }
+
+    pub(super) fn admit_attempt(
+        &mut self,
+        attempt: &Attempt,
+        write_key: Option<WriteKey>,
+        now: Instant,
+    ) -> Admission {
         let (waiter, receiver) = oneshot::channel();
         if let Some(pending) = self.pending.get_mut(&attempt.id) {
             pending.waiters.push(waiter);
@@ -141,7 +170,11 @@ impl AttemptTable {
             return Admission::Settled((reply, self.compute_credit(sender, cost.class)));
         }
         let is_limited = self.credits[cost.class].add_pending(sender, cost.units);
-        self.pending.insert(attempt.id, Pending { waiters: vec![waiter], sender, cost });
+        let write_key = write_key.filter(|key| !self.pending_writes.contains_key(key));
+        if let (Some(key), Request::Write { nonce, .. }) = (write_key, &*attempt.request) {
+            self.pending_writes.insert(key, (attempt.id, *nonce));
+        }
+        self.pending.insert(attempt.id, Pending { waiters: vec![waiter], sender, cost, write_key });
         let priority = match attempt.request.has_priority() {
             true => Priority::Control,
             false if is_limited && !attempt.is_light_client => Priority::Excess,
@@ -162,7 +195,8 @@ impl AttemptTable {
         id: AttemptId,
         reply: Reply,
     ) -> Option<(Answer, Vec<oneshot::Sender<Answer>>)> {
-        let Pending { waiters, sender, cost } = self.pending.remove(&id)?;
+        let Pending { waiters, sender, cost, write_key } = self.pending.remove(&id)?;
+        write_key.inspect(|key| _ = self.pending_writes.remove(key));
         self.credits[cost.class].remove_pending(sender, cost.units);
         self.decisions.insert_reply(id, reply.clone());
         Some(((reply, self.compute_credit(sender, cost.class)), waiters))
@@ -190,7 +224,7 @@ impl AttemptTable {
         self.pending.clear();
     }
 
-    fn compute_credit(&mut self, sender: SenderId, class: SizeClass) -> Credit {
+    pub(super) fn compute_credit(&mut self, sender: SenderId, class: SizeClass) -> Credit {
         let credit = self.credits[class].compute_credit(sender);
         self.apply_backlog(class, credit)
     }

@@ -50,7 +50,7 @@ use crate::log::View;
 use crate::observable::Observable;
 use crate::operations::{Attempt, Request};
 use crate::{Counter, Error, ErrorCode, PublishOptions, Receipt, Result, Snapshot};
-use admission::{Admission, Answer, AttemptTable};
+use admission::{Admission, Answer, AttemptTable, WriteKey, compute_write_key};
 use attempt_timer::AttemptTimer;
 use evaluation::{Evaluation, QueuedRequest};
 use fairness::Fairness;
@@ -217,7 +217,11 @@ impl Committer {
         let (timer, admitted_at) = (Arc::<AttemptTimer>::default(), Instant::now());
         let (id, write_id) =
             (attempt.id, attempt.request.get_write().map(|write| write.write_id.clone()));
-        let answer = match self.admit_timed_attempt(attempt, false, timer.clone()) {
+        let write_key = compute_write_key(&attempt.request);
+        if let Some(answer) = self.join_write(&attempt, write_key).await {
+            return Some((answer, timer.compute_times(admitted_at, Instant::now())));
+        }
+        let answer = match self.admit_timed_attempt(attempt, write_key, false, timer.clone()) {
             Admission::New(receiver, _) | Admission::Duplicate(receiver) => receiver.await.ok(),
             Admission::Settled(answer) => Some(answer),
             Admission::Closed => None,
@@ -232,14 +236,35 @@ impl Committer {
         Some((answer?, timer.compute_times(admitted_at, published_at)))
     }
 
+    /// Answers a write that its client has sent again from the pending original, if that commits.
+    /// Evaluating each copy would multiply the load exactly when the committer is slow.
+    async fn join_write(&self, attempt: &Attempt, write_key: Option<WriteKey>) -> Option<Answer> {
+        let Request::Write { nonce, .. } = *attempt.request else { return None };
+        let (receiver, original_nonce) =
+            self.attempts.lock().join_write(&write_key?, attempt.id)?;
+        let (Reply::Decided(Ok(mut receipt)), _) = receiver.await.ok()? else { return None };
+        if nonce != original_nonce {
+            // If the original is a replay too, this request may be the one that has committed.
+            (!receipt.replayed).then_some(())?;
+            receipt.replayed = true;
+            self.scope.increment_counter(Counter::Replays);
+        }
+        let class = attempt.request.get_cost().class;
+        Some((
+            Reply::Decided(Ok(receipt)),
+            self.attempts.lock().compute_credit(attempt.sender, class),
+        ))
+    }
+
     /// Starts the evaluation of `attempt` if it is new. `came_through_store` puts its reply in the log.
     fn admit_attempt(self: &Arc<Self>, attempt: Attempt, came_through_store: bool) -> Admission {
-        self.admit_timed_attempt(attempt, came_through_store, Arc::default())
+        self.admit_timed_attempt(attempt, None, came_through_store, Arc::default())
     }
 
     fn admit_timed_attempt(
         self: &Arc<Self>,
         attempt: Attempt,
+        write_key: Option<WriteKey>,
         came_through_store: bool,
         timer: Arc<AttemptTimer>,
     ) -> Admission {
@@ -247,7 +272,7 @@ impl Committer {
             return Admission::Closed;
         }
         let now = Instant::now();
-        let admission = self.attempts.lock().admit_attempt(&attempt, now);
+        let admission = self.attempts.lock().admit_attempt(&attempt, write_key, now);
         match &admission {
             Admission::New(_, priority) => {
                 let queued = QueuedRequest {

@@ -107,6 +107,7 @@ impl Followers {
         // A committer that leaves replies in the head has resigned for a partition, and its standby
         // is on its side of that.
         if self.peers.committer.is_standby(stored.head.epoch) && !stored.head.has_replies() {
+            let _ = timeout(BASE_TIMEOUT, self.peers.await_standby_takeover(&stored.head)).await;
             self.router.take_over(stored.clone()).await;
         }
         let wait = async {
@@ -155,8 +156,8 @@ impl Term<'_> {
                     .peers
                     .committer
                     .record_event(self.head.epoch, Event::Heartbeat(heartbeat));
+                followers.peers.subscribe_to_standby(self.head);
                 if briefing.is_none() {
-                    followers.peers.subscribe_to_standby(self.head);
                     interval = BASE_TIMEOUT / 2;
                 }
                 let briefing = briefing.unwrap_or_default();

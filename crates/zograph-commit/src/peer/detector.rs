@@ -52,7 +52,7 @@ pub(crate) enum Health {
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Observer {
     /// One of many processes that call the committer. Each delays its verdict by its own `stagger`.
-    /// The one that receives heartbeats is the standby.
+    /// One that receives heartbeats is a standby.
     Sender { stagger: Duration },
     /// A process that sends reads to a follower.
     Reader,
@@ -90,7 +90,7 @@ pub(crate) enum Event {
     /// `None` if this process is not, or is no longer, the standby.
     Heartbeat(Option<Heartbeat>),
     Head(HeadSample),
-    /// The standby is watching, or is presumed to be.
+    /// A standby that acts before this process is watching, or is presumed to be.
     StandbyWatch {
         is_committer_responsive: bool,
     },
@@ -358,13 +358,11 @@ impl FailureDetector {
 
     /// When the present stall has lasted too long; `None` if nothing is known to wait for a swap.
     fn get_stall_deadline(&self, watch: &Watch, now: Instant) -> Option<Instant> {
-        let deadline = watch.stall_start + self.get_stall_timeout(watch, now);
+        let precedence = STANDBY_PRECEDENCE * u32::from(self.is_standby_watching);
+        let deadline = watch.stall_start + self.get_stall_timeout(watch, now).max(precedence);
         match self.observer {
             _ if self.has_reported_stall() => Some(deadline),
-            Observer::Sender { stagger } if watch.head.has_late_request => {
-                let precedence = STANDBY_PRECEDENCE * u32::from(self.is_standby_watching);
-                Some(deadline.max(watch.stall_start + precedence) + stagger)
-            }
+            Observer::Sender { stagger } if watch.head.has_late_request => Some(deadline + stagger),
             Observer::Sender { .. } | Observer::Reader => None,
         }
     }
@@ -395,7 +393,7 @@ impl FailureDetector {
             >= if has_advanced { timeout * 3 / 2 } else { timeout }
             && window >= BASE_TIMEOUT / 3
             && watch.head.version.saturating_sub(first_head.version) as f64 <= expected_count / 4.0;
-        self.has_witness && (self.is_refused || has_lost_senders)
+        self.has_witness && !self.is_standby_watching && (self.is_refused || has_lost_senders)
     }
 }
 

@@ -17,6 +17,10 @@ use crate::observable::Observable;
 /// How long the callee keeps an [`AwaitRoleChange`](PeerRequest::AwaitRoleChange) open.
 pub(crate) const SUBSCRIPTION_DURATION: Duration = Duration::from_secs(120);
 
+/// The first follower is the standby. The second takes over if the first does not answer it, because
+/// a successor with an empty cache cannot catch up with a busy branch.
+pub(crate) const STANDBY_COUNT: usize = 2;
+
 pub(super) struct Subscription {
     address: String,
     epoch: Epoch,
@@ -24,21 +28,28 @@ pub(super) struct Subscription {
 }
 
 impl PeerClient {
-    /// The standby in the newest roster, unless it is this process or the committer of `head`.
-    fn find_standby_address(&self, head: &Head) -> Option<String> {
-        let roster = self.find_roster(Duration::MAX)?;
-        let address = roster.get_standby_address()?;
-        let is_committer =
-            matches!(&head.role, Role::Held { address: Some(it), .. } if it == address);
-        let is_local = self.scope.context.options.address.as_deref() == Some(address);
-        (!is_committer && !is_local).then(|| address.to_owned())
+    /// The standbys in the newest roster that act before this process, in order.
+    fn list_standby_addresses(&self, head: &Head) -> Vec<String> {
+        let roster = self.find_roster(Duration::MAX).unwrap_or_default();
+        let own_address = self.scope.context.options.address.as_ref();
+        let is_committer = |it: &String| matches!(&head.role, Role::Held { address: Some(address), .. } if address == it);
+        let addresses = roster.followers.iter().take(STANDBY_COUNT).map(|it| it.address.clone());
+        addresses.take_while(|it| Some(it) != own_address).filter(|it| !is_committer(it)).collect()
     }
 
     /// Opens the call to the standby unless it is open, and returns whether it has ended.
     pub(crate) fn subscribe_to_standby(self: &Arc<Self>, head: &Head) -> Arc<Observable<bool>> {
-        let Some(address) = self.find_standby_address(head) else {
-            return Arc::new(Observable::new(true));
-        };
+        match self.list_standby_addresses(head).into_iter().next() {
+            Some(address) => self.subscribe_to_address(address, head),
+            None => Arc::new(Observable::new(true)),
+        }
+    }
+
+    fn subscribe_to_address(
+        self: &Arc<Self>,
+        address: String,
+        head: &Head,
+    ) -> Arc<Observable<bool>> {
         let mut subscription = self.subscription.lock();
         let is_open = |it: &&Subscription| {
             it.address == address && it.epoch == head.epoch && !*it.has_ended.borrow()
@@ -74,26 +85,27 @@ impl PeerClient {
         drop(self.subscribe_to_standby(head).wait_for(|has_ended| *has_ended).await);
     }
 
-    /// Tells the failure detector what the standby sees, for as long as one answers.
+    /// Tells the failure detector what a standby sees, for as long as one answers.
     pub(crate) async fn poll_standby(self: &Arc<Self>, head: &Head) {
         let record_watch = |is_committer_responsive| {
             self.committer.record_event(head.epoch, Event::StandbyWatch { is_committer_responsive })
         };
-        while let Some(address) = self.find_standby_address(head) {
-            self.subscribe_to_standby(head);
+        for address in self.list_standby_addresses(head) {
             record_watch(false);
-            let call = self.call_peer(&address, Lane::Commits, head, PeerRequest::PingStandby);
-            match timeout(BASE_TIMEOUT * 3, call).await {
-                Ok(Ok(PeerResponse::Watching { is_committer_responsive })) => {
-                    record_watch(is_committer_responsive)
-                }
-                Ok(Ok(PeerResponse::Head { stored: Some((bytes, etag)), .. })) => {
-                    let _ = self.heads.observe_head_object(bytes, etag, 0);
-                    break;
-                }
-                _ => break,
-            };
-            sleep(POLL_INTERVAL).await;
+            loop {
+                self.subscribe_to_address(address.clone(), head);
+                let call = self.call_peer(&address, Lane::Commits, head, PeerRequest::PingStandby);
+                match timeout(BASE_TIMEOUT * 2, call).await {
+                    Ok(Ok(PeerResponse::Watching { is_committer_responsive })) => {
+                        record_watch(is_committer_responsive)
+                    }
+                    Ok(Ok(PeerResponse::Head { stored: Some((bytes, etag)), .. })) => {
+                        return drop(self.heads.observe_head_object(bytes, etag, 0));
+                    }
+                    _ => break,
+                };
+                sleep(POLL_INTERVAL).await;
+            }
         }
         self.committer.record_event(head.epoch, Event::StandbyLoss);
     }

@@ -167,6 +167,11 @@ impl Shared {
                 self.record_head(&stored);
                 self.update_route();
                 if self.query_detector(|detector, now| detector.get_health(now) == Health::Failed) {
+                    let get_evidence = |it: &FailureDetector, now| {
+                        (it.is_standby(), it.is_refused(), it.get_silence(now).as_millis())
+                    };
+                    let (is_standby, is_refused, silence_ms) = self.query_detector(get_evidence);
+                    tracing::info!(branch = %router.scope.name(), %epoch, is_standby, is_refused, silence_ms, "the committer has failed");
                     router.take_over(stored).await;
                 }
             } else {

@@ -307,3 +307,28 @@ async fn a_new_etag_of_an_unchanged_head_stops_no_write() -> Result<()> {
     }
     Ok(())
 }
+
+#[tokio::test(start_paused = true)]
+async fn copies_of_a_pending_write_share_its_record() -> Result<()> {
+    let cluster = start_cluster(4, true).await?;
+    let branch = cluster.get_main(0)?;
+    for index in 0..4 {
+        cluster.get_main(index)?.write(create_write(&index.to_string(), "add other")).await?;
+    }
+    let first_position = branch.get_snapshot(None).await?.position();
+    let send_copy = async |index: u32| {
+        sleep(Duration::from_millis(2) * index).await;
+        let payload = if index == 7 { "add other" } else { "add k" };
+        cluster.get_main(index as usize % 4)?.write(create_write("copied", payload)).await
+    };
+    let mut outcomes = join_all((0..8).map(send_copy)).await;
+    let reused = outcomes.pop().map(|outcome| outcome.map_err(|error| error.code).err());
+    assert_eq!(reused, Some(Some(ErrorCode::WriteIdReused)));
+    let receipts = outcomes.into_iter().collect::<Result<Vec<_>>>()?;
+    assert!(receipts.iter().all(|receipt| receipt.version == receipts[0].version));
+    assert_eq!(receipts.iter().filter(|receipt| !receipt.replayed).count(), 1);
+    assert_eq!(read_count(&branch, None, "k").await?, 1);
+    // The commit, and the refusal of the other payload.
+    assert_eq!(branch.get_snapshot(None).await?.position(), first_position + 2);
+    Ok(())
+}

@@ -21,6 +21,10 @@ pub(super) fn encode_integers(output: &mut Vec<u8>, values: &[u64]) {
         write_zigzag(output, min_delta);
         let widths_start = output.len();
         output.extend([0; MINIBLOCK_COUNT]);
+        // The versions of a load, and the lengths of fixed-size values, have a width of 0.
+        if block.iter().all(|&delta| delta == min_delta as u64) {
+            continue;
+        }
         for (index, miniblock) in block.chunks(MINIBLOCK_LENGTH).enumerate() {
             let mut padded = [0; MINIBLOCK_LENGTH];
             for (target, delta) in padded.iter_mut().zip(miniblock) {

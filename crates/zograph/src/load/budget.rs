@@ -11,6 +11,9 @@ use super::sort::BLOCK_BYTES;
 const BYTES_PER_EXTRA_THREAD: usize = 48 << 20;
 const MAX_THREAD_COUNT: usize = 1_024;
 const MIN_FRAGMENT_BYTES: usize = 1 << 20;
+/// With fewer chunks, most threads are idle while the last ones are sorted.
+const CHUNKS_PER_THREAD: usize = 4;
+const MIN_SPLIT_CHUNK_BYTES: usize = 1 << 20;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct MemoryBudget {
@@ -39,6 +42,13 @@ pub(super) struct MemoryBudget {
 }
 
 impl MemoryBudget {
+    /// Returns the size of a chunk of inputs that have `total_bytes`, if that is known.
+    pub(super) fn choose_chunk_bytes(&self, total_bytes: Option<u64>) -> usize {
+        let share =
+            total_bytes.unwrap_or(u64::MAX) / (self.thread_count * CHUNKS_PER_THREAD) as u64;
+        self.chunk_bytes.min((share as usize).max(MIN_SPLIT_CHUNK_BYTES))
+    }
+
     pub(super) fn new(resources: &LoadResources) -> Self {
         let memory_bytes = resources.memory_bytes;
         let max_thread_count = (2 + memory_bytes / BYTES_PER_EXTRA_THREAD).min(MAX_THREAD_COUNT);

@@ -197,8 +197,6 @@ impl Sorter {
 
     /// Must follow the last `push`.
     pub(super) fn flush(&mut self) -> Result<()> {
-        self.output.add_segment(Segment::from_buffer(&self.buffer, &self.output.file))?;
-        self.buffer.clear();
-        Ok(())
+        self.output.add_segment(Segment::from_buffer(&mut self.buffer, &self.output.file))
     }
 }

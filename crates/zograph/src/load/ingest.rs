@@ -115,6 +115,7 @@ struct InputCursor {
     table: Arc<TableInput>,
     unopened: Option<Input>,
     reader: Option<InputReader>,
+    chunk_bytes: usize,
     reported_bytes: u64,
     digests: Arc<Mutex<BTreeMap<usize, InputDigest>>>,
 }
@@ -135,7 +136,7 @@ impl InputCursor {
             context.register_input(self.index, reader.get_locator().clone());
         }
         let Some(reader) = &mut self.reader else { return Ok(None) };
-        let chunk = reader.read_chunk(context.budget.chunk_bytes)?;
+        let chunk = reader.read_chunk(self.chunk_bytes)?;
         context.progress.add_completed(reader.get_byte_count() - self.reported_bytes);
         self.reported_bytes = reader.get_byte_count();
         if chunk.is_none() {
@@ -158,9 +159,8 @@ pub(super) async fn sort_inputs(
     inputs: Vec<(String, Input)>,
     mode: TableMode,
 ) -> Result<(Vec<Arc<TableInput>>, Vec<InputDigest>)> {
-    context
-        .progress
-        .start_phase("reading", inputs.iter().map(|(_, input)| input.measure_file()).sum());
+    let total_bytes = inputs.iter().map(|(_, input)| input.measure_file()).sum();
+    context.progress.start_phase("reading", total_bytes);
     let mut tables: BTreeMap<TableId, Arc<TableInput>> = BTreeMap::new();
     let digests = Arc::new(Mutex::default());
     let mut streams = Vec::new();
@@ -174,6 +174,7 @@ pub(super) async fn sort_inputs(
             table: table.clone(),
             unopened: Some(input),
             reader: None,
+            chunk_bytes: context.budget.choose_chunk_bytes(total_bytes),
             reported_bytes: 0,
             digests: digests.clone(),
         };

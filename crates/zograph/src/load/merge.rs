@@ -151,7 +151,7 @@ impl<W: RangeWorker> RangeState<W> {
         self.batch.clear();
         let mut record_count = 0;
         while let Some(record) = self.merger.peek() {
-            match self.batch.last().filter(|last| last.key == record.key) {
+            match self.merger.is_duplicate().then(|| self.batch.last()).flatten() {
                 Some(last) if self.worker.resolve_duplicate(last, record)? => {
                     self.batch.pop();
                     self.batch.push(record);

@@ -130,7 +130,7 @@ async fn write_run(
     tables: TableStore,
     namer: FileNamer,
     id: TreeId,
-    BufferedTree { records, is_unordered }: BufferedTree,
+    BufferedTree { mut records, is_unordered }: BufferedTree,
 ) -> Result<Option<WrittenRun>> {
     let mut writer = tables.create_writer(&namer);
     let encode = move || -> Result<_> {
@@ -142,7 +142,7 @@ async fn write_run(
             writer.push(record.key, record.value, 1)
         };
         match is_unordered {
-            true => records.visit_sorted(push_record)?,
+            true => records.drain_sorted(push_record)?,
             false => records.iterate_from(0).try_for_each(push_record)?,
         }
         Ok((writer, first_key.unwrap_or_default(), last_key.into()))

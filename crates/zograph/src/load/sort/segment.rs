@@ -9,7 +9,9 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
-use zograph_table::encoding::{measure_common_prefix, read_varint, write_varint};
+use zograph_table::encoding::{
+    measure_common_prefix, read_varint, read_zigzag, write_varint, write_zigzag,
+};
 
 use super::buffer::{Record, RecordBuffer};
 
@@ -17,6 +19,8 @@ use super::buffer::{Record, RecordBuffer};
 pub(crate) const BLOCK_BYTES: usize = 32 << 10;
 /// The four varints before a record.
 const MAX_HEADER_BYTES: usize = 25;
+/// After a block that compression shrinks by less than half, this many are stored as they are.
+const UNCOMPRESSED_BLOCK_COUNT: usize = 31;
 
 /// The memory and the directory that all segments of one load share.
 pub(crate) struct SpillSpace {
@@ -55,7 +59,13 @@ impl SpillFile {
 
 enum BlockLocation {
     Memory(Box<[u8]>),
-    File { offset: u64, stored_length: u32, length: u32, checksum: u64 },
+    /// It is compressed unless the two lengths are equal.
+    File {
+        offset: u64,
+        stored_length: u32,
+        length: u32,
+        checksum: u64,
+    },
 }
 
 /// Prefix-compressed records.
@@ -73,10 +83,13 @@ pub(crate) struct Segment {
 }
 
 impl Segment {
-    /// Sorts `buffer` and writes it as one segment.
-    pub(crate) fn from_buffer(buffer: &RecordBuffer, file: &Arc<SpillFile>) -> io::Result<Self> {
+    /// Moves the records of `buffer` into one segment.
+    pub(crate) fn from_buffer(
+        buffer: &mut RecordBuffer,
+        file: &Arc<SpillFile>,
+    ) -> io::Result<Self> {
         let mut writer = SegmentWriter::new(file.clone());
-        buffer.visit_sorted(|record| writer.push(record))?;
+        buffer.drain_sorted(|record| writer.push(record))?;
         writer.finish()
     }
 
@@ -92,13 +105,17 @@ impl Segment {
                 output.copy_from_slice(bytes);
             }
             BlockLocation::File { offset, stored_length, length, checksum } => {
-                let mut compressed = vec![0; stored_length as usize];
-                self.file.open()?.read_exact_at(&mut compressed, offset)?;
-                if xxh3_64(&compressed) != checksum {
+                resize_block(output, length as usize);
+                let mut compressed =
+                    vec![0; if stored_length == length { 0 } else { stored_length as usize }];
+                let stored = if stored_length == length { &mut *output } else { &mut compressed };
+                self.file.open()?.read_exact_at(stored, offset)?;
+                if xxh3_64(stored) != checksum {
                     return Err(io::Error::other("a block of a temporary file fails its checksum"));
                 }
-                resize_block(output, length as usize);
-                lz4_flex::decompress_into(&compressed, output).map_err(io::Error::other)?;
+                if stored_length != length {
+                    lz4_flex::decompress_into(&compressed, output).map_err(io::Error::other)?;
+                }
             }
         }
         Ok(())
@@ -117,6 +134,9 @@ pub(crate) struct SegmentWriter {
     block: Vec<u8>,
     separator: Box<[u8]>,
     previous_key: Vec<u8>,
+    previous_origin: u64,
+    /// The next blocks that are not worth compressing.
+    uncompressed_count: usize,
     /// The last blocks, with offsets relative to this buffer: one system call writes them all.
     unwritten_bytes: Vec<u8>,
     written_block_count: usize,
@@ -131,11 +151,14 @@ impl SegmentWriter {
             block: Vec::new(),
             separator: Box::default(),
             previous_key: Vec::new(),
+            previous_origin: 0,
+            uncompressed_count: 0,
             unwritten_bytes: Vec::new(),
             written_block_count: 0,
         }
     }
 
+    #[inline]
     pub(crate) fn push(&mut self, record: Record<'_>) -> io::Result<()> {
         // Equal allocations let the allocator reuse the blocks of every thread.
         if !self.block.is_empty()
@@ -148,13 +171,17 @@ impl SegmentWriter {
             let is_first = self.segment.record_count == 0;
             let separator_length = if is_first { usize::MAX } else { shared_length + 1 };
             self.separator = record.key[..separator_length.min(record.key.len())].into();
-            shared_length = 0;
+            (shared_length, self.previous_origin) = (0, 0);
         }
         let suffix = &record.key[shared_length..];
         write_varint(&mut self.block, shared_length as u64);
         write_varint(&mut self.block, suffix.len() as u64);
         write_varint(&mut self.block, record.value.map_or(0, |value| value.len() as u64 + 1));
-        write_varint(&mut self.block, record.origin);
+        write_zigzag(
+            &mut self.block,
+            record.origin.wrapping_sub(self.previous_origin).cast_signed(),
+        );
+        self.previous_origin = record.origin;
         self.block.extend_from_slice(suffix);
         self.block.extend_from_slice(record.value.unwrap_or_default());
         self.previous_key.truncate(shared_length);
@@ -183,13 +210,24 @@ impl SegmentWriter {
             BlockLocation::Memory(self.block.as_slice().into())
         } else {
             let (offset, length) = (self.unwritten_bytes.len(), self.block.len());
-            self.unwritten_bytes
-                .resize(offset + lz4_flex::block::get_maximum_output_size(length), 0);
-            let output = &mut self.unwritten_bytes[offset..];
-            let stored_length =
-                lz4_flex::compress_into(&self.block, output).map_err(io::Error::other)?;
-            let checksum = xxh3_64(&output[..stored_length]);
-            self.unwritten_bytes.truncate(offset + stored_length);
+            if let Some(count) = self.uncompressed_count.checked_sub(1) {
+                self.uncompressed_count = count;
+            } else {
+                self.unwritten_bytes
+                    .resize(offset + lz4_flex::block::get_maximum_output_size(length), 0);
+                let output = &mut self.unwritten_bytes[offset..];
+                let compressed_length =
+                    lz4_flex::compress_into(&self.block, output).map_err(io::Error::other)?;
+                let is_compressed = compressed_length <= length / 2;
+                self.unwritten_bytes
+                    .truncate(offset + if is_compressed { compressed_length } else { 0 });
+                self.uncompressed_count = if is_compressed { 0 } else { UNCOMPRESSED_BLOCK_COUNT };
+            }
+            if self.unwritten_bytes.len() == offset {
+                self.unwritten_bytes.extend_from_slice(&self.block);
+            }
+            let stored = &self.unwritten_bytes[offset..];
+            let (stored_length, checksum) = (stored.len(), xxh3_64(stored));
             let (offset, stored_length, length) =
                 (offset as u64, stored_length as u32, length as u32);
             BlockLocation::File { offset, stored_length, length, checksum }
@@ -245,7 +283,7 @@ impl SegmentCursor {
             value_length: None,
             origin: 0,
         };
-        while cursor.advance()? {
+        while cursor.advance()?.is_some() {
             if *cursor.key >= *start {
                 return Ok(Some(cursor));
             }
@@ -253,32 +291,40 @@ impl SegmentCursor {
         Ok(None)
     }
 
-    /// Moves to the next record, or returns false at the end.
-    pub(super) fn advance(&mut self) -> io::Result<bool> {
-        if self.offset == self.block.len() {
+    /// Moves to the next record, and returns the length of the prefix that its key shares with the
+    /// previous one. Returns `None` at the end.
+    #[inline]
+    pub(super) fn advance(&mut self) -> io::Result<Option<usize>> {
+        let starts_block = self.offset == self.block.len();
+        if starts_block {
             if self.next_block_index == self.segment.blocks.len() {
-                return Ok(false);
+                return Ok(None);
             }
             self.segment.read_block(self.next_block_index, &mut self.block)?;
             self.next_block_index += 1;
-            self.offset = 0;
+            (self.offset, self.origin) = (0, 0);
         }
         let mut input = &self.block[self.offset..];
         let mut read_field = || read_varint(&mut input).ok_or(io::ErrorKind::InvalidData);
-        let (shared_length, suffix_length) = (read_field()? as usize, read_field()? as usize);
+        let (kept_length, suffix_length) = (read_field()? as usize, read_field()? as usize);
         self.value_length = (read_field()? as usize).checked_sub(1);
-        self.origin = read_field()?;
-        self.offset = self.block.len() - input.len();
-        self.key.truncate(shared_length);
-        self.key.extend_from_slice(&self.block[self.offset..][..suffix_length]);
-        self.offset += suffix_length + self.value_length.unwrap_or(0);
-        Ok(true)
+        let origin_difference = read_zigzag(&mut input).ok_or(io::ErrorKind::InvalidData)?;
+        self.origin = self.origin.wrapping_add_signed(origin_difference);
+        let suffix = &input[..suffix_length];
+        let shared_length =
+            if starts_block { measure_common_prefix(&self.key, suffix) } else { kept_length };
+        self.key.truncate(kept_length);
+        self.key.extend_from_slice(suffix);
+        self.offset =
+            self.block.len() - input.len() + suffix_length + self.value_length.unwrap_or(0);
+        Ok(Some(shared_length))
     }
 
     pub(super) fn get_sort_key(&self) -> (&[u8], u64) {
         (&self.key, self.origin)
     }
 
+    #[inline]
     pub(super) fn get_record(&self) -> Record<'_> {
         let value = self.value_length.map(|length| &self.block[self.offset - length..self.offset]);
         Record { key: &self.key, value, origin: self.origin }

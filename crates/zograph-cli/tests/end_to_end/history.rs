@@ -60,3 +60,15 @@ async fn answers_are_right_beside_every_neighbour() {
     ];
     assert_occurred(&report, &figure_names);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn feeds_merges_and_collections_are_right_on_new_servers() {
+    let (feed, merge, maintenance) = tokio::join!(
+        run_benchmark("feed --rows 50 --sequential-commits 30 --concurrent-commits 300 --limit 70"),
+        run_benchmark("merge --rows 6000 --kind edges"),
+        run_benchmark("maintenance --branches 6 --rows 50"),
+    );
+    assert_occurred(&feed, &["row_history_s", "concurrent_feed_commits_per_s"]);
+    assert_occurred(&merge, &["diff_s", "merge_s"]);
+    assert_occurred(&maintenance, &["verify_s", "expiring_gc_s"]);
+}

@@ -45,15 +45,7 @@ impl Collector {
     pub(super) async fn expire_history(&self, branch: &Branch) -> Result<Vec<Pin>> {
         let observation = self.observe_head(branch).await?;
         let mut roots = self.read_roots(branch).await?;
-        if !self.options.dry_run && needs_preparation(&roots.snapshot) {
-            // Aborts the jobs of crashed processes, which would hold the bounds back.
-            if !roots.snapshot.get_control().jobs.is_empty() {
-                branch.list_running_jobs().await?;
-            }
-            // A needless second checkpoint would leave the first one stored for a further retention.
-            if has_superseded_states_in_tail(&branch.read_state_after_checkpoint().await?) {
-                branch.checkpoint().await?;
-            }
+        if !self.options.dry_run && prepare_expiry(&roots).await? {
             roots = self.read_roots(branch).await?;
         }
         for _ in 0..MAX_STEP_RETRIES {
@@ -93,11 +85,22 @@ impl Collector {
     }
 }
 
-fn needs_preparation(snapshot: &Snapshot) -> bool {
-    let control = snapshot.get_control();
-    !control.jobs.is_empty()
-        || control.get_checkpoint_position() < control.sealed_position
-        || has_superseded_states_in_tail(snapshot)
+/// Removes what would hold the bounds back. Returns whether the branch may have changed.
+async fn prepare_expiry(Roots { branch, snapshot, .. }: &Roots) -> Result<bool> {
+    let (control, mut snapshot) = (snapshot.get_control(), snapshot.clone());
+    let is_busy =
+        !control.jobs.is_empty() || control.get_checkpoint_position() < control.sealed_position;
+    if is_busy {
+        // Aborts the jobs of crashed processes.
+        branch.list_running_jobs().await?;
+        // A needless second checkpoint would leave the first one stored for a further retention.
+        snapshot = branch.read_state_after_checkpoint().await?;
+    }
+    let needs_checkpoint = has_superseded_states_in_tail(&snapshot);
+    if needs_checkpoint {
+        branch.checkpoint().await?;
+    }
+    Ok(is_busy || needs_checkpoint)
 }
 
 /// Only whole segments expire, so these states would stay forever on a branch that is idle.

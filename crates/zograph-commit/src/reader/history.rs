@@ -185,7 +185,11 @@ impl Reader {
         self.scope.runtime().spawn(prefetch).detach();
     }
 
-    async fn prefetch_ranges(&self, first_version: u64, last_version: u64) -> Result<()> {
+    async fn prefetch_ranges(
+        self: &Arc<Self>,
+        first_version: u64,
+        last_version: u64,
+    ) -> Result<()> {
         let latest = self.read_state_with(first_version).await?;
         let (history, control) = (&self.scope.context.history, latest.snapshot.get_control());
         let is_ascending = first_version < last_version;
@@ -209,10 +213,11 @@ impl Reader {
                 && history.find_batches(key).is_none()
                 && (is_ascending || !self.is_commit_cached(version))
             {
-                loads.push(async move {
+                let reader = self.clone();
+                loads.push(self.scope.runtime().spawn(async move {
                     let _guard = guard;
-                    let _ = self.replay_range(&range, version).await;
-                });
+                    let _ = reader.replay_range(&range, version).await;
+                }));
             }
             version = next_version;
         }

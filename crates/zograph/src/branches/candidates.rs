@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use zograph_commit::{ErrorCode, Result, Snapshot};
-use zograph_graph::{Direction, TableId};
+use zograph_graph::{Direction, TableId, limits::MAX_ROW_BYTES};
 use zograph_table::{
     Entry, KeyRange, Layer, MAX_BATCH_BYTES, ScanOptions, Scanner, TreeId, count_batch_rows,
 };
@@ -20,6 +20,8 @@ use crate::Database;
 
 /// The longest chain of origins that is followed. Past it, states are compared by their layers.
 const MAX_ORIGIN_DEPTH: usize = 64;
+
+const MAX_UNMEASURED_KEY_COUNT: usize = MAX_BATCH_BYTES / MAX_ROW_BYTES;
 
 fn create_range(after: Option<&[u8]>) -> KeyRange {
     after.map_or_else(KeyRange::all, |key| KeyRange::all().after(key))
@@ -147,7 +149,8 @@ async fn measure_batches<'a>(
     tables: &[(&State, TableId)],
 ) -> Result<Vec<(&'a [Bytes], usize)>> {
     let mut estimates = Vec::with_capacity(tables.len());
-    for (state, id) in tables {
+    // So few rows fit a batch at any size.
+    for (state, id) in tables.iter().filter(|_| keys.len() > MAX_UNMEASURED_KEY_COUNT) {
         let tree = state.get_stored_id(*id).get_tree(Direction::Outgoing);
         estimates.push(state.snapshot.estimate_row_bytes(tree, keys));
     }

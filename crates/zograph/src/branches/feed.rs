@@ -139,6 +139,7 @@ impl Database {
                 )
                 .await?;
             previous = Some(state);
+            budget.yield_if_due(1).await;
             if position.is_deleted || budget.is_exhausted() {
                 break;
             }
@@ -237,14 +238,15 @@ impl Database {
         };
         let new = open(version, commit.liveness != Some(false)).await?;
         let states = StatePair { old: &old, new: &new };
-        let mut pairs = states.list_table_pairs();
+        let find_entries = |table: zograph_graph::TableId| {
+            commit.changes.iter().find(|(tree, _)| *tree == table.get_tree(Direction::Outgoing))
+        };
+        let mut pairs =
+            states.list_needed_pairs(|id| !is_logged(&commit) || find_entries(id).is_some());
         if let Some(name) = &request.table {
             pairs.retain(|pair| pair.sides.iter().flatten().any(|table| &table.name == name));
         }
         let (schema_changes, index_changes) = states.list_schema_changes(&pairs)?;
-        let find_entries = |table: zograph_graph::TableId| {
-            commit.changes.iter().find(|(tree, _)| *tree == table.get_tree(Direction::Outgoing))
-        };
         let mut reader = DiffReader {
             budget,
             is_summary: false,

@@ -155,7 +155,7 @@ impl Database {
         let revision = Revision { branch: branch.clone(), version };
         let (old, new) =
             futures::try_join!(self.open_revision(&parent), self.open_revision(&revision))?;
-        let pairs = StatePair { old: &old, new: &new }.list_table_pairs();
+        let pairs = StatePair { old: &old, new: &new }.list_needed_pairs(|id| id == row.table);
         let mut entry = None;
         row.has_table &= new.find_table(row.table).is_some();
         if let Some(pair) = pairs.iter().find(|pair| row.is_in_pair(pair, key)) {

@@ -1,4 +1,5 @@
-//! The store requests and sequential round trips of the change feed, row histories and diffs.
+//! The store requests and sequential round trips of the change feed, row histories, diffs
+//! and the maintenance of many branches.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -95,4 +96,26 @@ async fn a_large_diff_reads_its_rows_ahead() {
     let changes = changes.iter().map(|it| (it["key"]["path"].as_str().unwrap(), get_sizes(it)));
     assert!(changes.eq(expected.iter().map(|(path, sizes)| (path.as_str(), *sizes))));
     assert!(round_trip_count < 25, "{round_trip_count} round trips");
+}
+
+#[tokio::test(start_paused = true)]
+async fn many_branches_are_verified_and_collected_concurrently() {
+    const BRANCH_COUNT: u64 = 60;
+    let harness = Harness::create_in(create_delayed_store(4)).await;
+    harness.commit("main", upsert_files("f", 100, 0)).await;
+    for index in 0..BRANCH_COUNT {
+        harness.fork(&format!("b{index}"), "main").await;
+        harness.commit(&format!("b{index}"), json!([upsert_file("new", 1)])).await;
+    }
+    let request = || json!({"all_branches": true});
+    let verify = async |peer: &Harness| peer.database.verify(parse(request())).await.unwrap();
+    let (response, round_trip_count, _) = measure_read(&harness, verify).await;
+    assert_eq!((response.row_count, response.problems), (100 + BRANCH_COUNT * 101, Vec::new()));
+    assert!(round_trip_count < 60, "{round_trip_count} round trips");
+    let collect = async |peer: &Harness| peer.database.collect_garbage(parse(request())).await;
+    collect(&harness).await.unwrap();
+    let (response, round_trip_count, get_count) = measure_read(&harness, collect).await;
+    assert_eq!(response.unwrap().branch_count, BRANCH_COUNT + 1);
+    assert!(round_trip_count < 100, "{round_trip_count} round trips");
+    assert!(get_count < 20 * BRANCH_COUNT, "{get_count} gets");
 }

@@ -10,6 +10,7 @@ mod deletions;
 mod diffs;
 mod harness;
 mod history_reads;
+mod large_merges;
 mod large_rows;
 mod load;
 mod maintenance;

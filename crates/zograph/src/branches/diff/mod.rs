@@ -40,17 +40,29 @@ pub(super) struct PageBudget {
     row_count: usize,
     bytes: usize,
     deadline: Instant,
+    /// The keys examined since the last yield.
+    examined_count: usize,
     reservation: ResponseReservation,
 }
 
 impl PageBudget {
     pub(super) fn new(row_count: usize) -> Self {
         let (deadline, reservation) = (Instant::now() + MAX_PAGE_DURATION, Default::default());
-        Self { row_count, bytes: MAX_RESPONSE_BYTES, deadline, reservation }
+        Self { row_count, bytes: MAX_RESPONSE_BYTES, deadline, examined_count: 0, reservation }
     }
 
     pub(super) fn is_exhausted(&self) -> bool {
         self.is_full() || Instant::now() >= self.deadline
+    }
+
+    /// Cached rows never wait, and other requests need the thread too. A yield wakes another
+    /// thread, which costs more than a small commit does.
+    pub(super) async fn yield_if_due(&mut self, key_count: usize) {
+        self.examined_count += key_count;
+        if self.examined_count >= PAGE_KEY_COUNT {
+            self.examined_count = 0;
+            tokio::task::yield_now().await;
+        }
     }
 
     fn is_full(&self) -> bool {
@@ -119,7 +131,7 @@ impl DiffReader<'_> {
                         key: last_key.unwrap_or(page.last_key),
                     }));
                 }
-                tokio::task::yield_now().await;
+                self.budget.yield_if_due(page.examined_count).await;
             }
         }
         Ok(None)

@@ -81,6 +81,21 @@ impl<'a> StatePair<'a> {
         sides.into_iter().map(|(table, sides)| TablePair::new(self, table, sides)).collect()
     }
 
+    /// Like [`Self::list_table_pairs`]. If the states have one schema, it omits the tables for which
+    /// `is_needed` is false.
+    pub(in crate::branches) fn list_needed_pairs(
+        self,
+        is_needed: impl Fn(TableId) -> bool,
+    ) -> Vec<TablePair<'a>> {
+        if !Arc::ptr_eq(self.old.get_schema(), &self.new.schema) {
+            return self.list_table_pairs();
+        }
+        let tables = self.new.schema.list_tables().iter().filter(|table| is_needed(table.id));
+        let mut pairs = Vec::from_iter(tables.map(|it| TablePair::new(self, it, [Some(it); 2])));
+        pairs.sort_by_key(|pair| &pair.table.name);
+        pairs
+    }
+
     /// Lists the changed definitions and indexes among `pairs`.
     pub(in crate::branches) fn list_schema_changes(
         self,
@@ -106,7 +121,7 @@ fn has_equal_key_types(old: &TableSchema, new: &TableSchema) -> bool {
 /// Returns the position of the old column that each new column is compared with: for a key column
 /// its own position, for another the column of its name, or else itself under a name that is gone.
 fn match_columns(old: &TableSchema, new: &TableSchema) -> Vec<Option<usize>> {
-    if old.columns == new.columns {
+    if std::ptr::eq(old, new) || old.columns == new.columns {
         return (0..new.columns.len()).map(Some).collect();
     }
     let [old_positions, new_positions] = [old, new].map(|table| {

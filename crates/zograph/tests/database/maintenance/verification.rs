@@ -38,13 +38,18 @@ impl Evaluator for BreakingEvaluator {
 async fn list_problems_after_write(
     cluster: &Cluster,
     writer: &Process,
-    payload: &'static str,
+    (branch, payload): (&str, &'static str),
 ) -> Vec<String> {
     writer.database.close().await;
     let store = writer.database.store().clone();
     let node = Node::new(store, Arc::new(BreakingEvaluator), NodeOptions::default());
     let write = Write { write_id: "w".to_owned(), payload: payload.into(), ..Write::default() };
-    node.get_branch("main").unwrap().write(write).await.unwrap();
+    let handle = node.get_branch(branch).unwrap();
+    handle.write(write).await.unwrap();
+    if branch != "main" {
+        // Only a table that has no rows in memory can share its check with another branch.
+        handle.checkpoint().await.unwrap();
+    }
     cluster.start_process().verify_all().await.problems
 }
 
@@ -88,9 +93,16 @@ async fn broken_directions_endpoints_and_indexes_are_named() {
         ("incoming", "is missing from, or differs in, the incoming direction"),
         ("index", "is missing from, or differs in, index \"size\""),
     ] {
-        let (cluster, writer) = create_graph().await;
-        let problems = list_problems_after_write(&cluster, &writer, payload).await;
-        assert!(problems.len() == 1 && problems[0].contains(expected), "{payload}: {problems:?}");
+        for branch in ["main", "second"] {
+            let (cluster, writer) = create_graph().await;
+            for name in ["first", "second", "third"] {
+                writer.fork(name, "main").await;
+            }
+            let problems = list_problems_after_write(&cluster, &writer, (branch, payload)).await;
+            let is_expected =
+                |problem: &str| problem.contains(expected) && problem.contains(branch);
+            assert!(problems.len() == 1 && is_expected(&problems[0]), "{payload}: {problems:?}");
+        }
     }
 }
 
@@ -105,7 +117,7 @@ async fn a_row_without_its_owner_is_named() {
             json!([note, upsert_file("a", 1), upsert("Note", json!({"file": "a"}))]),
         )
         .await;
-    let problems = list_problems_after_write(&cluster, &writer, "from").await;
+    let problems = list_problems_after_write(&cluster, &writer, ("main", "from")).await;
     assert!(problems.len() == 1 && problems[0].contains("has no owner"), "{problems:?}");
 }
 

@@ -15,12 +15,13 @@ import statistics
 import subprocess
 import tempfile
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
 Rows = list[list[Any]]
-RunQuery = Callable[[str, str], Rows]
+RunQuery = Callable[[str, dict[str, Any]], Rows]
 
 RUN_COUNT = 3
 TABLES = ("Symbol", "Calls")
@@ -44,8 +45,8 @@ class Connection:
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self.reader = self.socket.makefile("rb")
 
-    def run_query(self, text: str, key: str) -> Rows:
-        request = {"query": text, "parameters": {"id": key}, "version": self.version}
+    def run_query(self, text: str, parameters: dict[str, Any]) -> Rows:
+        request = {"query": text, "parameters": parameters, "version": self.version}
         body = json.dumps(request).encode()
         head = b"POST /v1/query HTTP/1.1\r\nhost: 127.0.0.1\r\ncontent-type: application/json\r\n"
         self.socket.sendall(b"%bcontent-length: %d\r\n\r\n%b" % (head, len(body), body))
@@ -58,6 +59,22 @@ class Connection:
             raise RuntimeError(response["error"])
         rows: Rows = response["rows"]
         return rows
+
+
+@contextmanager
+def start_server(executable: str, store: str, thread_count: int) -> Iterator[int]:
+    """Yields the port of a new server."""
+    command = [executable, "serve", "--store", store, "--threads", str(thread_count)]
+    command += ["--listen", "127.0.0.1:0", "--exit-on-stdin-close", "--log-level", "warn"]
+    with subprocess.Popen(
+        command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
+    ) as server:
+        address = re.search(
+            r"127\.0\.0\.1:(\d+)", server.stdout.readline() if server.stdout else ""
+        )
+        if address is None:
+            raise SystemExit("the server did not start")
+        yield int(address[1])
 
 
 def write_graph(directory: Path, node_count: int, generator: random.Random) -> list[str]:
@@ -93,7 +110,7 @@ def load_kuzu(directory: Path, thread_count: int) -> tuple[RunQuery, float]:
     for table in TABLES:
         connection.execute(f"COPY {table} FROM '{directory / table}.csv' (header=true)")
     duration_s = time.perf_counter() - start_time
-    return lambda text, key: connection.execute(text, {"id": key}).get_all(), duration_s
+    return lambda text, parameters: connection.execute(text, parameters).get_all(), duration_s
 
 
 def load_zograph(executable: str, directory: Path, thread_count: int) -> tuple[int, float]:
@@ -110,11 +127,11 @@ def load_zograph(executable: str, directory: Path, thread_count: int) -> tuple[i
 def measure_queries(run_query: RunQuery, text: str, keys: list[str]) -> tuple[float, list[Rows]]:
     """Returns the median time in milliseconds, and the sorted answers, after one warming pass."""
     for key in keys:
-        run_query(text, key)
+        run_query(text, {"id": key})
     times_ms, answers = [], []
     for key in keys:
         start_time = time.perf_counter()
-        rows = run_query(text, key)
+        rows = run_query(text, {"id": key})
         times_ms.append(1000 * (time.perf_counter() - start_time))
         answers.append(sorted(rows))
     return statistics.median(times_ms), answers
@@ -148,23 +165,9 @@ def main() -> None:
             run_kuzu_query, kuzu_s = load_kuzu(directory, arguments.threads)
             ratio = zograph_s / kuzu_s
             print(f"import: zograph {zograph_s:.2f} s, Kuzu {kuzu_s:.2f} s, ratio {ratio:.2f}")
-        command = [arguments.executable, "serve", "--store", str(directory / "zograph")]
-        command += [
-            "--listen",
-            "127.0.0.1:0",
-            "--threads",
-            str(arguments.threads),
-            "--exit-on-stdin-close",
-        ]
-        with subprocess.Popen(
-            command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
-        ) as server:
-            address = re.search(
-                r"127\.0\.0\.1:(\d+)", server.stdout.readline() if server.stdout else ""
-            )
-            if address is None:
-                raise SystemExit("the server did not start")
-            connection = Connection(int(address[1]), version)
+        store = str(directory / "zograph")
+        with start_server(arguments.executable, store, arguments.threads) as port:
+            connection = Connection(port, version)
             compare_systems([connection.run_query, run_kuzu_query], keys, generator)
 
 

@@ -14,7 +14,7 @@ use crate::alter::apply_schema_statement;
 use crate::bind::bind_plan;
 use crate::catalog::Catalog;
 use crate::error::{Reason, Result};
-use crate::execute::{RowBatch, RowSink, State};
+use crate::execute::{ExecutionMode, RowBatch, RowSink, State};
 use crate::function::procedure::{Procedure, list_builtin_procedures};
 use crate::limits::{Limits, MEBIBYTE};
 use crate::memory::Memory;
@@ -40,11 +40,13 @@ const MAX_BLOCKING_COMPILATIONS: usize = 2;
 pub struct EngineOptions {
     /// The procedures that `CALL` can run.
     pub procedures: Vec<Arc<Procedure>>,
+    /// How reads run.
+    pub execution_mode: ExecutionMode,
 }
 
 impl Default for EngineOptions {
     fn default() -> Self {
-        Self { procedures: list_builtin_procedures() }
+        Self { procedures: list_builtin_procedures(), execution_mode: ExecutionMode::default() }
     }
 }
 
@@ -231,13 +233,14 @@ impl Engine {
             let start_time_ms = tables.store().runtime().read_wall_clock_ms();
             let mut state = State::new(values, memory, seed, profiled_count, start_time_ms);
             state.sink = sink;
+            state.enable_batches(&plan, self.options.execution_mode);
             let rows = state.run_plan(&plan, graph, limits).await?;
             if mode == Mode::Rows {
                 return Ok(QueryOutput { columns: plan.query.columns.clone(), rows });
             }
-            profiles = state.list_operator_profiles();
+            profiles = state.take_profile();
         }
-        let (columns, rows) = describe_plan(&plan, &statement.text, profiles.as_deref());
+        let (columns, rows) = describe_plan(&plan, &statement.text, profiles.as_ref());
         Ok(QueryOutput { columns, rows })
     }
 

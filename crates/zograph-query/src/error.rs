@@ -95,6 +95,10 @@ impl Reason {
 }
 
 impl QueryError {
+    pub(crate) fn get_code(&self) -> ErrorCode {
+        self.0.error.code
+    }
+
     /// Sets the position unless a nested expression already did.
     pub(crate) fn with_span(mut self, span: Span) -> Self {
         self.0.offset.get_or_insert(span.start);

@@ -7,6 +7,7 @@
 mod alter;
 mod bind;
 mod catalog;
+mod columnar;
 mod engine;
 mod error;
 mod execute;
@@ -22,7 +23,7 @@ mod value;
 
 pub use alter::MAX_INLINE_INDEX_ROWS;
 pub use engine::{Engine, EngineOptions, QueryOutput, Statement};
-pub use execute::RowBatch;
+pub use execute::{ExecutionMode, RowBatch};
 pub use function::procedure::{Procedure, ProcedureBody};
 pub use limits::Limits;
 pub use parameters::Parameters;

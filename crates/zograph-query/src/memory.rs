@@ -62,6 +62,11 @@ impl Reservation {
         Ok(())
     }
 
+    pub(crate) fn resize(&mut self, byte_count: usize) -> Result<()> {
+        self.shrink(self.byte_count.saturating_sub(byte_count));
+        self.grow(byte_count - self.byte_count)
+    }
+
     pub(crate) fn shrink(&mut self, byte_count: usize) {
         let byte_count = byte_count.min(self.byte_count);
         self.byte_count -= byte_count;

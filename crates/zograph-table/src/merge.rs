@@ -157,7 +157,8 @@ impl TableStore {
         self.split_range(runs, KeyRange::all(), rows_per_part).await
     }
 
-    async fn split_range(
+    /// Like [`split_runs`](Self::split_runs), for the keys in `range`.
+    pub async fn split_range(
         &self,
         runs: &[Run],
         range: KeyRange,

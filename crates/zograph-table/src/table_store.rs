@@ -1,7 +1,8 @@
 //! [`TableStore`] and its loads from the object store into the cache.
 
+use std::any::Any;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use zograph_store::{Runtime, Store, decode_object};
 
@@ -61,6 +62,7 @@ pub(crate) struct TableStoreState {
     disk_cache: Option<DiskCache>,
     pub options: TableOptions,
     pub memory: MemoryBudget,
+    extension: OnceLock<Arc<dyn Any + Send + Sync>>,
 }
 
 /// Reads and writes runs in a [`Store`] through one bounded cache. Clones share the cache.
@@ -90,7 +92,15 @@ impl TableStore {
         let memory_bytes =
             options.memory_bytes.unwrap_or_else(|| compute_default_memory_bytes(cache_bytes));
         let memory = MemoryBudget::for_process(memory_bytes, cache_bytes);
-        Self(Arc::new(TableStoreState { store, cache, disk_cache, options, memory }))
+        let extension = OnceLock::new();
+        Self(Arc::new(TableStoreState { store, cache, disk_cache, options, memory, extension }))
+    }
+
+    /// Returns the value that a higher layer keeps with these tables, such as a cache of what it
+    /// derives from them. The first call creates it, and every call must name the same type.
+    pub fn get_extension<T: Any + Send + Sync>(&self, create: impl FnOnce() -> T) -> Arc<T> {
+        let extension = Arc::clone(self.0.extension.get_or_init(|| Arc::new(create())));
+        extension.downcast().unwrap_or_else(|_| panic!("the extension has another type"))
     }
 
     /// The underlying object store.

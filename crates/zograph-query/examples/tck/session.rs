@@ -65,7 +65,7 @@ fn infer_schema_changes(error: &Error) -> Option<Vec<String>> {
 
 impl Session {
     pub(crate) fn new(procedures: Vec<Arc<Procedure>>) -> Self {
-        let options = EngineOptions { procedures };
+        let options = EngineOptions { procedures, ..EngineOptions::default() };
         let runtime = Runtime::seeded(1);
         let snapshot = Snapshot::empty(TableStore::new(Store::in_memory(runtime.clone()), 1 << 20));
         Self { engine: Engine::new(options), snapshot, runtime }

@@ -9,7 +9,7 @@ use crate::function::aggregate::AggregateFunction;
 use crate::parse::ast::{self, Expr, ExprKind, Span};
 use crate::plan::counting::count_last_hop;
 use crate::plan::order::ignore_duplicates;
-use crate::plan::{Aggregate, Expression, Operator, Slot, Step};
+use crate::plan::{Aggregate, Expression, GroupOrder, Operator, Slot, Step};
 use crate::types::Type;
 
 /// The aggregates that a projection has so far.
@@ -77,7 +77,11 @@ impl Binder<'_> {
         if !self.has_delete {
             count_last_hop(operators, &keys, &mut aggregates, &mut self.allocator);
         }
-        self.add_operator(operators, Step::Aggregate { keys, aggregates }, span);
+        self.add_operator(
+            operators,
+            Step::Aggregate { keys, aggregates, order: GroupOrder::FirstRow },
+            span,
+        );
         self.add_projection(results, span, operators);
         Ok(())
     }

@@ -86,6 +86,7 @@ impl Binder<'_> {
             Expression::from_operation(Operation::Call(function), operands, value_type, span);
         if call.is_call("rand") {
             self.random_call = Some(call.clone());
+            self.allocator.has_random_call = true;
         }
         Ok(call)
     }

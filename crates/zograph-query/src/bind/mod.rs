@@ -25,6 +25,7 @@ use crate::limits::MAX_PIPELINE_OPERATORS;
 use crate::parameters::ParameterUse;
 use crate::parse::Syntax;
 use crate::parse::ast::{self, ClauseKind, Span};
+use crate::plan::grouping::order_groups;
 use crate::plan::{Allocator, Branch, Expression, Operator, Plan, Query, Slot, Step, plan_pattern};
 use crate::types::{Kinds, Type};
 
@@ -96,11 +97,14 @@ pub(crate) fn bind_plan(
         pipeline_depth: 0,
         has_delete: false,
     };
-    let query = binder.bind_query(query, false)?;
+    let mut query = binder.bind_query(query, false)?;
     let Binder { mut allocator, parameters, row_counts, read_slots, .. } = binder;
     read_slots.into_iter().for_each(|slot| allocator.slots[slot].is_referenced = true);
     let mut operators = query.branches.iter().flat_map(|branch| &branch.operators);
     let is_write = operators.any(|operator| matches!(operator.step, Step::Write(_)));
+    for branch in query.branches.iter_mut().filter(|_| !is_write) {
+        order_groups(&mut branch.operators, catalog);
+    }
     Ok(Plan { catalog: Arc::clone(catalog), query, allocator, parameters, row_counts, is_write })
 }
 

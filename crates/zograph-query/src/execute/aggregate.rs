@@ -1,4 +1,4 @@
-//! Grouping and duplicate removal. Groups are returned in the order of their first rows.
+//! Grouping and duplicate removal.
 //!
 //! The tables are `IndexMap`s also because those store hashes: growing one, which cannot yield,
 //! hashes no key again.
@@ -6,13 +6,15 @@
 use async_fn_stream::try_fn_stream;
 use futures::{StreamExt, TryStreamExt};
 use indexmap::{IndexMap, IndexSet};
+use itertools::Itertools;
 use smallvec::SmallVec;
 
+use super::sort::RUN_ROWS;
 use super::{Execution, Row, Rows};
 use crate::error::{Result, WithSpan};
 use crate::function::aggregate::Accumulator;
 use crate::memory::Reservation;
-use crate::plan::{Aggregate, Slot};
+use crate::plan::{Aggregate, GroupOrder, Slot};
 use crate::value::{CompactId, GroupKey, Value};
 
 /// The bytes of a hash table entry besides its values.
@@ -83,6 +85,7 @@ impl<'a> Execution<'a> {
         mut input: Rows<'a>,
         keys: &'a [Slot],
         aggregates: &'a [Aggregate],
+        order: GroupOrder,
         template: Row,
     ) -> Rows<'a> {
         try_fn_stream(move |output| async move {
@@ -123,9 +126,7 @@ impl<'a> Execution<'a> {
                         {
                             continue;
                         }
-                        let is_first_extreme =
-                            matches!(accumulator, Accumulator::Extreme(Value::Null));
-                        if aggregate.function.retains_values() || is_first_extreme {
+                        if accumulator.retains_next_value(aggregate.function) {
                             reservation.grow(self.state.memory.track_value(value)?)?;
                         }
                     }
@@ -140,7 +141,24 @@ impl<'a> Execution<'a> {
                 }
             }
             drop(seen);
-            for (key, accumulators) in groups {
+            // A sort cannot yield, so the groups are sorted in runs and merged.
+            let (mut groups, mut runs) = (groups.into_iter(), Vec::new());
+            let is_sorted = order == GroupOrder::Key;
+            while groups.len() > 0 {
+                let mut run = groups
+                    .by_ref()
+                    .take(if is_sorted { RUN_ROWS } else { usize::MAX })
+                    .collect_vec();
+                if is_sorted {
+                    run.sort_unstable_by(|left, right| left.0.compare(&right.0));
+                }
+                self.state.scheduler.add_work_and_yield(2 * run.len()).await;
+                runs.push(run);
+            }
+            drop(groups);
+            let is_less =
+                |left: &(GroupKey, _), right: &(GroupKey, _)| left.0.compare(&right.0).is_lt();
+            for (key, accumulators) in runs.into_iter().kmerge_by(is_less) {
                 self.state.scheduler.add_work_and_yield(1).await;
                 let mut row = template.clone();
                 keys.iter().zip(key.0).for_each(|(&slot, value)| row[slot] = value);

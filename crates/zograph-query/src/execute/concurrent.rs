@@ -27,6 +27,11 @@ const MAX_PREFETCHED_ROWS: usize = 64;
 /// several KiB, so a long pipeline continues on a new stack when less than this is left.
 const MIN_STACK_BYTES: usize = 768 << 10;
 
+/// Calls `poll` with the stack that an operator and its expressions need.
+pub(super) fn grow_stack<T>(poll: impl FnOnce() -> T) -> T {
+    stacker::maybe_grow(MIN_STACK_BYTES, 4 * MIN_STACK_BYTES, poll)
+}
+
 struct Concurrent<'a, F: Future> {
     /// `None` after its end.
     input: Option<BoxStream<'a, F>>,
@@ -41,9 +46,7 @@ impl<F: Future> Stream for Concurrent<'_, F> {
     type Item = F::Output;
 
     fn poll_next(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<F::Output>> {
-        stacker::maybe_grow(MIN_STACK_BYTES, 4 * MIN_STACK_BYTES, || {
-            self.get_mut().poll_output(context)
-        })
+        grow_stack(|| self.get_mut().poll_output(context))
     }
 }
 

@@ -8,7 +8,6 @@ use parking_lot::Mutex;
 use zograph_graph::Direction::Outgoing;
 
 use super::expand::EdgeSelection;
-use super::operation::list_relationships;
 use super::{Execution, Row, Rows};
 use crate::error::Result;
 use crate::memory::Reservation;
@@ -30,7 +29,7 @@ impl<'a> Execution<'a> {
             async move {
                 let origin = row[count.hop.origin].to_node()?;
                 let mut edge_count = self.get_degree(&count.hop, origin, &cache).await?;
-                let excluded = count.excluded.iter().flat_map(|&it| list_relationships(&row[it]));
+                let excluded = count.excluded.iter().flat_map(|&it| row[it].as_elements());
                 for relationship in excluded.filter_map(Value::as_entity) {
                     let is_counted = is_followed(&count.hop, origin, relationship)?;
                     edge_count = edge_count.saturating_sub(is_counted.into());

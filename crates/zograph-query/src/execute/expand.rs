@@ -6,7 +6,6 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt};
 use zograph_graph::Direction;
 
-use super::operation::list_relationships;
 use super::{Execution, Items, Row, Rows, stream_items};
 use crate::error::Result;
 use crate::plan::{Endpoints, Hop, KeyAccess, KeyOrder};
@@ -117,7 +116,7 @@ impl<'a> Execution<'a> {
             None => _ = value.to_relationship()?,
         }
         let (mut pairs, mut seen) = (Vec::new(), HashSet::new());
-        for relationship in list_relationships(value) {
+        for relationship in value.as_elements() {
             let relationship = relationship.to_relationship()?;
             let is_repeated = endpoints.length.is_some() && !seen.insert(relationship.get_id());
             if is_repeated || !endpoints.tables.contains(&relationship.table.position) {

@@ -6,7 +6,6 @@
 //! convert the scanned values or fail.
 
 use std::collections::HashMap;
-use std::hash::{BuildHasher, Hash, Hasher, RandomState};
 use std::sync::Arc;
 use std::task::Poll;
 
@@ -15,32 +14,17 @@ use futures::channel::oneshot;
 use futures::future::Shared;
 use futures::stream::{self, FuturesUnordered};
 use futures::{FutureExt, StreamExt, TryStreamExt};
-use indexmap::IndexMap;
 use parking_lot::Mutex;
 
+use super::join_table::JoinTable;
 use super::{Execution, Row, Rows};
 use crate::error::Result;
-use crate::memory::Reservation;
 use crate::plan::Join;
-use crate::value::{CompactId, Domain, Entity, Value, hash_value};
-
-/// The bytes of a distinct hash in [`JoinTable::chains`].
-const CHAIN_BYTES: usize = 32;
-
-struct JoinTable {
-    hasher: RandomState,
-    /// The domain of all values of each key; `None` if all are null.
-    domains: Vec<Option<Domain>>,
-    /// The indexes of the first and the last entry with a hash.
-    chains: IndexMap<u64, (u32, u32)>,
-    /// Each scanned row, with the index of the next one that has its hash.
-    entries: Vec<(CompactId, Option<u32>)>,
-    reservation: Reservation,
-}
+use crate::value::{CompactId, Entity, Value};
 
 /// The sender is dropped if there can be no table.
-type TableSender = oneshot::Sender<Arc<JoinTable>>;
-type PendingTable = Shared<oneshot::Receiver<Arc<JoinTable>>>;
+type TableSender = oneshot::Sender<Arc<JoinTable<CompactId>>>;
+type PendingTable = Shared<oneshot::Receiver<Arc<JoinTable<CompactId>>>>;
 
 /// The hash tables of the running pipeline. They are absent while a clause writes.
 #[derive(Default)]
@@ -83,16 +67,6 @@ impl Drop for RegistryGuard<'_> {
     }
 }
 
-/// Hashes `value` so that the values of one domain that are equal have one hash. Returns false if
-/// `value` equals nothing.
-fn hash_key(value: &Value, hasher: &mut impl Hasher) -> bool {
-    match value.get_instant() {
-        Some(instant) => instant.hash(hasher),
-        None => hash_value(value, hasher),
-    }
-    !value.is_null() && !matches!(value, Value::Float(float) if float.is_nan())
-}
-
 impl<'a> Execution<'a> {
     /// Builds the hash tables that the operators of the outermost pipeline `rows` request. No
     /// operator builds one itself: it might not be polled again while others wait for the table.
@@ -127,14 +101,8 @@ impl<'a> Execution<'a> {
     }
 
     /// Returns `None` if the keys cannot be hashed, or the query has too little memory left.
-    async fn build_join_table(self, join: &'a Join) -> Result<Option<JoinTable>> {
-        let mut table = JoinTable {
-            hasher: RandomState::new(),
-            domains: vec![None; join.keys.len()],
-            chains: IndexMap::new(),
-            entries: Vec::new(),
-            reservation: self.state.memory.create_reservation(),
-        };
+    async fn build_join_table(self, join: &'a Join) -> Result<Option<JoinTable<CompactId>>> {
+        let mut table = JoinTable::new(join.keys.len(), &self.state.memory);
         let execution = self.with_demand(usize::MAX);
         let rows = execution.open_scan(join.slot, &join.accesses, true, self.create_row()).await?;
         let mut rows = execution.map_items(rows, move |mut row| async move {
@@ -145,33 +113,11 @@ impl<'a> Execution<'a> {
             Ok(Some((CompactId::new(row[join.slot].to_entity()?), values)))
         });
         while let Some((id, values)) = rows.try_next().await? {
-            let (mut hasher, mut can_match) = (table.hasher.build_hasher(), true);
-            for (value, domain) in values.iter().zip(&mut table.domains) {
-                // The comparison of lists and maps converts each pair of elements separately.
-                let is_nested = matches!(value, Value::List(_) | Value::Map(_));
-                let own_domain = Domain::from_value(value);
-                if is_nested || !value.is_null() && *domain.get_or_insert(own_domain) != own_domain
-                {
-                    return Ok(None);
-                }
-                self.state.scheduler.add_bytes(value.get_size());
-                can_match &= hash_key(value, &mut hasher);
-            }
-            if !can_match {
-                continue;
-            }
-            if self.state.memory.is_half_used() {
+            self.state.scheduler.add_bytes(values.iter().map(Value::get_size).sum());
+            let id_bytes = id.get_entry_size();
+            if self.state.memory.is_half_used() || !table.insert_row(values, id, id_bytes)? {
                 return Ok(None);
             }
-            let index = table.entries.len() as u32;
-            let (_, last) = table.chains.entry(hasher.finish()).or_insert((index, index));
-            table
-                .reservation
-                .grow(id.get_entry_size() + CHAIN_BYTES * usize::from(*last == index))?;
-            if *last != index {
-                table.entries[std::mem::replace(last, index) as usize].1 = Some(index);
-            }
-            table.entries.push((id, None));
         }
         Ok(Some(table))
     }
@@ -181,24 +127,16 @@ impl<'a> Execution<'a> {
     async fn probe_table(
         self,
         join: &'a Join,
-        table: &JoinTable,
+        table: &JoinTable<CompactId>,
         row: &mut Row,
     ) -> Option<Option<u32>> {
-        let (mut hasher, mut can_match) = (table.hasher.build_hasher(), true);
-        for (key, &domain) in join.keys.iter().zip(&table.domains) {
+        let mut values = Vec::with_capacity(join.keys.len());
+        for key in &join.keys {
             let value = self.evaluate(&key.probe, row).await.ok()?;
-            let Some(domain) = domain.filter(|_| !value.is_null()) else {
-                can_match = false;
-                continue;
-            };
             self.state.scheduler.add_bytes(value.get_size());
-            let value = key.coercion.convert_operand(1, &value, domain).ok()?;
-            if Domain::from_value(&value) != domain {
-                return None;
-            }
-            can_match &= hash_key(&value, &mut hasher);
+            values.push((value, key.coercion));
         }
-        Some(table.chains.get(&hasher.finish()).filter(|_| can_match).map(|&(first, _)| first))
+        table.find_chain(values)
     }
 
     /// Returns a copy of `row` for each scanned row that can match it.
@@ -208,8 +146,7 @@ impl<'a> Execution<'a> {
             && let Some(mut next_index) = self.probe_table(join, &table, &mut row).await
         {
             let list_matches = std::iter::from_fn(move || {
-                let id;
-                (id, next_index) = table.entries[next_index? as usize].clone();
+                let id = table.advance_chain(&mut next_index)?;
                 let table = &self.plan.catalog.tables[id.get_table()];
                 let mut output = row.clone();
                 output[join.slot] =

@@ -141,20 +141,20 @@ impl<'a> Execution<'a> {
 }
 
 /// A list that fails as soon as it is too large, not when it is complete.
-struct ListBuilder<'a> {
-    values: Vec<Value>,
+pub(super) struct ListBuilder<'a> {
+    pub(super) values: Vec<Value>,
     size: usize,
     memory: &'a Memory,
     reservation: Reservation,
 }
 
 impl<'a> ListBuilder<'a> {
-    fn new(execution: Execution<'a>) -> Self {
+    pub(super) fn new(execution: Execution<'a>) -> Self {
         let memory = &execution.state.memory;
         Self { values: Vec::new(), size: 0, memory, reservation: memory.create_reservation() }
     }
 
-    fn push(&mut self, value: Value) -> Result<()> {
+    pub(super) fn push(&mut self, value: Value) -> Result<()> {
         self.size += value.get_size();
         check_value_size(self.size)?;
         self.reservation.grow(self.memory.track_value(&value)?)?;

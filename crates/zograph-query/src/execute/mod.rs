@@ -1,12 +1,14 @@
 //! Execution of plans.
 
 mod aggregate;
+mod batch;
 mod concurrent;
 mod degree;
 mod evaluate;
 mod expand;
 mod index_scan;
 mod join;
+mod join_table;
 mod loops;
 mod operation;
 mod pipeline;
@@ -30,6 +32,8 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
+use batch::BatchContext;
+pub use batch::ExecutionMode;
 use concurrent::{Items, stream_items};
 use join::JoinTables;
 use parking_lot::Mutex;
@@ -46,7 +50,7 @@ use crate::error::{Reason, Result, WithSpan};
 use crate::limits::Limits;
 use crate::memory::Memory;
 use crate::plan::Plan;
-use crate::plan::explain::OperatorProfile;
+use crate::plan::explain::RunProfile;
 use crate::value::{Entity, EntityId, EntityRow, Value};
 
 /// One value per slot of the plan.
@@ -60,7 +64,7 @@ type Changes = HashMap<EntityId, Option<Arc<EntityRow>>>;
 /// What the operators of one run share.
 pub(crate) struct State {
     parameters: Vec<Value>,
-    memory: Memory,
+    memory: Arc<Memory>,
     scheduler: Scheduler,
     seed: u64,
     random_count: AtomicU64,
@@ -72,6 +76,8 @@ pub(crate) struct State {
     start_time_ms: u64,
     /// Receives all but the last rows of a streamed result.
     pub(crate) sink: Option<RowSink>,
+    /// Present if a read may change to batches.
+    batches: Option<BatchContext>,
 }
 
 /// The context of every operator and expression.
@@ -90,14 +96,14 @@ struct Execution<'a> {
 impl State {
     pub(crate) fn new(
         parameters: Vec<Value>,
-        memory: Memory,
+        memory: impl Into<Arc<Memory>>,
         seed: u64,
         profiled_operator_count: Option<usize>,
         start_time_ms: u64,
     ) -> Self {
         Self {
             parameters,
-            memory,
+            memory: memory.into(),
             scheduler: Scheduler::default(),
             seed,
             random_count: AtomicU64::new(0),
@@ -106,11 +112,30 @@ impl State {
             profiler: profiled_operator_count.map(Profiler::new),
             start_time_ms,
             sink: None,
+            batches: None,
         }
     }
 
-    pub(crate) fn list_operator_profiles(&self) -> Option<Vec<OperatorProfile>> {
-        self.profiler.as_ref().map(Profiler::list_operators)
+    /// Lets a run of `plan` use batches. Its transaction must have no writes.
+    pub(crate) fn enable_batches(&mut self, plan: &Arc<Plan>, mode: ExecutionMode) {
+        let create = || BatchContext { plan: Arc::clone(plan), mode, profiles: Mutex::default() };
+        self.batches = (!plan.is_write && mode != ExecutionMode::Rows).then(create);
+    }
+
+    /// Returns the state of a worker of this run, which shares its memory limit.
+    fn fork(&self) -> Self {
+        Self::new(
+            self.parameters.clone(),
+            Arc::clone(&self.memory),
+            self.seed,
+            None,
+            self.start_time_ms,
+        )
+    }
+
+    pub(crate) fn take_profile(self) -> Option<RunProfile> {
+        let programs = self.batches.map(|it| it.profiles.into_inner()).unwrap_or_default();
+        Some(RunProfile { operators: self.profiler?.list_operators(), programs })
     }
 
     /// Runs `plan` and returns its rows. The caller finishes `graph` if the plan writes.
@@ -133,7 +158,13 @@ impl State {
         writer.row_counts = writer.get_execution().evaluate_row_counts().await?;
         let mut result =
             ResultBuilder::new(plan.query.is_distinct, limits.result_bytes, &self.memory);
-        for branch in &plan.query.branches {
+        for (index, branch) in plan.query.branches.iter().enumerate() {
+            if let Some(context) = &self.batches {
+                let execution = writer.get_execution();
+                let rows = execution.run_read_branch(context, index);
+                result.add_rows(execution, rows, &branch.outputs).await?;
+                continue;
+            }
             let outer = writer.get_execution().create_row();
             let input = writer.apply_writes(&branch.operators, &outer).await?;
             let execution = writer.get_execution();
@@ -189,6 +220,11 @@ impl Execution<'_> {
     async fn find_row(self, entity: &Entity) -> Result<Option<Arc<EntityRow>>> {
         if let Some(row) = self.find_change(entity).or_else(|| entity.row.get().map(Some)) {
             return Ok(row.cloned());
+        }
+        let positions = 0..entity.table.columns.len();
+        if let Some(values) = positions.map(|position| entity.find_column(position)).collect() {
+            let row = EntityRow::from_values(values, &self.state.memory)?;
+            return Ok(Some(Arc::clone(entity.row.get_or_init(|| row))));
         }
         let value = match &entity.encoded_row {
             Some(row) => Some(row.value.clone()),

@@ -18,15 +18,6 @@ use crate::value::operators::{
 };
 use crate::value::{Entity, EntityRow, Entries, Path, Value};
 
-/// Lists the relationships in the slot of a link: one, or a list.
-pub(super) fn list_relationships(value: &Value) -> &[Value] {
-    match value {
-        Value::List(list) => list,
-        Value::Null => &[],
-        single => std::slice::from_ref(single),
-    }
-}
-
 impl Execution<'_> {
     /// Returns the row of `entity` if it needs no read.
     fn find_loaded_row<'e>(&'e self, entity: &'e Entity) -> Option<Result<&'e EntityRow>> {
@@ -55,6 +46,9 @@ impl Execution<'_> {
                 }))
             }
             (None, None) => Some(Ok(Value::Null)),
+            (None, Some(position)) if let Some(value) = entity.find_column(position) => {
+                Some(Ok(value))
+            }
             (None, Some(position)) => {
                 let value = match &entity.encoded_row {
                     Some(row) => &row.value[..],
@@ -242,7 +236,7 @@ impl Execution<'_> {
             return Ok(Value::Null);
         }
         let relationships: Vec<_> =
-            elements[1..].iter().flat_map(list_relationships).cloned().collect();
+            elements[1..].iter().flat_map(Value::as_elements).cloned().collect();
         let mut current = Arc::clone(elements[0].to_node()?);
         let mut nodes = vec![elements[0].clone()];
         for relationship in &relationships {
@@ -256,7 +250,7 @@ impl Execution<'_> {
 }
 
 fn are_disjoint(values: &[Value]) -> bool {
-    let list = |value| list_relationships(value).iter().filter_map(Value::as_entity);
+    let list = |value| Value::as_elements(value).iter().filter_map(Value::as_entity);
     let mut others = values[1..].iter().flat_map(list);
     match &values[0] {
         Value::Relationship(own) => !others.any(|other| other.is_same(own)),

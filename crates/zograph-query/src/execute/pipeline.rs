@@ -11,7 +11,8 @@ use crate::plan::{Expression, Operator, Slot, Step};
 use crate::value::Value;
 
 /// The rows up to which the alternatives of a choice are counted, round by round.
-const SAMPLE_ROW_COUNTS: [usize; 3] = [16, 256, 4_096];
+const SAMPLE_ROW_COUNTS: [usize; 3] = [16, 256, MAX_SAMPLE_ROW_COUNT];
+pub(super) const MAX_SAMPLE_ROW_COUNT: usize = 4_096;
 
 impl<'a> Execution<'a> {
     /// Chains the `operators` of a branch that are between two writes.
@@ -56,7 +57,7 @@ impl<'a> Execution<'a> {
     }
 
     /// Returns the rows that `step` skips, and the rows that it takes from its input at most.
-    fn get_slice_bounds(self, step: &Step) -> Option<(usize, usize)> {
+    pub(super) fn get_slice_bounds(self, step: &Step) -> Option<(usize, usize)> {
         let Step::Slice { skip, limit } = step else { return None };
         let skip = skip.map_or(0, |position| self.row_counts[position]);
         Some((
@@ -65,7 +66,7 @@ impl<'a> Execution<'a> {
         ))
     }
 
-    fn compute_demand(self, later_operators: &[Operator]) -> usize {
+    pub(super) fn compute_demand(self, later_operators: &[Operator]) -> usize {
         let demands = later_operators.iter().find_map(|operator| match &operator.step {
             Step::Sort(_) | Step::Aggregate { .. } => Some(usize::MAX),
             step => Some(self.get_slice_bounds(step)?.1),
@@ -129,10 +130,11 @@ impl<'a> Execution<'a> {
                 })
             }
             Step::Subquery(call) => self.call_subquery(call, input),
-            Step::Aggregate { keys, aggregates } => self.aggregate_rows(
+            Step::Aggregate { keys, aggregates, order } => self.aggregate_rows(
                 input,
                 keys,
                 aggregates,
+                *order,
                 outer.cloned().unwrap_or_else(|| self.create_row()),
             ),
             Step::Distinct(slots) => self.remove_duplicates(input, slots),

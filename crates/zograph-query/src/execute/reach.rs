@@ -21,10 +21,41 @@ const FRONTIER_CHUNK_LENGTH: usize = 8_192;
 
 /// How the search first reached a node.
 #[derive(Clone, Copy)]
-struct Visit {
-    distance: u32,
+pub(super) struct Visit {
+    pub(super) distance: u32,
     /// The index of the second node on the path; 0 for the origin.
     subtree: u32,
+}
+
+impl Visit {
+    pub(super) const ORIGIN: Self = Self { distance: 0, subtree: 0 };
+
+    /// Returns the visit of a neighbor of this node, which has `own_index`. `new_index` is the index
+    /// that the neighbor gets if it is new.
+    pub(super) fn extend(self, own_index: usize, new_index: usize) -> Self {
+        let subtree = if own_index == 0 { new_index as u32 } else { self.subtree };
+        Self { distance: self.distance + 1, subtree }
+    }
+
+    /// Returns whether this visit, from the node at `parent` to one that has had `earlier`, closes a
+    /// cycle through the origin.
+    pub(super) fn closes_cycle(
+        self,
+        parent: usize,
+        (index, earlier): (usize, Self),
+        is_undirected: bool,
+        max_length: usize,
+    ) -> bool {
+        // Without a direction, a cycle through the origin is a loop at it or joins two subtrees.
+        // Its other edges were followed first, so none is followed back.
+        match is_undirected {
+            false => index == 0,
+            true => {
+                (parent == 0 || index > 0 && earlier.subtree != self.subtree)
+                    && (self.distance + earlier.distance) as usize <= max_length
+            }
+        }
+    }
 }
 
 /// One breadth-first search.
@@ -114,8 +145,7 @@ impl<'a> Execution<'a> {
             }
             let mut needs_cycle = !includes_empty_path && is_target(&origin);
             let mut reservation = self.state.memory.create_reservation();
-            let mut visits =
-                IndexMap::from([(CompactId::new(&origin), Visit { distance: 0, subtree: 0 })]);
+            let mut visits = IndexMap::from([(CompactId::new(&origin), Visit::ORIGIN)]);
             let mut next_index = 0;
             while let Some(distance) = visits.get_index(next_index).map(|(_, it)| it.distance)
                 && (distance as usize) < max_length
@@ -140,11 +170,10 @@ impl<'a> Execution<'a> {
                     }
                     let id = CompactId::new(&node);
                     let (byte_count, node_count) = (id.get_entry_size(), visits.len());
-                    let subtree =
-                        if parent == 0 { node_count as u32 } else { visits[parent].subtree };
+                    let visit = visits[parent].extend(parent, node_count);
                     let entry = visits.entry(id);
                     let index = entry.index();
-                    let visit = *entry.or_insert(Visit { distance: distance + 1, subtree });
+                    let earlier = *entry.or_insert(visit);
                     if index == node_count {
                         reservation.grow(byte_count)?;
                         if is_target(&node) {
@@ -152,15 +181,9 @@ impl<'a> Execution<'a> {
                         }
                         continue;
                     }
-                    // Without a direction, a cycle through the origin is a loop at it or joins two
-                    // subtrees. Its other edges were followed first, so none is followed back.
-                    let closes_cycle = match traversal.hop.is_undirected {
-                        false => index == 0,
-                        true => {
-                            (parent == 0 || index > 0 && visit.subtree != subtree)
-                                && ((distance + visit.distance) as usize) < max_length
-                        }
-                    };
+                    let is_undirected = traversal.hop.is_undirected;
+                    let closes_cycle =
+                        visit.closes_cycle(parent, (index, earlier), is_undirected, max_length);
                     if closes_cycle && std::mem::take(&mut needs_cycle) {
                         output.emit(Arc::clone(&origin)).await;
                     }

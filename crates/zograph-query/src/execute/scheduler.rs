@@ -23,6 +23,8 @@ const BYTES_PER_WORK_UNIT: usize = 256;
 pub(crate) struct Scheduler {
     /// The work since the query was last polled. One task updates it, so it needs no atomic add.
     work_units: AtomicUsize,
+    /// The work before that.
+    earlier_work_units: AtomicUsize,
     /// The futures that wait in all [`super::concurrent`] queues.
     pub(super) queued_count: AtomicUsize,
     /// The time from which the time limit counts, if that is not the start of the query.
@@ -32,6 +34,10 @@ pub(crate) struct Scheduler {
 impl Scheduler {
     pub(super) fn add_work(&self, work_units: usize) {
         self.work_units.store(self.work_units.load(Relaxed) + work_units, Relaxed);
+    }
+
+    pub(super) fn get_total_work(&self) -> usize {
+        self.earlier_work_units.load(Relaxed) + self.work_units.load(Relaxed)
     }
 
     pub(super) fn add_bytes(&self, byte_count: usize) {
@@ -60,17 +66,25 @@ impl Scheduler {
         *self.timeout_start.lock() = Some(Instant::now() + delay);
     }
 
-    /// Runs `query`, with a new time slice at each poll.
+    /// Runs `work`, with a new time slice at each poll.
+    pub(super) async fn run_in_slices<T>(&self, work: impl Future<Output = T>) -> T {
+        let mut work = pin!(work);
+        let poll_slice = |context: &mut Context<'_>| {
+            self.earlier_work_units.store(self.get_total_work(), Relaxed);
+            self.work_units.store(0, Relaxed);
+            work.as_mut().poll(context)
+        };
+        poll_fn(poll_slice).await
+    }
+
+    /// Runs `query` in slices, until its time limit.
     pub(super) async fn run_query<T>(
         &self,
         Limits { timeout, counts_queueing, .. }: Limits,
         query: impl Future<Output = Result<T>>,
     ) -> Result<T> {
-        let mut query = pin!(query);
-        let mut sliced = poll_fn(|context| {
-            self.work_units.store(0, Relaxed);
-            query.as_mut().poll(context)
-        });
+        let query = pin!(query);
+        let mut sliced = pin!(self.run_in_slices(query));
         let first_start = Instant::now();
         let compute_deadline = || {
             let start = self.timeout_start.lock().unwrap_or(first_start);

@@ -11,7 +11,7 @@ use crate::plan::Slot;
 use crate::value::order_values;
 
 /// The rows sorted in one step. A sort cannot yield, so a large input is sorted in runs and merged.
-const RUN_ROWS: usize = 4_096;
+pub(super) const RUN_ROWS: usize = 4_096;
 
 /// A row, its input position, and the bytes counted for it.
 type Entry = (Row, usize, usize);

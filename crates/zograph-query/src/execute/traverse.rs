@@ -9,7 +9,6 @@ use futures::{Stream, StreamExt, TryStreamExt};
 use indexmap::IndexSet;
 
 use super::expand::{Edge, EdgeSelection};
-use super::operation::list_relationships;
 use super::{Execution, Items, Row, Rows, stream_items};
 use crate::error::Result;
 use crate::plan::{Expression, KeyAccess, Slot, Traversal};
@@ -36,7 +35,7 @@ pub(super) struct FoundPath {
 
 /// Lists the relationships that other links of the pattern have matched in `row`.
 pub(super) fn list_excluded(traversal: &Traversal, row: &Row) -> IndexSet<EntityId> {
-    let excluded = traversal.excluded.iter().flat_map(|&slot| list_relationships(&row[slot]));
+    let excluded = traversal.excluded.iter().flat_map(|&slot| row[slot].as_elements());
     excluded.filter_map(|value| Some(value.as_entity()?.get_id())).collect()
 }
 

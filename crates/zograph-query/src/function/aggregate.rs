@@ -90,7 +90,15 @@ impl Accumulator {
         }
     }
 
+    /// Returns whether the next value will add to the values that the accumulator holds.
+    pub(crate) fn retains_next_value(&self, function: AggregateFunction) -> bool {
+        function.retains_values() || matches!(self, Self::Extreme(Value::Null))
+    }
+
     /// Adds the arguments of one row. The first is not null; `count(*)` has none.
+    ///
+    /// Inlined into a loop over numbers of one type, it reduces to the case of that type.
+    #[inline(always)]
     pub(crate) fn add_row(
         &mut self,
         function: AggregateFunction,
@@ -115,7 +123,10 @@ impl Accumulator {
                 }
             }
             Self::Extreme(extreme) => {
-                let ordering = order_values(&arguments[0], extreme);
+                let ordering = match (&arguments[0], &*extreme) {
+                    (Value::Integer(left), Value::Integer(right)) => left.cmp(right),
+                    (left, right) => order_values(left, right),
+                };
                 let is_new_extreme = if function == AggregateFunction::Minimum {
                     ordering.is_lt()
                 } else {

@@ -200,6 +200,16 @@ impl<'a> Conditions<'a> {
 }
 
 impl KeyAccess {
+    /// Returns the access to all rows of `table`.
+    pub(super) fn from_table(table: usize) -> Self {
+        let order = KeyOrder::Table(Direction::Outgoing);
+        Self { table, order, equalities: Vec::new(), range: Vec::new(), sorted_by: Vec::new() }
+    }
+
+    pub(crate) fn is_full_scan(&self) -> bool {
+        self.equalities.is_empty() && self.range.is_empty()
+    }
+
     pub(super) fn reads_slot(&self, slot: Slot) -> bool {
         let mut conditions = self.equalities.iter().chain(&self.range);
         conditions.any(|(_, condition)| condition.value.reads_slot(|other| other == slot))

@@ -1,9 +1,11 @@
 //! The result of `EXPLAIN` and `PROFILE`: one row per operator, in execution order.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use zograph_graph::Direction;
 
+use super::batch::Program;
 use super::{
     Expression, Hop, KeyAccess, KeyOrder, Kind, Operation, Operator, Plan, Query, Slot, Step, Write,
 };
@@ -23,6 +25,12 @@ pub(crate) struct OperatorProfile {
 }
 
 impl OperatorProfile {
+    pub(crate) fn add(&mut self, other: Self) {
+        self.row_count += other.row_count;
+        self.run_time += other.run_time;
+        self.wait_time += other.wait_time;
+    }
+
     const COLUMNS: [&str; 3] = ["rows", "run_ms", "wait_ms"];
 
     fn list_values(self) -> [Value; 3] {
@@ -31,28 +39,39 @@ impl OperatorProfile {
     }
 }
 
-struct Explainer<'a> {
-    plan: &'a Plan,
+/// What the operators of a plan did in a run, and those of the programs that replaced them.
+pub(crate) struct RunProfile {
+    pub(crate) operators: Vec<OperatorProfile>,
+    pub(crate) programs: Vec<(Arc<Program>, Vec<OperatorProfile>)>,
+}
+
+pub(super) struct Explainer<'a> {
+    pub(super) plan: &'a Plan,
     text: &'a str,
     profiles: Option<&'a [OperatorProfile]>,
     rows: Vec<Vec<Value>>,
 }
 
-/// Returns the columns and rows that describe `plan`, with the operators' `profiles` if it ran.
+/// Returns the columns and rows that describe `plan`, with its `profile` if it ran.
 pub(crate) fn describe_plan(
     plan: &Plan,
     text: &str,
-    profiles: Option<&[OperatorProfile]>,
+    profile: Option<&RunProfile>,
 ) -> (Vec<String>, Vec<Vec<Value>>) {
+    let profiles = profile.map(|profile| profile.operators.as_slice());
     let mut explainer = Explainer { plan, text, profiles, rows: Vec::new() };
     explainer.add_query(&plan.query, 0);
+    for (program, profiles) in profile.into_iter().flat_map(|profile| &profile.programs) {
+        explainer.profiles = Some(profiles);
+        explainer.add_program(program);
+    }
     let measured_columns = profiles.into_iter().flat_map(|_| OperatorProfile::COLUMNS);
     let columns = ["operator", "details"].into_iter().chain(measured_columns);
     (columns.map(str::to_owned).collect(), explainer.rows)
 }
 
 impl Explainer<'_> {
-    fn add_row(&mut self, name: &str, details: &str, depth: usize, id: Option<usize>) {
+    pub(super) fn add_row(&mut self, name: &str, details: &str, depth: usize, id: Option<usize>) {
         let mut row = vec![format!("{}{name}", "  ".repeat(depth)).as_str().into(), details.into()];
         if let Some(profiles) = self.profiles {
             row.extend(id.map_or([const { Value::Null }; 3], |id| profiles[id].list_values()));
@@ -110,7 +129,7 @@ impl Explainer<'_> {
         expression.operands.iter().for_each(|operand| self.add_subqueries(operand, depth));
     }
 
-    fn quote_text(&self, span: crate::parse::ast::Span) -> String {
+    pub(super) fn quote_text(&self, span: crate::parse::ast::Span) -> String {
         let characters = span.get_text(self.text).chars().take(MAX_QUOTED_CHARACTERS);
         characters.collect::<String>().split_whitespace().collect::<Vec<_>>().join(" ")
     }
@@ -135,11 +154,11 @@ impl Explainer<'_> {
         }
     }
 
-    fn format_slot(&self, slot: Slot) -> String {
+    pub(super) fn format_slot(&self, slot: Slot) -> String {
         self.plan.allocator.slots[slot].name.clone().unwrap_or_else(|| format!("#{slot}"))
     }
 
-    fn describe_accesses(&self, accesses: &[KeyAccess]) -> String {
+    pub(super) fn describe_accesses(&self, accesses: &[KeyAccess]) -> String {
         let describe = |access: &KeyAccess| {
             let table = &self.plan.catalog.tables[access.table];
             let order = match access.order {
@@ -174,12 +193,7 @@ impl Explainer<'_> {
                     {
                         "KeyLookup"
                     }
-                    all if all
-                        .iter()
-                        .any(|access| access.equalities.is_empty() && access.range.is_empty()) =>
-                    {
-                        "TableScan"
-                    }
+                    all if all.iter().any(KeyAccess::is_full_scan) => "TableScan",
                     all if all.iter().any(|access| matches!(access.order, KeyOrder::Index(_))) => {
                         "IndexScan"
                     }

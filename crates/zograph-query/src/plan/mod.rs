@@ -5,9 +5,11 @@
 //! changes those, and the same query on the same version must return rows in the same order.
 
 mod access;
+pub(crate) mod batch;
 pub(crate) mod counting;
 pub(crate) mod explain;
 mod expression;
+pub(crate) mod grouping;
 pub(crate) mod order;
 mod pattern;
 mod planner;
@@ -50,6 +52,7 @@ pub(crate) struct Allocator {
     pub(crate) slots: Vec<SlotUsage>,
     pub(crate) operator_count: usize,
     pub(crate) has_join: bool,
+    pub(crate) has_random_call: bool,
 }
 
 impl Allocator {
@@ -144,6 +147,7 @@ pub(crate) enum Step {
     Aggregate {
         keys: Vec<Slot>,
         aggregates: Vec<Aggregate>,
+        order: GroupOrder,
     },
     Distinct(Vec<Slot>),
     /// Each key is a slot and whether it sorts descending.
@@ -240,6 +244,7 @@ impl Traversal {
     }
 }
 
+#[derive(Clone)]
 pub(crate) struct Endpoints {
     pub(crate) relationship: Slot,
     /// The left and right node, each with whether it is bound.
@@ -262,6 +267,18 @@ impl Endpoints {
     }
 }
 
+/// The order in which an aggregation returns its groups.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum GroupOrder {
+    /// That of their first rows. With the other orders, the order of the input has no effect.
+    FirstRow,
+    /// Ascending by their keys.
+    Key,
+    /// A later operator sorts them by keys that include theirs, or ignores their order.
+    Any,
+}
+
+#[derive(Clone)]
 pub(crate) struct Aggregate {
     pub(crate) function: AggregateFunction,
     pub(crate) is_distinct: bool,

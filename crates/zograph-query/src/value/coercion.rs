@@ -89,6 +89,11 @@ impl Coercion {
         Self { converts_strings, is_strict: !classes.contains(&Some(Mixed)) }
     }
 
+    /// Returns the rules for the same operands in the other order.
+    pub(crate) fn swap_operands(self) -> Self {
+        Self { converts_strings: [self.converts_strings[1], self.converts_strings[0]], ..self }
+    }
+
     /// Fails if the operand `side`, of the domain `own`, can neither be compared with a value of
     /// `other` nor be converted.
     pub(crate) fn check_domains(self, side: usize, own: Domain, other: Domain) -> Result<()> {

@@ -169,9 +169,15 @@ fn order_rows(left: &[Value], right: &[Value]) -> Ordering {
 /// Values as a hash key, in which null equals null and `1` equals `1.0`.
 pub(crate) struct GroupKey(pub(crate) Vec<Value>);
 
+impl GroupKey {
+    pub(crate) fn compare(&self, other: &Self) -> Ordering {
+        order_rows(&self.0, &other.0)
+    }
+}
+
 impl PartialEq for GroupKey {
     fn eq(&self, other: &Self) -> bool {
-        order_rows(&self.0, &other.0).is_eq()
+        self.compare(other).is_eq()
     }
 }
 

@@ -9,6 +9,7 @@ use zograph_graph::{Direction, Row};
 
 use super::{Entries, Value};
 use crate::catalog::{Catalog, Table, get_label};
+use crate::columnar::ColumnarGraph;
 use crate::error::Result;
 use crate::memory::{Memory, Reservation};
 
@@ -53,6 +54,8 @@ pub struct Entity {
     pub(crate) row: OnceLock<Arc<EntityRow>>,
     /// The row as a scan found it, from which single columns are decoded until `row` is set.
     pub(crate) encoded_row: Option<Box<EncodedRow>>,
+    /// The arrays that it comes from, which have some of its columns, and its ID in them.
+    pub(crate) arrays: Option<(Arc<ColumnarGraph>, u32)>,
 }
 
 /// The stored value of an entity, counted against the memory of the query that read it.
@@ -69,7 +72,10 @@ pub(crate) struct EntityRow {
 
 impl EntityRow {
     pub(crate) fn from_stored(row: Row, memory: &Memory) -> Result<Arc<Self>> {
-        let values = row.into_iter().map(Value::from_stored).collect::<Result<Vec<_>>>()?;
+        Self::from_values(row.into_iter().map(Value::from_stored).collect::<Result<_>>()?, memory)
+    }
+
+    pub(crate) fn from_values(values: Vec<Value>, memory: &Memory) -> Result<Arc<Self>> {
         let mut reservation = memory.create_reservation();
         reservation.grow(size_of::<Self>() + memory.track_values(&values)?)?;
         Ok(Arc::new(Self { values, _reservation: reservation }))
@@ -93,7 +99,23 @@ impl EntityRow {
 impl Entity {
     pub(crate) fn new(table: &Arc<Table>, key: Bytes, row: Option<Arc<EntityRow>>) -> Arc<Self> {
         let row = row.map_or_else(OnceLock::new, OnceLock::from);
-        Arc::new(Self { table: Arc::clone(table), key, row, encoded_row: None })
+        Arc::new(Self { table: Arc::clone(table), key, row, encoded_row: None, arrays: None })
+    }
+
+    pub(crate) fn with_arrays(
+        table: &Arc<Table>,
+        key: Bytes,
+        graph: Arc<ColumnarGraph>,
+        id: u32,
+    ) -> Arc<Self> {
+        let (table, arrays) = (Arc::clone(table), Some((graph, id)));
+        Arc::new(Self { table, key, row: OnceLock::new(), encoded_row: None, arrays })
+    }
+
+    /// Returns the column at `position`, if the arrays of the entity have it.
+    pub(crate) fn find_column(&self, position: usize) -> Option<Value> {
+        let (graph, id) = self.arrays.as_ref()?;
+        graph.find_value(self.table.position, *id, position)
     }
 
     pub(crate) fn with_encoded_row(
@@ -105,7 +127,13 @@ impl Entity {
         let mut reservation = memory.create_reservation();
         reservation.grow(size_of::<EncodedRow>() + value.len())?;
         let encoded_row = Some(Box::new(EncodedRow { value, _reservation: reservation }));
-        Ok(Arc::new(Self { table: Arc::clone(table), key, row: OnceLock::new(), encoded_row }))
+        Ok(Arc::new(Self {
+            table: Arc::clone(table),
+            key,
+            row: OnceLock::new(),
+            encoded_row,
+            arrays: None,
+        }))
     }
 
     pub(crate) fn into_value(self: Arc<Self>) -> Value {

@@ -146,6 +146,15 @@ impl Value {
         }
     }
 
+    /// Returns the elements of a list, none for null, and any other value as its own element.
+    pub(crate) fn as_elements(&self) -> &[Value] {
+        match self {
+            Self::List(list) => list,
+            Self::Null => &[],
+            single => std::slice::from_ref(single),
+        }
+    }
+
     /// Returns the bytes in memory, with every occurrence of a shared element counted.
     pub(crate) fn get_size(&self) -> usize {
         match self {

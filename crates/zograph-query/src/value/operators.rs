@@ -26,6 +26,47 @@ pub(crate) fn get_text_operands<'a>(
     Ok(None)
 }
 
+/// The orderings of two values of one type for which a comparison is true.
+#[derive(Clone, Copy)]
+pub(crate) struct Comparison {
+    less: bool,
+    equal: bool,
+    greater: bool,
+}
+
+impl Comparison {
+    pub(crate) fn from_operator(operator: Operator) -> Option<Self> {
+        let [less, equal, greater] = match operator {
+            Operator::Equal => [false, true, false],
+            Operator::NotEqual => [true, false, true],
+            Operator::Less => [true, false, false],
+            Operator::LessEqual => [true, true, false],
+            Operator::Greater => [false, false, true],
+            Operator::GreaterEqual => [false, true, true],
+            _ => return None,
+        };
+        Some(Self { less, equal, greater })
+    }
+
+    /// `None` is the ordering of NaN, for which only `<>` is true.
+    #[inline]
+    pub(crate) fn accepts(self, ordering: Option<Ordering>) -> bool {
+        ordering.map_or(self.less & self.greater, |it| {
+            self.less & it.is_lt() | self.equal & it.is_eq() | self.greater & it.is_gt()
+        })
+    }
+}
+
+/// Returns the test of an operator that looks for one string in another.
+pub(crate) fn select_text_test(operator: Operator) -> Option<fn(&str, &str) -> bool> {
+    match operator {
+        Operator::StartsWith => Some(|text, part| text.starts_with(part)),
+        Operator::EndsWith => Some(|text, part| text.ends_with(part)),
+        Operator::Contains => Some(|text, part| text.contains(part)),
+        _ => None,
+    }
+}
+
 /// Applies a binary operator other than `=~`.
 pub(crate) fn apply_binary(
     operator: Operator,
@@ -33,23 +74,16 @@ pub(crate) fn apply_binary(
     right: &Value,
     coercion: Coercion,
 ) -> Result<Value> {
-    let compare = |is_accepted: fn(Ordering) -> bool| -> Result<_> {
-        Ok(coercion.compare_values(left, right)?.map(|ordering| ordering.is_some_and(is_accepted)))
-    };
-    let test_strings = |test: fn(&str, &str) -> bool| -> Result<_> {
-        Ok(get_text_operands(left, right, coercion)?.map(|(text, part)| test(text, part)))
-    };
     let truth = match operator {
         Operator::Equal => coercion.test_equality(left, right)?,
         Operator::NotEqual => coercion.test_equality(left, right)?.map(|is_equal| !is_equal),
-        Operator::Less => compare(Ordering::is_lt)?,
-        Operator::LessEqual => compare(Ordering::is_le)?,
-        Operator::Greater => compare(Ordering::is_gt)?,
-        Operator::GreaterEqual => compare(Ordering::is_ge)?,
+        _ if let Some(comparison) = Comparison::from_operator(operator) => {
+            coercion.compare_values(left, right)?.map(|ordering| comparison.accepts(ordering))
+        }
+        _ if let Some(test) = select_text_test(operator) => {
+            get_text_operands(left, right, coercion)?.map(|(text, part)| test(text, part))
+        }
         Operator::Xor => left.to_truth()?.zip(right.to_truth()?).map(|(left, right)| left != right),
-        Operator::StartsWith => test_strings(|text, part| text.starts_with(part))?,
-        Operator::EndsWith => test_strings(|text, part| text.ends_with(part))?,
-        Operator::Contains => test_strings(|text, part| text.contains(part))?,
         Operator::In if right.is_null() => None,
         Operator::In => test_membership(left, right.to_slice()?, coercion)?,
         _ if left.is_null() || right.is_null() => None,
@@ -104,19 +138,25 @@ fn add_values(left: &Value, right: &Value) -> Result<Value> {
     }
 }
 
+/// Applies `+`, `-`, `*`, `/` or `%`.
+#[inline]
+pub(crate) fn apply_integer_arithmetic(operator: Operator, left: i64, right: i64) -> Result<i64> {
+    let result = match operator {
+        Operator::Add => left.checked_add(right),
+        Operator::Subtract => left.checked_sub(right),
+        Operator::Multiply => left.checked_mul(right),
+        _ if right == 0 => return Reason::DivisionByZero.fail("integer division by zero"),
+        Operator::Divide => left.checked_div(right),
+        _ => Some(left.wrapping_rem(right)),
+    };
+    result.ok_or_else(create_overflow_error)
+}
+
 fn apply_arithmetic(operator: Operator, left: &Value, right: &Value) -> Result<Value> {
     if let (&Value::Integer(left), &Value::Integer(right)) = (left, right)
         && operator != Operator::Power
     {
-        let result = match operator {
-            Operator::Add => left.checked_add(right),
-            Operator::Subtract => left.checked_sub(right),
-            Operator::Multiply => left.checked_mul(right),
-            _ if right == 0 => return Reason::DivisionByZero.fail("integer division by zero"),
-            Operator::Divide => left.checked_div(right),
-            _ => Some(left.wrapping_rem(right)),
-        };
-        return result.map(Value::Integer).ok_or_else(create_overflow_error);
+        return apply_integer_arithmetic(operator, left, right).map(Value::Integer);
     }
     if [left, right]
         .iter()

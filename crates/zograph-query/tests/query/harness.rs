@@ -1,17 +1,24 @@
-//! A graph in memory that statements run on one at a time.
+//! A graph in memory that statements run on one at a time. Each read runs one row at a time and in
+//! batches, and must return the same rows in the same order.
 
 use serde_json::{Value as Json, json};
 use zograph_commit::{Error, Result, Snapshot, Transaction};
 use zograph_graph::Graph;
-use zograph_query::{Engine, EngineOptions, Limits, split_statements};
+use zograph_query::{Engine, EngineOptions, ExecutionMode, Limits, split_statements};
 use zograph_store::{Runtime, Store};
-use zograph_table::{TableOptions, TableStore};
+use zograph_table::{FileNamer, OwnerId, TableOptions, TableStore};
 
 pub(crate) struct Session {
     engine: Engine,
+    /// Its batches are so small that every operator crosses their bounds.
+    batch_engine: Engine,
     snapshot: Snapshot,
     pub(crate) runtime: Runtime,
     pub(crate) limits: Limits,
+}
+
+fn create_engine(execution_mode: ExecutionMode) -> Engine {
+    Engine::new(EngineOptions { execution_mode, ..EngineOptions::default() })
 }
 
 impl Session {
@@ -25,7 +32,8 @@ impl Session {
         let store = Store::in_memory(runtime.clone());
         let snapshot = Snapshot::empty(TableStore::with_options(store, 1 << 20, options));
         let mut session = Self {
-            engine: Engine::new(EngineOptions::default()),
+            engine: create_engine(ExecutionMode::Rows),
+            batch_engine: create_engine(ExecutionMode::Batches(3)),
             snapshot,
             runtime,
             limits: Limits::READ,
@@ -40,27 +48,70 @@ impl Session {
         self.snapshot.tables().memory()
     }
 
+    /// Replaces the mode that is compared with single rows.
+    pub(crate) fn set_batch_mode(&mut self, mode: ExecutionMode) {
+        self.batch_engine = create_engine(mode);
+    }
+
+    /// Moves the rows of all tables from memory to runs.
+    pub(crate) async fn flush_tables(&mut self) {
+        let namer = FileNamer { owner: OwnerId([1; 16]), sequence: self.snapshot.version() };
+        let mut transaction = Transaction::new(self.snapshot.clone());
+        for (tree, runs) in self.snapshot.flush_to_runs(&namer, |_| true).await.unwrap() {
+            transaction.replace_tree(tree, runs);
+        }
+        self.snapshot = transaction.into_test_snapshot();
+    }
+
+    /// Returns the rows, and the transaction if the statement writes.
+    async fn run_on_engine(
+        &self,
+        engine: &Engine,
+        text: &str,
+        parameters: &Json,
+    ) -> Result<(Vec<Vec<Json>>, Option<Transaction>)> {
+        let statement = engine.prepare(text, &self.runtime).await?;
+        let mut transaction = Transaction::new(self.snapshot.clone());
+        let mut graph = Graph::open(&mut transaction).await?;
+        let seed = self.snapshot.version().wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        let parameters = parameters.as_object().unwrap().into();
+        let output = engine.execute(&statement, parameters, &mut graph, self.limits, seed).await?;
+        graph.finish().await?;
+        let rows = output.rows.iter().map(|row| row.iter().map(|value| value.to_json()).collect());
+        Ok((rows.collect(), statement.is_write().then_some(transaction)))
+    }
+
+    pub(crate) async fn run_in_batches(&self, text: &str) -> Result<Vec<Vec<Json>>> {
+        Ok(self.run_on_engine(&self.batch_engine, text, &json!({})).await?.0)
+    }
+
+    /// Lists the operators of the programs that have run `text` to its end.
+    pub(crate) async fn list_batch_operators(&self, text: &str) -> Vec<String> {
+        let rows = self.run_in_batches(&format!("PROFILE {text}")).await.unwrap();
+        let names = rows.iter().map(|row| row[0].as_str().unwrap().trim().to_owned());
+        names.skip_while(|name| name != "Batches").collect()
+    }
+
     pub(crate) async fn run_statement(
         &mut self,
         text: &str,
         parameters: Json,
     ) -> Result<Vec<Vec<Json>>> {
-        let statement = self.engine.prepare(text, &self.runtime).await?;
-        let mut transaction = Transaction::new(self.snapshot.clone());
-        let mut graph = Graph::open(&mut transaction).await?;
-        let seed = self.snapshot.version().wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        let parameters = parameters.as_object().unwrap().into();
-        let output =
-            self.engine.execute(&statement, parameters, &mut graph, self.limits, seed).await?;
-        graph.finish().await?;
-        if statement.is_write() {
+        let (rows, transaction) = self.run_on_engine(&self.engine, text, &parameters).await?;
+        if let Some(transaction) = transaction {
             self.snapshot = transaction.into_test_snapshot();
+        } else if text.contains("MATCH") && !text.starts_with("PROFILE") {
+            let result = self.run_on_engine(&self.batch_engine, text, &parameters).await;
+            let (batch_rows, _) =
+                result.unwrap_or_else(|error| panic!("in batches: {text}: {error}"));
+            // Unlike their JSON values, the texts of 0.0 and -0.0 differ.
+            assert_eq!(
+                json!(batch_rows).to_string(),
+                json!(rows).to_string(),
+                "in batches: {text}"
+            );
         }
-        Ok(output
-            .rows
-            .iter()
-            .map(|row| row.iter().map(|value| value.to_json()).collect())
-            .collect())
+        Ok(rows)
     }
 
     pub(crate) async fn get_rows(&mut self, text: &str) -> Json {

@@ -2,6 +2,7 @@
 
 #![allow(clippy::expect_used, clippy::unwrap_used)]
 
+mod batches;
 mod comparisons;
 mod expressions;
 mod harness;

@@ -24,6 +24,8 @@ struct Coverage {
     /// The occurrences of each operator.
     operators: BTreeMap<String, usize>,
     unused_endpoints_count: usize,
+    /// The queries that have run in batches too.
+    batch_count: usize,
 }
 
 async fn compare_with_reference(generate_query: fn(&mut Generator) -> model::Query) -> Coverage {
@@ -51,6 +53,8 @@ async fn compare_with_reference(generate_query: fn(&mut Generator) -> model::Que
             non_empty_count += usize::from(!expected.is_empty());
             let plan = session.run_statement(&format!("EXPLAIN {text}"), json!({})).await.unwrap();
             coverage.query_count += 1;
+            coverage.batch_count +=
+                usize::from(!session.list_batch_operators(&text).await.is_empty());
             for row in &plan {
                 let [name, details] = [0, 1].map(|column| row[column].as_str().unwrap());
                 *coverage.operators.entry(name.trim().to_owned()).or_default() += 1;
@@ -59,6 +63,11 @@ async fn compare_with_reference(generate_query: fn(&mut Generator) -> model::Que
         }
     }
     assert!(non_empty_count * 4 > coverage.query_count, "only {non_empty_count} results have rows");
+    assert!(
+        coverage.batch_count * 2 > coverage.query_count,
+        "{} ran in batches",
+        coverage.batch_count
+    );
     coverage
 }
 

@@ -1,0 +1,454 @@
+//! Finds the arrays of a snapshot in the cache, or builds them.
+
+use std::collections::BTreeMap;
+use std::hash::Hash;
+use std::sync::{Arc, Weak};
+
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt, stream};
+use xxhash_rust::xxh3::{Xxh3, xxh3_64_with_seed};
+use zograph_commit::Snapshot;
+use zograph_graph::Direction;
+use zograph_table::{KeyRange, Layer, MemoryClass, Memtable, Reservation};
+
+use super::adjacency::KeyIndex;
+use super::cache::{ArrayKey, ArrayKind, ColumnCache, Reserved};
+use super::decoder::ColumnBuilder;
+use super::graph::TableArrays;
+use super::parts::{KeyOutput, TableScan};
+use super::{
+    Adjacency, ChunkReader, ColumnarGraph, Requirements, Sender, TableRequirement, Workers,
+};
+use crate::catalog::{Catalog, Table};
+use crate::error::{QueryError, Result};
+
+/// The tables that are scanned at once, so that small ones do not wait for the store in turn.
+const CONCURRENT_TABLE_COUNT: usize = 4;
+const DIRECTIONS: [Direction; 2] = [Direction::Outgoing, Direction::Incoming];
+
+/// What every scan of a table finds.
+#[derive(Clone, Copy, Default)]
+struct Summary {
+    row_count: usize,
+    /// Of a node table. Adjacency lists depend on its keys, but not on its other columns.
+    key_fingerprint: u128,
+}
+
+/// Identifies the rows of a tree in a snapshot.
+struct Content {
+    hash: u128,
+    memtables: Vec<Weak<Memtable>>,
+    /// Includes the rows that are overwritten or deleted.
+    stored_row_count: usize,
+}
+
+enum LoadError {
+    /// The arrays do not fit in memory.
+    Oversized,
+    Failed(QueryError),
+}
+
+impl From<QueryError> for LoadError {
+    fn from(error: QueryError) -> Self {
+        Self::Failed(error)
+    }
+}
+
+/// The arrays of one table that have been found so far.
+#[derive(Default)]
+struct TableState {
+    summary: Option<Summary>,
+    arrays: TableArrays,
+    key_index: Option<Arc<Reserved<KeyIndex>>>,
+}
+
+/// The summaries of the node tables that are loaded, by position.
+type Summaries = BTreeMap<usize, Summary>;
+
+fn compute_hash(seed: u64, value: impl Hash) -> u128 {
+    let mut hasher = Xxh3::with_seed(seed);
+    value.hash(&mut hasher);
+    hasher.digest128()
+}
+
+/// The arrays of one snapshot.
+#[derive(Clone)]
+pub(crate) struct Loader {
+    cache: Arc<ColumnCache>,
+    pub(crate) snapshot: Snapshot,
+    catalog: Arc<Catalog>,
+}
+
+impl Loader {
+    pub(crate) fn new(snapshot: &Snapshot, catalog: &Arc<Catalog>) -> Self {
+        let cache = ColumnCache::get_shared(snapshot.tables());
+        Self { cache, snapshot: snapshot.clone(), catalog: Arc::clone(catalog) }
+    }
+
+    pub(crate) fn get_workers(&self) -> &Workers {
+        &self.cache.workers
+    }
+
+    fn identify_content(&self, table: &Table) -> Content {
+        let (mut run_ids, mut memtables, mut versions) = (Vec::new(), Vec::new(), Vec::new());
+        let mut stored_row_count = 0;
+        for layer in self.snapshot.get_layers(table.get_primary_tree()) {
+            match layer {
+                Layer::Run(run) => {
+                    run_ids.push(run.id());
+                    stored_row_count += run.row_count();
+                }
+                Layer::Memory(memtable) => {
+                    if let Some(version) = memtable.get_last_version_at(self.snapshot.version()) {
+                        versions.push((run_ids.len(), Arc::as_ptr(memtable).addr(), version));
+                        memtables.push(Arc::downgrade(memtable));
+                        stored_row_count += memtable.get_entry_count();
+                    }
+                }
+            }
+        }
+        let hash = compute_hash(self.cache.seed, (table.id, run_ids, versions));
+        Content { hash, memtables, stored_row_count: stored_row_count as usize }
+    }
+
+    /// Returns an upper bound on the rows of `table`, without a read.
+    pub(crate) fn estimate_row_count(&self, table: usize) -> usize {
+        self.identify_content(&self.catalog.tables[table]).stored_row_count
+    }
+
+    fn create_column_key(&self, table: &Table, content: &Content, position: usize) -> ArrayKey {
+        let column = &table.columns[position];
+        let definition = format!("{:?} {:?}", column.column_type, column.default);
+        let hash = compute_hash(self.cache.seed, (content.hash, definition));
+        (table.get_primary_tree(), ArrayKind::Column(column.id), hash)
+    }
+
+    /// Returns `None` unless `summaries` has the tables of both endpoints.
+    fn create_adjacency_key(
+        &self,
+        table: &Table,
+        content: &Content,
+        direction: Direction,
+        summaries: &Summaries,
+    ) -> Option<ArrayKey> {
+        let [sources, targets] = DIRECTIONS.map(|it| summaries.get(&table.get_origin(it)));
+        let fingerprints = (content.hash, sources?.key_fingerprint, targets?.key_fingerprint);
+        Some((
+            table.get_primary_tree(),
+            direction.into(),
+            compute_hash(self.cache.seed, fingerprints),
+        ))
+    }
+
+    fn find_arrays(
+        &self,
+        table: &Table,
+        content: &Content,
+        requirement: &TableRequirement,
+        summaries: &Summaries,
+    ) -> TableState {
+        let (cache, tree) = (&self.cache, table.get_primary_tree());
+        let summary = cache.find_array::<Summary>((tree, ArrayKind::Summary, content.hash));
+        let mut state = TableState { summary: summary.map(|it| **it), ..TableState::default() };
+        state.arrays.columns.resize(table.columns.len(), None);
+        for &position in &requirement.columns {
+            let key = self.create_column_key(table, content, position);
+            state.arrays.columns[position] = cache.find_array(key);
+        }
+        for side in (0..2).filter(|&side| requirement.adjacency[side]) {
+            let key = self.create_adjacency_key(table, content, DIRECTIONS[side], summaries);
+            state.arrays.adjacency[side] = key.and_then(|key| cache.find_array(key));
+        }
+        state
+    }
+
+    /// Lists the node tables of `requirements`, or the edge tables.
+    fn list_tables<'a>(
+        &'a self,
+        requirements: &'a Requirements,
+        is_edge: bool,
+    ) -> impl Iterator<Item = (&'a Arc<Table>, &'a TableRequirement)> {
+        let tables = requirements.0.iter().map(|(&table, it)| (&self.catalog.tables[table], it));
+        tables.filter(move |(table, _)| table.is_edge() == is_edge)
+    }
+
+    /// Lists the contents of the tables that must be scanned for `requirements`.
+    fn list_missing_contents(&self, requirements: &Requirements) -> Vec<Content> {
+        let (mut summaries, mut missing) = (Summaries::new(), Vec::new());
+        for (table, requirement) in
+            self.list_tables(requirements, false).chain(self.list_tables(requirements, true))
+        {
+            let content = self.identify_content(table);
+            let state = self.find_arrays(table, &content, requirement, &summaries);
+            summaries.extend(state.summary.map(|summary| (table.position, summary)));
+            missing.extend(state.needs_scan(requirement).then_some(content));
+        }
+        missing
+    }
+
+    /// Returns the rows that must be scanned for `requirements`, and the work that queries have done
+    /// without the arrays of each of those tables, at least.
+    pub(crate) fn estimate_build(&self, requirements: &Requirements) -> (usize, usize) {
+        let contents = self.list_missing_contents(requirements);
+        let work_units = self.cache.update_records(|records| {
+            contents.iter().map(|it| records.work_units.get(&it.hash).copied().unwrap_or(0)).min()
+        });
+        (contents.iter().map(|it| it.stored_row_count).sum(), work_units.unwrap_or(0))
+    }
+
+    /// Records that a query did `work_units` without the arrays of `requirements`.
+    pub(crate) fn record_work(&self, requirements: &Requirements, work_units: usize) {
+        for content in self.list_missing_contents(requirements) {
+            self.cache
+                .update_records(|it| *it.work_units.entry(content.hash).or_default() += work_units);
+        }
+    }
+
+    fn compute_signature(&self, requirements: &Requirements) -> u128 {
+        // Only the magnitude of a table's size counts, so that the record outlasts small changes.
+        let sizes = requirements.0.keys().map(|&table| {
+            (self.catalog.tables[table].id, (self.estimate_row_count(table) + 1).ilog2())
+        });
+        compute_hash(self.cache.seed, (requirements, sizes.collect::<Vec<_>>()))
+    }
+
+    /// Returns false if the arrays of `requirements` are known to exceed the memory for arrays.
+    pub(crate) fn can_fit(&self, requirements: &Requirements) -> bool {
+        let min_bytes =
+            requirements.0.iter().map(|(&table, TableRequirement { columns, adjacency })| {
+                let word_count =
+                    columns.len() + usize::from(adjacency[0]) + 2 * usize::from(adjacency[1]);
+                size_of::<u32>() * word_count * self.estimate_row_count(table)
+            });
+        let signature = self.compute_signature(requirements);
+        min_bytes.sum::<usize>() <= self.cache.budget.get_max_bytes(MemoryClass::Columns)
+            && !self.cache.update_records(|records| records.oversized.contains(&signature))
+    }
+
+    /// Returns `None` if the arrays do not fit in memory.
+    pub(crate) async fn load_graph(
+        &self,
+        requirements: &Requirements,
+    ) -> Result<Option<Arc<ColumnarGraph>>> {
+        let (mut summaries, mut loaded) = (Summaries::new(), Vec::new());
+        for is_edge in [false, true] {
+            let load_table = |(table, requirement): (&Arc<Table>, &TableRequirement)| {
+                let is_endpoint = self.list_tables(requirements, true).any(|(edges, it)| {
+                    it.adjacency[0]
+                        && DIRECTIONS.iter().any(|&it| edges.get_origin(it) == table.position)
+                });
+                let (loader, table) = (self.clone(), Arc::clone(table));
+                let (requirement, summaries) = (requirement.clone(), summaries.clone());
+                self.get_workers().clone().run_future(Box::pin(async move {
+                    let state =
+                        loader.load_table(&table, &requirement, is_endpoint, &summaries).await?;
+                    Ok((table.position, state))
+                }))
+            };
+            let loads: Vec<_> = self.list_tables(requirements, is_edge).map(load_table).collect();
+            let states = stream::iter(loads).buffer_unordered(CONCURRENT_TABLE_COUNT);
+            match states.try_collect::<Vec<_>>().await {
+                Ok(states) => {
+                    summaries.extend(
+                        states.iter().filter_map(|(table, it)| Some((*table, it.summary?))),
+                    );
+                    loaded.extend(states);
+                }
+                Err(LoadError::Failed(error)) => return Err(error),
+                Err(LoadError::Oversized) => {
+                    let signature = self.compute_signature(requirements);
+                    self.cache.update_records(|records| records.oversized.insert(signature));
+                    return Ok(None);
+                }
+            }
+        }
+        let arrays = loaded.into_iter().map(|(table, state)| (table, state.arrays));
+        Ok(ColumnarGraph::new(&self.catalog, arrays.collect()))
+    }
+
+    /// Calls `convert` for each part of `ranges` of `table`, and caches nothing.
+    pub(crate) fn read_parts<T: Send + 'static, F: Future<Output = Result<()>> + Send + 'static>(
+        &self,
+        table: usize,
+        columns: Vec<usize>,
+        ranges: Vec<KeyRange>,
+        convert: impl Fn(ChunkReader, Sender<T>) -> F + Send + 'static,
+    ) -> BoxStream<'static, Result<T>> {
+        let (snapshot, table) = (self.snapshot.clone(), Arc::clone(&self.catalog.tables[table]));
+        let scan = TableScan { snapshot, table, columns, key_output: KeyOutput::Nothing };
+        scan.read_parts(self.get_workers().clone(), ranges, convert)
+    }
+
+    fn reserve(&self, byte_count: usize) -> Result<Reservation, LoadError> {
+        let mut reservation = self.cache.create_reservation();
+        self.cache
+            .resize(&mut reservation, byte_count)
+            .then_some(reservation)
+            .ok_or(LoadError::Oversized)
+    }
+
+    /// If a node table `is_endpoint`, a scan of it also builds the index of its keys.
+    async fn load_table(
+        &self,
+        table: &Arc<Table>,
+        requirement: &TableRequirement,
+        is_endpoint: bool,
+        summaries: &Summaries,
+    ) -> Result<TableState, LoadError> {
+        let content = self.identify_content(table);
+        let mut state = self.find_arrays(table, &content, requirement, summaries);
+        let needs_reversal =
+            |state: &TableState| requirement.adjacency[1] && state.arrays.adjacency[1].is_none();
+        if state.needs_scan(requirement) || needs_reversal(&state) {
+            let lock = self.cache.get_build_lock(table.get_primary_tree());
+            let _guard = lock.lock().await;
+            state = self.find_arrays(table, &content, requirement, summaries);
+            if state.needs_scan(requirement) {
+                let builds_index = is_endpoint && state.summary.is_none();
+                self.scan_table(table, &content, requirement, builds_index, summaries, &mut state)
+                    .await?;
+            }
+            if needs_reversal(&state)
+                && let Some(outgoing) = &state.arrays.adjacency[0]
+                && let Some(key) =
+                    self.create_adjacency_key(table, &content, Direction::Incoming, summaries)
+            {
+                let target_count = summaries[&table.get_origin(Direction::Incoming)].row_count;
+                let byte_count =
+                    Adjacency::estimate_bytes(target_count, 2 * outgoing.neighbors.len());
+                let reservation = self.reserve(byte_count)?;
+                let incoming = outgoing.reverse_edges(target_count);
+                state.arrays.adjacency[1] =
+                    Some(self.cache.insert_array(key, incoming, reservation, &content.memtables));
+            }
+        }
+        state.arrays.row_count = state.summary.unwrap_or_default().row_count;
+        Ok(state)
+    }
+
+    async fn load_key_index(
+        &self,
+        table: usize,
+        summaries: &Summaries,
+    ) -> Result<Arc<Reserved<KeyIndex>>, LoadError> {
+        let (summary, table) = (summaries[&table], &self.catalog.tables[table]);
+        let lock = self.cache.get_build_lock(table.get_primary_tree());
+        let _guard = lock.lock().await;
+        let key = (table.get_primary_tree(), ArrayKind::KeyIndex, summary.key_fingerprint);
+        let mut state = TableState { key_index: self.cache.find_array(key), ..Default::default() };
+        if state.key_index.is_none() {
+            let (content, requirement) =
+                (self.identify_content(table), TableRequirement::default());
+            Box::pin(self.scan_table(table, &content, &requirement, true, summaries, &mut state))
+                .await?;
+        }
+        state.key_index.ok_or(LoadError::Oversized)
+    }
+
+    /// Builds and caches what `state` lacks, except for the incoming adjacency lists.
+    async fn scan_table(
+        &self,
+        table: &Arc<Table>,
+        content: &Content,
+        requirement: &TableRequirement,
+        builds_index: bool,
+        summaries: &Summaries,
+        state: &mut TableState,
+    ) -> Result<(), LoadError> {
+        let (cache, tree, max_row_count) =
+            (&self.cache, table.get_primary_tree(), content.stored_row_count);
+        cache.update_records(|records| records.work_units.remove(&content.hash));
+        let mut key_output =
+            if table.is_edge() { KeyOutput::Nothing } else { KeyOutput::Hashes(cache.seed) };
+        let (mut adjacency, mut key_index) = (None, None);
+        if requirement.adjacency[0] && state.arrays.adjacency[0].is_none() {
+            let [sources, targets] = DIRECTIONS.map(|it| table.get_origin(it));
+            let source_count = summaries[&sources].row_count;
+            let reservation =
+                self.reserve(Adjacency::estimate_bytes(source_count, max_row_count))?;
+            let indexes = [
+                self.load_key_index(sources, summaries).await?,
+                self.load_key_index(targets, summaries).await?,
+            ];
+            key_output = KeyOutput::Endpoints(cache.seed, indexes);
+            adjacency = Some((Adjacency::with_capacity(source_count, max_row_count), reservation));
+        }
+        if builds_index {
+            let reservation = self.reserve(KeyIndex::estimate_bytes(max_row_count))?;
+            key_index = Some((KeyIndex::with_capacity(max_row_count), reservation));
+        }
+        let columns = requirement.columns.iter().copied();
+        let columns: Vec<_> = columns.filter(|&it| state.arrays.columns[it].is_none()).collect();
+        let mut builders: Vec<_> = columns
+            .iter()
+            .map(|&it| (ColumnBuilder::new(table, it), cache.create_reservation()))
+            .collect();
+        let (snapshot, shared_table) = (self.snapshot.clone(), Arc::clone(table));
+        let scan =
+            TableScan { snapshot, table: shared_table, columns: columns.clone(), key_output };
+        let send_chunks = |mut reader: ChunkReader, sender: Sender<_>| async move {
+            while let Some(chunk) = reader.read_chunk().await? {
+                sender.send(chunk).await;
+            }
+            Ok(())
+        };
+        let mut chunks = scan.read_parts(cache.workers.clone(), vec![KeyRange::all()], send_chunks);
+        let mut summary = Summary::default();
+        while let Some(chunk) = chunks.try_next().await? {
+            summary.row_count += chunk.row_count;
+            for &hash in &chunk.key_hashes {
+                let second_hash = xxh3_64_with_seed(&hash.to_le_bytes(), cache.seed);
+                let wide_hash = u128::from(second_hash) << 64 | u128::from(hash);
+                summary.key_fingerprint = summary.key_fingerprint.wrapping_add(wide_hash);
+                if key_index.as_mut().is_some_and(|(index, _)| !index.push(hash)) {
+                    return Err(LoadError::Oversized);
+                }
+            }
+            if let Some((adjacency, _)) = &mut adjacency {
+                adjacency.append_edges(&chunk.endpoints[0], &chunk.endpoints[1]);
+            }
+            for ((builder, reservation), column) in builders.iter_mut().zip(chunk.columns) {
+                builder.append(column);
+                if !cache.resize(reservation, builder.get_byte_count()) {
+                    return Err(LoadError::Oversized);
+                }
+            }
+            tokio::task::yield_now().await;
+        }
+        let memtables = &content.memtables;
+        let summary_key = (tree, ArrayKind::Summary, content.hash);
+        cache.insert_array(summary_key, summary, cache.create_reservation(), memtables);
+        state.summary = Some(summary);
+        for (position, (builder, mut reservation)) in columns.into_iter().zip(builders) {
+            let ((column, byte_count), key) =
+                (builder.finish(), self.create_column_key(table, content, position));
+            reservation.force_resize(byte_count);
+            state.arrays.columns[position] =
+                Some(cache.insert_array(key, column, reservation, memtables));
+        }
+        if let Some((index, reservation)) = key_index {
+            let key = (tree, ArrayKind::KeyIndex, summary.key_fingerprint);
+            state.key_index = Some(cache.insert_array(key, index, reservation, &[]));
+        }
+        if let Some((adjacency, reservation)) = adjacency
+            && let Some(key) =
+                self.create_adjacency_key(table, content, Direction::Outgoing, summaries)
+        {
+            state.arrays.adjacency[0] = Some(cache.insert_array(
+                key,
+                adjacency.finish(summaries[&table.get_origin(Direction::Incoming)].row_count),
+                reservation,
+                memtables,
+            ));
+        }
+        Ok(())
+    }
+}
+
+impl TableState {
+    fn needs_scan(&self, requirement: &TableRequirement) -> bool {
+        self.summary.is_none()
+            || requirement.columns.iter().any(|&it| self.arrays.columns[it].is_none())
+            || requirement.adjacency[0] && self.arrays.adjacency[0].is_none()
+    }
+}

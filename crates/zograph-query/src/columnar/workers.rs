@@ -1,0 +1,105 @@
+//! Runs the parts of large queries on blocking threads.
+//!
+//! The operating system preempts those for the threads that serve commits and cheap reads. A worker
+//! holds a thread and a permit only while it computes, so none can wait for another's.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::task::{Context, Wake, Waker};
+
+use futures::future::BoxFuture;
+use futures::stream::BoxStream;
+use futures::{FutureExt, StreamExt, stream};
+use tokio::runtime::Handle;
+use tokio::sync::{Notify, Semaphore, mpsc};
+use zograph_store::Runtime;
+
+use crate::error::Result;
+
+/// A worker gives its thread back after yielding this often, which takes about as many milliseconds.
+const MAX_CONSECUTIVE_POLLS: usize = 4;
+
+/// Clones share their permits.
+#[derive(Clone)]
+pub(crate) struct Workers {
+    runtime: Runtime,
+    permits: Arc<Semaphore>,
+    pub(crate) thread_count: usize,
+}
+
+/// The output of one worker.
+pub(crate) struct Sender<T>(mpsc::Sender<T>);
+
+impl<T> Sender<T> {
+    /// Waits while the consumer is behind. If it is gone, the worker is about to be dropped.
+    pub(crate) async fn send(&self, item: T) {
+        if self.0.send(item).await.is_err() {
+            std::future::pending::<()>().await;
+        }
+    }
+}
+
+struct Signal(Notify);
+
+impl Wake for Signal {
+    fn wake(self: Arc<Self>) {
+        self.0.notify_one();
+    }
+}
+
+impl Workers {
+    /// Allows as many computing workers as the calling task's runtime has threads.
+    pub(super) fn new(runtime: Runtime) -> Self {
+        let thread_count = Handle::try_current().map_or(1, |it| it.metrics().num_workers());
+        Self { runtime, permits: Arc::new(Semaphore::new(thread_count)), thread_count }
+    }
+
+    /// Starts `produce`, and streams what it sends, then its error if it fails. It may be up to
+    /// `capacity` items ahead. Dropping the stream stops it the next time that it yields.
+    pub(crate) fn spawn_stream<
+        T: Send + 'static,
+        F: Future<Output = Result<()>> + Send + 'static,
+    >(
+        &self,
+        capacity: usize,
+        produce: impl FnOnce(Sender<T>) -> F,
+    ) -> BoxStream<'static, Result<T>> {
+        let (sender, mut receiver) = mpsc::channel(capacity);
+        let task = self.runtime.spawn(self.clone().run_future(produce(Sender(sender)).boxed()));
+        let error = task.into_stream().filter_map(|result| async { result.err().map(Err) });
+        stream::poll_fn(move |context| receiver.poll_recv(context)).map(Ok).chain(error).boxed()
+    }
+
+    /// Polls `future` on blocking threads.
+    pub(crate) async fn run_future<T: Send + 'static>(
+        self,
+        mut future: BoxFuture<'static, T>,
+    ) -> T {
+        let signal = Arc::new(Signal(Notify::new()));
+        loop {
+            let permit = Arc::clone(&self.permits).acquire_owned().await;
+            let shared_signal = Arc::clone(&signal);
+            let poll_future = move || {
+                let (_permit, waker) = (permit, Waker::from(Arc::clone(&shared_signal)));
+                for poll_count in 1.. {
+                    if let std::task::Poll::Ready(output) =
+                        future.poll_unpin(&mut Context::from_waker(&waker))
+                    {
+                        return Ok(output);
+                    }
+                    if poll_count == MAX_CONSECUTIVE_POLLS
+                        || !pin!(shared_signal.0.notified()).enable()
+                    {
+                        break;
+                    }
+                }
+                Err(future)
+            };
+            match self.runtime.run_blocking(poll_future).await {
+                Ok(output) => return output,
+                Err(pending) => future = pending,
+            }
+            signal.0.notified().await;
+        }
+    }
+}

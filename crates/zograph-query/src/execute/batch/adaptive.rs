@@ -1,0 +1,284 @@
+//! Chooses between the two forms of a read, which return the same rows in the same order.
+//!
+//! Every query starts one row at a time, which is fastest for the few rows that most read. Once it
+//! has done as much work as its arrays cost to build, it starts again in batches, and skips the rows
+//! that it has returned. The work of earlier queries on the same rows counts too.
+
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::task::Poll;
+
+use async_fn_stream::{TryStreamEmitter, try_fn_stream};
+use futures::{FutureExt, StreamExt, TryStreamExt};
+use parking_lot::Mutex;
+use zograph_commit::ErrorCode;
+
+use super::run::Run;
+use crate::columnar::Loader;
+use crate::error::{QueryError, Result};
+use crate::execute::{Execution, Row, Rows};
+use crate::plan::batch::{Program, Statistics, compile_program};
+use crate::plan::explain::OperatorProfile;
+use crate::plan::{Operator, Plan, Step};
+
+/// A query with less work than this, about half a millisecond, never uses arrays.
+const MIN_WORK_UNITS: usize = 4_096;
+/// The rows whose arrays are built in one unit of work, and the work of a row in a table scan.
+const BUILT_ROWS_PER_WORK_UNIT: usize = 2;
+const WORK_UNITS_PER_SCANNED_ROW: usize = 4;
+/// The work after which a table that does not fit in memory is read in parts: their read-ahead.
+const PARTS_WORK_UNITS: usize = 1 << 17;
+/// The vectors of a batch fit in the second-level cache.
+const BATCH_ROW_COUNT: usize = 2_048;
+
+/// How an [`Engine`](crate::Engine) runs reads. The result is the same.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum ExecutionMode {
+    /// Each query takes the form that is faster for it.
+    #[default]
+    Adaptive,
+    /// One row at a time.
+    Rows,
+    /// In batches of this many rows, wherever a query has that form. It is for tests, since a small
+    /// query then builds the arrays of whole tables.
+    Batches(usize),
+}
+
+/// What a run of a plan needs to change its form.
+pub(crate) struct BatchContext {
+    pub(crate) plan: Arc<Plan>,
+    pub(crate) mode: ExecutionMode,
+    /// Under `PROFILE`, the programs that have run to their end.
+    pub(crate) profiles: Mutex<Vec<(Arc<Program>, Vec<OperatorProfile>)>>,
+}
+
+/// A program that a query can change to.
+struct Candidate {
+    loader: Loader,
+    statistics: Statistics,
+    program: Program,
+    /// Whether the arrays fit in memory. Otherwise the program runs on parts.
+    can_fit: bool,
+}
+
+/// One branch of a query.
+struct AdaptiveRun<'a> {
+    execution: Execution<'a>,
+    context: &'a BatchContext,
+    branch_index: usize,
+    output: TryStreamEmitter<Row, QueryError>,
+    /// The rows that have been returned, in any form.
+    row_count: usize,
+}
+
+/// Returns the rows that `step` reads at least, if it is the first and all its rows are needed.
+fn count_scanned_rows(step: &Step, loader: &Loader) -> usize {
+    match step {
+        Step::Scan { accesses, .. } => accesses
+            .iter()
+            .filter(|it| it.is_full_scan())
+            .map(|it| loader.estimate_row_count(it.table))
+            .sum(),
+        Step::Choose(alternatives) => {
+            alternatives.iter().map(|it| count_scanned_rows(&it[0].step, loader)).min().unwrap_or(0)
+        }
+        _ => 0,
+    }
+}
+
+impl<'a> Execution<'a> {
+    /// Streams the rows of the branch at `branch_index` of a plan that does not write.
+    pub(in crate::execute) fn run_read_branch(
+        self,
+        context: &'a BatchContext,
+        branch_index: usize,
+    ) -> Rows<'a> {
+        try_fn_stream(move |output| async move {
+            let mut run =
+                AdaptiveRun { execution: self, context, branch_index, output, row_count: 0 };
+            let candidate = match context.mode {
+                ExecutionMode::Batches(_) => run.create_candidate(),
+                _ => match run.run_rows(true).await? {
+                    None => return Ok(()),
+                    candidate => candidate,
+                },
+            };
+            if let Some(candidate) = candidate
+                && Box::pin(run.run_batches(*candidate)).await?
+            {
+                return Ok(());
+            }
+            run.run_rows(false).await.map(drop)
+        })
+        .boxed()
+    }
+}
+
+impl<'a> AdaptiveRun<'a> {
+    fn get_operators(&self) -> &'a [Operator] {
+        &self.execution.plan.query.branches[self.branch_index].operators
+    }
+
+    fn create_candidate(&self) -> Option<Box<Candidate>> {
+        let plan = self.execution.plan;
+        let loader = Loader::new(self.execution.transaction.snapshot(), &plan.catalog);
+        let statistics = Statistics::new(
+            (0..plan.catalog.tables.len()).map(|it| loader.estimate_row_count(it)).collect(),
+        );
+        let program = compile_program(plan, &plan.query.branches[self.branch_index], &statistics)?;
+        let can_fit = loader.can_fit(&program.requirements);
+        (can_fit || program.find_sole_scan().is_some())
+            .then(|| Box::new(Candidate { loader, statistics, program, can_fit }))
+    }
+
+    /// Returns the work without arrays after which `candidate` is worth its cost.
+    fn compute_threshold(&self, candidate: &Candidate) -> usize {
+        let (missing_row_count, past_work_units) =
+            candidate.loader.estimate_build(&candidate.program.requirements);
+        let operators = self.get_operators();
+        let is_exhaustive = self.execution.compute_demand(operators) == usize::MAX;
+        let scanned_row_count = operators
+            .first()
+            .filter(|_| is_exhaustive)
+            .map_or(0, |it| count_scanned_rows(&it.step, &candidate.loader));
+        let cost = match candidate.can_fit {
+            true => (missing_row_count / BUILT_ROWS_PER_WORK_UNIT).saturating_sub(past_work_units),
+            false => PARTS_WORK_UNITS,
+        };
+        if scanned_row_count * WORK_UNITS_PER_SCANNED_ROW >= cost { 0 } else { cost }
+    }
+
+    /// Passes `row` on, unless it is one of the first `row_count`. `index` counts the rows of a form.
+    async fn emit_row(&mut self, row: Row, index: &mut usize) {
+        *index += 1;
+        if *index > self.row_count {
+            self.row_count = *index;
+            self.output.emit(row).await;
+        }
+    }
+
+    /// Runs the plan to its end or, if it `can_change`, until it returns a program that is better.
+    async fn run_rows(&mut self, can_change: bool) -> Result<Option<Box<Candidate>>> {
+        let (execution, mut index) = (self.execution, 0);
+        let outer = execution.create_row();
+        let mut rows =
+            execution.build_outermost_pipeline(self.get_operators(), vec![outer.clone()], &outer);
+        let start_work = execution.state.scheduler.get_total_work();
+        let get_work = || execution.state.scheduler.get_total_work() - start_work;
+        let (mut threshold, mut candidate) =
+            (if can_change { MIN_WORK_UNITS } else { usize::MAX }, None);
+        loop {
+            let poll_row = poll_fn(|context| match rows.poll_next_unpin(context) {
+                Poll::Pending if get_work() >= threshold => Poll::Ready(None),
+                poll => poll.map(Some),
+            });
+            match poll_row.await {
+                Some(Some(Ok(row))) => self.emit_row(row, &mut index).await,
+                // Arrays hold many more rows in the same memory.
+                Some(Some(Err(error)))
+                    if error.get_code() == ErrorCode::LimitExceeded && candidate.is_some() =>
+                {
+                    return Ok(candidate);
+                }
+                Some(Some(Err(error))) => return Err(error),
+                Some(None) => break,
+                None => {}
+            }
+            if get_work() >= threshold {
+                if candidate.is_some() {
+                    return Ok(candidate);
+                }
+                candidate = self.create_candidate();
+                threshold = candidate.as_ref().map_or(usize::MAX, |it| self.compute_threshold(it));
+                if get_work() >= threshold {
+                    return Ok(candidate);
+                }
+            }
+        }
+        if let Some(candidate) = candidate {
+            candidate.loader.record_work(&candidate.program.requirements, get_work());
+        }
+        Ok(None)
+    }
+
+    fn create_run(&self, loader: &Loader, program: Program) -> Arc<Run> {
+        let state = self.execution.state;
+        Arc::new(Run {
+            plan: Arc::clone(&self.context.plan),
+            branch_index: self.branch_index,
+            loader: loader.clone(),
+            batch_row_count: if let ExecutionMode::Batches(count) = self.context.mode {
+                count
+            } else {
+                BATCH_ROW_COUNT
+            },
+            state: state.fork(),
+            row_counts: self.execution.row_counts.to_vec(),
+            builds: program.builds.iter().map(|_| Default::default()).collect(),
+            profiles: state
+                .profiler
+                .as_ref()
+                .map(|_| Mutex::new(vec![OperatorProfile::default(); program.operator_count])),
+            program: Arc::new(program),
+        })
+    }
+
+    /// Returns false if the rows that remain must come from the plan.
+    async fn run_batches(&mut self, candidate: Candidate) -> Result<bool> {
+        let mut has_exact_errors = false;
+        match self.try_batches(candidate, &mut has_exact_errors).await {
+            Err(error) => match error.get_code() {
+                ErrorCode::InvalidRequest if !has_exact_errors => Ok(false),
+                // One row at a time can need less memory.
+                ErrorCode::LimitExceeded | ErrorCode::Throttled => Ok(false),
+                _ => Err(error),
+            },
+            is_complete => is_complete,
+        }
+    }
+
+    async fn try_batches(
+        &mut self,
+        candidate: Candidate,
+        has_exact_errors: &mut bool,
+    ) -> Result<bool> {
+        let Candidate { loader, mut statistics, program, can_fit } = candidate;
+        let mut graph =
+            if can_fit { loader.load_graph(&program.requirements).await? } else { None };
+        let mut run = self.create_run(&loader, program);
+        if let Some(first_graph) = graph.clone().filter(|_| run.program.is_reordered) {
+            let first_run = Arc::clone(&run);
+            let measure = async move {
+                first_run.measure_graph(&first_graph, &mut statistics).await;
+                statistics
+            };
+            let statistics = loader.get_workers().clone().run_future(measure.boxed()).await;
+            let plan = self.execution.plan;
+            if let Some(program) =
+                compile_program(plan, &plan.query.branches[self.branch_index], &statistics)
+                && let Some(own_graph) = loader.load_graph(&program.requirements).await?
+            {
+                (run, graph) = (self.create_run(&loader, program), Some(own_graph));
+            }
+        }
+        if graph.is_none() && run.program.find_sole_scan().is_none() {
+            return Ok(false);
+        }
+        *has_exact_errors = run.program.has_exact_errors;
+        let mut chunks = loader
+            .get_workers()
+            .spawn_stream(2, |sender| Arc::clone(&run).send_rows(graph, sender));
+        let mut index = 0;
+        while let Some((rows, _reservation)) = chunks.try_next().await? {
+            for row in rows {
+                self.execution.state.scheduler.add_work_and_yield(1).await;
+                self.emit_row(row, &mut index).await;
+            }
+        }
+        self.context
+            .profiles
+            .lock()
+            .extend(run.profiles.as_ref().map(|it| (Arc::clone(&run.program), it.lock().clone())));
+        Ok(true)
+    }
+}

@@ -1,0 +1,344 @@
+//! The translation of operators to batch operators, one by one.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use itertools::Itertools;
+
+use super::{BatchOperators, BatchStep, Build, Program, Statistics, VectorExpression, VectorKind};
+use crate::catalog::TableSet;
+use crate::function::aggregate::AggregateFunction;
+use crate::parse::ast::Span;
+use crate::plan::{Branch, Expression, Kind, Operation, Operator, Plan, Slot, Step};
+use crate::types::Type;
+
+/// What is known about the variables at one point of a program.
+#[derive(Clone, Default)]
+pub(super) struct Scope {
+    /// The variables of IDs, with their tables.
+    pub(super) entities: BTreeMap<Slot, TableSet>,
+    /// Those of them that a scan has bound, if no `LIMIT` has followed.
+    pub(super) scanned: BTreeSet<Slot>,
+    /// The variables that are never null.
+    pub(super) required: BTreeSet<Slot>,
+    /// The variable-length link of each such link, and of each path that has no other.
+    pub(super) lengths: BTreeMap<Slot, Slot>,
+}
+
+pub(super) struct Compiler<'a> {
+    pub(super) plan: &'a Plan,
+    pub(super) statistics: &'a Statistics,
+    pub(super) scope: Scope,
+    /// Every variable that has IDs anywhere, with its tables.
+    pub(super) entities: BTreeMap<Slot, TableSet>,
+    /// The pairs of links of one pattern that could match the same relationship, each ascending.
+    distinct_pairs: BTreeSet<Vec<Slot>>,
+    pub(super) builds: Vec<Build>,
+    pub(super) sampled_filters: Vec<(Slot, TableSet, VectorExpression)>,
+    pub(super) operator_count: usize,
+    pub(super) is_reordered: bool,
+    pub(super) has_exact_errors: bool,
+}
+
+/// Returns the program of `branch`, unless it has none or would gain nothing from arrays.
+pub(crate) fn compile_program(
+    plan: &Plan,
+    branch: &Branch,
+    statistics: &Statistics,
+) -> Option<Program> {
+    // A run that changes its form repeats rows, so they must be repeatable.
+    if plan.is_write || plan.allocator.has_random_call {
+        return None;
+    }
+    let mut compiler = Compiler {
+        plan,
+        statistics,
+        scope: Scope::default(),
+        entities: BTreeMap::new(),
+        distinct_pairs: BTreeSet::new(),
+        builds: Vec::new(),
+        sampled_filters: Vec::new(),
+        operator_count: 0,
+        is_reordered: false,
+        has_exact_errors: true,
+    };
+    let operators = compiler.compile_branch(&branch.operators)?;
+    let outputs = branch
+        .outputs
+        .iter()
+        .map(|&slot| compiler.compile_variable(slot, Span::default()))
+        .collect_vec();
+    let mut live = branch.outputs.iter().copied().collect();
+    let operators = compiler.optimize_operators(operators, &mut live, false, true);
+    let requirements = compiler.list_requirements(&operators, &outputs);
+    let Compiler {
+        builds, sampled_filters, operator_count, is_reordered, has_exact_errors, ..
+    } = compiler;
+    (!requirements.0.is_empty()).then_some(Program {
+        operators,
+        builds,
+        requirements,
+        sampled_filters,
+        operator_count,
+        is_reordered,
+        has_exact_errors,
+    })
+}
+
+fn may_read_slot(step: &Step, slot: Slot) -> bool {
+    let reads = |expression: &Expression| expression.reads_slot(|other| other == slot);
+    match step {
+        Step::Filter(expression) | Step::Unwind { list: expression, .. } => reads(expression),
+        Step::Project(assignments) => assignments.iter().any(|(_, value)| reads(value)),
+        Step::Call { arguments, .. } => arguments.iter().any(reads),
+        Step::Traverse(traversal) if traversal.path_filters.is_empty() => {
+            let filters = traversal.relationship_filters.iter().chain(&traversal.node_filters);
+            [traversal.hop.origin, traversal.hop.target]
+                .iter()
+                .chain(&traversal.excluded)
+                .contains(&slot)
+                || filters.into_iter().any(|(_, predicate)| reads(predicate))
+        }
+        _ => true,
+    }
+}
+
+impl Compiler<'_> {
+    pub(super) fn declare_entity(&mut self, slot: Slot, tables: impl IntoIterator<Item = usize>) {
+        let tables = tables.into_iter().sorted().dedup().collect_vec();
+        let known = self.entities.entry(slot).or_default();
+        *known = tables.iter().chain(&*known).copied().sorted().dedup().collect();
+        self.scope.entities.insert(slot, tables);
+        self.scope.required.insert(slot);
+    }
+
+    /// Returns whether `filter` tests that two links of a pattern differ. Neither is null.
+    pub(super) fn is_uniqueness_test(&self, filter: &VectorExpression) -> bool {
+        matches!(filter.kind, VectorKind::SameEntity { is_negated: true })
+            && self.distinct_pairs.contains(&filter.inputs)
+    }
+
+    fn compile_branch(&mut self, operators: &[Operator]) -> Option<BatchOperators> {
+        let mut steps = Vec::new();
+        for (index, operator) in operators.iter().enumerate() {
+            let (scope, step_count, build_count) =
+                (self.scope.clone(), steps.len(), self.builds.len());
+            if self.compile_serial(operators, index, &mut steps).is_none() {
+                self.scope = scope;
+                steps.truncate(step_count);
+                self.builds.truncate(build_count);
+                self.add_row_operator(operator, index, &mut steps)?;
+            }
+        }
+        Some(steps)
+    }
+
+    /// Leaves the operator at `index` to the executor of single rows.
+    fn add_row_operator(
+        &mut self,
+        operator: &Operator,
+        index: usize,
+        steps: &mut BatchOperators,
+    ) -> Option<()> {
+        // The aggregates of a program have weights of their own.
+        if matches!(operator.step, Step::CountEdges(_)) {
+            return None;
+        }
+        let slots = (0..self.plan.allocator.slots.len())
+            .filter(|&slot| may_read_slot(&operator.step, slot));
+        let mut inputs = slots.map(|slot| self.compile_variable(slot, operator.span)).collect_vec();
+        let mut range = index..index + 1;
+        // Consecutive ones share their conversions.
+        if let Some(end) = steps.iter().rposition(|it| !matches!(it.step, BatchStep::Resolve(_)))
+            && let BatchStep::Rows(earlier_range, earlier_inputs) = &steps[end].step
+        {
+            range.start = earlier_range.start;
+            inputs =
+                earlier_inputs.iter().cloned().chain(inputs).unique_by(|it| it.inputs[0]).collect();
+            steps.truncate(end);
+        }
+        steps.push(BatchStep::Rows(range, inputs).into_operator(operator.span));
+        self.declare_nodes(&operator.step);
+        let catalog = &self.plan.catalog;
+        self.scope
+            .entities
+            .retain(|_, tables| !tables.iter().any(|&it| catalog.tables[it].is_edge()));
+        self.scope.lengths.clear();
+        let slots = self.scope.entities.keys();
+        steps.extend(slots.map(|&slot| BatchStep::Resolve(slot).into_operator(operator.span)));
+        Some(())
+    }
+
+    fn compile_serial(
+        &mut self,
+        operators: &[Operator],
+        index: usize,
+        steps: &mut BatchOperators,
+    ) -> Option<()> {
+        let step = match &operators[index].step {
+            Step::Aggregate { keys, aggregates, order } => {
+                let mut aggregates = aggregates.clone();
+                for count in aggregates
+                    .iter_mut()
+                    .filter(|it| it.function == AggregateFunction::Count && !it.is_distinct)
+                {
+                    count.arguments.retain(|slot| !self.scope.required.contains(slot));
+                }
+                self.scope.entities.retain(|slot, _| keys.contains(slot));
+                self.scope.lengths.clear();
+                BatchStep::Aggregate { keys: keys.clone(), aggregates, order: *order }
+            }
+            Step::Distinct(slots) => BatchStep::Distinct(slots.clone()),
+            Step::Sort(keys) => {
+                let has_slice = matches!(
+                    operators.get(index + 1),
+                    Some(Operator { step: Step::Slice { .. }, .. })
+                );
+                BatchStep::Sort(keys.clone(), has_slice.then_some(index + 1))
+            }
+            Step::Slice { limit, .. } => {
+                let previous = operators[..index].last().map(|operator| &operator.step);
+                self.has_exact_errors &=
+                    matches!(previous, Some(Step::Sort(_) | Step::Aggregate { .. }));
+                self.scope.scanned.retain(|_| limit.is_none());
+                BatchStep::Slice(index)
+            }
+            _ => return self.compile_operator(&operators[index], steps),
+        };
+        steps.push(step.into_operator(operators[index].span));
+        Some(())
+    }
+
+    /// Compiles operators that run for each row of a batch, and so cannot be serial.
+    pub(super) fn compile_nested(&mut self, operators: &[Operator]) -> Option<BatchOperators> {
+        let mut steps = Vec::new();
+        operators.iter().try_for_each(|operator| self.compile_operator(operator, &mut steps))?;
+        Some(steps)
+    }
+
+    fn compile_operator(&mut self, operator: &Operator, steps: &mut BatchOperators) -> Option<()> {
+        let span = operator.span;
+        let step = match &operator.step {
+            Step::Scan { slot, accesses, .. } => self.compile_scan(*slot, accesses)?,
+            Step::HashJoin(join) => self.compile_scan(join.slot, &join.accesses)?,
+            Step::Expand(hop) => return self.compile_hop(hop, span, steps),
+            Step::CountEdges(count) => {
+                self.compile_hop(&count.hop, span, steps)?;
+                let slots =
+                    [count.hop.relationship].into_iter().chain(count.excluded.iter().copied());
+                let operands =
+                    slots.map(|slot| Expression::from_slot(slot, Type::Any, span)).collect();
+                let test =
+                    Expression::from_operation(Operation::Disjoint, operands, Type::Boolean, span);
+                return self.compile_filter(&test, steps);
+            }
+            Step::Traverse(traversal) => {
+                let search = self.compile_traversal(traversal, span)?;
+                self.declare_nodes(&operator.step);
+                self.scope.lengths.insert(traversal.hop.relationship, traversal.hop.relationship);
+                BatchStep::Search(search)
+            }
+            Step::Endpoints(endpoints) => self.compile_endpoints(endpoints)?,
+            Step::Choose(alternatives) => self.compile_choice(alternatives)?,
+            Step::Optional(operators) => {
+                let outer = self.scope.clone();
+                let operators = self.compile_nested(operators)?;
+                let outputs =
+                    operators.iter().flat_map(|it| it.step.list_outputs()).unique().collect_vec();
+                self.scope
+                    .entities
+                    .retain(|slot, _| outputs.contains(slot) || outer.entities.contains_key(slot));
+                self.scope.required = outer.required;
+                BatchStep::Optional { operators, inputs: Vec::new(), outputs }
+            }
+            Step::Filter(predicate) => return self.compile_filter(predicate, steps),
+            Step::Project(assignments) => {
+                for (slot, value) in assignments {
+                    steps.push(self.compile_assignment(*slot, value)?.into_operator(value.span));
+                }
+                return Some(());
+            }
+            Step::Unwind { slot, list } if !list.is_call("range") => {
+                BatchStep::Unwind(*slot, self.compile_expression(list)?)
+            }
+            _ => return None,
+        };
+        steps.push(step.into_operator(span));
+        Some(())
+    }
+
+    pub(super) fn compile_assignment(
+        &mut self,
+        slot: Slot,
+        value: &Expression,
+    ) -> Option<BatchStep> {
+        let (compiled, is_required) = (self.compile_expression(value)?, self.is_required(value));
+        if let Some(tables) = self.find_tables(value).cloned() {
+            self.declare_entity(slot, tables);
+            if value.get_slot().is_some_and(|source| self.scope.scanned.contains(&source)) {
+                self.scope.scanned.insert(slot);
+            }
+        }
+        if let (Kind::Strict(Operation::Path), [_, link]) = (&value.kind, value.operands.as_slice())
+            && let Some(&link) = link.get_slot().and_then(|link| self.scope.lengths.get(&link))
+        {
+            self.scope.lengths.insert(slot, link);
+        }
+        match is_required {
+            true => self.scope.required.insert(slot),
+            false => self.scope.required.remove(&slot),
+        };
+        Some(BatchStep::Project(slot, compiled))
+    }
+
+    /// Adds one filter for each conjunct of `predicate`.
+    pub(super) fn compile_filter(
+        &mut self,
+        predicate: &Expression,
+        steps: &mut BatchOperators,
+    ) -> Option<()> {
+        let (operands, span) = (predicate.operands.as_slice(), predicate.span);
+        match &predicate.kind {
+            Kind::Connective { is_conjunction: true } => {
+                return operands.iter().try_for_each(|operand| self.compile_filter(operand, steps));
+            }
+            Kind::Strict(Operation::Disjoint)
+                if operands.len() == 1
+                    || operands.iter().all(|it| self.find_tables(it).is_some()) =>
+            {
+                for other in &operands[1..] {
+                    let pair = vec![
+                        self.compile_expression(&operands[0])?,
+                        self.compile_expression(other)?,
+                    ];
+                    let test = VectorExpression::new(
+                        VectorKind::SameEntity { is_negated: true },
+                        pair,
+                        span,
+                    );
+                    self.distinct_pairs.insert(test.inputs.clone());
+                    steps.push(BatchStep::Filter(test).into_operator(span));
+                }
+                return Some(());
+            }
+            Kind::Strict(Operation::InTables(tables))
+                if self.is_required(&operands[0])
+                    && self
+                        .find_tables(&operands[0])
+                        .is_some_and(|own| own.iter().all(|it| tables.contains(it))) =>
+            {
+                return Some(());
+            }
+            _ => {}
+        }
+        steps.push(BatchStep::Filter(self.compile_expression(predicate)?).into_operator(span));
+        if let Kind::Strict(Operation::InTables(tables)) = &predicate.kind
+            && let Some(slot) = operands[0].get_slot()
+            && !self.scope.entities.contains_key(&slot)
+            && tables.iter().all(|&table| !self.plan.catalog.tables[table].is_edge())
+        {
+            self.declare_entity(slot, tables.iter().copied());
+            steps.push(BatchStep::Resolve(slot).into_operator(span));
+        }
+        Some(())
+    }
+}

@@ -27,7 +27,8 @@ Only the last was built.
 - An evaluation that has lost once skips the queues, because others wait for its reservation.
 - A queued evaluation compares its position times the mean duration with its deadline every 0.5 s, and is `throttled` if it cannot
   end in time. The mean is unknown until one has ended. The first rule left a fixed 5 s; as the deadline neared, small changes of the
-  mean then refused writes that had waited 10 s. The margin is now a third of the estimate, which shrinks as the write advances.
+  mean then refused writes that had waited 10 s. The margin is now a third of the estimate, which shrinks as the write advances. That did not
+  end late refusals: under sustained overload their p99 was 9.2 s against 10.1, with a median of 0.6 s in both runs.
 - The time limit of a write query excludes its time in the queue.
 
 ## Result

@@ -37,4 +37,20 @@ release build of the earlier design.
 | 3,000 | 11.5 s | 2.6 s | 7,875 |
 | 10,000 | timed out | 5.5 s | 13,223 |
 
-A write query keeps the results of its detach probes too, but in one window only: it has no step that ends one.
+## Write queries
+
+A clause that writes first runs its reads for all rows concurrently, and relied on the block cache to keep them. With a cache of
+16 MiB and 1.5 M nodes, a `MERGE` of 1,000 keys then read them one at a time and timed out. The clause cannot name its reads in
+advance, since a `MERGE` searches with any plan. So during that pass the transaction keeps the results of its own lookups and of
+its short, complete scans in the same window. A clause starts a new window if the last is half full.
+
+Two threads, the `s3` profile, dev build, load average 55 to 70 on 32 cores, one run each:
+
+| Keys | 1,000 | 4,000 | 16,000 |
+|---|--:|--:|--:|
+| `MERGE` of nodes, before | timed out | timed out | timed out |
+| After | 0.3 s | 0.7 s | 2.7 s |
+| `MERGE` of edges, before | timed out | timed out | timed out |
+| After | 2.6 s | 3.6 s | 9.4 s |
+
+One clause that reads more than a window of 32 MiB still reads the remainder serially.

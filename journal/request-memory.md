@@ -37,6 +37,12 @@ at a time. No client reads its response. A second client of the same address com
 
 A running query has its own pool, and only its finished response is charged here, which explains that row.
 
+## Large parsed bodies
+
+A large body was parsed on a blocking thread, but converted, encoded and dropped on the runtime's. Four clients whose queries had
+500,000 objects as parameters raised the p99 of small commits through servers of one thread from 150 to 658 ms. From an estimate of
+16 MiB on, each poll of the handler now runs in `block_in_place`, which keeps its task-local timer and budget: 149 ms. One run each.
+
 ## Tokens on a loopback listener
 
 A loopback listener requires tokens once the database has had one, so a server without tokens must now read

@@ -45,12 +45,79 @@ struct Window {
 #[derive(Default)]
 pub(super) struct PrefetchedReads {
     is_used: AtomicBool,
+    /// Whether the transaction keeps the results of its own reads too.
+    pub(super) is_recording: AtomicBool,
     /// The current one, and the previous one.
     windows: Mutex<[Window; 2]>,
     completed_step_count: AtomicUsize,
 }
 
+fn measure_row(row: &Entry) -> usize {
+    size_of::<Entry>() + row.key.len() + row.value.as_ref().map_or(0, Bytes::len)
+}
+
 impl PrefetchedReads {
+    pub(super) fn insert_cell(
+        &self,
+        meter: Option<&Arc<Meter>>,
+        tree: TreeId,
+        key: Bytes,
+        mut cell: Option<Cell>,
+        needs_value: bool,
+    ) -> Result<()> {
+        if let Some(Cell { value: Some(value), .. }) = cell.as_mut().filter(|_| !needs_value) {
+            *value = Bytes::new();
+        }
+        let value = cell.as_ref().and_then(|cell| cell.value.as_ref());
+        let (has_value, value_bytes) =
+            (needs_value || value.is_none(), value.map_or(0, Bytes::len));
+        self.insert_result(meter, key.len() + value_bytes, |window| {
+            window.keys.entry(tree).or_default().insert(key, StoredKey { cell, has_value });
+        })
+    }
+
+    /// Keeps `rows`, which are all those of `range`, unless they are too many.
+    pub(super) fn insert_rows(
+        &self,
+        meter: Option<&Arc<Meter>>,
+        tree: TreeId,
+        range: &KeyRange,
+        rows: Vec<Entry>,
+    ) -> Result<Arc<[Entry]>> {
+        let byte_count: usize = rows.iter().map(measure_row).sum();
+        if byte_count > MAX_RANGE_BYTES {
+            return Ok(rows.into());
+        }
+        // The entries of a scan share buffers that are far larger than a few of them.
+        let copy_row = |row: Entry| Entry {
+            key: Bytes::copy_from_slice(&row.key),
+            value: row.value.as_deref().map(Bytes::copy_from_slice),
+            ..row
+        };
+        let rows: Arc<[_]> = rows.into_iter().map(copy_row).collect();
+        self.insert_result(meter, 2 * range.start.len() + byte_count, |window| {
+            let stored = StoredRange { end: range.end.clone(), rows: rows.clone() };
+            window.ranges.entry(tree).or_default().insert(range.start.clone(), stored);
+        })?;
+        Ok(rows)
+    }
+
+    fn insert_result(
+        &self,
+        meter: Option<&Arc<Meter>>,
+        byte_count: usize,
+        insert: impl FnOnce(&mut Window),
+    ) -> Result<()> {
+        let [window, _] = &mut *self.windows.lock();
+        if window.memory.get_byte_count() >= MAX_WINDOW_BYTES {
+            return Err(Error::new(ErrorCode::LimitExceeded, "the prefetch window is full"));
+        }
+        window.memory.add_bytes(meter, byte_count + RESULT_OVERHEAD_BYTES)?;
+        self.is_used.store(true, Relaxed);
+        insert(window);
+        Ok(())
+    }
+
     fn find_result<T>(&self, find: impl Fn(&Window) -> Option<T>) -> Option<T> {
         self.is_used.load(Relaxed).then(|| self.windows.lock().iter().find_map(find))?
     }
@@ -112,16 +179,8 @@ impl Prefetcher {
 
     /// Reads `key`, or only whether it exists. Fails with `LimitExceeded` if the window is full.
     pub async fn fetch_key(&self, tree: TreeId, key: &Bytes, needs_value: bool) -> Result<()> {
-        let mut cell = self.reader.get_stored_cell(tree, key).await?;
-        if let Some(Cell { value: Some(value), .. }) = cell.as_mut().filter(|_| !needs_value) {
-            *value = Bytes::new();
-        }
-        let value = cell.as_ref().and_then(|cell| cell.value.as_ref());
-        let (has_value, value_bytes) =
-            (needs_value || value.is_none(), value.map_or(0, Bytes::len));
-        self.insert_result(key.len() + value_bytes, |window| {
-            window.keys.entry(tree).or_default().insert(key.clone(), StoredKey { cell, has_value });
-        })
+        let cell = self.reader.get_stored_cell(tree, key).await?;
+        self.results.insert_cell(self.meter.as_ref(), tree, key.clone(), cell, needs_value)
     }
 
     /// Reads `range`, and returns its first rows. Fails with `LimitExceeded` if the window is full.
@@ -134,25 +193,19 @@ impl Prefetcher {
         let mut scanner = self.reader.snapshot().scan_whole_range(tree, range.clone(), options);
         let (mut rows, mut byte_count) = (Vec::new(), 0);
         while let Some(row) = self.reader.read_next_row(&mut scanner).await? {
-            byte_count +=
-                size_of::<Entry>() + row.key.len() + row.value.as_ref().map_or(0, Bytes::len);
+            byte_count += measure_row(&row);
             rows.push(row);
             if rows.len() > MAX_RANGE_ROW_COUNT || byte_count > MAX_RANGE_BYTES {
                 return Ok(rows.into());
             }
         }
-        // The entries of a scan share buffers that are far larger than a few of them.
-        let copy_row = |row: Entry| Entry {
-            key: Bytes::copy_from_slice(&row.key),
-            value: row.value.as_deref().map(Bytes::copy_from_slice),
-            ..row
-        };
-        let rows: Arc<[_]> = rows.into_iter().map(copy_row).collect();
-        self.insert_result(2 * range.start.len() + byte_count, |window| {
-            let stored = StoredRange { end: range.end.clone(), rows: rows.clone() };
-            window.ranges.entry(tree).or_default().insert(range.start.clone(), stored);
-        })?;
-        Ok(rows)
+        self.results.insert_rows(self.meter.as_ref(), tree, range, rows)
+    }
+
+    /// Sets whether the transaction keeps the results of its own lookups and short scans, for a
+    /// caller that cannot name its reads in advance.
+    pub fn set_recording(&self, is_recording: bool) {
+        self.results.is_recording.store(is_recording, Relaxed);
     }
 
     /// The part of the current window that is in use, from 0 to 1.
@@ -169,16 +222,5 @@ impl Prefetcher {
     pub fn advance_window(&self) {
         let windows = &mut *self.results.windows.lock();
         windows[1] = std::mem::take(&mut windows[0]);
-    }
-
-    fn insert_result(&self, byte_count: usize, insert: impl FnOnce(&mut Window)) -> Result<()> {
-        let [window, _] = &mut *self.results.windows.lock();
-        if window.memory.get_byte_count() >= MAX_WINDOW_BYTES {
-            return Err(Error::new(ErrorCode::LimitExceeded, "the prefetch window is full"));
-        }
-        window.memory.add_bytes(self.meter.as_ref(), byte_count + RESULT_OVERHEAD_BYTES)?;
-        self.results.is_used.store(true, Relaxed);
-        insert(window);
-        Ok(())
     }
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry as MapEntry;
 use std::ops::Bound;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
@@ -318,11 +319,19 @@ impl Transaction {
                 page.is_full = page.rows.len() == limit || byte_count >= max_bytes;
             }
         };
+        let reads_snapshot = scanner.is_some() && !self.edited_layers.contains_key(&tree);
+        let mut recording = self.get_recorder().filter(|_| reads_snapshot).zip(Some(Vec::new()));
         while !page.is_full {
             let stored = match &mut scanner {
                 Some(scanner) => self.read_next_row(scanner).await?,
                 None => prefetched_rows.next().cloned(),
             };
+            if let Some(((_, rows), entry)) = recording.as_mut().zip(stored.as_ref()) {
+                rows.push(entry.clone());
+            } else if let Some((results, rows)) = recording.take() {
+                // A full window only costs a second read.
+                let _ = results.insert_rows(self.meter.as_ref(), tree, &range, rows);
+            }
             let mut is_overridden = false;
             while !page.is_full
                 && let Some((key, row)) = writes
@@ -625,10 +634,20 @@ impl Transaction {
         key: &[u8],
         needs_value: bool,
     ) -> Result<Option<Cell>> {
-        match self.prefetched.get().and_then(|results| results.find_cell(tree, key, needs_value)) {
-            Some(cell) => Ok(cell),
-            None => self.snapshot.get(tree, key).await,
+        let find_cell = |results: &Arc<PrefetchedReads>| results.find_cell(tree, key, needs_value);
+        if let Some(cell) = self.prefetched.get().and_then(find_cell) {
+            return Ok(cell);
         }
+        let cell = self.snapshot.get(tree, key).await?;
+        if let Some(results) = self.get_recorder() {
+            let key = Bytes::copy_from_slice(key);
+            let _ = results.insert_cell(self.meter.as_ref(), tree, key, cell.clone(), needs_value);
+        }
+        Ok(cell)
+    }
+
+    fn get_recorder(&self) -> Option<&Arc<PrefetchedReads>> {
+        self.prefetched.get().filter(|results| results.is_recording.load(Relaxed))
     }
 
     pub(super) async fn get_stored_cell(&self, tree: TreeId, key: &[u8]) -> Result<Option<Cell>> {

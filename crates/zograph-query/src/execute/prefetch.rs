@@ -15,14 +15,20 @@ use crate::value::Entity;
 const MAX_SUBQUERY_ROW_COUNT: usize = 16;
 
 impl<'a> Execution<'a> {
-    /// Starts the reads of a clause for all its rows at once, so that the serial pass finds them
-    /// cached. Errors are left to that pass.
+    /// Starts the reads of a clause for all its rows at once, so that the serial pass finds their
+    /// results, even if the block cache has evicted the blocks. Errors are left to that pass.
     pub(super) async fn prefetch_write(self, write: &'a Write, rows: &'a [Row]) {
         let prefetch = move |row: &'a Row| async move {
             let _ = self.prefetch_row(write, row.clone()).await;
             Ok(None::<()>)
         };
+        let prefetcher = self.transaction.create_prefetcher();
+        if prefetcher.get_window_usage() > 0.5 {
+            prefetcher.advance_window();
+        }
+        prefetcher.set_recording(true);
         self.map_items(stream_items(rows), prefetch).next().await;
+        prefetcher.set_recording(false);
     }
 
     async fn prefetch_row(self, write: &'a Write, mut row: Row) -> Result<()> {

@@ -152,12 +152,16 @@ async fn count_cold_round_trips(store: &Store, mutations: Json) -> u128 {
     round_trip_count
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_cold_commit_that_reads_more_than_the_cache_holds_takes_few_round_trips() {
-    const NODE_COUNT: usize = 100_000;
+const NODE_COUNT: usize = 100_000;
+
+fn get_neighbor(index: usize) -> usize {
+    index * 7_919 % NODE_COUNT
+}
+
+/// Returns a store with a graph of many times the size of the cache.
+async fn create_large_graph() -> Store {
     let store = create_delayed_store(1);
     let harness = Harness::create_in(store.clone()).await;
-    let get_neighbor = |index: usize| index * 7_919 % NODE_COUNT;
     let files: String =
         (0..NODE_COUNT).map(|it| format!("{},{it:0100}\n", format_path(it))).collect();
     let imports: String = (0..NODE_COUNT)
@@ -167,6 +171,41 @@ async fn a_cold_commit_that_reads_more_than_the_cache_holds_takes_few_round_trip
         [("File", &*format!("path,owner\n{files}")), ("Imports", &*format!("from,to\n{imports}"))];
     harness.database.load(create_request(&inputs, Default::default())).await.unwrap();
     harness.database.close().await;
+    store
+}
+
+#[tokio::test(start_paused = true)]
+async fn cold_write_queries_that_read_more_than_the_cache_holds_take_few_round_trips() {
+    const KEY_COUNT: usize = 2_000;
+    let store = create_large_graph().await;
+    let build_row = |index| json!([format_path(index), format_path(get_neighbor(index))]);
+    let rows = Vec::from_iter((0..KEY_COUNT).map(get_neighbor).map(build_row));
+    let endpoints = "MATCH (a:File {path: row[0]}), (b:File {path: row[1]})";
+    for (clauses, expected_count) in [
+        ("MERGE (f:File {path: row[0]}) ON MATCH SET f.size = 1 RETURN sum(f.size)", KEY_COUNT),
+        (
+            &*format!(
+                "{endpoints} MERGE (a)-[i:Imports]->(b) ON MATCH SET i.size = 2 RETURN sum(i.size)"
+            ),
+            2 * KEY_COUNT,
+        ),
+        (
+            "MATCH (a:File {path: row[0]}) CREATE (a)-[:Imports]->(:File {path: row[1] + 'x'}) RETURN count(*)",
+            KEY_COUNT,
+        ),
+    ] {
+        let (database, start) = (open_database(&store).database, Instant::now());
+        let request = json!({"query": format!("UNWIND $rows AS row {clauses}"), "parameters": {"rows": rows}});
+        assert_eq!(database.query(parse(request)).await.unwrap().rows, [[expected_count]]);
+        let round_trip_count = start.elapsed().as_millis() / READ_LATENCY.as_millis();
+        assert!(round_trip_count < KEY_COUNT as u128 / 20, "{round_trip_count} for {clauses}");
+        database.close().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cold_commit_that_reads_more_than_the_cache_holds_takes_few_round_trips() {
+    let store = create_large_graph().await;
     let deleted = Vec::from_iter((0..NODE_COUNT).step_by(7).map(get_neighbor));
     let deletes = deleted.iter().map(|&index| delete_file(&format_path(index)));
     let round_trip_count = count_cold_round_trips(&store, deletes.collect()).await;
@@ -180,8 +219,7 @@ async fn a_cold_commit_that_reads_more_than_the_cache_holds_takes_few_round_trip
     let is_kept =
         |index: &usize| !deleted.contains(index) && !deleted.contains(&get_neighbor(*index));
     let query = parse(json!({"query": "MATCH ()-[i:Imports]->() RETURN count(i)"}));
-    let rows =
-        to_json(harness.open_peer().await.database.query(query).await.unwrap())["rows"].take();
+    let rows = to_json(open_database(&store).database.query(query).await.unwrap())["rows"].take();
     assert_eq!(rows, json!([[(0..NODE_COUNT).filter(is_kept).count()]]));
 }
 
@@ -202,8 +240,7 @@ async fn a_cold_commit_of_large_rows_reads_them_in_windows() {
         count_cold_round_trips(&store, (0..2 * UPDATE_COUNT).map(increment).collect()).await;
     assert!(round_trip_count < 100, "{round_trip_count} round trips for {UPDATE_COUNT} rows");
     let query = parse(json!({"query": "MATCH (f:File) RETURN min(f.size), max(f.size)"}));
-    let rows =
-        to_json(harness.open_peer().await.database.query(query).await.unwrap())["rows"].take();
+    let rows = to_json(open_database(&store).database.query(query).await.unwrap())["rows"].take();
     assert_eq!(rows, json!([[7, 7]]));
 }
 

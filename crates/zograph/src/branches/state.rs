@@ -91,11 +91,7 @@ impl State {
     }
 
     /// Gives a stored row of the table `id` the IDs of `schema`.
-    pub(super) fn translate_value(
-        &self,
-        id: TableId,
-        value: Option<Bytes>,
-    ) -> Result<Option<Bytes>> {
+    fn translate_value(&self, id: TableId, value: Option<Bytes>) -> Result<Option<Bytes>> {
         match (&self.translation, value) {
             (Some(translation), Some(value)) => translation.translate_row(id, value).map(Some),
             (_, value) => Ok(value),

@@ -114,16 +114,12 @@ impl DiffReader<'_> {
         })?;
         let mut after = start.map(|start| &start.key[..]);
         for pair in &pairs[first_index..] {
-            let mut scanner = match pair.needs_scan {
+            let keys = match pair.needs_scan {
                 true => pair.scan_keys(after.take()),
                 false => scan_written_keys(pair.table.id, after.take()),
             };
-            // A short page does not pay for the lookups of a long one.
-            let page_length = self.budget.row_count.clamp(16, PAGE_KEY_COUNT);
-            let tables = pair.list_table_states();
-            let mut rows = PairReader::new(pair);
-            while let Some(page) = scanner.read_batch(page_length, &tables).await? {
-                let values = rows.read_values(&page.keys).await?;
+            let mut rows = PairReader::new(pair, keys, self.budget.row_count);
+            while let Some((page, values)) = rows.read_page(self.budget.row_count).await? {
                 let last_key = self.add_changes(pair, &page.keys, values)?;
                 if self.budget.is_exhausted() {
                     return Ok(Some(DiffPosition {

@@ -1,115 +1,97 @@
-//! Reads the rows of ascending keys: with one scan while the keys are dense, otherwise with lookups.
+//! Reads the old and the new rows of ascending keys, ahead of their consumer.
+
+use std::{collections::VecDeque, sync::Arc};
 
 use bytes::Bytes;
 use zograph_commit::Result;
-use zograph_graph::{Direction, TableId, run_concurrently};
-use zograph_table::{Entry, KeyRange, MAX_BATCH_BYTES, ScanOptions, Scanner};
+use zograph_graph::run_concurrently;
+use zograph_store::Task;
+use zograph_table::MAX_BATCH_BYTES;
 
 use super::TablePair;
-use crate::branches::state::State;
+use crate::branches::{
+    PAGE_KEY_COUNT,
+    candidates::{KeyPage, KeyScanner},
+};
 
-/// Fewer keys than this start no scan.
-const MIN_SCANNED_KEY_COUNT: usize = 128;
-/// A scan is abandoned once it has passed this many other rows for each key of a batch.
-const MAX_SKIPPED_ROWS_PER_KEY: usize = 32;
+const MIN_PAGE_KEY_COUNT: usize = 16;
+const MAX_PAGE_KEY_COUNT: usize = 8_192;
+const MAX_PENDING_PAGE_COUNT: usize = 8;
+/// Fewer keys are not worth a task.
+const MIN_JOINED_KEY_COUNT: usize = 128;
+/// Larger rows are looked up, which reserves their memory.
+const MAX_JOINED_ROW_BYTES: usize = 4_096;
 
-/// Reads the old and the new rows of one table.
+type Values = Vec<Option<Bytes>>;
+
+struct PendingPage {
+    page: KeyPage,
+    /// For each side that has the table. `None` if the rows are looked up when they are needed.
+    reads: Option<[Option<Task<Result<Values>>>; 2]>,
+}
+
+/// Reads the rows of one table.
 pub(super) struct PairReader<'a> {
     pair: &'a TablePair<'a>,
-    /// `None` if the old state is the merge of several, whose rows no scan returns.
-    sides: Option<[Option<RowReader<'a>>; 2]>,
+    keys: KeyScanner,
+    /// Many keys may be unchanged, so the pages do not shrink to the last missing rows.
+    min_key_count: usize,
+    pending_pages: VecDeque<PendingPage>,
 }
 
 impl<'a> PairReader<'a> {
-    pub(super) fn new(pair: &'a TablePair<'a>) -> Self {
-        let open = |states: [&'a State; 2]| {
-            [0, 1].map(|side| Some(RowReader::new(states[side], pair.sides[side]?.id)))
-        };
-        Self { pair, sides: pair.find_stored_states().map(open) }
+    pub(super) fn new(pair: &'a TablePair<'a>, keys: KeyScanner, row_count: usize) -> Self {
+        let min_key_count = row_count.clamp(MIN_PAGE_KEY_COUNT, PAGE_KEY_COUNT);
+        Self { pair, keys, min_key_count, pending_pages: VecDeque::new() }
     }
 
-    /// Returns the encoded rows of `keys`, which are sorted and follow those of the previous call.
-    pub(super) async fn read_values(&mut self, keys: &[Bytes]) -> Result<Vec<[Option<Bytes>; 2]>> {
-        let Some([old, new]) = &mut self.sides else {
-            let pair = self.pair;
-            return run_concurrently((0..keys.len()).map(|it| pair.read_values(&keys[it]))).await;
-        };
-        let (old, new) = futures::try_join!(read_side(old, keys), read_side(new, keys))?;
-        Ok(old.into_iter().zip(new).map(Into::into).collect())
-    }
-}
-
-async fn read_side(side: &mut Option<RowReader<'_>>, keys: &[Bytes]) -> Result<Vec<Option<Bytes>>> {
-    match side {
-        Some(reader) => reader.read_values(keys).await,
-        None => Ok(vec![None; keys.len()]),
-    }
-}
-
-struct RowReader<'a> {
-    state: &'a State,
-    table: TableId,
-    /// The scan in progress, and its next entry, which is `None` at the end of the table.
-    scan: Option<(Scanner, Option<Entry>)>,
-    batch_count: u64,
-    /// The batch at which the next scan may start. It doubles, so that few scans are wasted.
-    next_scan_batch: u64,
-}
-
-impl<'a> RowReader<'a> {
-    fn new(state: &'a State, table: TableId) -> Self {
-        Self { state, table, scan: None, batch_count: 0, next_scan_batch: 0 }
-    }
-
-    async fn read_values(&mut self, keys: &[Bytes]) -> Result<Vec<Option<Bytes>>> {
-        let (state, table) = (self.state, self.table);
-        self.batch_count += 1;
-        if self.scan.is_none()
-            && keys.len() >= MIN_SCANNED_KEY_COUNT
-            && self.batch_count >= self.next_scan_batch
+    /// Returns the next keys with their encoded rows, or `None` at the end. The caller expects to
+    /// need `row_count` more rows, so a short diff does not pay for the reads of a long one.
+    pub(super) async fn read_page(
+        &mut self,
+        row_count: usize,
+    ) -> Result<Option<(KeyPage, Vec<[Option<Bytes>; 2]>)>> {
+        let (pair, tables) = (self.pair, self.pair.list_table_states());
+        while let Some(key_count) = self.count_next_keys(row_count)
+            && let Some(page) = self.keys.read_batch(key_count, &tables).await?
         {
-            let tree = state.get_stored_id(table).get_tree(Direction::Outgoing);
-            let range = KeyRange { start: keys[0].clone(), end: None };
-            // Tombstones count as skipped rows.
-            let options = ScanOptions {
-                include_tombstones: true,
-                limit_hint: Some(keys.len()),
-                ..ScanOptions::default()
-            };
-            let mut scanner = state.snapshot.scan(tree, range, options);
-            let head = scanner.next().await?;
-            self.scan = Some((scanner, head));
+            let is_joined = page.keys.len() >= MIN_JOINED_KEY_COUNT
+                && page.row_bytes <= page.keys.len() * MAX_JOINED_ROW_BYTES;
+            let reads = pair.find_stored_states().filter(|_| is_joined).map(|states| {
+                let keys = Arc::from(&page.keys[..]);
+                [0, 1].map(|side| Some(states[side].start_read(pair.sides[side]?.id, &keys)))
+            });
+            self.pending_pages.push_back(PendingPage { page, reads });
         }
-        let mut values = self.scan_values(keys).await?;
-        let lookups = (values.len()..keys.len()).map(|index| state.get_value(table, &keys[index]));
-        values.extend(run_concurrently(lookups).await?);
-        Ok(values)
+        let Some(PendingPage { page, reads }) = self.pending_pages.pop_front() else {
+            return Ok(None);
+        };
+        let keys = &page.keys;
+        let values = match reads {
+            Some([old, new]) => {
+                let finish_read = |read: Option<Task<Result<Values>>>| async move {
+                    let Some(read) = read else { return Ok(vec![None; keys.len()]) };
+                    read.await
+                };
+                let (old, new) = (finish_read(old).await?, finish_read(new).await?);
+                old.into_iter().zip(new).map(Into::into).collect()
+            }
+            None => run_concurrently((0..keys.len()).map(|it| pair.read_values(&keys[it]))).await?,
+        };
+        Ok(Some((page, values)))
     }
 
-    /// Returns the rows of the first of `keys`, up to where the scan is abandoned.
-    async fn scan_values(&mut self, keys: &[Bytes]) -> Result<Vec<Option<Bytes>>> {
-        let mut values = Vec::with_capacity(keys.len());
-        let Some((scanner, head)) = &mut self.scan else { return Ok(values) };
-        let (mut skipped_count, mut skipped_bytes) = (0, 0);
-        for key in keys {
-            while let Some(entry) = head.as_ref().filter(|entry| entry.key < *key) {
-                skipped_count += 1;
-                skipped_bytes += entry.value.as_ref().map_or(0, Bytes::len);
-                if skipped_count > keys.len() * MAX_SKIPPED_ROWS_PER_KEY
-                    || skipped_bytes > MAX_BATCH_BYTES
-                {
-                    (self.scan, self.next_scan_batch) = (None, self.batch_count * 2 + 2);
-                    return Ok(values);
-                }
-                *head = scanner.next().await?;
-            }
-            let mut value = None;
-            if let Some(entry) = head.take_if(|entry| entry.key == *key) {
-                value = entry.value;
-                *head = scanner.next().await?;
-            }
-            values.push(self.state.translate_value(self.table, value)?);
-        }
-        Ok(values)
+    /// Returns the length of the next page, or `None` if enough pages are pending.
+    fn count_next_keys(&self, row_count: usize) -> Option<usize> {
+        let pages = || self.pending_pages.iter().map(|pending| &pending.page);
+        let key_count: usize = pages().map(|page| page.keys.len()).sum();
+        let reads_ahead = self.pending_pages.back().is_none_or(|last| {
+            last.reads.is_some()
+                && key_count < row_count
+                && self.pending_pages.len() < MAX_PENDING_PAGE_COUNT
+                && pages().map(|page| page.row_bytes).sum::<usize>() < MAX_BATCH_BYTES / 2
+        });
+        let missing_count = row_count.saturating_sub(key_count);
+        reads_ahead.then(|| missing_count.clamp(self.min_key_count, MAX_PAGE_KEY_COUNT))
     }
 }

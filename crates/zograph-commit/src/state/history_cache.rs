@@ -23,6 +23,8 @@ const MAX_CACHED_RANGES: usize = 256;
 /// The size of the snapshots that are reconstructed ahead of a reader.
 const MAX_PREFETCHED_BYTES: u64 = 48 << 20;
 const MAX_PREFETCHED_RANGES: u64 = 32;
+/// The ranges whose size predicts that of the next. With more, one large commit slows a long read.
+const RECENT_RANGE_COUNT: usize = 2;
 /// Applies until the size of a branch's snapshots is known.
 const INITIAL_PREFETCHED_RANGES: u64 = 2;
 
@@ -115,7 +117,7 @@ impl HistoryCache {
     pub(crate) fn count_prefetchable_ranges(&self, owner: OwnerId) -> u64 {
         let ranges = self.ranges.lock();
         let loaded = ranges.iter().filter(|it| it.key.0 == owner && it.snapshot_bytes > 0);
-        let sizes = loaded.take(MAX_PREFETCHED_RANGES as usize).map(|it| it.snapshot_bytes);
+        let sizes = loaded.take(RECENT_RANGE_COUNT).map(|it| it.snapshot_bytes);
         sizes.max().map_or(INITIAL_PREFETCHED_RANGES, |byte_count| {
             (MAX_PREFETCHED_BYTES / byte_count).min(MAX_PREFETCHED_RANGES)
         })

@@ -28,6 +28,10 @@ use crate::{Counter, Snapshot};
 /// time than the repetition saves.
 const MAX_REPEATED_BYTES: usize = 1 << 20;
 
+/// A batch that no later intent can repeat is put twice instead, while the batches that are not
+/// durable have at most this size. Beyond it, the store or the network is the bottleneck.
+const MAX_DUPLICATED_BYTES: usize = 32 << 20;
+
 /// While this many batches are unconfirmed, new records accumulate in one.
 const MAX_UNCONFIRMED_BATCHES: usize = 48;
 
@@ -396,7 +400,6 @@ impl IntentPipeline {
                 first_index = index;
             }
         }
-        committer.scope.increment_counter(Counter::Intents);
         if self.batches[last_index].put_count > 0 {
             committer.scope.increment_counter(Counter::HedgedIntents);
         }
@@ -407,14 +410,35 @@ impl IntentPipeline {
         let repeat_delay = committer.scope.estimate_put_latency();
         let backoff = 1 << self.batches[last_index].put_count.min(8);
         let repeat_at = now + transfer_time + (repeat_delay * backoff).min(MAX_REPEAT_DELAY);
+        let undurable = self.batches.iter().filter(|batch| !batch.is_durable);
+        let undurable_bytes: usize = undurable.map(|batch| batch.byte_count).sum();
+        let is_duplicated = self.batches[last_index].put_count == 0
+            && self.committer.get_publish_options().repeats_batches
+            && (MAX_REPEATED_BYTES + 1..=MAX_DUPLICATED_BYTES).contains(&undurable_bytes);
         let mut shared_batches = Vec::new();
         for batch in self.batches.range_mut(indexes) {
             batch.put_count += 1;
             batch.repeat_at = repeat_at;
             shared_batches.push(batch.shared.clone());
         }
-        let previous_position = self.batches[first_index].shared.batch.previous_position;
-        let last_position = self.batches[last_index].snapshot.position();
+        let time_ms = self.batches[first_index].time_ms;
+        if is_duplicated {
+            self.start_intent(shared_batches.clone(), time_ms, byte_count);
+        }
+        self.start_intent(shared_batches, time_ms, byte_count);
+    }
+
+    /// Puts the consecutive `shared_batches`, which have `byte_count`, as the next intent.
+    fn start_intent(
+        &mut self,
+        shared_batches: Vec<Arc<SharedBatch>>,
+        time_ms: u64,
+        byte_count: usize,
+    ) {
+        let committer = self.committer.clone();
+        committer.scope.increment_counter(Counter::Intents);
+        let previous_position = shared_batches[0].batch.previous_position;
+        let last_position = shared_batches[shared_batches.len() - 1].batch.get_last_position();
         let mut extent =
             StagedIntent { number: self.next_number, previous_position, last_position };
         if !self.reserved.contains(&extent) {
@@ -422,7 +446,6 @@ impl IntentPipeline {
             extent.number = self.next_number;
         }
         let (epoch, number) = (self.committer.epoch, extent.number);
-        let time_ms = self.batches[first_index].time_ms;
         self.next_number += 1;
         self.intents.push(StartedIntent { extent, state: PutState::InFlight });
         let encode = move || {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use crate::cache::{Cache, Cacheable};
 use crate::format::{Block, BloomFilter, Extent, FragmentIndex, hash_key};
 use crate::run::{Manifest, ManifestLocation};
-use crate::{FileId, Layer, Run, TableStore};
+use crate::{FileId, Layer, PREFETCH_ROW_COUNT, Run, TableStore};
 
 /// The blocks of a run are searched only if the cache can hold this many of its stored size. The
 /// popular keys of a larger run belong in the row cache, where each takes far less than its block.
@@ -29,10 +29,15 @@ impl TableStore {
         for layer in layers {
             match layer {
                 _ if pending.is_empty() => break,
-                Layer::Memory(memtable) => pending.retain(|&(tag, key, _)| {
-                    let entry = memtable.find_entry(key, max_version);
-                    entry.inspect(|entry| visit(tag, entry.value.as_deref())).is_none()
-                }),
+                Layer::Memory(memtable) => {
+                    for chunk in pending.chunks(PREFETCH_ROW_COUNT).filter(|it| it.len() > 1) {
+                        memtable.prefetch_keys(chunk.iter().map(|it| it.1));
+                    }
+                    pending.retain(|&(tag, key, _)| {
+                        let entry = memtable.find_entry(key, max_version);
+                        entry.inspect(|entry| visit(tag, entry.value.as_deref())).is_none()
+                    });
+                }
                 Layer::Run(run) => {
                     let mut reader = CachedRunReader::new(cache, run);
                     pending.retain(|&(tag, key, hash)| {

@@ -62,6 +62,26 @@ async fn a_slow_scan_of_a_busy_range_commits_and_delays_only_that_range() -> Res
 }
 
 #[tokio::test(start_paused = true)]
+async fn batches_that_are_too_large_to_repeat_hardly_delay_small_writes() -> Result<()> {
+    let cluster = start_cluster(NodeOptions::default()).await?;
+    let branch = &cluster.get_main(0)?;
+    let measure_p95 = async || {
+        let samples = run_increments(&cluster, 0..4, 100.0, 600, 50).await?;
+        let mut latencies = Vec::from_iter(samples.iter().map(|sample| sample.1));
+        latencies.sort();
+        Result::Ok(latencies[latencies.len() * 95 / 100])
+    };
+    let large_writes = (0..200).map(|index| async move {
+        sleep(Duration::from_millis(30) * index).await;
+        branch.write(create_write(&format!("large-{index}"), "fill f 11 100000")).await
+    });
+    let (beside, _) = tokio::try_join!(measure_p95(), try_join_all(large_writes))?;
+    let alone = measure_p95().await?;
+    assert!(beside < alone.mul_f64(1.15), "{beside:?} beside large writes, {alone:?} alone");
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_small_write_waits_for_one_of_a_queue_of_conflicting_scans() -> Result<()> {
     let cluster = start_cluster(NodeOptions::default()).await?;
     let branch = &cluster.get_main(1)?;

@@ -114,10 +114,16 @@ impl JsonBody {
         self.bytes.len()
     }
 
-    /// Parses a few fields of a small body, and skips the others without building their values.
-    pub(crate) fn peek_fields<T: DeserializeOwned>(&self) -> Option<T> {
-        let is_small = self.bytes.len() <= MAX_INLINE_PARSE_BYTES;
-        is_small.then(|| serde_json::from_slice(&self.bytes).ok()).flatten()
+    /// Parses a few fields, and skips the others without building their values.
+    pub(crate) async fn peek_fields<T: DeserializeOwned + Send + 'static>(
+        self,
+    ) -> (Option<T>, Self) {
+        let peek_body = |body: Self| (serde_json::from_slice(&body.bytes).ok(), body);
+        if self.bytes.len() <= MAX_INLINE_PARSE_BYTES {
+            return peek_body(self);
+        }
+        let runtime = self.caller.get_state().database.store().runtime().clone();
+        runtime.run_blocking(move || peek_body(self)).await
     }
 
     /// Parses a type that holds `Record`s and no `serde_json::Value`. It keeps a smaller reservation

@@ -31,11 +31,13 @@ pub(super) fn build_router() -> OpenApiRouter {
 /// Apply mutations in order, as one commit.
 #[utoipa::path(post, path = "/v1/commit", request_body = CommitRequest,
     responses((status = 200, description = "The write is durable", body = WriteResponse)))]
-async fn commit_mutations(caller: Caller, body: JsonBody) -> JsonResult<WriteResponse> {
+async fn commit_mutations(caller: Caller, mut body: JsonBody) -> JsonResult<WriteResponse> {
     // Under overload most commits are refused, and parsing them would take most of the time.
-    if caller.get_state().database.node().is_shedding_writes()
-        && let Some(CommitTarget { branch }) = body.peek_fields()
-    {
+    let mut target = None;
+    if caller.get_state().database.node().is_shedding_writes() {
+        (target, body) = body.peek_fields().await;
+    }
+    if let Some(CommitTarget { branch }) = target {
         let name = branch.as_deref().unwrap_or(MAIN_BRANCH);
         let database = caller.authorize_branch(Right::Write, name)?;
         // The encoded payload has about half the size of its JSON.

@@ -31,7 +31,9 @@ impl BloomFilter {
 
     /// Returns false only if no key of the partition has `hash`.
     pub(crate) fn may_contain(&self, hash: u64) -> bool {
-        locate_bits(self.0.len(), hash).all(|(index, mask)| self.0[index] & mask != 0)
+        // Without an early exit, the cache misses of successive keys overlap.
+        let bits = locate_bits(self.0.len(), hash);
+        bits.fold(0, |missing_bits, (index, mask)| missing_bits | (!self.0[index] & mask)) == 0
     }
 
     pub(crate) fn as_bytes(&self) -> &[u8] {

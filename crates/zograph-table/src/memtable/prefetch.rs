@@ -5,7 +5,7 @@
 
 use std::hint::black_box;
 
-use super::{HashedRow, Memtable};
+use super::{HashedRow, Memtable, hash_key};
 use crate::Entry;
 
 /// About as many misses as a core keeps in flight.
@@ -15,20 +15,31 @@ const CACHE_LINE_BYTES: usize = 64;
 /// The hardware prefetches the remainder of a longer key or value.
 const MAX_PREFETCH_BYTES: usize = 4 * CACHE_LINE_BYTES;
 
-/// Loads what inserting each of `rows` into its memtable will read. It changes nothing.
+/// Loads what inserting each of the first [`PREFETCH_ROW_COUNT`] `rows` into its memtable will
+/// read. It changes nothing.
 pub fn prefetch_rows<'a>(rows: impl Iterator<Item = (&'a Memtable, &'a HashedRow)>) {
-    let mut slots = Vec::with_capacity(PREFETCH_ROW_COUNT);
-    for (memtable, row) in rows {
-        slots.push((memtable, row.hash, memtable.latest_records.get_home(row.hash)));
+    prefetch_hashes(rows.map(|(memtable, row)| (memtable, row.hash)));
+}
+
+impl Memtable {
+    /// Loads what looking up each of the first [`PREFETCH_ROW_COUNT`] `keys` will read.
+    pub(crate) fn prefetch_keys<'a>(&self, keys: impl Iterator<Item = &'a [u8]>) {
+        prefetch_hashes(keys.map(|key| (self, hash_key(key))));
     }
-    slots.iter().for_each(|(_, _, slot)| slot.prefetch());
-    let positions = slots.into_iter().filter_map(|(memtable, hash, _)| {
+}
+
+fn prefetch_hashes<'a>(mut hashes: impl Iterator<Item = (&'a Memtable, u32)>) {
+    let hashes = [(); PREFETCH_ROW_COUNT].map(|()| hashes.next());
+    for (memtable, hash) in hashes.iter().flatten() {
+        memtable.latest_records.get_home(*hash).prefetch();
+    }
+    let records = hashes.map(|hash| {
+        let (memtable, hash) = hash?;
         Some((memtable, memtable.latest_records.probe(hash, |_| true).position?))
     });
-    let positions: Vec<_> = positions.collect();
-    let records = positions.into_iter().map(|(memtable, position)| memtable.get_record(position));
-    let keys: Vec<_> = records.map(|record| &record.entry.key[..]).collect();
-    keys.into_iter().for_each(prefetch_bytes);
+    let keys =
+        records.map(|it| it.map(|(table, position)| &table.get_record(position).entry.key[..]));
+    keys.into_iter().flatten().for_each(prefetch_bytes);
 }
 
 /// Iterates over `entries`, and loads their keys and values ahead.

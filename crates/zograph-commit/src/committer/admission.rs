@@ -177,7 +177,8 @@ impl AttemptTable {
         self.pending.insert(attempt.id, Pending { waiters: vec![waiter], sender, cost, write_key });
         let priority = match attempt.request.has_priority() {
             true => Priority::Control,
-            false if is_limited && !attempt.is_light_client => Priority::Excess,
+            false if attempt.is_light_client => Priority::Light,
+            false if is_limited => Priority::Excess,
             false => Priority::Normal,
         };
         Admission::New(receiver, priority)

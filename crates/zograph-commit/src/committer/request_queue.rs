@@ -1,18 +1,21 @@
 //! A queue in which the backlog of busy clients does not delay the others.
 //!
-//! It serves three lists in turn, so no item waits more than three times as long as in a single
+//! It serves four lists in turn, so no item waits more than four times as long as in a single
 //! list. A list per client has no such bound. See `journal/overload.md`.
 
 use std::collections::VecDeque;
 
-const LIST_COUNT: usize = 3;
+const LIST_COUNT: usize = 4;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Priority {
     /// Status calls and the steps of jobs and maintenance.
     Control,
+    /// A write of a client that sends clearly less than the others of its sender.
+    Light,
+    /// A write within its sender's credit. The first of an overload fill this list.
     Normal,
-    /// A write of a busy client whose sender offers more than its credit.
+    /// A write whose sender offers more than its credit.
     Excess,
 }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use tokio::time::{Instant, sleep, sleep_until};
 use zograph_commit::{Counter, ErrorCode, NodeOptions, Result, Write};
 use zograph_emulator::Profile;
@@ -115,5 +115,18 @@ async fn status_calls_pass_the_queued_writes_of_many_clients() -> Result<()> {
     let codes = outcomes.into_iter().map(|outcome| outcome.err().map(|error| error.code));
     let expected_codes = (0..3000).map(|index| (index >= 2900).then_some(ErrorCode::WriteIdFenced));
     assert!(codes.eq(expected_codes));
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_light_client_passes_a_burst_that_is_within_its_credit() -> Result<()> {
+    let cluster = Cluster::start(7, Profile::S3, 1, true, NodeOptions::default()).await?;
+    let branch = cluster.get_main(0)?;
+    let writes = (0..=3000).map(|index| {
+        let author = Some(if index < 3000 { "heavy" } else { "light" }.to_owned());
+        branch.write(Write { author, ..create_write(&index.to_string(), "add k") })
+    });
+    let receipts = tokio::task::unconstrained(try_join_all(writes)).await?;
+    assert!(receipts[3000].version < 500, "version {}", receipts[3000].version);
     Ok(())
 }

@@ -26,6 +26,9 @@ const MAX_INLINE_PARSE_BYTES: usize = 128 << 10;
 /// A parsed form of this size takes about 10 ms to encode and drop.
 const LARGE_PARSED_BYTES: usize = 16 << 20;
 
+/// Up to this size, a text that is all punctuation reserves little even if that is in strings.
+const MAX_BOUNDED_BYTES: usize = 4 << 10;
+
 /// A JSON request or response body. The request's `Content-Type` is not checked.
 pub(crate) struct Json<T>(pub(crate) T);
 
@@ -139,7 +142,10 @@ impl JsonBody {
         let Self { caller, bytes } = self;
         if bytes.len() <= MAX_INLINE_PARSE_BYTES {
             // The number of threads bounds the temporary memory of these parses.
-            let result_bytes = estimate_result_bytes(&JsonShape::measure_text(&bytes));
+            let result_bytes = estimate_result_bytes(&match bytes.len() {
+                ..=MAX_BOUNDED_BYTES => JsonShape::bound_text(&bytes),
+                _ => JsonShape::measure_text(&bytes),
+            });
             caller.get_permit().replace_reservation(result_bytes, false)?;
             return parse_json(&bytes);
         }

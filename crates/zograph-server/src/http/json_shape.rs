@@ -21,6 +21,19 @@ pub(super) struct JsonShape {
 }
 
 impl JsonShape {
+    /// An upper bound that also counts the punctuation in strings, and so needs no branch.
+    pub(super) fn bound_text(json: &[u8]) -> Self {
+        let (mut comma_count, mut container_count) = (0, 0);
+        // Sums of one byte let the compiler use vectors.
+        for chunk in json.chunks(128) {
+            comma_count += usize::from(chunk.iter().map(|&it| u8::from(it == b',')).sum::<u8>());
+            let brackets = chunk.iter().map(|&it| u8::from(it == b'[') | u8::from(it == b'{'));
+            container_count += usize::from(brackets.sum::<u8>());
+        }
+        let value_count = 1 + comma_count + container_count;
+        Self { text_bytes: json.len(), value_count, container_count }
+    }
+
     pub(super) fn measure_text(json: &[u8]) -> Self {
         let (mut comma_count, mut container_count) = (0, 0);
         let (mut is_in_string, mut bytes) = (false, json.iter());

@@ -45,3 +45,25 @@ machine, one run:
 
 The cost that remains: the cache is not stored. The first scan after a process has loaded the branch, and the first of an
 old version, passes all tombstones once. So does the first scan after a large delete, for the new ones.
+
+## Ranges that are replaced
+
+A replacement of a file's edges deletes the old rows and adds others between them. The most popular file of the benchmark is
+replaced 25 times a second, and gains about 300 distinct tombstones each time, in series of about 50: too short to skip. Listing
+its rows took a fifth of the committer's CPU at 100 files a second, and each replacement was slower than the last. The longer series made it
+worse, since each skip read the memtable's whole log since the range was recorded.
+
+| Option | Verdict |
+|---|---|
+| Cancel an insert and its tombstone in a merge | Not built. Diffs and `unchanged_since` need the tombstone |
+| Remember the lowest version of a range's rows, and skip older layers | Not built. It fits the benchmark, which rewrites every row, but a real file keeps some rows for years |
+| **Cache the rows by version** | Chosen |
+
+A scan that expects to read its whole range records the rows as one block, a *listing*. If the range had at least 64 tombstones, and no more
+rows than that, the listing goes into the block cache, so it needs no budget or eviction of its own. The next such scan merges it beneath the layers
+that have changed since. Those yield only the newest entry of each key, so no other filter is needed. A listing is unusable once a merge has dropped a later tombstone.
+A search for the changes of a narrow range now uses the memtable's sorted index when that is shorter than the log.
+
+With the [lookups and the row encoding](commit-cpu.md), the files' p99 at 100 a second fell from 2,692 to 272 ms
+(8 cores, one run each). The listing was not timed by itself; listing the old rows went from 19% to 11% of a smaller profile.
+Pages of a read do not use listings, so a page of such a file still passes its tombstones.

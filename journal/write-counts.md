@@ -15,6 +15,7 @@ The cost: an upsert is no longer blind. A cold one takes a round trip to the sto
 `commit_cost` in a development build, best round of three alternating runs: evaluation took 18.2, 19.2 and 24.8 µs before,
 and 24.6, 24.4 and 34.0 µs after. The machine was busy, and the two builds also differ by other commits of those minutes.
 
-A replacement has just scanned the rows that it writes, so it tells the transaction which existed, and those are not looked up.
+A replacement has just scanned the rows that it writes, so it tells the transaction which existed, and those are not looked up. So does an update, and a write to a table with an index.
+Under load the lookups cost far more than in that example, 19% of the committer; [commit-cpu.md](commit-cpu.md) has what remains.
 
 Metadata wraps the payload after its digest is computed, and is appended to the log entry's details. Old entries decode unchanged.

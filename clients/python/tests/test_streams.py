@@ -83,7 +83,9 @@ def test_a_truncated_stream_continues_or_fails(cluster, create_client, length):
 def test_a_failed_job_is_not_started_again(create_client):
     error = {"code": "write_in_progress", "message": "running", "details": {"job_id": "j"}}
     cause = {"code": "conflict", "message": "cause", "details": {}}
-    job = {"job_id": "j", "kind": "query", "branch": "main", "state": "failed", "error": cause}
+    job = {"job_id": "j", "kind": "update", "branch": "main", "state": "failed", "error": cause}
+    job |= dict.fromkeys(["version", "write_id", "result"])
+    job["progress"] = {"phase": "", "completed": 0, "total": None}
     responses = (503, {"error": error}), (200, job), (200, {"status": "not_committed"})
     with ScriptedServer(*responses) as server, pytest.raises(zograph.ConflictError, match="cause"):
         create_client(server.url).execute("MATCH (f) DELETE f")

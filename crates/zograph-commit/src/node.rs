@@ -118,6 +118,11 @@ impl Node {
         &self.context.tables
     }
 
+    /// The options that the node was created with.
+    pub fn options(&self) -> &NodeOptions {
+        &self.context.options
+    }
+
     /// Returns the handle of a branch name, whether or not the branch exists.
     pub fn get_branch(&self, name: &str) -> Result<Branch> {
         let now = Instant::now();

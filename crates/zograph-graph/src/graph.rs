@@ -27,7 +27,7 @@ pub struct Graph<'a> {
     pub(crate) deleted_nodes: Vec<(TableId, Bytes)>,
     pub(crate) encoder: RowEncoder,
     changed_table_names: Vec<String>,
-    changed_row_count: usize,
+    pub(crate) changed_row_count: usize,
 }
 
 impl<'a> Graph<'a> {

@@ -7,18 +7,19 @@ use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use tokio::sync::{Semaphore, mpsc};
 use zograph_commit::{Error, ErrorCode};
-use zograph_graph::Graph;
+use zograph_graph::{Graph, Spill, TableId};
 use zograph_store::Runtime;
 
 use crate::alter::apply_schema_statement;
 use crate::bind::bind_plan;
 use crate::catalog::Catalog;
 use crate::error::{Reason, Result};
-use crate::execute::{ExecutionMode, RowBatch, RowSink, State};
+use crate::execute::{ExecutionMode, JobRun, RowBatch, RowSink, State};
 use crate::function::procedure::{Procedure, list_builtin_procedures};
 use crate::limits::{Limits, MEBIBYTE};
 use crate::memory::Memory;
 use crate::parameters::Parameters;
+use crate::parse::ast::{Clause, ClauseKind, WriteClause};
 use crate::parse::schema::{IndexDefinition, SchemaChange};
 use crate::parse::{Body, Mode, Syntax, parse_statement};
 use crate::plan::Plan;
@@ -66,6 +67,24 @@ impl QueryOutput {
     }
 }
 
+/// What one run of a statement depends on, besides its parameters and the graph.
+#[derive(Clone, Copy, Debug)]
+pub struct Environment {
+    /// The limits of the run.
+    pub limits: Limits,
+    /// Determines `rand()` and generated keys.
+    pub seed: u64,
+    /// The time that `datetime()` returns.
+    pub start_time_ms: u64,
+}
+
+impl Environment {
+    fn start_now(graph: &Graph<'_>, limits: Limits, seed: u64) -> Self {
+        let runtime = graph.transaction().snapshot().tables().store().runtime();
+        Self { limits, seed, start_time_ms: runtime.read_wall_clock_ms() }
+    }
+}
+
 /// A parsed statement, with its plans for recently used schemas.
 pub struct Statement {
     text: Arc<str>,
@@ -77,6 +96,23 @@ impl Statement {
     /// Returns whether the statement must run in a transaction that is then committed.
     pub fn is_write(&self) -> bool {
         self.syntax.is_write()
+    }
+
+    /// Returns whether the statement suits [`Engine::execute_as_job`]: it has no `UNION`, and its
+    /// writes are consecutive `SET`, `REMOVE` and `DELETE` clauses.
+    pub fn can_run_as_job(&self) -> bool {
+        let (Body::Query(query), Mode::Rows) = (&self.syntax.body, self.syntax.mode) else {
+            return false;
+        };
+        let is_update = |clause: &&Clause| {
+            matches!(
+                clause.kind,
+                ClauseKind::Write(WriteClause::Set(_) | WriteClause::Delete { .. })
+            )
+        };
+        let mut remainder =
+            query.list_clauses().skip_while(|it| !it.is_write()).skip_while(is_update);
+        query.branches.len() == 1 && self.is_write() && !remainder.any(Clause::is_write)
     }
 
     /// Returns whether the statement creates a node table.
@@ -108,6 +144,23 @@ pub struct Engine {
     /// By the address of the schema, which the catalog keeps allocated.
     catalogs: Cache<usize, Arc<Catalog>>,
     compilations: Arc<Semaphore>,
+}
+
+fn create_state(
+    plan: &Plan,
+    parameters: Parameters<'_>,
+    graph: &Graph<'_>,
+    Environment { limits, seed, start_time_ms }: Environment,
+    profiled_operator_count: Option<usize>,
+) -> Result<State> {
+    let memory = Memory::new(graph.transaction().snapshot().tables().memory(), limits.memory_bytes);
+    let mut values = Vec::with_capacity(plan.parameters.len());
+    for parameter in &plan.parameters {
+        let value = parameters.get_value(parameter)?;
+        memory.track_value(&value)?;
+        values.push(value);
+    }
+    Ok(State::new(values, memory, seed, profiled_operator_count, start_time_ms))
 }
 
 impl Engine {
@@ -176,9 +229,64 @@ impl Engine {
             let message = Box::pin(apply_schema_statement(change, graph)).await?;
             return Ok(QueryOutput::from_message(&message));
         }
-        self.run_query(statement, parameters, graph, limits, seed, None)
+        self.execute_in(statement, parameters, graph, Environment::start_now(graph, limits, seed))
             .await
-            .map_err(|error| error.into_error(&statement.text))
+    }
+
+    /// Like [`Self::execute`], for a query that may have started earlier.
+    pub async fn execute_in(
+        &self,
+        statement: &Arc<Statement>,
+        parameters: Parameters<'_>,
+        graph: &mut Graph<'_>,
+        environment: Environment,
+    ) -> Result<QueryOutput, Error> {
+        let run = self.run_query(statement, parameters, graph, environment, None);
+        run.await.map_err(|error| error.into_error(&statement.text))
+    }
+
+    /// Runs a statement that [can run as a job](Statement::can_run_as_job), on any number of rows.
+    /// The time limit applies to each step. The caller must call [`Spill::finish`].
+    ///
+    /// Also returns the written table, if the statement has no result and treats each row of that
+    /// table independently of the others.
+    pub async fn execute_as_job(
+        &self,
+        statement: &Arc<Statement>,
+        parameters: Parameters<'_>,
+        graph: &mut Graph<'_>,
+        spill: &mut Spill,
+        environment: Environment,
+        report_progress: &(dyn Fn(u64) + Sync),
+    ) -> Result<(QueryOutput, Option<TableId>), Error> {
+        let run = async {
+            let plan = self.get_plan(statement, graph).await?;
+            let Some(parts) = plan.find_job_plan() else {
+                return Reason::Unsupported.fail("this statement cannot run as a job");
+            };
+            let table = parts
+                .find_row_local_table()
+                .filter(|_| parts.suffix.is_empty() && parts.outputs.is_empty());
+            let run = JobRun {
+                reader_state: create_state(&plan, parameters, graph, environment, None)?,
+                // Another seed keeps `rand()` in a write independent of `rand()` before it.
+                writer_state: create_state(
+                    &plan,
+                    parameters,
+                    graph,
+                    Environment { seed: !environment.seed, ..environment },
+                    None,
+                )?,
+                plan: &plan,
+                parts,
+                limits: environment.limits,
+                report_progress,
+            };
+            let rows = run.run_passes(graph, spill).await?;
+            let output = QueryOutput { columns: plan.query.columns.clone(), rows };
+            Ok((output, table.map(|index| plan.catalog.tables[index].id)))
+        };
+        run.await.map_err(|error| error.into_error(&statement.text))
     }
 
     /// Like [`Self::execute`] for a read, whose rows go to `sender` in batches. The limits on the
@@ -198,8 +306,9 @@ impl Engine {
                 plan.query.columns.iter().cloned().zip(plan.list_column_types()).collect();
             let mut sink = RowSink { sender, columns };
             let row_sink = (statement.syntax.mode == Mode::Rows).then(|| sink.clone());
+            let environment = Environment::start_now(graph, limits, seed);
             let output =
-                self.run_query(statement, parameters, graph, limits, seed, row_sink).await?;
+                self.run_query(statement, parameters, graph, environment, row_sink).await?;
             if statement.syntax.mode != Mode::Rows {
                 sink.columns = output.columns.into_iter().map(|name| (name, None)).collect();
             }
@@ -213,28 +322,18 @@ impl Engine {
         statement: &Arc<Statement>,
         parameters: Parameters<'_>,
         graph: &mut Graph<'_>,
-        limits: Limits,
-        seed: u64,
+        environment: Environment,
         sink: Option<RowSink>,
     ) -> Result<QueryOutput> {
         let plan = self.get_plan(statement, graph).await?;
         let mode = statement.syntax.mode;
         let mut profiles = None;
         if mode != Mode::Explain {
-            let tables = graph.transaction().snapshot().tables();
-            let memory = Memory::new(tables.memory(), limits.memory_bytes);
-            let mut values = Vec::with_capacity(plan.parameters.len());
-            for parameter in &plan.parameters {
-                let value = parameters.get_value(parameter)?;
-                memory.track_value(&value)?;
-                values.push(value);
-            }
             let profiled_count = (mode == Mode::Profile).then_some(plan.allocator.operator_count);
-            let start_time_ms = tables.store().runtime().read_wall_clock_ms();
-            let mut state = State::new(values, memory, seed, profiled_count, start_time_ms);
+            let mut state = create_state(&plan, parameters, graph, environment, profiled_count)?;
             state.sink = sink;
             state.enable_batches(&plan, self.options.execution_mode);
-            let rows = state.run_plan(&plan, graph, limits).await?;
+            let rows = state.run_plan(&plan, graph, environment.limits).await?;
             if mode == Mode::Rows {
                 return Ok(QueryOutput { columns: plan.query.columns.clone(), rows });
             }

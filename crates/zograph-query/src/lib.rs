@@ -22,7 +22,7 @@ mod types;
 mod value;
 
 pub use alter::MAX_INLINE_INDEX_ROWS;
-pub use engine::{Engine, EngineOptions, QueryOutput, Statement};
+pub use engine::{Engine, EngineOptions, Environment, QueryOutput, Statement};
 pub use execute::{ExecutionMode, RowBatch};
 pub use function::procedure::{Procedure, ProcedureBody};
 pub use limits::Limits;

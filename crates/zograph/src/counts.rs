@@ -32,6 +32,9 @@ pub(crate) fn split_result(result: &Bytes) -> (Option<RowCounts>, Bytes) {
 
 /// Returns `result` with the counts of the evaluated `transaction`, if they can be had cheaply.
 pub(crate) async fn attach_counts(result: Bytes, transaction: &Transaction) -> Result<Bytes> {
+    if result.first() == Some(&COUNTS_MARKER) {
+        return Ok(result);
+    }
     let schema = Schema::read(transaction).await?;
     let mut counts = RowCounts::default();
     let edited_trees: BTreeSet<_> = transaction.list_bulk_edits().map(|edit| edit.tree).collect();
@@ -58,7 +61,12 @@ pub(crate) async fn attach_counts(result: Bytes, transaction: &Transaction) -> R
         }
     }
     count_writes(transaction, &writes, &mut counts).await?;
-    Ok([&encode_row(&(COUNTS_MARKER, counts))[..], &result].concat().into())
+    Ok(prepend_counts(counts, &result))
+}
+
+/// Returns `result` with `counts`, which [`attach_counts`] then keeps.
+pub(crate) fn prepend_counts(counts: RowCounts, result: &[u8]) -> Bytes {
+    [&encode_row(&(COUNTS_MARKER, counts))[..], result].concat().into()
 }
 
 /// Depends only on which keys existed, so that concurrent writes of one row do not conflict.

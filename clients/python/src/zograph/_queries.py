@@ -189,14 +189,17 @@ class QueryOperations(JobOperations):
         *,
         typed_results: bool = False,
         expected_version: int | None = None,
+        as_job: bool = False,
         **options: Unpack[WriteOptions],
     ) -> QueryResult:
         """Runs a query that may write, as one commit. The arguments are as for `query`.
 
-        It waits for the job of a large `SET`, `DELETE` or `CREATE INDEX`.
+        It waits for the job of a large `SET`, `DELETE` or `CREATE INDEX`. `as_job` starts that of
+        a `SET` or `DELETE` without trying an ordinary commit first.
         """
         statement = _build_statement(query, parameters, typed_results)
         fields = self._build_fields(options, **statement, expected_version=expected_version)
+        fields["as_job"] = as_job or None
         if fields.get("write_id") is None:
             fields["write_id"] = generate_write_id()
         request = build_request("POST", "/v1/query", fields)

@@ -55,6 +55,9 @@ pub(super) enum Command {
         /// Refuse a write unless the branch is at this version
         #[arg(long, value_name = "VERSION")]
         expected_version: Option<u64>,
+        /// Run a SET, REMOVE or DELETE as a job at once, without trying one ordinary commit first
+        #[arg(long, conflicts_with = "format")]
+        as_job: bool,
     },
 }
 
@@ -85,6 +88,7 @@ pub(super) async fn run_command(command: Command, client: &Client, output: Outpu
         format,
         write,
         expected_version,
+        as_job,
     } = command;
     let (write_id, message, metadata) = write.into_fields();
     let is_guarded = write_id.is_some() || expected_version.is_some();
@@ -98,6 +102,7 @@ pub(super) async fn run_command(command: Command, client: &Client, output: Outpu
         message,
         metadata,
         expected_version,
+        as_job,
         ..QueryRequest::default()
     };
     let template = (parameters.into_iter())
@@ -160,7 +165,7 @@ async fn run_statement(
     output.print_value(&response, format_response)
 }
 
-/// Sends a write. If a job builds its index, waits for the job and then fetches the result.
+/// Sends a write. If it runs as a job, waits for the job and then fetches the result.
 async fn send_write_query(request: &QueryRequest, client: &Client) -> Result<QueryResponse> {
     if request.branch == zograph::MAIN_BRANCH
         && !request.read_only

@@ -282,6 +282,19 @@ impl ReadSet {
         })
     }
 
+    /// Covers consecutive reads of each tree by their span.
+    pub(crate) fn into_ranges(mut self, max_count: usize) -> Vec<(TreeId, KeyRange)> {
+        self.sort();
+        let (mut spans, size) = (Vec::new(), |count: usize| count.div_ceil(max_count).max(1));
+        for all in self.list_tree_reads() {
+            let keys = all.keys.chunks(size(all.keys.len())).map(|keys| (keys, &[][..]));
+            let ranges = all.ranges.chunks(size(all.ranges.len())).map(|ranges| (&[][..], ranges));
+            let parts = keys.chain(ranges).map(|(keys, ranges)| TreeReads { keys, ranges, ..all });
+            spans.extend(parts.map(|part| (all.tree, part.compute_span())));
+        }
+        spans
+    }
+
     fn is_invalid_as_a_whole(&self, base: &LogState, current: &Snapshot) -> bool {
         self.depends_on_position
             || (self.depends_on_version && base.version != current.version())

@@ -394,7 +394,24 @@ impl Transaction {
 
     /// Makes the transaction depend on every key of `tree`.
     pub fn watch_tree(&self, tree: TreeId) {
-        self.record_read(|reads| reads.add_range(tree, KeyRange::all()));
+        self.watch_range(tree, KeyRange::all());
+    }
+
+    /// Makes the transaction depend on the keys of `tree` in `range`.
+    pub fn watch_range(&self, tree: TreeId, range: KeyRange) {
+        self.record_read(|reads| reads.add_range(tree, range));
+    }
+
+    /// Forgets the reads of keys so far, and returns ranges that cover them: for each tree, up to
+    /// `max_count` for its single keys and as many for its ranges. It is for a job's own validation.
+    pub fn take_read_ranges(&self, max_count: usize) -> Vec<(TreeId, KeyRange)> {
+        let reads = self.read_set.as_ref().map(|reads| std::mem::take(&mut *reads.lock()));
+        reads.unwrap_or_default().into_ranges(max_count)
+    }
+
+    /// Returns the rows that the transaction writes, for a job that stores them.
+    pub fn into_changes(self) -> Vec<Changes> {
+        self.finish().0.changes
     }
 
     /// Sets the value of `key`.
@@ -564,7 +581,7 @@ impl Transaction {
     }
 
     /// The size of the writes, as [`MAX_COMMIT_BYTES`] counts it.
-    pub(crate) fn count_written_bytes(&self) -> usize {
+    pub fn count_written_bytes(&self) -> usize {
         self.written_bytes
     }
 

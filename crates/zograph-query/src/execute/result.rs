@@ -131,29 +131,35 @@ impl Execution<'_> {
 
     /// Replaces the entities in `value` that this query has written.
     fn apply_changes(&self, value: &Value) -> Result<Value> {
-        let apply_to_all = |values: &[Value]| {
-            values.iter().map(|value| self.apply_changes(value)).collect::<Result<Vec<_>>>()
-        };
-        match value {
-            Value::Node(entity) | Value::Relationship(entity) => {
-                Ok(match self.find_change(entity) {
-                    Some(row) => {
-                        Entity::new(&entity.table, entity.key.clone(), row.cloned()).into_value()
-                    }
-                    None => value.clone(),
-                })
-            }
-            Value::List(list) => Value::create_list(apply_to_all(list)?),
-            Value::Map(map) => Value::create_map(
-                map.iter()
-                    .map(|(key, value)| Ok((Arc::clone(key), self.apply_changes(value)?)))
-                    .collect::<Result<_>>()?,
-            ),
-            Value::Path(path) => Value::create_path(Path {
-                nodes: apply_to_all(&path.nodes)?,
-                relationships: apply_to_all(&path.relationships)?,
-            }),
-            _ => Ok(value.clone()),
+        replace_entities(value, &|entity| {
+            let row = self.find_change(entity)?;
+            Some(Entity::new(&entity.table, entity.key.clone(), row.cloned()))
+        })
+    }
+}
+
+/// Returns `value` with each entity for which `replace` returns another replaced.
+pub(super) fn replace_entities(
+    value: &Value,
+    replace: &impl Fn(&Entity) -> Option<Arc<Entity>>,
+) -> Result<Value> {
+    let apply_to_all = |values: &[Value]| {
+        values.iter().map(|value| replace_entities(value, replace)).collect::<Result<Vec<_>>>()
+    };
+    match value {
+        Value::Node(entity) | Value::Relationship(entity) => {
+            Ok(replace(entity).map_or_else(|| value.clone(), Entity::into_value))
         }
+        Value::List(list) => Value::create_list(apply_to_all(list)?),
+        Value::Map(map) => Value::create_map(
+            map.iter()
+                .map(|(key, value)| Ok((Arc::clone(key), replace_entities(value, replace)?)))
+                .collect::<Result<_>>()?,
+        ),
+        Value::Path(path) => Value::create_path(Path {
+            nodes: apply_to_all(&path.nodes)?,
+            relationships: apply_to_all(&path.relationships)?,
+        }),
+        _ => Ok(value.clone()),
     }
 }

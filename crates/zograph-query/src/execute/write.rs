@@ -1,12 +1,16 @@
 //! The clauses that write. Each applies to its rows one by one, in order.
 
+use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use zograph_graph::{Graph, Value as Stored};
+use zograph_commit::Transaction;
+use zograph_graph::{Graph, Spill, Value as Stored};
 
+use super::result::replace_entities;
 use super::{Changes, Execution, Row, State, reject_deleted, stream_items};
 use crate::error::{Reason, Result, WithSpan};
 use crate::memory::Reservation;
@@ -31,6 +35,10 @@ pub(super) struct Writer<'a, 'g> {
     has_cascaded: bool,
     generated_key_count: i64,
     reservation: Reservation,
+    /// Present in a job.
+    pub(super) spill: Option<&'a mut Spill>,
+    /// By table: the lowest and the highest key that a job has removed from `changes`.
+    released_keys: BTreeMap<usize, [Bytes; 2]>,
 }
 
 /// The operators of a branch after its last write, and their input.
@@ -52,6 +60,8 @@ impl<'a, 'g> Writer<'a, 'g> {
             has_cascaded: false,
             generated_key_count: 0,
             reservation: state.memory.create_reservation(),
+            spill: None,
+            released_keys: BTreeMap::new(),
         }
     }
 
@@ -109,10 +119,72 @@ impl<'a, 'g> Writer<'a, 'g> {
         }
     }
 
-    async fn apply_write(&mut self, write: &'a Write, mut rows: Vec<Row>) -> Result<Vec<Row>> {
-        if rows.len() > 1 {
+    async fn apply_write(&mut self, write: &'a Write, rows: Vec<Row>) -> Result<Vec<Row>> {
+        if self.needs_prefetch(write, &rows) {
             self.get_execution().prefetch_write(write, &rows).await;
         }
+        self.apply_to_rows(write, rows).await
+    }
+
+    /// Returns false if `write` reads nothing that the operators before it have not just read.
+    pub(super) fn needs_prefetch(&self, write: &Write, rows: &[Row]) -> bool {
+        let is_loaded = |value: &Value| value.as_entity().is_none_or(|it| it.row.get().is_some());
+        let reads_only_targets = match write {
+            Write::Set(assignments) => assignments.iter().all(|it| !it.value.has_subquery()),
+            Write::Delete { detach, .. } => !detach,
+            _ => false,
+        };
+        rows.len() > 1 && !(reads_only_targets && rows.iter().flatten().all(is_loaded))
+    }
+
+    /// In a job, forgets the rows written so far, which then exist only in the graph.
+    pub(super) async fn release_changes(&mut self) -> Result<()> {
+        self.check_required_columns()?;
+        self.incomplete_rows.clear();
+        for ((table, key), _) in self.changes.drain() {
+            let [min, max] =
+                self.released_keys.entry(table).or_insert_with(|| [key.clone(), key.clone()]);
+            if key < *min {
+                *min = key;
+            } else if key > *max {
+                *max = key;
+            }
+        }
+        self.reservation = self.state.memory.create_reservation();
+        match &mut self.spill {
+            Some(spill) => Ok(spill.store_if_full(self.graph).await?),
+            None => Ok(()),
+        }
+    }
+
+    /// Makes the entities in `row`, which was read before the job's writes, read their columns
+    /// again if they may have been written.
+    pub(super) fn refresh_row(&self, mut row: Row) -> Result<Row> {
+        let refresh = |entity: &Entity| {
+            let [min, max] = self.released_keys.get(&entity.table.position)?;
+            (min..=max)
+                .contains(&&entity.key)
+                .then(|| Entity::new(&entity.table, entity.key.clone(), None))
+        };
+        for value in &mut row {
+            *value = replace_entities(value, &refresh)?;
+        }
+        Ok(row)
+    }
+
+    /// In a job, moves the reads of `base` and of the graph out of those transactions.
+    pub(super) fn collect_reads(&mut self, base: &Transaction) {
+        if let Some(spill) = &mut self.spill {
+            spill.collect_reads(base);
+            spill.collect_reads(self.graph.transaction());
+        }
+    }
+
+    pub(super) async fn apply_to_rows(
+        &mut self,
+        write: &'a Write,
+        mut rows: Vec<Row>,
+    ) -> Result<Vec<Row>> {
         let mut new_rows = Vec::new();
         for row in &mut rows {
             self.state.scheduler.add_work_and_yield(16).await;
@@ -301,7 +373,7 @@ impl<'a, 'g> Writer<'a, 'g> {
             }
         }
         if values != previous {
-            self.graph.upsert_row(table, &values).await?;
+            self.graph.overwrite_row(table, entity.key.clone(), &previous, &values).await?;
             self.record_row(entity, values, assignment.span)?;
         }
         Ok(())
@@ -323,10 +395,14 @@ impl<'a, 'g> Writer<'a, 'g> {
             for element in elements {
                 let entity = element.to_entity().with_span(target.span)?;
                 let detaches = detach && !entity.table.is_edge();
-                let existed = self.graph.delete_row(&entity.table, &entity.key, detaches).await?;
+                let (table, key) = (&entity.table, &entity.key);
+                let existed = match &mut self.spill {
+                    Some(spill) => spill.delete_row(self.graph, table, key, detaches).await?,
+                    None => self.graph.delete_row(table, key, detaches).await?,
+                };
                 if detaches && !existed {
                     // An earlier `DELETE` of the node has left its edges.
-                    self.graph.detach_node(&entity.table, &entity.key).await?;
+                    self.graph.detach_node(table, key).await?;
                 }
                 let cascades = detaches
                     || self.graph.schema().list_owned_tables(entity.table.id).next().is_some();

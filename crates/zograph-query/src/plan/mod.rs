@@ -10,6 +10,7 @@ pub(crate) mod counting;
 pub(crate) mod explain;
 mod expression;
 pub(crate) mod grouping;
+pub(crate) mod job;
 pub(crate) mod order;
 mod pattern;
 mod planner;

@@ -2,7 +2,7 @@
 
 use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll};
 
 use axum::body::Body;
 use axum::response::Response;
@@ -84,7 +84,16 @@ impl HttpBody for ReservedBody {
         context: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, axum::Error>>> {
         if self.remainder.is_empty() {
-            let frame = ready!(Pin::new(&mut self.body).poll_frame(context)).transpose()?;
+            let Poll::Ready(frame) = Pin::new(&mut self.body).poll_frame(context) else {
+                // A stream that waits for its query is no stalled transfer. Its chunks reserve
+                // their own memory.
+                let _ = self.permit.replace_reservation(0, true);
+                return Poll::Pending;
+            };
+            if self.body.size_hint().exact().is_none() {
+                self.record_progress();
+            }
+            let frame = frame.transpose()?;
             match frame.map(Frame::into_data) {
                 Some(Ok(bytes)) => self.remainder = bytes,
                 other => return Poll::Ready(other.and_then(Result::err).map(Ok)),

@@ -65,7 +65,26 @@ async fn followers_give_the_answers_and_errors_of_local_reads_of_every_kind() {
             "/v1/writes?write_id=first",
             "/v1/writes?write_id=absent",
         ];
-        let expected_count = read_forwarded_count(&committer).await + posts.len() + paths.len();
+        // The follower only reports that a result has several batches.
+        let streams = [("jsonl", 3), ("arrow", 3), ("jsonl", 200_000)];
+        let request_count = posts.len() + paths.len() + streams.len();
+        let expected_count = read_forwarded_count(&committer).await + request_count;
+        for (format, row_count) in streams {
+            let query = format!("UNWIND range(1, {row_count}) AS n RETURN n");
+            let request = json!({"query": query, "format": format});
+            let read_body = async |server: &TestServer| {
+                let response = server.build_post("/v1/query-stream", &request).send().await;
+                response.unwrap().error_for_status().unwrap().bytes().await.unwrap()
+            };
+            let [forwarded, local] = [read_body(&committer).await, read_body(&follower).await];
+            // Batches also end by time, so only the last cursor is the same for a long result.
+            let find_last_batch =
+                |body: &[u8]| body.rsplit(|&it| it == b'\n').nth(2).map(|it| it[..40].to_vec());
+            match row_count {
+                3 => assert_eq!(forwarded, local),
+                _ => assert_eq!(find_last_batch(&forwarded), find_last_batch(&local)),
+            }
+        }
         for (path, request) in posts {
             let forwarded = committer.post_json(path, request.clone()).await;
             let local = follower.post_json(path, request).await;

@@ -8,7 +8,7 @@ use zograph::ErrorCode::{self, Conflict, ConstraintViolation, InvalidRequest, No
 
 use super::tables::{BALANCE, LABEL, NEW_COLUMN, TableSchema, TableState, Tables};
 use crate::workload::Table::{self, Account, Filler, Link};
-use crate::workload::{LINK_KEY_FACTOR, Query, QueryRows, Statement, Step};
+use crate::workload::{LINK_KEY_FACTOR, Query, QueryRows, Statement, Step, Update};
 
 fn format_row(values: &[i64]) -> Vec<Json> {
     values.iter().map(|&value| value.into()).collect()
@@ -135,6 +135,22 @@ impl Tables {
                     self.apply_step(&Step::DeleteAccount { id, detach: true })
                 })?;
                 vec![format_row(&[ids.len() as i64])]
+            }
+            Statement::Job(Update::IncrementByBalance { min }) => {
+                for id in self.find_by_balance(min)? {
+                    self.apply_step(&Step::IncrementBalance { id, amount: 1 })?;
+                }
+                Vec::new()
+            }
+            Statement::Job(Update::DeleteByBalance { min }) => {
+                self.execute(Statement::DeleteByBalance { min }).map(|_| Vec::new())?
+            }
+            Statement::Job(Update::LabelTargets { min, label }) => {
+                let (sources, links) = (self.find_by_balance(min)?, self.get(Link)?.rows.keys());
+                let targets: Vec<_> =
+                    links.filter(|it| sources.contains(&it.0)).map(|it| it.1).collect();
+                self.label_accounts(targets.iter().copied().collect(), label)?;
+                vec![format_row(&[targets.len() as i64])]
             }
             Statement::AddColumn { table, column } => self.alter_columns(table, |schema| {
                 schema.get_column(column).err().ok_or(Conflict)?;

@@ -14,9 +14,9 @@ impl Checker<'_> {
     pub(super) fn check_refusal(&self, write_id: &str, change: &Change, error: &Error) -> Verdict {
         let code = error.code;
         let commit = self.timelines.get_commit(self.branch, write_id);
-        // The job that builds an index outlives the call that started it.
+        // The job of a statement outlives the call that started it.
         let is_building = code == WriteInProgress
-            && matches!(change, Change::Statement(Statement::CreateIndex { .. }));
+            && matches!(change, Change::Statement(statement) if statement.may_open_job());
         if code != OutcomeUnknown && !is_building {
             require(
                 commit.is_none_or(|commit| commit.call_index != self.index),
@@ -40,7 +40,7 @@ impl Checker<'_> {
                 };
                 require(self.calls.iter().any(is_fence), "no status call had fenced the write ID")
             }
-            Conflict if self.can_abort_index_job(write_id, change) => require(
+            Conflict if self.can_abort_job(write_id, change) => require(
                 commit.is_none_or(|commit| commit.version > *self.window.start()),
                 "a write ID that committed before the call was not answered from the write-ID index",
             ),
@@ -57,17 +57,21 @@ impl Checker<'_> {
     }
 
     /// The job that builds an index is aborted by a status call with `cancel`, or by a commit that
-    /// drops its table or changes its columns.
-    fn can_abort_index_job(&self, write_id: &str, change: &Change) -> bool {
-        let &Change::Statement(Statement::CreateIndex { table: table @ Table::Filler, .. }) =
-            change
-        else {
-            return false;
-        };
+    /// drops its table or changes its columns. That of an update is aborted by such a call, or by
+    /// concurrent commits.
+    fn can_abort_job(&self, write_id: &str, change: &Change) -> bool {
         let is_cancellation = |call: &Call| {
             matches!(&call.request, Request::Status { write_id: other, cancel: true } if other == write_id)
                 && call.branch == self.branch
                 && call.start.time_ms <= self.end.time_ms
+        };
+        let table = match *change {
+            Change::Statement(Statement::CreateIndex { table: Table::Filler, .. }) => Table::Filler,
+            Change::Statement(Statement::Job(_)) => {
+                return self.calls.iter().any(is_cancellation)
+                    || self.window.start() < self.window.end();
+            }
+            _ => return false,
         };
         let get_columns = |version| {
             let state = self.timelines.get_state(self.branch, version)?;

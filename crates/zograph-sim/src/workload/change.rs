@@ -89,13 +89,10 @@ impl Change {
 
     /// Returns whether the write can run as a job, which has no time limit.
     pub fn may_open_job(&self) -> bool {
-        matches!(
-            self,
-            Self::Load { .. }
-                | Self::Merge { .. }
-                | Self::Revert { .. }
-                | Self::Statement(Statement::CreateIndex { .. })
-        )
+        match self {
+            Self::Statement(statement) => statement.may_open_job(),
+            _ => matches!(self, Self::Load { .. } | Self::Merge { .. } | Self::Revert { .. }),
+        }
     }
 
     pub(super) async fn send(

@@ -142,7 +142,8 @@ impl Client {
             sleep(proxy_delay.unwrap_or_default()).await;
             let server = session.choose_process(matches!(
                 change,
-                Change::Load { .. } | Change::Statement(Statement::CreateIndex { .. })
+                Change::Load { .. }
+                    | Change::Statement(Statement::CreateIndex { .. } | Statement::Job(_))
             ));
             session.write(&server, branch, &write_id, &change, cancel_after).await
         })

@@ -3,7 +3,7 @@
 use zograph::branches::OnConflict;
 use zograph::load::LoadMode;
 
-use super::{BRANCHES, Change, Guard, Query, Session, Statement, Step, Table};
+use super::{BRANCHES, Change, Guard, Query, Session, Statement, Step, Table, Update};
 
 /// The names of the columns that schema changes add, drop and rename.
 const ADDED_COLUMNS: [&str; 2] = ["score", "rank"];
@@ -257,13 +257,16 @@ impl Session {
         let (id, to, label) =
             (self.generate_key(), self.generate_key(), self.generate_number() as i64);
         let min = self.random().sample_range(0..=2) as i64;
-        match self.random().sample_index(12) {
+        match self.random().sample_index(16) {
             0..=2 => Statement::Deposit { id, label },
             3..=5 => Statement::Transfer { from: id, to },
             6 | 7 => Statement::Connect { from: id, to, label },
             8 | 9 => Statement::LabelByBalance { min, label },
             10 => Statement::LabelReachable { id, label },
-            _ => Statement::DeleteByBalance { min: min + 2 },
+            11 => Statement::DeleteByBalance { min: min + 2 },
+            12 | 13 => Statement::Job(Update::IncrementByBalance { min }),
+            14 => Statement::Job(Update::LabelTargets { min, label }),
+            _ => Statement::Job(Update::DeleteByBalance { min: min + 2 }),
         }
     }
 

@@ -15,7 +15,7 @@ pub use change::{Change, Guard};
 pub use client::run_client;
 pub use generator::{Action, WorkloadOptions};
 pub use history::{Call, Moment, Request, Response};
-pub use query::{ADDED_COLUMN_DEFAULT, LINK_KEY_FACTOR, Query, QueryRows, Statement};
+pub use query::{ADDED_COLUMN_DEFAULT, LINK_KEY_FACTOR, Query, QueryRows, Statement, Update};
 pub use rows::{Rows, Values};
 pub use session::Session;
 pub use step::{Step, Table};

@@ -28,6 +28,17 @@ pub enum Query {
     ListIndexes,
 }
 
+/// A statement that runs as a job. It applies to the accounts with a balance from `min` on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Update {
+    /// Catches up with concurrent commits.
+    IncrementByBalance { min: i64 },
+    /// Also deletes their links.
+    DeleteByBalance { min: i64 },
+    /// Labels the accounts that they link to, and returns the number of those links.
+    LabelTargets { min: i64, label: i64 },
+}
+
 /// A query that writes. What it writes depends on what it reads, and it returns some of that.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Statement {
@@ -61,6 +72,7 @@ pub enum Statement {
     DeleteByBalance {
         min: i64,
     },
+    Job(Update),
     AddColumn {
         table: Table,
         column: &'static str,
@@ -143,8 +155,14 @@ impl Statement {
             Self::RenameColumn { .. } => "rename_column",
             Self::CreateIndex { .. } => "create_index",
             Self::DropIndex { .. } => "drop_index",
+            Self::Job(_) => "update_job",
             _ => "write_query",
         }
+    }
+
+    /// Returns whether the statement can start a job, which outlives its call.
+    pub fn may_open_job(self) -> bool {
+        matches!(self, Self::CreateIndex { .. } | Self::Job(_))
     }
 
     pub(super) fn to_request(self) -> QueryRequest {
@@ -179,6 +197,20 @@ impl Statement {
                 "MATCH (a:Account) WHERE a.balance >= $min DETACH DELETE a RETURN count(*)",
                 &[("min", min)],
             ),
+            Self::Job(update) => {
+                let (clauses, min, label) = match update {
+                    Update::IncrementByBalance { min } => ("SET a.balance = a.balance + 1", min, 0),
+                    Update::DeleteByBalance { min } => ("DETACH DELETE a", min, 0),
+                    Update::LabelTargets { min, label } => {
+                        ("MATCH (a)-[:Link]->(b) SET b.label = $label RETURN count(*)", min, label)
+                    }
+                };
+                let text = format!("MATCH (a:Account) WHERE a.balance >= $min {clauses}");
+                QueryRequest {
+                    as_job: true,
+                    ..create_request(&text, &[("min", min), ("label", label)])
+                }
+            }
             Self::AddColumn { table, column } => QueryRequest::new(format!(
                 "ALTER TABLE {table:?} ADD {column} INT64 NOT NULL DEFAULT {ADDED_COLUMN_DEFAULT}"
             )),

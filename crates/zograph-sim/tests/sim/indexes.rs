@@ -1,4 +1,4 @@
-//! Jobs that write an index while the table changes, or that crash.
+//! The jobs of statements: index builds while the table changes, and jobs that crash.
 
 use std::time::Duration;
 
@@ -8,7 +8,7 @@ use zograph::load::LoadMode;
 use zograph::{ErrorCode, MAIN_BRANCH};
 use zograph_sim::environment::Simulator;
 use zograph_sim::workload::{
-    Change, Query, Response, Session, Statement, Step, Table, WorkloadOptions,
+    Change, Query, Response, Session, Statement, Step, Table, Update, WorkloadOptions,
 };
 
 use crate::scenario::*;
@@ -181,5 +181,41 @@ fn a_commit_that_only_writes_rows_does_not_abort_the_index_job() {
         fill_table(&session, 1).await;
         assert_eq!(build_index_during(&session, fill_table(&session, 2)).await, None);
         query_index(&session).await;
+    });
+}
+
+/// The checks at the end of the scenario compare every version with the model, in which a second
+/// run of the increment would show.
+#[test]
+fn an_update_that_crashes_at_any_step_takes_effect_once_when_it_is_resent() {
+    run_scenario(1, create_options(1), |session| async move {
+        let steps = [0, 1, 2].map(|id| Step::InsertAccount { id, label: 0 });
+        commit_change(&session, MAIN_BRANCH, create_commit(steps)).await;
+        let update = Change::Statement(Statement::Job(Update::IncrementByBalance { min: 0 }));
+        for write_index in 0.. {
+            // The job's process becomes the committer.
+            sleep(Duration::from_secs(20)).await;
+            let (process, write_id) =
+                (session.cluster.start_batch_process(), format!("update-{write_index}"));
+            act_at_request(&session, &process, is_write, write_index, Simulator::crash_process);
+            if let Some(outcome) =
+                session.write(&process, MAIN_BRANCH, &write_id, &update, None).await
+            {
+                assert!(write_index > 5 && outcome.is_ok(), "{write_index}: {outcome:?}");
+                return;
+            }
+            let server = session.cluster.get_server(0);
+            for resend_count in 0.. {
+                match get_error_code(
+                    session.write(&server, MAIN_BRANCH, &write_id, &update, None).await,
+                ) {
+                    None => break,
+                    Some(ErrorCode::WriteInProgress) if resend_count < 30 => {
+                        sleep(Duration::from_secs(1)).await
+                    }
+                    Some(code) => panic!("write {write_index}: the resend gives {code:?}"),
+                }
+            }
+        }
     });
 }

@@ -53,6 +53,8 @@ fn every_promise_holds_and_every_rare_path_runs() {
         "query/InvalidRequest",
         "write_query/Ok",
         "write_query/Replayed",
+        "update_job/Ok",
+        "update_job/Replayed",
         "add_column/Ok",
         "drop_column/Ok",
         "rename_column/Ok",

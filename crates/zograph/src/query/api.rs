@@ -59,6 +59,10 @@ pub struct QueryRequest {
     pub metadata: Option<Metadata>,
     /// Writes only: refuses the write unless the branch is at this version.
     pub expected_version: Option<u64>,
+    /// Runs a `SET`, `REMOVE` or `DELETE` as a job at once, instead of after it has exceeded the
+    /// limits of a commit. Not part of the payload.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub as_job: bool,
 }
 
 impl QueryRequest {
@@ -99,7 +103,7 @@ pub struct QueryResponse {
     /// Writes only: whether an earlier request with this write ID had committed.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub replayed: Option<bool>,
-    /// Writes only: the rows that changed. Absent for a write that installs or discards large files.
+    /// Writes only: the rows that changed. Absent for a schema change of a large table.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub counts: Option<RowCounts>,
 }

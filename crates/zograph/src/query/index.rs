@@ -6,12 +6,11 @@
 //! crash leaves only files for the collector.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::TryFutureExt;
 use serde::{Deserialize, Serialize};
-use zograph_commit::{Error, ErrorCode, Job, JobRequest, Result, Snapshot, Transaction};
+use zograph_commit::{Error, ErrorCode, Job, Result, Snapshot, Transaction};
 use zograph_graph::{
     Direction, Graph, IndexSchema, Schema, TableSchema, check_expected_version, run_concurrently,
 };
@@ -19,12 +18,10 @@ use zograph_query::{IndexDefinition, QueryOutput};
 use zograph_table::{Entry, KeyRange, Layer, Run, ScanOptions, Scanner, TombstonePolicy};
 
 use super::QueryPayload;
+use crate::WriteResponse;
 use crate::payload::PayloadKind;
 use crate::write::{WriteJob, WriteOptions};
-use crate::{Database, WriteResponse};
 
-/// How long a request waits for the job before it answers `write_in_progress`.
-const RESPONSE_TIMEOUT: Duration = Duration::from_secs(15);
 /// The entries that are sorted in memory for one run.
 const SORT_BUFFER_BYTES: usize = 64 << 20;
 const PAGE_ROWS: usize = 1_024;
@@ -245,40 +242,8 @@ async fn write_run(job: &Job, mut changes: Vec<EntryChange>) -> Result<Option<Ru
     Ok(encoding.await?.finish().await?)
 }
 
-impl Database {
-    /// Builds and publishes an index. The job outlives the request, and a resend joins it.
-    pub(super) async fn build_index(
-        &self,
-        definition: IndexDefinition,
-        expected_version: Option<u64>,
-        options: WriteOptions,
-        statement_payload: Bytes,
-    ) -> Result<(WriteResponse, Bytes)> {
-        let request = JobRequest { write_id: options.write_id.clone(), ..JobRequest::new("index") };
-        let Some(job) = self.open_write_job(&options.branch, request).await? else {
-            return Ok(self.submit_write(options, statement_payload).await?);
-        };
-        let job_id = job.format_id();
-        let build = async move {
-            match run_index_job(&job, definition, expected_version, options).await {
-                Ok(receipt) => Ok(receipt),
-                Err(error) => job.settle_failure(error).await,
-            }
-        };
-        match self.run_detached_job(RESPONSE_TIMEOUT, Box::pin(build)).await {
-            Some(outcome) => outcome,
-            None => {
-                let message = format!(
-                    "job {job_id} is building the index; resend with the same write ID for the result"
-                );
-                Err(Error::new(ErrorCode::WriteInProgress, message)
-                    .with_details(serde_json::json!({ "job_id": job_id })))
-            }
-        }
-    }
-}
-
-async fn run_index_job(
+/// Builds and publishes an index.
+pub(super) async fn run_index_job(
     job: &WriteJob,
     definition: IndexDefinition,
     expected_version: Option<u64>,

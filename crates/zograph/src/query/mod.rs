@@ -2,12 +2,14 @@
 //!
 //! A read runs in this process, unless a follower answers it. A write is sent to the committer as
 //! text and parameters, and runs there in a transaction: the committer validates its reads and runs
-//! it again after a conflict, so clients never see one.
+//! it again after a conflict, so clients never see one. A write that is too large for that is a job.
 
 mod api;
 mod index;
+mod job;
 mod parameter;
 mod payload;
+mod update;
 
 use std::sync::{Arc, LazyLock};
 
@@ -18,7 +20,7 @@ pub(crate) use payload::evaluate;
 use payload::{QueryPayload, encode_statement};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value as Json};
-use zograph_commit::{Error, ErrorCode, Result, Snapshot, Transaction, WriteError, compute_digest};
+use zograph_commit::{Error, ErrorCode, Result, Snapshot, Transaction, compute_digest};
 use zograph_graph::Graph;
 pub use zograph_query::split_statements;
 use zograph_query::{
@@ -124,6 +126,11 @@ impl Database {
     pub async fn query(&self, request: QueryRequest) -> Result<QueryResponse> {
         check_parameter_types(&request.parameters, &request.parameter_types)?;
         let statement = ENGINE.prepare(&request.query, self.store().runtime()).await?;
+        if request.as_job && !statement.can_run_as_job() {
+            return reject_request(
+                "`as_job` needs a statement without UNION whose writes are consecutive SET, REMOVE and DELETE clauses",
+            );
+        }
         if statement.is_write() {
             Box::pin(self.write_query(&statement, request)).await
         } else {
@@ -168,6 +175,7 @@ impl Database {
             message,
             metadata,
             expected_version,
+            as_job,
         } = request;
         if read_only {
             return reject_request("the statement writes, but the request has `read_only`");
@@ -191,15 +199,8 @@ impl Database {
             digest: compute_digest(&payload),
             ..WriteOptions::default()
         };
-        let (receipt, result) = match (
-            self.submit_write(options.clone(), payload.clone()).await,
-            statement.get_new_index(),
-        ) {
-            (Err(WriteError::Refused(error)), Some(index)) if error.needs_new_plan() => {
-                self.build_index(index.clone(), expected_version, options, payload).await?
-            }
-            (outcome, _) => outcome?,
-        };
+        let (receipt, result) =
+            self.submit_statement(statement, options, payload, expected_version, as_job).await?;
         let StoredResult(columns, rows, column_types) = decode_result(&receipt, &result)?;
         let WriteResponse { version, write_id, replayed, counts } = receipt;
         let column_types =

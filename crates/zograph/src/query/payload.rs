@@ -7,6 +7,7 @@ use zograph_commit::{Result, Transaction};
 use zograph_graph::{Graph, check_expected_version};
 use zograph_query::{Limits, Parameters, QueryOutput};
 
+use super::update::PreparedUpdate;
 use super::{ENGINE, StoredResult, convert_output, index, reject_request};
 use crate::CommitKind;
 use crate::history::CommitDetails;
@@ -24,6 +25,7 @@ pub(super) enum QueryPayload<'a> {
         types_json: &'a str,
         typed_results: bool,
     },
+    Update(Box<PreparedUpdate>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -45,7 +47,7 @@ fn decode_map(json: &str) -> Result<Map<String, Json>> {
         .or_else(|error| reject_request(format!("invalid parameters: {error}")))
 }
 
-fn encode_result(result: &StoredResult) -> Result<Bytes> {
+pub(super) fn encode_result(result: &StoredResult) -> Result<Bytes> {
     serde_json::to_vec(result)
         .map(Bytes::from)
         .or_else(|error| reject_request(format!("cannot encode the result: {error}")))
@@ -71,34 +73,58 @@ pub(super) fn encode_statement(
     })
 }
 
-impl WriteStatement<'_> {
-    async fn execute_statement(
-        &self,
-        types: Option<&Map<String, Json>>,
-        graph: &mut Graph<'_>,
-    ) -> Result<QueryOutput> {
+/// A decoded statement.
+pub(super) struct StatementRequest {
+    pub(super) text: String,
+    parameters: Map<String, Json>,
+    parameter_types: Option<Map<String, Json>>,
+    pub(super) typed_results: bool,
+    pub(super) expected_version: Option<u64>,
+}
+
+impl StatementRequest {
+    pub(super) fn get_parameters(&self) -> Parameters<'_> {
+        Parameters { values: &self.parameters, types: self.parameter_types.as_ref() }
+    }
+
+    async fn execute_statement(&self, graph: &mut Graph<'_>) -> Result<QueryOutput> {
         let transaction = graph.transaction();
         check_expected_version(self.expected_version, transaction)?;
-        let (runtime, seed) =
-            (transaction.snapshot().tables().store().runtime().clone(), transaction.get_seed());
-        let parameters = Parameters { values: &decode_map(self.parameters_json)?, types };
-        let statement = ENGINE.prepare(self.text, &runtime).await?;
-        ENGINE.execute(&statement, parameters, graph, Limits::WRITE, seed).await
+        let runtime = transaction.snapshot().tables().store().runtime();
+        let (statement, seed) =
+            (ENGINE.prepare(&self.text, runtime).await?, transaction.get_seed());
+        ENGINE.execute(&statement, self.get_parameters(), graph, Limits::WRITE, seed).await
     }
+}
+
+/// Decodes the result of [`encode_statement`], given without its first byte.
+pub(super) fn decode_statement(payload: &[u8]) -> Result<StatementRequest> {
+    let (statement, types_json, typed_results) = match decode_payload(payload)? {
+        QueryPayload::Statement(statement) => (statement, None, false),
+        QueryPayload::TypedStatement { statement, types_json, typed_results } => {
+            (statement, Some(types_json), typed_results)
+        }
+        _ => return reject_request("the payload is not a statement"),
+    };
+    Ok(StatementRequest {
+        text: statement.text.to_owned(),
+        parameters: decode_map(statement.parameters_json)?,
+        parameter_types: types_json.map(decode_map).transpose()?,
+        typed_results,
+        expected_version: statement.expected_version,
+    })
 }
 
 /// Evaluates a payload of this module, given without its first byte.
 pub(crate) async fn evaluate(payload: Bytes, transaction: &mut Transaction) -> Result<Bytes> {
     let mut graph = Graph::open(transaction).await?;
     let (output, typed_results) = match decode_payload(&payload)? {
-        QueryPayload::Statement(statement) => {
-            (statement.execute_statement(None, &mut graph).await?, false)
-        }
-        QueryPayload::TypedStatement { statement, types_json, typed_results } => {
-            let types = decode_map(types_json)?;
-            (statement.execute_statement(Some(&types), &mut graph).await?, typed_results)
+        QueryPayload::Statement(_) | QueryPayload::TypedStatement { .. } => {
+            let request = decode_statement(&payload)?;
+            (request.execute_statement(&mut graph).await?, request.typed_results)
         }
         QueryPayload::Index(index) => (Box::pin(index.publish_index(&mut graph)).await?, false),
+        QueryPayload::Update(update) => return Box::pin(update.publish(transaction)).await,
     };
     let result = convert_output(output, typed_results);
     let tables = graph.finish().await?;

@@ -5,6 +5,7 @@ mod indexes;
 mod parameters;
 mod streams;
 mod transactions;
+mod updates;
 
 use serde_json::{Value as Json, json};
 use zograph::Database;

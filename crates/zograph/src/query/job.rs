@@ -1,0 +1,99 @@
+//! Sends a statement that writes to the committer, and runs it as a job if it is too large for that.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::time::Instant;
+use zograph_commit::{Error, ErrorCode, JobRequest, Result, WriteError};
+use zograph_query::{IndexDefinition, Statement};
+
+use super::index::run_index_job;
+use super::update::run_update_job;
+use crate::limits::MAX_PAYLOAD_BYTES;
+use crate::write::WriteOptions;
+use crate::{Database, WriteResponse};
+
+/// The time from the start of a request after which it answers `write_in_progress`.
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(15);
+
+enum JobKind {
+    Index(IndexDefinition, Option<u64>),
+    Update,
+}
+
+/// Returns whether `error` names a limit of a commit or of a write query, which a job may not have.
+fn is_commit_limit(error: &Error) -> bool {
+    error.code == ErrorCode::LimitExceeded && error.get_details()["reason"] != "ResultTooLarge"
+}
+
+impl Database {
+    /// Commits the `payload` of `statement`, and returns the receipt and the stored result.
+    pub(super) async fn submit_statement(
+        &self,
+        statement: &Statement,
+        options: WriteOptions,
+        payload: Bytes,
+        expected_version: Option<u64>,
+        as_job: bool,
+    ) -> Result<(WriteResponse, Bytes)> {
+        let deadline = Instant::now() + RESPONSE_TIMEOUT;
+        options.validate()?;
+        let can_run_as_job = statement.can_run_as_job() && payload.len() <= MAX_PAYLOAD_BYTES;
+        let kind = if as_job && can_run_as_job {
+            JobKind::Update
+        } else {
+            match (
+                self.submit_write(options.clone(), payload.clone()).await,
+                statement.get_new_index(),
+            ) {
+                (Err(WriteError::Refused(error)), Some(index)) if error.needs_new_plan() => {
+                    JobKind::Index(index.clone(), expected_version)
+                }
+                (Err(WriteError::Refused(error)), None)
+                    if can_run_as_job && is_commit_limit(&error) =>
+                {
+                    JobKind::Update
+                }
+                (outcome, _) => return Ok(outcome?),
+            }
+        };
+        Box::pin(self.run_statement_job(kind, options, payload, deadline)).await
+    }
+
+    /// The job outlives the request, and holds the write ID.
+    async fn run_statement_job(
+        &self,
+        kind: JobKind,
+        options: WriteOptions,
+        payload: Bytes,
+        deadline: Instant,
+    ) -> Result<(WriteResponse, Bytes)> {
+        let name = if matches!(kind, JobKind::Update) { "update" } else { "index" };
+        let request = JobRequest { write_id: options.write_id.clone(), ..JobRequest::new(name) };
+        let Some(job) = self.open_write_job(&options.branch, request).await? else {
+            return Ok(self.submit_write(options, payload).await?);
+        };
+        let (job_id, job, node) = (job.format_id(), Arc::new(job), self.node().clone());
+        let run = async move {
+            let outcome = match kind {
+                JobKind::Index(definition, expected_version) => {
+                    run_index_job(&job, definition, expected_version, options).await
+                }
+                JobKind::Update => run_update_job(&job, options, payload, &node).await,
+            };
+            match outcome {
+                Ok(receipt) => Ok(receipt),
+                Err(error) => job.settle_failure(error).await,
+            }
+        };
+        let timeout = deadline.saturating_duration_since(Instant::now());
+        self.run_detached_job(timeout, Box::pin(run)).await.unwrap_or_else(|| {
+            let message = format!(
+                "{name} job {job_id} is running the statement; resend with the same write ID for the result"
+            );
+            Err(Error::new(ErrorCode::WriteInProgress, message)
+                .with_details(serde_json::json!({ "job_id": job_id })))
+        })
+    }
+}

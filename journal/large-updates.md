@@ -1,0 +1,39 @@
+# Large updates: a SET or DELETE as one job
+
+## Problem
+
+A write query holds all its input rows and all its writes in the committer's memory, so it ends at 200,000 rows, 128 MiB or 5 s.
+A backfill had to be cut into batches by hand, and readers saw it half done.
+
+## Options
+
+Only the last row of each group was built. The others were rejected on the argument given, not on measurements.
+
+| Question | Option | Why not |
+|---|---|---|
+| Where it runs | Raise the committer's limits | Memory grows with the rows, and a lost validation reserves the table for the whole run |
+| | Commit batches to a hidden branch, and merge it | A merge is three-way per property, not serializable: rows inserted meanwhile would be missed silently |
+| | Rewrite the statement as a load | Needs a second implementation of `SET` and of cascades |
+| | **The query engine on a job's snapshot, through `Graph`** | Indexes, edge directions, owners and constraints stay written once. `Spill` turns a full transaction into runs |
+| Input rows | Spill them to the store between clauses | Needs an encoding for every value, paths included |
+| | **Read them again for each clause** | The reads before the first write see only the base snapshot, so they repeat exactly, unless they call `rand()`, which is refused |
+| Validation | Send the exact read set | It is as large as the input |
+| | Whole trees | A backfill of one key range would conflict with all others |
+| | **At most 256 ranges a tree** | It can report a conflict with a key between two reads, never miss one |
+| A busy table | Only retry | A scan of a table with 100 commits a second never validates |
+| | Catch up in rounds, as an index build does | The runs then hold rows that were only restored, so exact counts need a set of those keys |
+| | **Catch up once, in the publishing commit** | Up to 100,000 changed rows. It is a heavy evaluation, so only writers of that table can wait for it |
+
+The catch-up needs no way to give the planner a list of keys. It runs the unchanged statement in a scratch transaction whose
+table holds only the changed rows, and copies the results. That is right only if no row's outcome depends on another row of the table,
+which `plan/job.rs` decides.
+
+## What went wrong
+
+- A `SET` checked the endpoints and the owner of every row that it rewrote. Those reads made a backfill of an edge table or an owned
+  table conflict with any write to the node table. They are needless, because deleting the node changes the row too, so
+  `overwrite_row` omits them, in ordinary commits as well.
+- A constraint can be broken by one slice and restored by a later one, as in `DELETE n, e`. A failed check is therefore kept and repeated at the
+  end. A passed one is final, since such a statement creates nothing.
+- The first test resent the request while the answer was `write_in_progress`, and never ended: each resend after a conflict starts a new job.
+  The Python client had the same loop for index builds. It now polls the job and raises its error.

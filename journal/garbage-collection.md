@@ -55,6 +55,27 @@ In-memory store with 20 ms per request, in simulated time.
 | 11,771 segments, all retained | 0.9 s | 38 gets, 59 lists |
 | The same, all expired | 7.6 s | 94,163 objects deleted, 31 left |
 
+## Many branches on a real socket
+
+With 1,500 forks on the `s3` profile, a verification took 418 s, because it handled one branch at a time. A collection with
+nothing to do took 34 s: 32 branches at a time, and each helper read the head for itself, about 16 times in all.
+
+- A step now reads the roots once, and again only after it has changed the branch. No rule depends on a later read: a
+  collector may pause after any of them. Files are not listed while the file bound is 0.
+- 256 branches are in progress. Each first waits until its memtables fit 192 MiB, without holding its state. With 128, a
+  development build took 5.9 s to verify and 23.7 s for the first collection; 256 was measured only on a release build.
+- Concurrent verifications of one file or fragment share one read and its result. Marking a part as seen, as before, would let a
+  second branch skip a damaged file whose finding the first then discards with an outdated pass.
+- A table whose definition and runs, and whose nodes' runs, equal those of a valid one is not scanned again.
+
+[history-reads.md](history-reads.md#against-the-targets) has the figures. Two thirds of the requests of a first collection are the
+checkpoint of each changed branch: about 40, of which 12 are listings by a committer that keeps its role for 3 s.
+
+| Option | Why not |
+|---|---|
+| Checkpoint only a branch whose tail could expire | The checkpoint's age is the evidence. A branch with one commit a day would keep its history twice as long |
+| Verify only the rows above the inherited runs | Forks of a busy branch inherit different runs, and their common ones are no consistent state. Not built, so a changed table costs its size in each branch |
+
 ## Can the tests fail?
 
 Each protection was removed in turn, and the tests in `crates/zograph/tests/database/maintenance` run.

@@ -47,13 +47,20 @@ The runs after predate the rule that a first feed page ends at a checkpoint, whi
 The diff's scan and the verification are single changes. The changes to the feed and the row history were
 measured only together.
 
+## Against the targets
+
+RESULTS
+
+- The feed yielded after every commit, and each yield woke another thread: 30% of its samples. It now yields every 512 keys,
+  pairs only the tables that a commit wrote, and estimates no sizes for up to 16 keys. Together, CPU time fell from 2.6 to 1.6 s.
+- Reading 32 segments ahead instead of 8 gained nothing at first (2.6 and 2.9 s against 2.4 s). The limit was judged by the largest
+  of the last 32 segments, and the first had 100,000 rows. It is now judged by the last two.
+- A diff reads its rows as a [merge job](merge.md#merging-a-million-rows) does. Listing the keys, decoding and JSON stay on one core.
+
 ## Limits, and options not taken
 
-- Commits that have an intent each need a get each, and the profile allows 5,500 reads a second per prefix.
-  20,000 a second would need one object per segment, which is a change of format.
-- After the first page, 10,000 commits take 350 to 670 ms at the server, on one core, with a flat profile.
-  A page of 1,000 takes about 65 ms, including its read of the head.
-- Larger batches of lookups for a diff were not tried: only 512 are pending at once, and each fills the row cache.
+- Commits that have an intent each need a get each. A new server on 4 shared cores reached 10,000 gets a second, after
+  0.5 s for its first page. 20,000 such commits a second would need one object per segment, which is a change of format.
 - 100 queries that each delete 10,000 of 1 M rows take 25.8 s, 0.25 s each from first to last, without
   any of these changes. That is linear; less needs fewer commits.
 

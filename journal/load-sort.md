@@ -49,6 +49,27 @@ Shrinking the chunks with `--memory-mib 256` instead gained nothing (44.4 and 40
 costs what the cache gains. It also left the peak at 835 to 885 MiB, which showed that fragments under
 construction, not sort buffers, held most memory. Ranges are now sized from the memory limit.
 
+### Short keys, and the merge
+
+With integer keys the load took 0.6 to 1.0 of Kuzu's time. The prefetch loop read four cache lines of a 16-byte record, after
+another miss for its slot, and the heap compared whole keys through `memcmp`. Nanoseconds per record for the sort (with its
+spill) and the merge, of 4 M integer and 2 M string edges in buffers of 24 MiB, the least of four runs:
+
+| Version | Integer keys | String keys |
+|---|--:|--:|
+| Before | 272 + 51 | 452 + 114 |
+| Prefetch within the record; origins as differences; no LZ4 after a block that it does not halve; a tree of losers | 155 + 34 | 392 + 98 |
+| Headers beside the keys; sort words relative to a pivot | **138 + 43** | **340 + 92** |
+| The same, without a prefetch in large groups | 148 + 34 | 402 + 90 |
+
+The tree of losers uses offset-value codes. A segment already stores the prefix that a key shares with its predecessor, so the
+code of a new record costs no comparison, and equal keys and the end of a range fall out of it. The first version was no faster
+than the heap (146 against 141 ns for about 100 segments, one run): it selected between two arrays, which went through memory.
+With scalar minima it takes 78 ns. Buffers of 2 MiB sort integers in 105 ns, but need 12 times as many segments, and were not kept.
+
+A sort word used to need two passes over a group: one for the common prefix and one for the next bytes. Where a key differs from
+one pivot gives both. An input of known size is also cut into at least 4 chunks a thread; that was not measured by itself.
+
 ## Memory
 
 `--memory-mib` sized the sort buffers, but bounded little else. Peak resident MiB with 32 threads, one run each, on the
@@ -96,9 +117,8 @@ The overlapped uploads and LZ4 without its `safe-encode` feature were measured o
 
 ## What is left
 
-The profile is now flat: the sort 14%, `memmove` 13%, LZ4 8%, reading segments 7%, key comparisons and the
-heap 8%, zstd 6%. A merge of 135 segments holds 4 MiB of blocks, again more than L2. Smaller blocks and a loser
-tree with cached prefixes are untried. So is a measurement on an idle machine: 30 s of
+The profile is flat. For string keys, `memmove` takes 14%, LZ4 and reading segments 9%, and zstd 8%. A merge of 135 segments
+holds 4 MiB of blocks, more than L2. Smaller blocks are untried. So is a measurement on an idle machine: 30 s of
 CPU on 16 cores bounds the load at about 4.8 M rows/s, and the best run here reached 2.0 M.
 
 ## The CSV tokenizer

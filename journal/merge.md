@@ -46,6 +46,30 @@ concurrent commit inserted it with the default 7. An earlier commit would have b
 | A set of the deleted keys in the plan | Not built: it is unbounded, and an older committer cannot decode it |
 | **List the target's deleted rows as changes whose source equals their base** | Chosen. The committer finds the base among the changes, and many of them make the merge a job. Rows deleted during the merge are added by the check before it submits |
 
+## Merging a million rows
+
+`zograph-bench merge --servers 1 --server-threads 4`, with the emulator and the client on the same 4 cores, took 28.2 s
+for updates and 25.1 s for new edges, with as much CPU time. Half of the profile was point lookups and the row cache that
+they fill: three for each row, and two more for each edge. The rest of the job was on the same thread.
+
+| Step | Before | Now |
+|---|---|---|
+| Rows of the base and both sides | Lookups | The load's merge join (`TreeView`), one task for each state and page, 6 pages ahead |
+| Merging the rows | In the job's task | 4 pages at once, on blocking threads |
+| Writing | Memtables, sorted at each flush while the job waited | Plain buffers. Ascending rows are not sorted, and their runs are concatenated |
+| Endpoints of new edges | Two lookups each | Each direction's run is joined with the nodes. Only the edges that fail go to the commit's own check |
+| A node table without deletions | Scanned for tombstones | Not read |
+
+These were measured only together; [history-reads.md](history-reads.md#against-the-targets) has the figures. Tables with
+owners still check each row by lookups, 8 pages at once, and their units are still found by lookups on one thread. Neither was timed.
+
+Two options were not built. One task for each key range would make every borrowed state of a plan shared, and the rows that
+decisions replace do not come in key order. Copying a changed row without decoding it is wrong if the two encodings
+differ and the rows do not.
+
+An error with conflicts is recognized by its details, not by a field of `Error`. It reaches the filter that hides values
+through stored replies and job statuses, which keep only the code, the message and the details. A lost flag would show those values.
+
 ## Finding what changed
 
 | Option | Outcome |

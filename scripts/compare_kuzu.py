@@ -22,11 +22,12 @@ from typing import Any
 
 Rows = list[list[Any]]
 RunQuery = Callable[[str, dict[str, Any]], Rows]
+Key = str | int
 
 RUN_COUNT = 3
 TABLES = ("Symbol", "Calls")
 SCHEMA = [
-    "CREATE NODE TABLE Symbol(id STRING PRIMARY KEY, line INT64)",
+    "CREATE NODE TABLE Symbol(id {key_type} PRIMARY KEY, line INT64)",
     "CREATE REL TABLE Calls(FROM Symbol TO Symbol)",
 ]
 QUERIES = {
@@ -77,13 +78,16 @@ def start_server(executable: str, store: str, thread_count: int) -> Iterator[int
         yield int(address[1])
 
 
-def write_graph(directory: Path, node_count: int, generator: random.Random) -> list[str]:
-    """Writes 8 distinct edges per node on average, with Zipf targets, and returns the keys."""
-    keys = [
+def format_key(number: int) -> str:
+    return (
         f"scip-python python library{number // 5000} `source.unit{number // 50}`"
         f"/RequestHandler{number // 10}#process_item_{number}()."
-        for number in range(node_count)
-    ]
+    )
+
+
+def write_graph(directory: Path, keys: list[Key], generator: random.Random) -> None:
+    """Writes 8 distinct edges per node on average, with Zipf targets."""
+    node_count = len(keys)
     with (directory / "Symbol.csv").open("w") as output:
         output.write("id,line\n")
         output.writelines(f"{key},{number}\n" for number, key in enumerate(keys))
@@ -96,15 +100,14 @@ def write_graph(directory: Path, node_count: int, generator: random.Random) -> l
     with (directory / "Calls.csv").open("w") as output:
         output.write("from,to\n")
         output.writelines(f"{keys[source]},{keys[target]}\n" for source, target in pairs)
-    return keys
 
 
-def load_kuzu(directory: Path, thread_count: int) -> tuple[RunQuery, float]:
+def load_kuzu(directory: Path, schema: list[str], thread_count: int) -> tuple[RunQuery, float]:
     """Imports into a new database. Returns its query function and the import's seconds."""
     kuzu = importlib.import_module("kuzu")
     database_path = Path(tempfile.mkdtemp(dir=directory)) / "kuzu"
     connection = kuzu.Connection(kuzu.Database(database_path, max_num_threads=thread_count))
-    for statement in SCHEMA:
+    for statement in schema:
         connection.execute(statement)
     start_time = time.perf_counter()
     for table in TABLES:
@@ -113,18 +116,20 @@ def load_kuzu(directory: Path, thread_count: int) -> tuple[RunQuery, float]:
     return lambda text, parameters: connection.execute(text, parameters).get_all(), duration_s
 
 
-def load_zograph(executable: str, directory: Path, thread_count: int) -> tuple[int, float]:
+def load_zograph(
+    executable: str, directory: Path, schema: list[str], thread_count: int
+) -> tuple[int, float]:
     """Imports into a new database. Returns the version of the load and its seconds."""
     shutil.rmtree(directory / "zograph", ignore_errors=True)
     options = ["--store", str(directory / "zograph"), "--threads", str(thread_count), "--json"]
-    subprocess.check_output([executable, "query", ";".join(SCHEMA), *options])
+    subprocess.check_output([executable, "query", ";".join(schema), *options])
     inputs = [f"{table}={directory / table}.csv" for table in TABLES]
     start_time = time.perf_counter()
     output = subprocess.check_output([executable, "load", *inputs, *options])
     return int(json.loads(output)["version"]), time.perf_counter() - start_time
 
 
-def measure_queries(run_query: RunQuery, text: str, keys: list[str]) -> tuple[float, list[Rows]]:
+def measure_queries(run_query: RunQuery, text: str, keys: list[Key]) -> tuple[float, list[Rows]]:
     """Returns the median time in milliseconds, and the sorted answers, after one warming pass."""
     for key in keys:
         run_query(text, {"id": key})
@@ -137,7 +142,7 @@ def measure_queries(run_query: RunQuery, text: str, keys: list[str]) -> tuple[fl
     return statistics.median(times_ms), answers
 
 
-def compare_systems(systems: list[RunQuery], keys: list[str], generator: random.Random) -> None:
+def compare_systems(systems: list[RunQuery], keys: list[Key], generator: random.Random) -> None:
     for name, text in QUERIES.items():
         for _ in range(RUN_COUNT):
             sample = generator.sample(keys, 300)
@@ -155,16 +160,28 @@ def main() -> None:
     parser.add_argument("--executable", default="target/release/zograph")
     parser.add_argument("--nodes", type=int, default=1_000_000)
     parser.add_argument("--threads", type=int, default=16, help="the threads of each system")
+    parser.add_argument("--integer-keys", action="store_true", help="instead of 90-byte strings")
+    parser.add_argument("--import-only", action="store_true", help="time no query")
     arguments = parser.parse_args()
+    key_type = "INT64" if arguments.integer_keys else "STRING"
+    schema = [statement.format(key_type=key_type) for statement in SCHEMA]
+    keys: list[Key] = [
+        number if arguments.integer_keys else format_key(number)
+        for number in range(arguments.nodes)
+    ]
     generator = random.Random()
     with tempfile.TemporaryDirectory() as name:
         directory = Path(name)
-        keys = write_graph(directory, arguments.nodes, generator)
+        write_graph(directory, keys, generator)
         for _ in range(RUN_COUNT):
-            version, zograph_s = load_zograph(arguments.executable, directory, arguments.threads)
-            run_kuzu_query, kuzu_s = load_kuzu(directory, arguments.threads)
+            version, zograph_s = load_zograph(
+                arguments.executable, directory, schema, arguments.threads
+            )
+            run_kuzu_query, kuzu_s = load_kuzu(directory, schema, arguments.threads)
             ratio = zograph_s / kuzu_s
             print(f"import: zograph {zograph_s:.2f} s, Kuzu {kuzu_s:.2f} s, ratio {ratio:.2f}")
+        if arguments.import_only:
+            return
         store = str(directory / "zograph")
         with start_server(arguments.executable, store, arguments.threads) as port:
             connection = Connection(port, version)

@@ -49,13 +49,31 @@ measured only together.
 
 ## Against the targets
 
-RESULTS
+Release builds without LTO, `--servers 1 --server-threads 4`, the `s3` profile, and a new server for each measurement. The server,
+the emulator and the client share 4 cores (`taskset`) of a machine at a load of 40 to 105. "Before" is 16c5aca and "after" 433d488.
+The feed's runs alternated. The other cases ran once before, and an hour earlier.
+
+| Case | Target | Before | After | `zograph-bench ...` |
+|---|--:|--:|--:|---|
+| `verify`, 1,500 forks of 10,000 rows | 20 s | 418 s | 5.0, 5.0, 5.5 s | `maintenance` |
+| `gc` that checkpoints every fork | 20 s | 58 s, 110,000 requests | 20.7, 19.4, 19.7 s, 94,000 | |
+| `gc` with nothing to do | 20 s | 34 s, 46,000 | 7.9, 8.7, 7.8 s, 28,000 | |
+| `gc` that expires all history, 500 forks deleted | 20 s | 71 s, 153,000 | 27.1, 28.0, 28.0 s, 127,000: **missed** | |
+| Merge of 1 M updated nodes | 5 s | 28.2 s, 573 MiB | 3.9, 3.9, 4.5 s, 289 MiB | `merge` |
+| Their diff, as counts | 5 s | 3.2 s | 2.8, 2.6, 3.1 s | |
+| Their diff, with all rows | 5 s | 4.7 s | 4.9, 4.6, 4.8 s | |
+| Merge of 1 M new edges | 5 s | 25.1 s | 3.7, 4.0, 4.4 s | `merge --kind edges` |
+| Merge of 1 M new nodes | 5 s | | 3.8 s | `merge --kind nodes` |
+| Feed, 60,000 commits of 500 writers | 20,000/s | 20,500, 18,800, 18,200/s | 25,200, 23,600, 21,200/s | `feed` |
+| Feed, 3,000 commits of one writer | 20,000/s | 1,230, 1,210, 1,230/s | 1,740, 1,810, 1,840/s: **missed** | |
+| One row's 3,001 versions | 2 s | 1.7, 1.5, 1.5 s | 0.9, 1.2, 1.0 s | |
 
 - The feed yielded after every commit, and each yield woke another thread: 30% of its samples. It now yields every 512 keys,
-  pairs only the tables that a commit wrote, and estimates no sizes for up to 16 keys. Together, CPU time fell from 2.6 to 1.6 s.
+  pairs only the tables that a commit wrote, and estimates no sizes for up to 16 keys. Together, CPU time fell from 1.7-2.7 s to 1.3-1.5 s.
 - Reading 32 segments ahead instead of 8 gained nothing at first (2.6 and 2.9 s against 2.4 s). The limit was judged by the largest
   of the last 32 segments, and the first had 100,000 rows. It is now judged by the last two.
-- A diff reads its rows as a [merge job](merge.md#merging-a-million-rows) does. Listing the keys, decoding and JSON stay on one core.
+- A diff reads its rows as a [merge job](merge.md#merging-a-million-rows) does. That replaced a reader of its own and cut the peak
+  from 269 to about 230 MiB, but gained no time: listing the keys, decoding and JSON stay on one core.
 
 ## Limits, and options not taken
 

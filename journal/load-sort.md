@@ -70,6 +70,17 @@ With scalar minima it takes 78 ns. Buffers of 2 MiB sort integers in 105 ns, but
 A sort word used to need two passes over a group: one for the common prefix and one for the next bytes. Where a key differs from
 one pivot gives both. An input of known size is also cut into at least 4 chunks a thread; that was not measured by itself.
 
+Whole loads, three alternating runs at a load average of 80 to 105. [load.md](../docs/load.md#measurements) has Kuzu's times.
+
+| Keys, cores | Before, s | After, s | CPU s before | CPU s after | Kuzu's CPU s |
+|---|---|---|---|---|---|
+| Integers, 4 | 6.1, 4.3, 5.0 | 3.8, 3.8, 3.3 | 11.2 to 11.6 | 8.7 to 8.8 | 13.7 to 16.1 |
+| Integers, 16 | 2.0, 2.2, 2.1 | 1.8, 1.7, 1.7 | 11.4 to 13.4 | 9.4 to 10.9 | 14.2 to 16.9 |
+| Strings, 4 | 10.0, 10.3, 11.1 | 8.1, 9.9, 9.4 | 23.7 to 29.4 | 22.1 to 25.1 | 37.5 to 46.6 |
+| Strings, 16 | 4.5, 3.6, 4.3 | 3.7, 3.3, 3.6 | 24.7 to 29.7 | 23.1 to 25.9 | 41.6 to 43.7 |
+
+Only strings on 16 cores have twice Kuzu's rate in the median. Each edge is still parsed into values, and copied, sorted and encoded twice.
+
 ## Memory
 
 `--memory-mib` sized the sort buffers, but bounded little else. Peak resident MiB with 32 threads, one run each, on the

@@ -16,6 +16,8 @@ pub(crate) struct Adjacency {
     pub(crate) edges: Vec<u32>,
     /// Of the outgoing direction: the sums of the squared degrees of the sources and of the targets.
     pub(crate) squared_degrees: [f64; 2],
+    /// Of the outgoing direction: whether the ends of some edge have the same index.
+    pub(crate) has_loops: bool,
 }
 
 impl Adjacency {
@@ -27,6 +29,8 @@ impl Adjacency {
 
     pub(super) fn append_edges(&mut self, origins: &[u32], neighbors: &[u32]) {
         origins.iter().for_each(|&origin| self.offsets[origin as usize + 1] += 1);
+        self.has_loops |=
+            origins.iter().zip(neighbors).any(|(origin, neighbor)| origin == neighbor);
         self.neighbors.extend(neighbors);
     }
 

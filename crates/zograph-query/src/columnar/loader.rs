@@ -65,6 +65,15 @@ struct TableState {
 /// The summaries of the node tables that are loaded, by position.
 type Summaries = BTreeMap<usize, Summary>;
 
+/// Returns an upper bound on the rows of `table`, without a read.
+pub(crate) fn estimate_row_count(snapshot: &Snapshot, table: &Table) -> usize {
+    let counts = snapshot.get_layers(table.get_primary_tree()).iter().map(|layer| match layer {
+        Layer::Run(run) => run.row_count(),
+        Layer::Memory(memtable) => memtable.get_entry_count(),
+    });
+    counts.sum::<u64>() as usize
+}
+
 fn compute_hash(seed: u64, value: impl Hash) -> u128 {
     let mut hasher = Xxh3::with_seed(seed);
     value.hash(&mut hasher);
@@ -91,29 +100,19 @@ impl Loader {
 
     fn identify_content(&self, table: &Table) -> Content {
         let (mut run_ids, mut memtables, mut versions) = (Vec::new(), Vec::new(), Vec::new());
-        let mut stored_row_count = 0;
         for layer in self.snapshot.get_layers(table.get_primary_tree()) {
             match layer {
-                Layer::Run(run) => {
-                    run_ids.push(run.id());
-                    stored_row_count += run.row_count();
-                }
+                Layer::Run(run) => run_ids.push(run.id()),
                 Layer::Memory(memtable) => {
                     if let Some(version) = memtable.get_last_version_at(self.snapshot.version()) {
                         versions.push((run_ids.len(), Arc::as_ptr(memtable).addr(), version));
                         memtables.push(Arc::downgrade(memtable));
-                        stored_row_count += memtable.get_entry_count();
                     }
                 }
             }
         }
         let hash = compute_hash(self.cache.seed, (table.id, run_ids, versions));
-        Content { hash, memtables, stored_row_count: stored_row_count as usize }
-    }
-
-    /// Returns an upper bound on the rows of `table`, without a read.
-    pub(crate) fn estimate_row_count(&self, table: usize) -> usize {
-        self.identify_content(&self.catalog.tables[table]).stored_row_count
+        Content { hash, memtables, stored_row_count: estimate_row_count(&self.snapshot, table) }
     }
 
     fn create_column_key(&self, table: &Table, content: &Content, position: usize) -> ArrayKey {
@@ -207,7 +206,10 @@ impl Loader {
     fn compute_signature(&self, requirements: &Requirements) -> u128 {
         // Only the magnitude of a table's size counts, so that the record outlasts small changes.
         let sizes = requirements.0.keys().map(|&table| {
-            (self.catalog.tables[table].id, (self.estimate_row_count(table) + 1).ilog2())
+            (
+                self.catalog.tables[table].id,
+                (estimate_row_count(&self.snapshot, &self.catalog.tables[table]) + 1).ilog2(),
+            )
         });
         compute_hash(self.cache.seed, (requirements, sizes.collect::<Vec<_>>()))
     }
@@ -218,7 +220,9 @@ impl Loader {
             requirements.0.iter().map(|(&table, TableRequirement { columns, adjacency })| {
                 let word_count =
                     columns.len() + usize::from(adjacency[0]) + 2 * usize::from(adjacency[1]);
-                size_of::<u32>() * word_count * self.estimate_row_count(table)
+                size_of::<u32>()
+                    * word_count
+                    * estimate_row_count(&self.snapshot, &self.catalog.tables[table])
             });
         let signature = self.compute_signature(requirements);
         min_bytes.sum::<usize>() <= self.cache.budget.get_max_bytes(MemoryClass::Columns)

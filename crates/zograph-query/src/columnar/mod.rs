@@ -16,7 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 pub(crate) use adjacency::Adjacency;
 pub(crate) use graph::ColumnarGraph;
-pub(crate) use loader::Loader;
+pub(crate) use loader::{Loader, estimate_row_count};
 pub(crate) use parts::ChunkReader;
 pub(crate) use vector::{Codebook, NULL_INDEX, Scalars, Vector};
 pub(crate) use workers::{Sender, Workers};

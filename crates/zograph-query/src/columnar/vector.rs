@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 use std::cmp::Ordering;
+use std::hint::black_box;
 use std::sync::Arc;
 
 use zograph_graph::ScalarType;
@@ -237,6 +238,19 @@ impl Vector {
         }
     }
 
+    /// Loads the strings into the processor's cache. In this loop the misses overlap, and in one that
+    /// also uses each string they do not.
+    pub(crate) fn prefetch_texts(&self) {
+        if let Self::Coded(Codebook::Texts(dictionary), codes) = self
+            && dictionary.get_length() > codes.len()
+        {
+            let offsets = gather(&dictionary.offsets, codes, 0, &0);
+            let read =
+                |offset: &usize| dictionary.text.as_bytes().get(*offset).copied().unwrap_or(0);
+            black_box(offsets.iter().fold(0, |sum, offset| sum ^ read(offset)));
+        }
+    }
+
     /// Returns the rows at `indexes`, and null for [`NULL_INDEX`].
     pub(crate) fn select_rows(&self, indexes: &[u32]) -> Self {
         self.select_ids(indexes, 0)
@@ -298,6 +312,42 @@ impl Vector {
                 *self = Self::Values((0..length).map(|index| self.get_value(index)).collect());
                 self.append(length, other, other_length);
             }
+        }
+    }
+
+    /// Returns a number for each row, such that a row with a smaller one comes first in
+    /// [`Self::order_rows`]. They need not differ where the rows do.
+    pub(crate) fn compute_sort_prefixes(&self, length: usize) -> Vec<u64> {
+        match self {
+            Self::Scalars(scalars) if scalars.scalar_type != ScalarType::Float64 => {
+                let encode = |(row, bits): (usize, &i64)| {
+                    if scalars.is_null(row) { u64::MAX } else { bits.cast_unsigned() ^ 1 << 63 }
+                };
+                scalars.bits.iter().enumerate().map(encode).collect()
+            }
+            Self::Coded(Codebook::Entities(_), ids) => ids.iter().map(|&id| id.into()).collect(),
+            Self::Coded(Codebook::Texts(dictionary), codes) => {
+                let texts = codes.iter().map(|&code| dictionary.get_text(code).map(str::as_bytes));
+                let shared =
+                    texts.clone().flatten().reduce(|shared, text| match text.starts_with(shared) {
+                        true => shared,
+                        false => {
+                            &shared[..shared
+                                .iter()
+                                .zip(text)
+                                .take_while(|(left, right)| left == right)
+                                .count()]
+                        }
+                    });
+                let start = shared.map_or(0, <[u8]>::len);
+                let encode = |text: &[u8]| {
+                    u64::from_be_bytes(std::array::from_fn(|it| {
+                        text.get(start + it).copied().unwrap_or(0)
+                    }))
+                };
+                texts.map(|text| text.map_or(u64::MAX, encode)).collect()
+            }
+            _ => vec![0; length],
         }
     }
 

@@ -155,7 +155,10 @@ impl Explainer<'_> {
     }
 
     pub(super) fn format_slot(&self, slot: Slot) -> String {
-        self.plan.allocator.slots[slot].name.clone().unwrap_or_else(|| format!("#{slot}"))
+        match self.plan.allocator.slots.get(slot) {
+            Some(usage) => usage.name.clone().unwrap_or_else(|| format!("#{slot}")),
+            None => "#".to_owned(),
+        }
     }
 
     pub(super) fn describe_accesses(&self, accesses: &[KeyAccess]) -> String {

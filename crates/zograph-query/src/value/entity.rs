@@ -112,6 +112,13 @@ impl Entity {
         Arc::new(Self { table, key, row: OnceLock::new(), encoded_row: None, arrays })
     }
 
+    /// Returns the row, if the arrays of the entity have all its columns.
+    pub(crate) fn read_arrays(&self, memory: &Memory) -> Result<Option<Arc<EntityRow>>> {
+        let values: Option<_> =
+            (0..self.table.columns.len()).map(|position| self.find_column(position)).collect();
+        values.map(|values| EntityRow::from_values(values, memory)).transpose()
+    }
+
     /// Returns the column at `position`, if the arrays of the entity have it.
     pub(crate) fn find_column(&self, position: usize) -> Option<Value> {
         let (graph, id) = self.arrays.as_ref()?;

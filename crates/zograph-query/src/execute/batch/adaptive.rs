@@ -1,6 +1,6 @@
 //! Chooses between the two forms of a read, which return the same rows in the same order.
 //!
-//! Every query starts one row at a time, which is fastest for the few rows that most read. Once it
+//! A query starts one row at a time, which is fastest for the few rows that most read. Once it
 //! has done as much work as its arrays cost to build, it starts again in batches, and skips the rows
 //! that it has returned. The work of earlier queries on the same rows counts too.
 
@@ -11,10 +11,11 @@ use std::task::Poll;
 use async_fn_stream::{TryStreamEmitter, try_fn_stream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
+use tokio::time::Instant;
 use zograph_commit::ErrorCode;
 
 use super::run::Run;
-use crate::columnar::Loader;
+use crate::columnar::{Loader, estimate_row_count};
 use crate::error::{QueryError, Result};
 use crate::execute::{Execution, Row, Rows};
 use crate::plan::batch::{Program, Statistics, compile_program};
@@ -26,6 +27,8 @@ const MIN_WORK_UNITS: usize = 4_096;
 /// The rows whose arrays are built in one unit of work, and the work of a row in a table scan.
 const BUILT_ROWS_PER_WORK_UNIT: usize = 2;
 const WORK_UNITS_PER_SCANNED_ROW: usize = 4;
+/// What a millisecond of waiting counts for: a quarter of one of work.
+const WORK_UNITS_PER_MS: usize = 2_000;
 /// The work after which a table that does not fit in memory is read in parts: their read-ahead.
 const PARTS_WORK_UNITS: usize = 1 << 17;
 /// The vectors of a batch fit in the second-level cache.
@@ -71,21 +74,6 @@ struct AdaptiveRun<'a> {
     row_count: usize,
 }
 
-/// Returns the rows that `step` reads at least, if it is the first and all its rows are needed.
-fn count_scanned_rows(step: &Step, loader: &Loader) -> usize {
-    match step {
-        Step::Scan { accesses, .. } => accesses
-            .iter()
-            .filter(|it| it.is_full_scan())
-            .map(|it| loader.estimate_row_count(it.table))
-            .sum(),
-        Step::Choose(alternatives) => {
-            alternatives.iter().map(|it| count_scanned_rows(&it[0].step, loader)).min().unwrap_or(0)
-        }
-        _ => 0,
-    }
-}
-
 impl<'a> Execution<'a> {
     /// Streams the rows of the branch at `branch_index` of a plan that does not write.
     pub(in crate::execute) fn run_read_branch(
@@ -123,7 +111,7 @@ impl<'a> AdaptiveRun<'a> {
         let plan = self.execution.plan;
         let loader = Loader::new(self.execution.transaction.snapshot(), &plan.catalog);
         let statistics = Statistics::new(
-            (0..plan.catalog.tables.len()).map(|it| loader.estimate_row_count(it)).collect(),
+            plan.catalog.tables.iter().map(|it| estimate_row_count(&loader.snapshot, it)).collect(),
         );
         let program = compile_program(plan, &plan.query.branches[self.branch_index], &statistics)?;
         let can_fit = loader.can_fit(&program.requirements);
@@ -131,21 +119,43 @@ impl<'a> AdaptiveRun<'a> {
             .then(|| Box::new(Candidate { loader, statistics, program, can_fit }))
     }
 
+    /// Returns the rows that `step` reads at least, if it is the first and all its rows are needed.
+    fn count_scanned_rows(&self, step: &Step) -> usize {
+        let (snapshot, tables) =
+            (self.execution.transaction.snapshot(), &self.execution.plan.catalog.tables);
+        match step {
+            Step::Scan { accesses, .. } => accesses
+                .iter()
+                .filter(|it| it.is_full_scan())
+                .map(|it| estimate_row_count(snapshot, &tables[it.table]))
+                .sum(),
+            Step::Choose(alternatives) => alternatives
+                .iter()
+                .map(|it| self.count_scanned_rows(&it[0].step))
+                .min()
+                .unwrap_or(0),
+            _ => 0,
+        }
+    }
+
+    /// Returns the work of the scan of whole tables that the plan must run to its end, if any.
+    fn estimate_scan_work(&self) -> usize {
+        let operators = self.get_operators();
+        let first =
+            operators.first().filter(|_| self.execution.compute_demand(operators) == usize::MAX);
+        first.map_or(0, |operator| self.count_scanned_rows(&operator.step))
+            * WORK_UNITS_PER_SCANNED_ROW
+    }
+
     /// Returns the work without arrays after which `candidate` is worth its cost.
     fn compute_threshold(&self, candidate: &Candidate) -> usize {
         let (missing_row_count, past_work_units) =
             candidate.loader.estimate_build(&candidate.program.requirements);
-        let operators = self.get_operators();
-        let is_exhaustive = self.execution.compute_demand(operators) == usize::MAX;
-        let scanned_row_count = operators
-            .first()
-            .filter(|_| is_exhaustive)
-            .map_or(0, |it| count_scanned_rows(&it.step, &candidate.loader));
         let cost = match candidate.can_fit {
             true => (missing_row_count / BUILT_ROWS_PER_WORK_UNIT).saturating_sub(past_work_units),
             false => PARTS_WORK_UNITS,
         };
-        if scanned_row_count * WORK_UNITS_PER_SCANNED_ROW >= cost { 0 } else { cost }
+        if self.estimate_scan_work() >= cost { 0 } else { cost }
     }
 
     /// Passes `row` on, unless it is one of the first `row_count`. `index` counts the rows of a form.
@@ -164,12 +174,29 @@ impl<'a> AdaptiveRun<'a> {
         let mut rows =
             execution.build_outermost_pipeline(self.get_operators(), vec![outer.clone()], &outer);
         let start_work = execution.state.scheduler.get_total_work();
-        let get_work = || execution.state.scheduler.get_total_work() - start_work;
-        let (mut threshold, mut candidate) =
-            (if can_change { MIN_WORK_UNITS } else { usize::MAX }, None);
+        let (mut threshold, mut candidate) = (usize::MAX, None);
+        if can_change {
+            threshold = MIN_WORK_UNITS.saturating_sub(self.estimate_scan_work());
+        }
+        // A query that mostly waits for the store pays in time. That of a small one does not count.
+        let mut large_since: Option<Instant> = None;
+        let get_work = |large_since: Option<Instant>| {
+            let elapsed_ms = large_since.map_or(0, |start| start.elapsed().as_millis() as usize);
+            (execution.state.scheduler.get_total_work() - start_work)
+                .max(elapsed_ms * WORK_UNITS_PER_MS)
+        };
         loop {
+            if get_work(large_since) >= threshold {
+                if candidate.is_some() {
+                    return Ok(candidate);
+                }
+                candidate = self.create_candidate();
+                threshold = candidate.as_ref().map_or(usize::MAX, |it| self.compute_threshold(it));
+                large_since = candidate.is_some().then(Instant::now);
+                continue;
+            }
             let poll_row = poll_fn(|context| match rows.poll_next_unpin(context) {
-                Poll::Pending if get_work() >= threshold => Poll::Ready(None),
+                Poll::Pending if get_work(large_since) >= threshold => Poll::Ready(None),
                 poll => poll.map(Some),
             });
             match poll_row.await {
@@ -184,19 +211,9 @@ impl<'a> AdaptiveRun<'a> {
                 Some(None) => break,
                 None => {}
             }
-            if get_work() >= threshold {
-                if candidate.is_some() {
-                    return Ok(candidate);
-                }
-                candidate = self.create_candidate();
-                threshold = candidate.as_ref().map_or(usize::MAX, |it| self.compute_threshold(it));
-                if get_work() >= threshold {
-                    return Ok(candidate);
-                }
-            }
         }
         if let Some(candidate) = candidate {
-            candidate.loader.record_work(&candidate.program.requirements, get_work());
+            candidate.loader.record_work(&candidate.program.requirements, get_work(large_since));
         }
         Ok(None)
     }

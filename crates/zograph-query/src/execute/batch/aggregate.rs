@@ -2,32 +2,40 @@
 //! the order of groups are those of the executor of single rows.
 
 use std::borrow::Cow;
+use std::hash::{BuildHasher, Hasher};
 use std::mem::ManuallyDrop;
 
 use async_fn_stream::try_fn_stream;
 use foldhash::HashSet;
+use foldhash::quality::RandomState;
 use futures::{StreamExt, TryStreamExt};
 use smallvec::SmallVec;
+use zograph_commit::ErrorCode;
 use zograph_graph::ScalarType;
 
 use super::group::{Grouper, Interner, measure_table};
-use super::sort::sort_rows;
+use super::parallel::Source;
 use super::{Batch, BatchExecution, Batches};
-use crate::columnar::{Scalars, Vector};
+use crate::columnar::{Codebook, Scalars, Vector};
 use crate::error::{Result, WithSpan};
 use crate::function::aggregate::{Accumulator, AggregateFunction};
-use crate::memory::Memory;
-use crate::plan::batch::WEIGHT;
+use crate::memory::{Memory, Reservation};
+use crate::plan::batch::{Aggregation, WEIGHT};
 use crate::plan::{Aggregate, GroupOrder, Slot};
-use crate::value::Value;
 use crate::value::operators::create_overflow_error;
+use crate::value::{Value, hash_value};
+
+/// Fewer groups are not what exceeds the memory. There are at most 16 partitions, since each costs
+/// the time of the whole input.
+const MIN_DIVIDED_GROUP_COUNT: usize = 1_024;
+const MAX_PARTITION_BITS: u32 = 4;
 
 /// The values that a `DISTINCT` aggregate has had.
 #[derive(Default)]
 struct SeenValues {
     interner: Interner,
-    /// By the number of the value, for the first group.
-    in_first_group: Vec<bool>,
+    /// By the number of the value: a bit for each of the first groups.
+    in_first_groups: Vec<u32>,
     in_other_groups: HashSet<[u32; 2]>,
 }
 
@@ -40,10 +48,13 @@ impl SeenValues {
         memory: &Memory,
     ) -> Result<Vec<u32>> {
         let numbers = self.interner.intern_values(values, groups.len(), memory)?;
-        self.in_first_group.resize(self.interner.max_number as usize + 1, false);
+        self.in_first_groups.resize(self.interner.max_number as usize + 1, 0);
         let is_new = |&row: &u32| match [groups[row as usize], numbers[row as usize]] {
             [_, 0] => false,
-            [0, number] => !std::mem::replace(&mut self.in_first_group[number as usize], true),
+            [group @ ..u32::BITS, number] => {
+                let bits = &mut self.in_first_groups[number as usize];
+                std::mem::replace(bits, *bits | 1 << group) >> group & 1 == 0
+            }
             pair => self.in_other_groups.insert(pair),
         };
         Ok((0..groups.len() as u32).filter(is_new).collect())
@@ -51,7 +62,7 @@ impl SeenValues {
 
     fn get_byte_count(&self) -> usize {
         self.interner.get_byte_count()
-            + self.in_first_group.len()
+            + size_of_val(&self.in_first_groups[..])
             + measure_table::<[u32; 2]>(self.in_other_groups.capacity())
     }
 }
@@ -157,71 +168,141 @@ impl Aggregator<'_> {
     }
 }
 
+/// The groups whose hashes end in the `bit_count` bits of `suffix`.
+#[derive(Clone, Copy, Default)]
+struct Partition {
+    bit_count: u32,
+    suffix: u64,
+}
+
 impl<'a> BatchExecution<'a> {
+    /// If the groups exceed the memory and may come in any order, it divides them into partitions,
+    /// and reads `input` once for each.
     pub(super) fn aggregate_batches(
         self,
-        mut input: Batches<'a>,
-        keys: &'a [Slot],
-        aggregates: &'a [Aggregate],
-        order: GroupOrder,
+        input: Source<'a>,
+        aggregation: &'a Aggregation,
         live: &'a [Slot],
     ) -> Batches<'a> {
-        let memory = &self.execution.state.memory;
         try_fn_stream(move |output| async move {
-            let create_aggregator = |aggregate| Aggregator {
-                aggregate,
-                counts: Vec::new(),
-                accumulators: Vec::new(),
-                seen: SeenValues::default(),
-                value_bytes: 0,
-            };
-            let mut aggregators: Vec<_> = aggregates.iter().map(create_aggregator).collect();
-            let (mut grouper, mut groups) =
-                (Grouper::new(keys), Batch::with_length(keys.is_empty().into()));
-            let (mut key_reservation, mut reservation) =
-                (memory.create_reservation(), memory.create_reservation());
-            aggregators.iter_mut().for_each(|aggregator| aggregator.add_groups(groups.length));
-            while let Some(batch) = input.try_next().await? {
-                let mut indexes = vec![0; batch.length];
-                if !keys.is_empty() {
-                    let first_rows;
-                    (indexes, first_rows) = grouper.assign_groups(&batch, memory)?;
-                    self.append_rows(
-                        &mut groups,
-                        &batch.select_rows(&first_rows, keys),
-                        &mut key_reservation,
-                    )?;
+            let (mut partitions, hasher) = (vec![Partition::default()], RandomState::default());
+            while let Some(partition @ Partition { bit_count, suffix }) = partitions.pop() {
+                let select = |batch: Batch| {
+                    self.select_partition(batch, &aggregation.keys, partition, &hasher)
+                };
+                let (batches, mut group_count) = (input().map_ok(select).boxed(), 0);
+                let (groups, _reservation) =
+                    match self.compute_groups(batches, aggregation, &mut group_count).await {
+                        Err(error)
+                            if matches!(
+                                error.get_code(),
+                                ErrorCode::LimitExceeded | ErrorCode::Throttled
+                            ) && aggregation.order == GroupOrder::Any
+                                && group_count >= MIN_DIVIDED_GROUP_COUNT
+                                && bit_count < MAX_PARTITION_BITS =>
+                        {
+                            let divide = |bits: u64| Partition {
+                                bit_count: bit_count + 2,
+                                suffix: bits << bit_count | suffix,
+                            };
+                            partitions.extend((0..4).map(divide));
+                            continue;
+                        }
+                        result => result?,
+                    };
+                let keys = aggregation.keys.iter().filter(|_| aggregation.order == GroupOrder::Key);
+                let keys: Vec<_> = keys.map(|&slot| (slot, false)).collect();
+                for rows in
+                    self.sort_rows(&groups, &keys, usize::MAX)?.chunks(self.run.batch_row_count)
+                {
+                    output.emit(groups.select_rows(rows, live)).await;
                 }
-                for aggregator in &mut aggregators {
-                    aggregator.add_groups(groups.length);
-                    aggregator
-                        .add_batch(&batch, &indexes, memory)
-                        .with_span(aggregator.aggregate.span)?;
-                }
-                reservation.resize(
-                    grouper.get_byte_count()
-                        + aggregators.iter().map(Aggregator::get_byte_count).sum::<usize>(),
-                )?;
-                self.add_rows(batch.length * (2 * keys.len() + aggregates.len())).await;
-            }
-            drop(grouper);
-            for aggregator in aggregators {
-                let Aggregate { output, span, .. } = *aggregator.aggregate;
-                groups.set_vector(output, aggregator.into_vector().with_span(span)?);
-            }
-            reservation.resize(0)?;
-            key_reservation.resize(self.measure_batch(&groups)?)?;
-            let sort_keys: Vec<_> = keys
-                .iter()
-                .filter(|_| order == GroupOrder::Key)
-                .map(|&slot| (slot, false))
-                .collect();
-            for rows in sort_rows(&groups, &sort_keys, usize::MAX).chunks(self.run.batch_row_count)
-            {
-                output.emit(groups.select_rows(rows, live)).await;
             }
             Ok(())
         })
         .boxed()
+    }
+
+    fn select_partition(
+        self,
+        batch: Batch,
+        keys: &[Slot],
+        partition: Partition,
+        hasher: &RandomState,
+    ) -> Batch {
+        if partition.bit_count == 0 {
+            return batch;
+        }
+        let vectors: Vec<_> = keys.iter().map(|&slot| &**batch.get_vector(slot)).collect();
+        vectors.iter().for_each(|vector| vector.prefetch_texts());
+        let is_selected = |&row: &u32| {
+            let mut hasher = hasher.build_hasher();
+            for vector in vectors.iter().filter(|vector| !vector.is_null(row as usize)) {
+                match vector {
+                    Vector::Coded(Codebook::Entities(_), ids) => {
+                        hasher.write_u32(ids[row as usize])
+                    }
+                    other => hash_value(&other.get_value(row as usize), &mut hasher),
+                }
+            }
+            hasher.finish() % (1 << partition.bit_count) == partition.suffix
+        };
+        let slots: Vec<_> = batch.vectors.iter().map(|(slot, _)| *slot).collect();
+        self.execution.state.scheduler.add_work(batch.length * keys.len() / 4);
+        batch.filter_rows(&(0..batch.length as u32).filter(is_selected).collect::<Vec<_>>(), &slots)
+    }
+
+    /// Returns the keys and the aggregates of the groups. Keeps `group_count` up to date.
+    async fn compute_groups(
+        self,
+        mut input: Batches<'_>,
+        Aggregation { keys, aggregates, .. }: &Aggregation,
+        group_count: &mut usize,
+    ) -> Result<(Batch, Reservation)> {
+        let memory = &self.execution.state.memory;
+        let create_aggregator = |aggregate| Aggregator {
+            aggregate,
+            counts: Vec::new(),
+            accumulators: Vec::new(),
+            seen: SeenValues::default(),
+            value_bytes: 0,
+        };
+        let mut aggregators: Vec<_> = aggregates.iter().map(create_aggregator).collect();
+        let (mut grouper, mut groups) =
+            (Grouper::new(keys), Batch::with_length(keys.is_empty().into()));
+        let (mut key_reservation, mut reservation) =
+            (memory.create_reservation(), memory.create_reservation());
+        aggregators.iter_mut().for_each(|aggregator| aggregator.add_groups(groups.length));
+        while let Some(batch) = input.try_next().await? {
+            let mut indexes = vec![0; batch.length];
+            if !keys.is_empty() {
+                let first_rows;
+                (indexes, first_rows) = grouper.assign_groups(&batch, memory)?;
+                *group_count += first_rows.len();
+                self.append_rows(
+                    &mut groups,
+                    &batch.select_rows(&first_rows, keys),
+                    &mut key_reservation,
+                )?;
+            }
+            for aggregator in &mut aggregators {
+                aggregator.add_groups(groups.length);
+                aggregator
+                    .add_batch(&batch, &indexes, memory)
+                    .with_span(aggregator.aggregate.span)?;
+            }
+            reservation.resize(
+                grouper.get_byte_count()
+                    + aggregators.iter().map(Aggregator::get_byte_count).sum::<usize>(),
+            )?;
+            self.add_rows(batch.length * (2 * keys.len() + aggregates.len())).await;
+        }
+        drop((grouper, key_reservation));
+        for aggregator in aggregators {
+            let Aggregate { output, span, .. } = *aggregator.aggregate;
+            groups.set_vector(output, aggregator.into_vector().with_span(span)?);
+        }
+        reservation.resize(self.measure_batch(&groups)?)?;
+        Ok((groups, reservation))
     }
 }

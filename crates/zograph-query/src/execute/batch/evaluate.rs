@@ -146,6 +146,7 @@ impl<'a> BatchExecution<'a> {
         length: usize,
     ) -> Result<Vector> {
         let execution = self.execution;
+        vectors.iter().for_each(|vector| vector.prefetch_texts());
         let apply_strict = |expression: &Expression, values: &[Value]| match &expression.kind {
             Kind::Strict(operation) => {
                 execution.apply_operation(operation, &expression.operands, values)
@@ -162,6 +163,10 @@ impl<'a> BatchExecution<'a> {
             }
             (VectorKind::Rows { expression, slots }, _) => {
                 self.evaluate_rows(expression, slots, vectors, length).await
+            }
+            (VectorKind::InBuild(build), [Vector::Coded(_, ids)]) => {
+                let members = &self.run.get_build(*build).members;
+                Ok(Vector::from_truths(ids.iter().map(|&id| Some(members.contains(id)))))
             }
             (VectorKind::IsNull { is_negated }, _) => Ok(Vector::from_truths(
                 (0..length).map(|row| Some(vectors[0].is_null(row) != *is_negated)),

@@ -1,18 +1,21 @@
 //! Steps over one relationship: expansions, their counts and their intersections.
 
 use std::borrow::Cow;
+use std::hint::black_box;
 use std::ops::Range;
 
 use async_fn_stream::try_fn_stream;
 use futures::{StreamExt, TryStreamExt};
+use itertools::Itertools;
 use smallvec::SmallVec;
 use zograph_graph::Direction;
 
+use super::build::BuildResult;
 use super::sides::{Edges, list_edges};
 use super::{Batch, BatchExecution, Batches, Extension};
 use crate::columnar::{ColumnarGraph, NULL_INDEX};
 use crate::error::Result;
-use crate::plan::batch::{Expansion, WEIGHT};
+use crate::plan::batch::{Expansion, Side, WEIGHT};
 use crate::plan::{Endpoints, Slot};
 
 /// An expansion of one batch.
@@ -52,6 +55,7 @@ impl<'a> Expander<'a> {
                 positions: edges.find_range(origin),
             }));
         }
+        self.prefetch_edges(ranges.iter().map(|range| (range.side as usize, &range.positions)));
         if let Some(targets) = &self.targets {
             for EdgeRange { row, side, positions } in &mut ranges {
                 *positions = self.sides[*side as usize]
@@ -60,6 +64,11 @@ impl<'a> Expander<'a> {
         }
         ranges.retain(|range| !range.positions.is_empty());
         ranges
+    }
+
+    /// Loads `ranges`, each of a side, into the processor's cache.
+    fn prefetch_edges<'r>(&self, ranges: impl Iterator<Item = (usize, &'r Range<u32>)>) {
+        black_box(ranges.fold(0, |sum, (side, range)| sum ^ self.sides[side].touch_range(range)));
     }
 
     /// Returns the edge at `position` and its far node, unless the row must not follow it.
@@ -98,9 +107,12 @@ impl<'a> Expander<'a> {
 
     fn count_edges(&self) -> Vec<i64> {
         let mut counts = vec![0; self.origins.len()];
-        for edges in &self.sides {
+        for (side, edges) in self.sides.iter().enumerate() {
             let mut ranges: Vec<_> =
                 self.origins.iter().map(|&origin| edges.find_range(origin)).collect();
+            if self.targets.is_some() || edges.skips_loops {
+                self.prefetch_edges(ranges.iter().map(|range| (side, range)));
+            }
             for (range, &target) in
                 ranges.iter_mut().zip(self.targets.as_deref().unwrap_or_default())
             {
@@ -226,13 +238,46 @@ impl<'a> BatchExecution<'a> {
         Expander::new(expansion, batch, self.graph).count_edges()
     }
 
+    fn count_edges_to_members(
+        self,
+        batch: &Batch,
+        expansion: &Expansion,
+        build: &BuildResult,
+    ) -> Vec<i64> {
+        self.execution
+            .state
+            .scheduler
+            .add_work(batch.length * (1 + 8 * expansion.excluded.len()) / 16);
+        let Expander { sides, origins, excluded, .. } = Expander::new(expansion, batch, self.graph);
+        let count = |(row, &origin): (usize, &u32)| {
+            let is_counted = |(ids, (edges, side)): &(&Cow<'_, [u32]>, (&Edges<'_>, &Side))| {
+                edges.contains_edge(origin, &edges.find_range(origin), None, ids[row]) && {
+                    let ends = self.graph.find_endpoints(side.table, ids[row], origin);
+                    build.members.contains(ends[usize::from(side.direction == Direction::Outgoing)])
+                }
+            };
+            let excluded_count = excluded
+                .iter()
+                .cartesian_product(sides.iter().zip(&expansion.sides))
+                .filter(is_counted)
+                .count();
+            i64::from(build.degrees.get(origin as usize).copied().unwrap_or(0))
+                - excluded_count as i64
+        };
+        origins.iter().enumerate().map(count).collect()
+    }
+
     pub(super) fn weight_by_degree(
         self,
         batch: &Batch,
         expansion: &Expansion,
+        build: Option<usize>,
         live: &[Slot],
     ) -> Result<Batch> {
-        let mut counts = self.count_edges(batch, expansion);
+        let mut counts = match build {
+            Some(build) => self.count_edges_to_members(batch, expansion, self.run.get_build(build)),
+            None => self.count_edges(batch, expansion),
+        };
         if live == [WEIGHT] {
             let mut weighted = batch.clone().keep_slots(live);
             weighted.multiply_weights(counts)?;
@@ -258,11 +303,12 @@ impl<'a> BatchExecution<'a> {
             while let Some(batch) = input.try_next().await? {
                 let [first_expander, other] =
                     [first, second].map(|it| Expander::new(it, &batch, self.graph));
-                let second_ranges = other
+                let second_ranges: Vec<_> = other
                     .origins
                     .iter()
                     .flat_map(|&origin| other.sides.iter().map(move |it| it.find_range(origin)))
                     .collect();
+                other.prefetch_edges((0..other.sides.len()).cycle().zip(&second_ranges));
                 let excludes_first = second.excluded.contains(&first.relationship);
                 let intersector = Intersector {
                     first: first_expander,

@@ -1,65 +1,14 @@
-//! The rows that a program computes once, and the joins with them.
+//! Joins with the rows of a build.
 
 use async_fn_stream::try_fn_stream;
 use futures::{StreamExt, TryStreamExt};
-use std::sync::OnceLock;
 
-use super::{Batch, BatchExecution, Batches, Extension};
-use crate::error::Result;
-use crate::execute::join_table::JoinTable;
-use crate::execute::stream_items;
-use crate::memory::Reservation;
+use super::{BatchExecution, Batches, Extension};
 use crate::plan::Slot;
-use crate::plan::batch::{Build, VectorExpression};
+use crate::plan::batch::VectorExpression;
 use crate::value::Coercion;
 
-pub(super) struct BuildResult {
-    /// In the order of the scan.
-    ids: Vec<u32>,
-    /// `None` without keys, or if they cannot be hashed.
-    table: Option<JoinTable<u32>>,
-    members: OnceLock<Vec<bool>>,
-    _reservation: Reservation,
-}
-
-impl BuildResult {
-    /// Returns whether each ID, up to the greatest, is in the build.
-    pub(super) fn get_members(&self) -> &[bool] {
-        self.members.get_or_init(|| {
-            let mut members = vec![false; self.ids.iter().max().map_or(0, |&id| id as usize + 1)];
-            self.ids.iter().for_each(|&id| members[id as usize] = true);
-            members
-        })
-    }
-}
-
 impl<'a> BatchExecution<'a> {
-    pub(super) async fn run_build(self, build: &'a Build) -> Result<BuildResult> {
-        let (memory, mut ids) = (&self.execution.state.memory, Vec::new());
-        let mut reservation = memory.create_reservation();
-        let mut table = (!build.keys.is_empty()).then(|| JoinTable::new(build.keys.len(), memory));
-        let mut batches =
-            self.run_operators(&build.operators, stream_items([Batch::with_length(1)]));
-        while let Some(batch) = batches.try_next().await? {
-            let own_ids = batch.get_ids(build.slot);
-            reservation.grow(2 * size_of_val(&*own_ids))?;
-            ids.extend(&*own_ids);
-            let (keys, _reservation) = self.evaluate_all(build.keys.iter(), &batch).await?;
-            for (row, &id) in own_ids.iter().enumerate() {
-                let Some(own_table) = &mut table else { break };
-                if !own_table.insert_row(
-                    keys.iter().map(|key| key.get_value(row)),
-                    id,
-                    size_of::<(u32, Option<u32>)>(),
-                )? {
-                    table = None;
-                }
-            }
-            self.add_rows(batch.length * 16 * keys.len()).await;
-        }
-        Ok(BuildResult { ids, table, members: OnceLock::new(), _reservation: reservation })
-    }
-
     pub(super) fn join_build(
         self,
         mut input: Batches<'a>,

@@ -5,6 +5,7 @@
 
 use std::cmp::Ordering;
 
+use foldhash::HashSet;
 use zograph_graph::ScalarType;
 
 use crate::columnar::{Codebook, Scalars, Vector};
@@ -167,6 +168,28 @@ fn apply_to_texts(
     })
 }
 
+/// Evaluates `IN` for integers, or strings, and a constant list of only those.
+fn test_membership(values: &Vector, list: &Vector, length: usize) -> Option<Vector> {
+    let Vector::Constant(Value::List(list)) = list else { return None };
+    list.first()?;
+    match values {
+        Vector::Scalars(scalars) if scalars.scalar_type == ScalarType::Int64 => {
+            let members: HashSet<_> =
+                list.iter().map(|it| it.to_integer().ok()).collect::<Option<_>>()?;
+            let test = |row| (!scalars.is_null(row)).then(|| members.contains(&scalars.bits[row]));
+            Some(Vector::from_truths((0..length).map(test)))
+        }
+        Vector::Coded(Codebook::Texts(_), _) => {
+            let members: HashSet<_> =
+                list.iter().map(|it| it.to_str().ok()).collect::<Option<_>>()?;
+            Some(Vector::from_truths(
+                (0..length).map(|row| Some(members.contains(get_text(values, row)?))),
+            ))
+        }
+        _ => None,
+    }
+}
+
 /// Returns `None` if there is no loop for the operator and the types.
 pub(super) fn apply_kernel(
     operator: BinaryOperator,
@@ -176,6 +199,7 @@ pub(super) fn apply_kernel(
 ) -> Result<Option<Vector>> {
     match Operand::from_vector(left).zip(Operand::from_vector(right)) {
         Some((left, right)) => apply_to_scalars(operator, &left, &right, length),
+        None if operator == BinaryOperator::In => Ok(test_membership(left, right, length)),
         None => Ok(apply_to_texts(operator, left, right, length)),
     }
 }
@@ -200,9 +224,16 @@ mod tests {
             [-1, 0, 1, 86_400_000_000].map(Value::Timestamp).into(),
         ];
         let texts = ["", "a", "ab", "b", "é"].map(Value::from).into();
+        let lists = [
+            vec![],
+            vec![1usize.into()],
+            vec!["a".into(), "".into()],
+            vec![Value::Null, 1usize.into()],
+        ];
+        let lists = lists.map(|list| Value::create_list(list).unwrap()).into();
         columns
             .into_iter()
-            .chain([texts])
+            .chain([texts, lists])
             .map(|values| [values, vec![Value::Null]].concat())
             .collect()
     }

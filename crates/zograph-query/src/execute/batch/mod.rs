@@ -2,6 +2,7 @@
 
 mod adaptive;
 mod aggregate;
+mod build;
 mod evaluate;
 mod expand;
 mod group;
@@ -243,15 +244,16 @@ impl<'a> BatchExecution<'a> {
 
     fn build_operator(self, operator: &'a BatchOperator, input: Batches<'a>) -> Batches<'a> {
         let live = operator.live.as_slice();
-        let mut batches = match &operator.step {
+        let batches = match &operator.step {
             BatchStep::Scan(scan) => self.scan_tables(input, scan, live),
             BatchStep::Join { slot, build, keys } => {
                 self.join_build(input, *slot, *build, keys, live)
             }
             BatchStep::Expand(expansion) => self.expand_nodes(input, expansion, live),
-            BatchStep::Count(expansion) => self.map_batches(input, move |batch| async move {
-                self.weight_by_degree(&batch, expansion, live)
-            }),
+            BatchStep::Count(expansion, build) => self
+                .map_batches(input, move |batch| async move {
+                    self.weight_by_degree(&batch, expansion, *build, live)
+                }),
             BatchStep::Intersect(pair) => self.intersect_neighbors(input, pair, live),
             BatchStep::Search(search) => self.search_paths(input, search, live),
             BatchStep::Endpoints(endpoints) => self.map_batches(input, move |batch| async move {
@@ -277,8 +279,8 @@ impl<'a> BatchExecution<'a> {
             BatchStep::Unwind(slot, list) => self.unwind_lists(input, *slot, list, live),
             BatchStep::Collapse => self
                 .map_batches(input, move |batch| async move { group::collapse_rows(batch, live) }),
-            BatchStep::Aggregate { keys, aggregates, order } => {
-                self.aggregate_batches(input, keys, aggregates, *order, live)
+            BatchStep::Aggregate(_) => {
+                unreachable!("an aggregation needs an input that it can repeat")
             }
             BatchStep::Distinct(slots) => self.remove_duplicates(input, slots, live),
             BatchStep::Sort(keys, slice) => self.sort_batches(
@@ -290,6 +292,15 @@ impl<'a> BatchExecution<'a> {
             BatchStep::Slice(index) => self.slice_batches(input, self.get_slice_bounds(*index)),
             BatchStep::Rows(range, _) => self.run_row_operators(input, range.clone(), live),
         };
+        self.measure_operator(operator, batches)
+    }
+
+    /// Counts the work and the profile of `operator`, whose output is `batches`.
+    fn measure_operator(
+        self,
+        operator: &'a BatchOperator,
+        mut batches: Batches<'a>,
+    ) -> Batches<'a> {
         let scheduler = &self.execution.state.scheduler;
         let poll_batch = stream::poll_fn(move |context| {
             std::task::ready!(scheduler.poll_slice(context));

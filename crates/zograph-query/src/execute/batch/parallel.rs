@@ -29,6 +29,14 @@ const MORSEL_OUTPUT_BATCH_COUNT: usize = 64;
 /// The output of a worker, with its memory.
 pub(super) type HeldBatch = (Batch, Reservation);
 
+/// Opens a stream of batches, which has the same rows each time.
+pub(super) type Source<'a> = Arc<dyn Fn() -> Batches<'a> + Send + Sync + 'a>;
+
+/// Returns the input of a program: one row without variables.
+pub(super) fn create_start<'a>() -> Source<'a> {
+    Arc::new(|| stream_items([Batch::with_length(1)]))
+}
+
 /// The totals of the finished morsels.
 #[derive(Default)]
 struct Progress {
@@ -87,14 +95,22 @@ impl<'a> BatchExecution<'a> {
     pub(super) fn run_operators(
         self,
         operators: &'a [Arc<BatchOperator>],
-        input: Batches<'a>,
+        input: Source<'a>,
     ) -> Batches<'a> {
         let stages =
             operators.chunk_by(|left, right| !left.step.is_serial() && !right.step.is_serial());
-        stages.fold(input, |batches, stage| match stage {
-            [operator] if operator.step.is_serial() => self.build_operator(operator, batches),
-            _ => self.run_in_parallel(stage.iter().collect(), batches),
-        })
+        let add_stage = |source: Source<'a>, stage: &'a [Arc<BatchOperator>]| -> Source<'a> {
+            let operator = &*stage[0];
+            Arc::new(move || match &operator.step {
+                BatchStep::Aggregate(aggregation) => self.measure_operator(
+                    operator,
+                    self.aggregate_batches(Arc::clone(&source), aggregation, &operator.live),
+                ),
+                step if step.is_serial() => self.build_operator(operator, source()),
+                _ => self.run_in_parallel(stage.iter().collect(), source()),
+            })
+        };
+        stages.fold(input, add_stage)()
     }
 
     fn run_in_parallel(
@@ -185,15 +201,29 @@ impl<'a> BatchExecution<'a> {
         Ok(self.run.loader.get_workers().spawn_stream(MORSEL_OUTPUT_BATCH_COUNT, run_morsel))
     }
 
+    /// Merges small batches, so that a morsel with little output does not wait for its turn.
     pub(super) async fn send_batches(
         self,
         mut batches: Batches<'a>,
         sender: &Sender<HeldBatch>,
     ) -> Result<()> {
+        let create_output = || (Batch::default(), self.execution.state.memory.create_reservation());
+        let mut output = create_output();
         while let Some(batch) = batches.try_next().await? {
-            let mut reservation = self.execution.state.memory.create_reservation();
-            reservation.grow(self.measure_batch(&batch)?)?;
-            sender.send((batch, reservation)).await;
+            let is_small = batch.length < self.run.batch_row_count / 4;
+            if output.0.length > 0 && (!is_small || output.0.length >= self.run.batch_row_count / 2)
+            {
+                sender.send(std::mem::replace(&mut output, create_output())).await;
+            }
+            if is_small {
+                self.append_rows(&mut output.0, &batch, &mut output.1)?;
+            } else {
+                output.1.grow(self.measure_batch(&batch)?)?;
+                sender.send((batch, std::mem::replace(&mut output, create_output()).1)).await;
+            }
+        }
+        if output.0.length > 0 {
+            sender.send(output).await;
         }
         Ok(())
     }

@@ -8,10 +8,10 @@ use parking_lot::Mutex;
 use zograph_commit::Transaction;
 use zograph_graph::Direction;
 
-use super::join::BuildResult;
-use super::parallel::HeldBatch;
+use super::build::BuildResult;
+use super::parallel::{HeldBatch, create_start};
 use super::{Batch, BatchExecution, Batches};
-use crate::columnar::{ChunkReader, ColumnarGraph, Loader, Sender};
+use crate::columnar::{ChunkReader, Codebook, ColumnarGraph, Loader, Sender, Vector};
 use crate::error::Result;
 use crate::execute::profile::Profiler;
 use crate::execute::{Changes, Execution, Row, State, stream_items};
@@ -19,6 +19,7 @@ use crate::memory::Reservation;
 use crate::plan::batch::{BatchStep, Program, Scan, Statistics, VectorKind};
 use crate::plan::explain::OperatorProfile;
 use crate::plan::{KeyOrder, Plan};
+use crate::value::Entity;
 
 /// The rows of each table on which a filter is tried. Fewer would miss the selective ones.
 const SAMPLE_ROW_COUNT: usize = 512;
@@ -102,7 +103,7 @@ impl Program {
         let reads_no_table = |step: &BatchStep| match step {
             Filter(value) | Project(_, value) | Unwind(_, value) => !value.has_subquery(),
             other => {
-                matches!(other, Collapse | Aggregate { .. } | Distinct(_) | Sort(..) | Slice(_))
+                matches!(other, Collapse | Aggregate(_) | Distinct(_) | Sort(..) | Slice(_))
             }
         };
         let is_in_key_order = matches!(&scan.accesses[..], [access] if matches!(access.order, KeyOrder::Table(_)) && !access.has_list());
@@ -162,8 +163,7 @@ impl Run {
             }
             let batches = match self.program.find_sole_scan().filter(|_| !is_loaded) {
                 Some(scan) => execution.run_on_parts(scan).await?,
-                None => execution
-                    .run_operators(&self.program.operators, stream_items([Batch::with_length(1)])),
+                None => execution.run_operators(&self.program.operators, create_start()),
             };
             let mut rows = execution.convert_to_rows(batches).ready_chunks(RESULT_CHUNK_ROW_COUNT);
             while let Some(results) = rows.next().await {
@@ -189,7 +189,7 @@ impl<'a> BatchExecution<'a> {
         let parallel_count =
             operators.iter().take_while(|operator| !operator.step.is_serial()).count();
         let mut columns = self.run.program.requirements.0[&access.table].columns.clone();
-        // The IDs of two chunks are unrelated, so a serial operator turns them into entities.
+        // The IDs of two chunks are unrelated, so the parallel operators end by creating entities.
         let is_alias = |step: &BatchStep| matches!(step, BatchStep::Project(_, value) if matches!(value.kind, VectorKind::Variable { .. }));
         let needs_keys = self.run.program.requirements.0[&access.table].adjacency[0];
         if needs_keys
@@ -220,16 +220,39 @@ impl<'a> BatchExecution<'a> {
                         &operators,
                         stream_items(ids.chunks(run.batch_row_count).map(create_batch)),
                     );
+                    let batches =
+                        batches.and_then(|batch| execution.detach_entities(batch)).boxed();
                     worker.run_in_slices(execution.send_batches(batches, &sender)).await?;
                 }
                 Ok(())
             }
         };
-        let batches =
-            self.run.loader.read_parts(table, columns.into_iter().collect(), ranges, convert);
-        Ok(self.run_operators(
-            &operators[parallel_count..],
-            batches.map_ok(|(batch, _)| batch).boxed(),
-        ))
+        let columns: Vec<_> = columns.into_iter().collect();
+        let open_parts = move || {
+            let batches =
+                self.run.loader.read_parts(table, columns.clone(), ranges.clone(), convert.clone());
+            batches.map_ok(|(batch, _)| batch).boxed()
+        };
+        Ok(self.run_operators(&operators[parallel_count..], Arc::new(open_parts)))
+    }
+
+    /// Replaces the IDs in `batch` by entities that do not keep the arrays of their chunk alive.
+    async fn detach_entities(self, mut batch: Batch) -> Result<Batch> {
+        for (_, vector) in batch
+            .vectors
+            .iter_mut()
+            .filter(|it| matches!(*it.1, Vector::Coded(Codebook::Entities(_), _)))
+        {
+            let mut values: Vec<_> = (0..batch.length).map(|row| vector.get_value(row)).collect();
+            for value in &mut values {
+                if let Some(entity) = value.as_entity() {
+                    let row = entity.read_arrays(&self.execution.state.memory)?;
+                    *value = Entity::new(&entity.table, entity.key.clone(), row).into_value();
+                }
+            }
+            *vector = Arc::new(Vector::Values(values));
+            self.execution.state.scheduler.add_work_and_yield(2 * batch.length).await;
+        }
+        Ok(batch)
     }
 }

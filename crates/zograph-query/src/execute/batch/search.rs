@@ -6,6 +6,7 @@ use async_fn_stream::try_fn_stream;
 use futures::{StreamExt, TryStreamExt};
 use smallvec::SmallVec;
 
+use super::build::IdSet;
 use super::sides::{Edges, list_edges};
 use super::{Batch, BatchExecution, Batches, Extension};
 use crate::columnar::{ColumnarGraph, NULL_INDEX, Vector};
@@ -17,6 +18,7 @@ use crate::value::Value;
 
 /// The edges that are followed between two checks of the time slice and the memory.
 const EDGES_PER_STEP: usize = 8_192;
+const PREFETCHED_PATH_COUNT: usize = 32;
 
 /// A path from the origin.
 #[derive(Clone, Copy)]
@@ -32,14 +34,19 @@ struct Path {
 struct Searcher<'a> {
     search: &'a Search,
     sides: SmallVec<[Edges<'a>; 2]>,
-    /// By ID, whether a relationship and a node may be in a path.
-    filters: [Option<&'a [bool]>; 2],
+    /// The relationships, and the nodes, that a path may have.
+    filters: [Option<&'a IdSet>; 2],
     /// The paths that can be extended, shortest first.
     paths: Vec<Path>,
     /// The first of them that is not yet extended.
     next_index: usize,
-    /// Unless all paths are needed: by the ID of a node, the index of its path.
+    /// Unless all paths are needed: their ends.
+    visited: IdSet,
+    /// For a cycle without a direction: by the ID of a visited node, the index of its path.
     indexes: Vec<u32>,
+    /// Whether anything reads the IDs of edges, which can cost a cache miss each.
+    needs_edges: bool,
+    has_found_target: bool,
     target: Option<u32>,
     excluded: SmallVec<[u32; 2]>,
     needs_cycle: bool,
@@ -49,7 +56,7 @@ struct Searcher<'a> {
 
 impl Searcher<'_> {
     fn is_allowed(&self, filter: usize, id: u32) -> bool {
-        self.filters[filter].is_none_or(|allowed| allowed.get(id as usize) == Some(&true))
+        self.filters[filter].is_none_or(|allowed| allowed.contains(id))
     }
 
     fn is_target(&self, node: u32) -> bool {
@@ -57,9 +64,7 @@ impl Searcher<'_> {
     }
 
     fn start_search(&mut self, origin: u32) {
-        if self.search.mode != SearchMode::Paths {
-            self.paths.iter().for_each(|path| self.indexes[path.end as usize] = NULL_INDEX);
-        }
+        self.visited.clear(self.paths.iter().map(|path| path.end));
         self.paths.clear();
         self.next_index = 0;
         let Search { mode, min_length, max_length, .. } = *self.search;
@@ -69,19 +74,40 @@ impl Searcher<'_> {
         let path = Path { end: origin, last_edge: NULL_INDEX, parent: 0, visit: Visit::ORIGIN };
         self.paths.push(path);
         if mode != SearchMode::Paths {
-            self.indexes[origin as usize] = 0;
+            self.mark_visited(origin, 0);
         }
         self.needs_cycle = mode == SearchMode::Ends && min_length > 0 && self.is_target(origin);
-        if min_length == 0 && self.is_target(origin) {
+        self.has_found_target = false;
+        if min_length == 0 {
+            self.add_result(path);
+        }
+    }
+
+    fn mark_visited(&mut self, node: u32, index: usize) {
+        self.visited.insert(node);
+        if let Some(own_index) = self.indexes.get_mut(node as usize) {
+            *own_index = index as u32;
+        }
+    }
+
+    fn add_result(&mut self, path: Path) {
+        if self.is_target(path.end) {
+            self.has_found_target = self.search.mode != SearchMode::Paths && self.target.is_some();
             self.found.push(path);
         }
     }
 
+    /// Loads the edges of the next paths into the processor's cache, all at once.
+    fn prefetch_edges(&self) {
+        let paths = &self.paths
+            [self.next_index..self.paths.len().min(self.next_index + PREFETCHED_PATH_COUNT)];
+        self.sides
+            .iter()
+            .for_each(|edges| _ = edges.prefetch_ranges(paths.iter().map(|path| path.end)));
+    }
+
     fn is_finished(&self) -> bool {
-        // The only target that a search of ends can have is its origin.
-        let has_found_target =
-            self.search.mode == SearchMode::Ends && self.target.is_some() && !self.needs_cycle;
-        has_found_target
+        self.has_found_target
             || self
                 .paths
                 .get(self.next_index)
@@ -101,6 +127,9 @@ impl Searcher<'_> {
             (self.next_index, self.search);
         let (parent, mut edge_count) = (self.paths[index], 8);
         let length = parent.visit.distance as usize + 1;
+        if index % PREFETCHED_PATH_COUNT == 1 {
+            self.prefetch_edges();
+        }
         self.next_index += 1;
         for side in 0..self.sides.len() {
             let mut range = self.sides[side].find_range(parent.end);
@@ -110,7 +139,13 @@ impl Searcher<'_> {
             edge_count += range.len() * if *mode == SearchMode::Paths { length } else { 1 };
             for position in range {
                 let edges = &self.sides[side];
-                let (edge, node) = (edges.get_edge(position), edges.get_neighbor(position));
+                let node = edges.get_neighbor(position);
+                let is_new = !self.visited.contains(node);
+                // Only an edge to the origin can close a cycle that has a direction.
+                if !(is_new || self.needs_cycle && (*is_undirected || node == self.paths[0].end)) {
+                    continue;
+                }
+                let edge = if self.needs_edges { edges.get_edge(position) } else { NULL_INDEX };
                 if edges.skips_loops && node == parent.end
                     || self.excluded.contains(&edge)
                     || !self.is_allowed(0, edge)
@@ -125,26 +160,24 @@ impl Searcher<'_> {
                         continue;
                     }
                     self.paths.extend((length < *max_length).then_some(path));
-                } else if self.indexes[node as usize] == NULL_INDEX {
-                    self.indexes[node as usize] = self.paths.len() as u32;
+                } else if is_new {
+                    self.mark_visited(node, self.paths.len());
                     self.paths.push(path);
                 } else {
-                    let other = self.indexes[node as usize] as usize;
-                    if self.needs_cycle
-                        && visit.closes_cycle(
-                            index,
-                            (other, self.paths[other].visit),
-                            *is_undirected,
-                            *max_length,
-                        )
-                    {
+                    let other = self.indexes.get(node as usize).map_or(0, |&index| index as usize);
+                    if visit.closes_cycle(
+                        index,
+                        (other, self.paths[other].visit),
+                        *is_undirected,
+                        *max_length,
+                    ) {
                         self.needs_cycle = false;
-                        self.found.push(Path { end: self.paths[0].end, ..path });
+                        self.add_result(Path { end: self.paths[0].end, ..path });
                     }
                     continue;
                 }
-                if length >= *min_length && self.is_target(node) {
-                    self.found.push(path);
+                if length >= *min_length {
+                    self.add_result(path);
                 }
             }
         }
@@ -197,17 +230,28 @@ impl<'a> BatchExecution<'a> {
         let needs_lists = live.contains(&expansion.relationship);
         try_fn_stream(move |output| async move {
             let mut reservation = state.memory.create_reservation();
-            let index_count =
+            let node_count =
                 if search.mode == SearchMode::Paths { 0 } else { self.graph.node_count };
-            reservation.grow(index_count * size_of::<u32>())?;
+            let index_count = if search.mode == SearchMode::Ends && search.is_undirected {
+                node_count
+            } else {
+                0
+            };
+            reservation.grow(node_count / 8 + index_count * size_of::<u32>())?;
             self.add_rows(index_count / 16).await;
             let mut searcher = Searcher {
                 search,
                 sides: list_edges(&expansion.sides, self.graph),
-                filters: search.filters.map(|build| Some(self.run.get_build(build?).get_members())),
+                filters: search.filters.map(|build| Some(&self.run.get_build(build?).members)),
                 paths: Vec::new(),
                 next_index: 0,
-                indexes: vec![NULL_INDEX; index_count],
+                visited: IdSet::default(),
+                indexes: vec![0; index_count],
+                needs_edges: needs_lists
+                    || search.mode == SearchMode::Paths
+                    || search.filters[0].is_some()
+                    || !expansion.excluded.is_empty(),
+                has_found_target: false,
                 target: None,
                 excluded: SmallVec::new(),
                 needs_cycle: false,

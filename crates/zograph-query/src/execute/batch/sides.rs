@@ -1,5 +1,6 @@
 //! The edges of nodes, by their IDs.
 
+use std::hint::black_box;
 use std::ops::Range;
 
 use smallvec::SmallVec;
@@ -29,7 +30,7 @@ pub(super) fn list_edges<'a>(sides: &[Side], graph: &'a ColumnarGraph) -> SmallV
             first_origin: graph.get_ids(schema.get_origin(direction)).start,
             first_neighbor: graph.get_ids(schema.get_neighbor(direction)).start,
             first_edge: graph.get_ids(table).start,
-            skips_loops,
+            skips_loops: skips_loops && graph.get_adjacency(table, Direction::Outgoing).has_loops,
         }
     };
     sides.iter().map(create).collect()
@@ -51,6 +52,21 @@ impl Edges<'_> {
     pub(super) fn get_edge(&self, position: u32) -> u32 {
         self.first_edge
             + if self.is_outgoing { position } else { self.adjacency.edges[position as usize] }
+    }
+
+    /// Reads the first and the last neighbor in `range`, without a branch that waits for them.
+    #[inline]
+    pub(super) fn touch_range(&self, range: &Range<u32>) -> u32 {
+        let read =
+            |position: u32| self.adjacency.neighbors.get(position as usize).copied().unwrap_or(0);
+        read(range.start) ^ read(range.end.wrapping_sub(1))
+    }
+
+    /// Returns the ranges of `origins`, and loads them into the processor's cache, all at once.
+    pub(super) fn prefetch_ranges(&self, origins: impl Iterator<Item = u32>) -> Vec<Range<u32>> {
+        let ranges: Vec<_> = origins.map(|origin| self.find_range(origin)).collect();
+        black_box(ranges.iter().fold(0, |sum, range| sum ^ self.touch_range(range)));
+        ranges
     }
 
     #[inline]

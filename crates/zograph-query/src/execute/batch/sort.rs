@@ -35,21 +35,38 @@ impl<'a> Comparator<'a> {
     }
 }
 
-/// Returns the indexes of the first `limit` rows of `batch` in the order of `keys`.
-pub(super) fn sort_rows(batch: &Batch, keys: &[(Slot, bool)], limit: usize) -> Vec<u32> {
-    let (comparator, mut rows) =
-        (Comparator::new(batch, batch, keys), (0..batch.length as u32).collect::<Vec<_>>());
-    let compare =
-        |left: &u32, right: &u32| comparator.compare_rows(*left, *right).then(left.cmp(right));
-    if rows.len() > limit {
-        rows.select_nth_unstable_by(limit, compare);
-        rows.truncate(limit);
-    }
-    rows.sort_unstable_by(compare);
-    rows
-}
-
 impl<'a> BatchExecution<'a> {
+    /// Returns the indexes of the first `limit` rows of `batch` in the order of `keys`.
+    pub(super) fn sort_rows(
+        self,
+        batch: &Batch,
+        keys: &[(Slot, bool)],
+        limit: usize,
+    ) -> Result<Vec<u32>> {
+        let Some(&(first_slot, is_descending)) = keys.first() else {
+            return Ok((0..batch.length.min(limit) as u32).collect());
+        };
+        let mut reservation = self.execution.state.memory.create_reservation();
+        reservation.grow(batch.length * size_of::<(u64, u32)>())?;
+        let prefixes = batch.get_vector(first_slot).compute_sort_prefixes(batch.length).into_iter();
+        let mut entries: Vec<_> =
+            prefixes.map(|it| if is_descending { !it } else { it }).zip(0..).collect();
+        let comparator = Comparator::new(batch, batch, keys);
+        let compare = |left: &(u64, u32), right: &(u64, u32)| {
+            left.0
+                .cmp(&right.0)
+                .then_with(|| comparator.compare_rows(left.1, right.1))
+                .then(left.1.cmp(&right.1))
+        };
+        if entries.len() > limit {
+            entries.select_nth_unstable_by(limit, compare);
+            entries.truncate(limit);
+        }
+        entries.sort_unstable_by(compare);
+        self.execution.state.scheduler.add_work(batch.length / 2);
+        Ok(entries.into_iter().map(|(_, row)| row).collect())
+    }
+
     /// Appends `rows` to `buffer`, whose memory `reservation` counts.
     pub(super) fn append_rows(
         self,
@@ -98,6 +115,9 @@ impl<'a> BatchExecution<'a> {
             // Once it is set, the row that any other must precede to be needed.
             let mut last_row: Option<u32> = None;
             while let Some(batch) = input.try_next().await? {
+                keys.iter()
+                    .take(last_row.iter().len())
+                    .for_each(|&(slot, _)| batch.get_vector(slot).prefetch_texts());
                 let comparator = Comparator::new(&batch, &buffer, keys);
                 let is_needed = |&row: &u32| {
                     last_row.is_none_or(|last| comparator.compare_rows(row, last).is_lt())
@@ -106,15 +126,14 @@ impl<'a> BatchExecution<'a> {
                 drop(comparator);
                 self.append_rows(&mut buffer, &batch.filter_rows(&rows, &slots), &mut reservation)?;
                 if buffer.length >= limit.saturating_mul(2).max(batch_row_count) {
-                    self.add_rows(16 * buffer.length).await;
-                    buffer = buffer.select_rows(&sort_rows(&buffer, keys, limit), &slots);
+                    buffer = buffer.select_rows(&self.sort_rows(&buffer, keys, limit)?, &slots);
                     last_row = (buffer.length as u32).checked_sub(1);
                     reservation.resize(self.measure_batch(&buffer)?)?;
                 }
                 self.add_rows(batch.length).await;
             }
             reservation.grow(buffer.length * size_of::<u32>())?;
-            for rows in sort_rows(&buffer, keys, limit).chunks(batch_row_count) {
+            for rows in self.sort_rows(&buffer, keys, limit)?.chunks(batch_row_count) {
                 output.emit(buffer.select_rows(rows, live)).await;
             }
             Ok(())

@@ -4,7 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 
-use super::{BatchOperators, BatchStep, Build, Program, Statistics, VectorExpression, VectorKind};
+use super::{
+    Aggregation, BatchOperators, BatchStep, Build, Program, Statistics, VectorExpression,
+    VectorKind,
+};
 use crate::catalog::TableSet;
 use crate::function::aggregate::AggregateFunction;
 use crate::parse::ast::Span;
@@ -22,6 +25,7 @@ pub(super) struct Scope {
     pub(super) required: BTreeSet<Slot>,
     /// The variable-length link of each such link, and of each path that has no other.
     pub(super) lengths: BTreeMap<Slot, Slot>,
+    pub(super) is_in_exists: bool,
 }
 
 pub(super) struct Compiler<'a> {
@@ -36,6 +40,8 @@ pub(super) struct Compiler<'a> {
     pub(super) sampled_filters: Vec<(Slot, TableSet, VectorExpression)>,
     pub(super) operator_count: usize,
     pub(super) is_reordered: bool,
+    /// The operators that are being optimized are an alternative, and so cannot be serial.
+    pub(super) is_in_choice: bool,
     pub(super) has_exact_errors: bool,
 }
 
@@ -59,6 +65,7 @@ pub(crate) fn compile_program(
         sampled_filters: Vec::new(),
         operator_count: 0,
         is_reordered: false,
+        is_in_choice: false,
         has_exact_errors: true,
     };
     let operators = compiler.compile_branch(&branch.operators)?;
@@ -185,7 +192,7 @@ impl Compiler<'_> {
                 }
                 self.scope.entities.retain(|slot, _| keys.contains(slot));
                 self.scope.lengths.clear();
-                BatchStep::Aggregate { keys: keys.clone(), aggregates, order: *order }
+                BatchStep::Aggregate(Aggregation { keys: keys.clone(), aggregates, order: *order })
             }
             Step::Distinct(slots) => BatchStep::Distinct(slots.clone()),
             Step::Sort(keys) => {
@@ -232,7 +239,7 @@ impl Compiler<'_> {
                 return self.compile_filter(&test, steps);
             }
             Step::Traverse(traversal) => {
-                let search = self.compile_traversal(traversal, span)?;
+                let search = self.compile_traversal(traversal, span, steps)?;
                 self.declare_nodes(&operator.step);
                 self.scope.lengths.insert(traversal.hop.relationship, traversal.hop.relationship);
                 BatchStep::Search(search)

@@ -2,7 +2,9 @@
 
 use zograph_graph::Direction;
 
-use super::{BatchOperators, BatchStep, Expansion, Program, Search, VectorExpression, VectorKind};
+use super::{
+    BatchOperators, BatchStep, BuildKind, Expansion, Program, Search, VectorExpression, VectorKind,
+};
 use crate::plan::explain::Explainer;
 
 impl Explainer<'_> {
@@ -10,7 +12,12 @@ impl Explainer<'_> {
     pub(in crate::plan) fn add_program(&mut self, program: &Program) {
         self.add_row("Batches", "the same rows, from arrays", 0, None);
         for (index, build) in program.builds.iter().enumerate() {
-            self.add_row("Build", &index.to_string(), 1, None);
+            let name = match build.kind {
+                BuildKind::Rows(_) | BuildKind::Members => "Build",
+                BuildKind::Degrees(_) => "BuildDegrees",
+                BuildKind::Reachable(..) => "BuildReachable",
+            };
+            self.add_row(name, &index.to_string(), 1, None);
             self.add_batch_operators(&build.operators, 2);
         }
         self.add_batch_operators(&program.operators, 1);
@@ -75,7 +82,10 @@ impl Explainer<'_> {
                 if hop.is_target_bound { "ExpandInto" } else { "Expand" },
                 Some(self.describe_expansion(hop)),
             ),
-            BatchStep::Count(hop) => ("CountEdges", Some(self.describe_expansion(hop))),
+            BatchStep::Count(hop, build) => {
+                let suffix = build.map(|build| format!(", in build {build}")).unwrap_or_default();
+                ("CountEdges", Some(self.describe_expansion(hop) + &suffix))
+            }
             BatchStep::Intersect(pair) => (
                 "Intersect",
                 Some(pair.each_ref().map(|it| self.describe_expansion(it)).join("; ")),
@@ -93,7 +103,7 @@ impl Explainer<'_> {
             BatchStep::Project(..) => ("Project", None),
             BatchStep::Unwind(..) => ("Unwind", None),
             BatchStep::Collapse => ("Collapse", Some(String::new())),
-            BatchStep::Aggregate { .. } => ("Aggregate", None),
+            BatchStep::Aggregate(_) => ("Aggregate", None),
             BatchStep::Distinct(_) => ("Distinct", None),
             BatchStep::Sort(..) => ("Sort", None),
             BatchStep::Slice(_) => ("Limit", None),

@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use super::compile::Compiler;
-use super::{BatchOperators, PARENT, WEIGHT, get_length_slot};
+use super::{BatchOperators, BatchStep, PARENT, WEIGHT, get_length_slot};
 use crate::catalog::TableSet;
 use crate::function::{Function, Implementation};
 use crate::parse::ast::{BinaryOperator, Span, SubqueryKind};
@@ -47,6 +47,8 @@ pub(crate) enum VectorKind {
     },
     /// A variable of IDs, whose table alone determines the result of this strict expression.
     OfTable(Expression),
+    /// A variable of IDs, which is tested against the set of a build.
+    InBuild(usize),
     /// Two variables of IDs.
     SameEntity {
         is_negated: bool,
@@ -79,7 +81,7 @@ impl VectorExpression {
     }
 
     pub(crate) fn has_subquery(&self) -> bool {
-        matches!(self.kind, VectorKind::Subquery { .. })
+        matches!(self.kind, VectorKind::Subquery { .. } | VectorKind::InBuild(_))
             || self.operands.iter().any(Self::has_subquery)
     }
 
@@ -209,6 +211,11 @@ impl Compiler<'_> {
             self.compile_property(expression).or_else(|| self.compile_length(expression))
         {
             return Some(compiled);
+        }
+        if let [Expression { kind: Kind::Subquery(SubqueryKind::Collect, query), .. }] = operands
+            && expression.is_call("size")
+        {
+            return self.compile_subquery(SubqueryKind::Count, query, span);
         }
         let has_only_ids = operands.iter().all(|operand| self.find_tables(operand).is_some());
         let kind = match operation {
@@ -340,12 +347,25 @@ impl Compiler<'_> {
     ) -> Option<VectorExpression> {
         let [branch] = query.branches.as_slice() else { return None };
         let outer_scope = self.scope.clone();
+        self.scope.is_in_exists = kind == SubqueryKind::Exists;
         let operators = self.compile_nested(&branch.operators);
         let output = branch.outputs.first().filter(|_| kind == SubqueryKind::Collect).copied();
         let operands = output.map(|slot| self.compile_variable(slot, span)).into_iter().collect();
         self.scope = outer_scope;
+        let operators = operators?;
+        if kind == SubqueryKind::Exists
+            && let Some(test) = self.create_semi_join(&operators, span)
+        {
+            return Some(test);
+        }
+        if operators
+            .iter()
+            .any(|it| matches!(&it.step, BatchStep::Search(search) if search.connects_two_nodes()))
+        {
+            return None;
+        }
         let mut live = BTreeSet::from([PARENT, output.unwrap_or(WEIGHT)]);
-        let operators = self.optimize_operators(operators?, &mut live, output.is_none(), false);
+        let operators = self.optimize_operators(operators, &mut live, output.is_none(), false);
         self.has_exact_errors &= kind != SubqueryKind::Exists;
         let inputs = live.into_iter().filter(|slot| ![PARENT, WEIGHT].contains(slot)).collect();
         Some(VectorExpression {

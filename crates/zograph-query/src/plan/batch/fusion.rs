@@ -4,8 +4,11 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use super::compile::Compiler;
-use super::{BatchOperator, BatchOperators, BatchStep, Expansion, Scan, VectorExpression};
+use super::{
+    BatchOperator, BatchOperators, BatchStep, BuildKind, Expansion, Scan, VectorExpression,
+};
 use crate::parse::ast::Span;
+use crate::plan::KeyOrder;
 
 type Remainder = VecDeque<Arc<BatchOperator>>;
 
@@ -43,6 +46,22 @@ impl Compiler<'_> {
                     if scan.inputs.is_empty() && !(is_first && fused.is_empty()) =>
                 {
                     self.create_join(scan, operator.span, &mut remainder)
+                }
+                // An equality finds fewer rows than a range of keys, which a filter checks anyway.
+                BatchStep::Scan(scan)
+                    if !scan.inputs.is_empty()
+                        && scan.accesses.iter().all(|it| {
+                            it.equalities.is_empty() && matches!(it.order, KeyOrder::Table(_))
+                        })
+                        && list_filters(&remainder)
+                            .any(|it| it.split_equality(scan.slot).is_some()) =>
+                {
+                    let tables: Vec<_> = scan.accesses.iter().map(|access| access.table).collect();
+                    self.create_join(
+                        &Scan::from_tables(scan.slot, &tables),
+                        operator.span,
+                        &mut remainder,
+                    )
                 }
                 BatchStep::Expand(expansion) => {
                     let expansion = self.exclude_relationships(expansion.clone(), &mut remainder);
@@ -91,7 +110,11 @@ impl Compiler<'_> {
         let (build_keys, keys) = equalities
             .map(|([build, probe], coercion)| (build.clone(), (probe.clone(), coercion)))
             .unzip();
-        Some(BatchStep::Join { slot, build: self.add_build(operators, slot, build_keys)?, keys })
+        Some(BatchStep::Join {
+            slot,
+            build: self.add_build(operators, slot, BuildKind::Rows(build_keys))?,
+            keys,
+        })
     }
 
     /// Merges `first` with the next expansion if that closes a cycle at its target.

@@ -1,12 +1,16 @@
 //! The operators of consecutive patterns as nodes, links and filters, which any order can bind.
 
+use itertools::Itertools;
 use zograph_graph::Direction;
 
 use super::compile::Compiler;
-use super::{BatchOperators, BatchStep, Expansion, Scan, VectorExpression};
+use super::{
+    Aggregation, BatchOperators, BatchStep, BuildKind, Expansion, Scan, VectorExpression, WEIGHT,
+};
 use crate::catalog::TableSet;
+use crate::function::aggregate::AggregateFunction;
 use crate::parse::ast::Span;
-use crate::plan::{Endpoints, KeyOrder, Slot};
+use crate::plan::{Aggregate, Endpoints, GroupOrder, KeyOrder, Slot};
 
 /// Indexes in [`JoinGraph::nodes`], as a bit mask.
 pub(super) type NodeSet = u64;
@@ -160,7 +164,7 @@ impl JoinGraph {
                     self.nodes[index].key_scan = uses_key.then(|| (scan.clone(), inputs));
                     scan.equalities.iter().for_each(|equality| self.add_filter(equality));
                 }
-                (BatchStep::Expand(expansion), _) => {
+                (BatchStep::Expand(expansion), _) if expansion.excluded.is_empty() => {
                     let origin = self.add_node(expansion.origin, span, true, compiler);
                     let ends = [
                         origin,
@@ -240,8 +244,7 @@ impl<'a> Emitter<'a> {
         self.add_step(BatchStep::Scan(scan), node.span);
     }
 
-    /// Follows `link` towards `node`.
-    pub(super) fn add_link(&mut self, link: &Link, node: usize, compiler: &Compiler<'_>) {
+    fn orient_link(&self, link: &Link, node: usize, compiler: &Compiler<'_>) -> Expansion {
         let mut expansion = if link.ends[1] == node {
             link.expansion.clone()
         } else {
@@ -252,6 +255,63 @@ impl<'a> Emitter<'a> {
         expansion
             .sides
             .retain(|side| targets.contains(&tables[side.table].get_neighbor(side.direction)));
-        self.add_step(BatchStep::Expand(expansion), link.span);
+        expansion
+    }
+
+    /// Follows `link` towards `node`.
+    pub(super) fn add_link(&mut self, link: &Link, node: usize, compiler: &Compiler<'_>) {
+        self.add_step(BatchStep::Expand(self.orient_link(link, node, compiler)), link.span);
+    }
+
+    /// Counts the edges of `link` whose `node` passes its own filters, which run once for each node.
+    pub(super) fn add_filtered_count(
+        &mut self,
+        link: &Link,
+        node: usize,
+        compiler: &mut Compiler<'_>,
+    ) -> Option<()> {
+        let mut expansion = self.orient_link(link, node, compiler);
+        let (Node { slot, tables, span, .. }, own) =
+            (&self.graph.nodes[node], expansion.relationship);
+        let mut steps =
+            vec![BatchStep::Scan(Scan::from_tables(*slot, tables)).into_operator(*span)];
+        let filters = self.filters.extract_if(.., |filter| filter.inputs == [*slot]);
+        steps.extend(
+            filters.map(|filter| BatchStep::Filter(filter.clone()).into_operator(filter.span)),
+        );
+        let tests = self.filters.extract_if(.., |filter| filter.inputs.contains(&own));
+        expansion.excluded = tests
+            .flat_map(|test| &test.inputs)
+            .copied()
+            .filter(|&it| it != own)
+            .sorted()
+            .dedup()
+            .collect();
+        let build =
+            compiler.add_build(steps, *slot, BuildKind::Degrees(expansion.sides.clone()))?;
+        self.add_step(BatchStep::Count(expansion, Some(build)), link.span);
+        Some(())
+    }
+
+    /// Merges the rows that have the same `node` into one with their total weight.
+    pub(super) fn add_grouping(&mut self, node: usize) {
+        let Node { slot, span, .. } = self.graph.nodes[node];
+        let function = AggregateFunction::Count;
+        let count = Aggregate {
+            function,
+            is_distinct: false,
+            arguments: Vec::new(),
+            weight: None,
+            output: WEIGHT,
+            span,
+        };
+        self.add_step(
+            BatchStep::Aggregate(Aggregation {
+                keys: vec![slot],
+                aggregates: vec![count],
+                order: GroupOrder::Any,
+            }),
+            span,
+        );
     }
 }

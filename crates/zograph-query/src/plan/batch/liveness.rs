@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use super::compile::Compiler;
 use super::{
-    BatchOperator, BatchOperators, BatchStep, Build, PARENT, Scan, Search, VectorExpression,
-    VectorKind, WEIGHT, get_length_slot,
+    Aggregation, BatchOperator, BatchOperators, BatchStep, Build, BuildKind, PARENT, Scan, Search,
+    VectorExpression, VectorKind, WEIGHT, get_length_slot,
 };
 use crate::function::aggregate::AggregateFunction;
 use crate::plan::{Expression, GroupOrder, Kind, Operation, Slot};
@@ -51,7 +51,7 @@ impl BatchStep {
                 keys.iter().flat_map(|(key, _)| key.inputs.clone()).collect()
             }
             Self::Expand(expansion)
-            | Self::Count(expansion)
+            | Self::Count(expansion, _)
             | Self::Search(Search { expansion, .. }) => expansion.list_inputs().collect(),
             Self::Intersect(pair) => {
                 let slots = pair.iter().flat_map(|expansion| expansion.list_inputs());
@@ -69,7 +69,7 @@ impl BatchStep {
             Self::Filter(value) | Self::Project(_, value) | Self::Unwind(_, value) => {
                 value.inputs.clone()
             }
-            Self::Aggregate { keys, aggregates, .. } => {
+            Self::Aggregate(Aggregation { keys, aggregates, .. }) => {
                 keys.iter().chain(aggregates.iter().flat_map(|it| &it.arguments)).copied().collect()
             }
             Self::Sort(keys, _) => keys.iter().map(|&(slot, _)| slot).collect(),
@@ -142,9 +142,10 @@ impl Compiler<'_> {
             BatchStep::Resolve(slot) if !live.contains(slot) => return None,
             BatchStep::Endpoints(endpoints) if is_unused && endpoints.is_optional => return None,
             BatchStep::Expand(expansion) if is_unused && live.contains(&WEIGHT) => {
-                operator.step = BatchStep::Count(expansion.clone());
+                operator.step = BatchStep::Count(expansion.clone(), None);
             }
             BatchStep::Choose(_, alternatives) => {
+                let was_in_choice = std::mem::replace(&mut self.is_in_choice, true);
                 for operators in alternatives {
                     let mut own = operator.live.iter().copied().collect();
                     *operators = self.optimize_operators(
@@ -155,6 +156,7 @@ impl Compiler<'_> {
                     );
                     live.extend(own);
                 }
+                self.is_in_choice = was_in_choice;
             }
             BatchStep::Optional { operators, inputs, outputs } => {
                 outputs.retain(|slot| operator.live.contains(slot));
@@ -168,7 +170,7 @@ impl Compiler<'_> {
                 );
                 *inputs = own.into_iter().filter(|slot| ![PARENT, WEIGHT].contains(slot)).collect();
             }
-            BatchStep::Aggregate { aggregates, order, .. } => {
+            BatchStep::Aggregate(Aggregation { aggregates, order, .. }) => {
                 let ignores_input_order = *order != GroupOrder::FirstRow;
                 if *is_unordered && ignores_input_order {
                     *order = GroupOrder::Any;
@@ -180,6 +182,18 @@ impl Compiler<'_> {
                         || it.function.ignores_duplicates()
                 });
                 *live = accepts_weights.then_some(WEIGHT).into_iter().collect();
+            }
+            // Unlike a removal of duplicates, an aggregation can exceed the memory.
+            BatchStep::Distinct(keys)
+                if *is_unordered && live.iter().all(|it| *it == WEIGHT || keys.contains(it)) =>
+            {
+                let aggregation = Aggregation {
+                    keys: keys.clone(),
+                    aggregates: Vec::new(),
+                    order: GroupOrder::Any,
+                };
+                (operator.step, *live) =
+                    (BatchStep::Aggregate(aggregation), BTreeSet::from([WEIGHT]));
             }
             BatchStep::Distinct(_) => {
                 operator.live.retain(|&slot| slot != WEIGHT);
@@ -202,12 +216,12 @@ impl Compiler<'_> {
         &mut self,
         operators: BatchOperators,
         slot: Slot,
-        keys: Vec<VectorExpression>,
+        kind: BuildKind,
     ) -> Option<usize> {
         let mut live = BTreeSet::from([slot]);
         let operators = self.optimize_operators(operators, &mut live, false, true);
         self.has_exact_errors = false;
-        self.builds.push(Build { operators, slot, keys });
+        self.builds.push(Build { operators, slot, kind });
         live.is_empty().then_some(self.builds.len() - 1)
     }
 }

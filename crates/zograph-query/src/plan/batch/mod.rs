@@ -12,9 +12,10 @@ mod liveness;
 mod patterns;
 mod reorder;
 mod requirements;
+mod semi_join;
 mod statistics;
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 pub(crate) use compile::compile_program;
@@ -33,9 +34,17 @@ pub(crate) const WEIGHT: Slot = usize::MAX;
 /// In nested operators, the index of the input row that each row comes from.
 pub(crate) const PARENT: Slot = usize::MAX - 1;
 
+/// The relationships of a variable-length link that can be matched one by one.
+const MAX_PREFIX_LENGTH: usize = 8;
+
 /// Returns the slot with the length of the list of relationships in `slot`.
 pub(crate) fn get_length_slot(slot: Slot) -> Slot {
     usize::MAX / 2 + slot
+}
+
+/// Returns the slot of the relationship or the node at `index` among the first of the link `slot`.
+fn get_prefix_slot(slot: Slot, index: usize) -> Slot {
+    usize::MAX / 4 + slot * 2 * MAX_PREFIX_LENGTH + index
 }
 
 pub(crate) type BatchOperators = Vec<Arc<BatchOperator>>;
@@ -54,11 +63,23 @@ pub(crate) struct Program {
     pub(crate) has_exact_errors: bool,
 }
 
-/// The rows of a scan that pass its filters, and their hash table if there are keys.
+/// The rows of a scan that pass its filters, and what is computed from them once.
 pub(crate) struct Build {
     pub(crate) operators: BatchOperators,
     pub(crate) slot: Slot,
-    pub(crate) keys: Vec<VectorExpression>,
+    pub(crate) kind: BuildKind,
+}
+
+pub(crate) enum BuildKind {
+    /// The rows in order, with their hash table if there are keys.
+    Rows(Vec<VectorExpression>),
+    /// The set of the rows.
+    Members,
+    /// That set, and for each node the number of its edges of these sides that lead to it.
+    Degrees(Vec<Side>),
+    /// The set of the nodes that a walk with one of these lengths leads to from a row. The least
+    /// length is 0 or 1.
+    Reachable(Vec<Side>, RangeInclusive<usize>),
 }
 
 #[derive(Clone)]
@@ -82,7 +103,8 @@ pub(crate) enum BatchStep {
     },
     Expand(Expansion),
     /// Multiplies the weight of each row by the number of rows that the expansion would return.
-    Count(Expansion),
+    /// With a build of degrees, it counts only the targets in that.
+    Count(Expansion, Option<usize>),
     /// Binds a node that two bound nodes have edges with. It is the target of both expansions.
     Intersect(Box<[Expansion; 2]>),
     Search(Search),
@@ -102,11 +124,7 @@ pub(crate) enum BatchStep {
     Unwind(Slot, VectorExpression),
     /// Merges equal neighbors into one row with their total weight.
     Collapse,
-    Aggregate {
-        keys: Vec<Slot>,
-        aggregates: Vec<Aggregate>,
-        order: GroupOrder,
-    },
+    Aggregate(Aggregation),
     Distinct(Vec<Slot>),
     /// With the index in the branch of the `Slice` that follows it, if any.
     Sort(Vec<(Slot, bool)>, Option<usize>),
@@ -120,12 +138,19 @@ impl BatchStep {
     /// Returns whether the operator must see all batches, in order.
     pub(crate) fn is_serial(&self) -> bool {
         use BatchStep::{Aggregate, Distinct, Rows, Slice, Sort};
-        matches!(self, Aggregate { .. } | Distinct(_) | Sort(..) | Slice(_) | Rows(..))
+        matches!(self, Aggregate(_) | Distinct(_) | Sort(..) | Slice(_) | Rows(..))
     }
 
     fn into_operator(self, span: Span) -> Arc<BatchOperator> {
         Arc::new(BatchOperator { id: 0, step: self, span, live: Vec::new() })
     }
+}
+
+#[derive(Clone)]
+pub(crate) struct Aggregation {
+    pub(crate) keys: Vec<Slot>,
+    pub(crate) aggregates: Vec<Aggregate>,
+    pub(crate) order: GroupOrder,
 }
 
 #[derive(Clone)]

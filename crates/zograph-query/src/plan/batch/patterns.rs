@@ -5,7 +5,8 @@ use zograph_graph::Direction;
 
 use super::compile::Compiler;
 use super::{
-    BatchOperators, BatchStep, Expansion, Scan, Search, SearchMode, Side, VectorExpression,
+    BatchOperators, BatchStep, BuildKind, Expansion, MAX_PREFIX_LENGTH, Scan, Search, SearchMode,
+    Side, VectorExpression, get_prefix_slot,
 };
 use crate::catalog::TableSet;
 use crate::parse::ast::Span;
@@ -201,12 +202,14 @@ impl Compiler<'_> {
         Some(BatchStep::Choose(first_steps, [first, second]))
     }
 
+    /// Adds the operators that come before the search to `steps`.
     pub(super) fn compile_traversal(
         &mut self,
         traversal: &Traversal,
         span: Span,
+        steps: &mut BatchOperators,
     ) -> Option<Search> {
-        let Traversal { ref hop, min_length, max_length, is_reversed, .. } = *traversal;
+        let Traversal { ref hop, mut min_length, mut max_length, is_reversed, .. } = *traversal;
         let mode = match traversal.shortest {
             None if traversal.visits_nodes_once(self.plan) => SearchMode::Ends,
             None => SearchMode::Paths,
@@ -214,14 +217,36 @@ impl Compiler<'_> {
             Some(_) => SearchMode::ShortestPaths,
         };
         // Between two nodes, the executor of single rows searches from both ends, and visits few.
-        let has_two_ends =
-            hop.is_target_bound && (hop.target != hop.origin || mode == SearchMode::ShortestPaths);
-        if mode != SearchMode::Paths
+        // `EXISTS` decides that later, since one end may be the same for all rows.
+        let has_two_ends = hop.is_target_bound
+            && (mode == SearchMode::ShortestPaths
+                || hop.target != hop.origin && !self.scope.is_in_exists);
+        let mut expansion = self.create_expansion(hop, traversal.excluded.clone())?;
+        let has_filters =
+            !traversal.relationship_filters.is_empty() || !traversal.node_filters.is_empty();
+        if mode == SearchMode::Ends && (2..=MAX_PREFIX_LENGTH).contains(&min_length) && !has_filters
+        {
+            // The search continues each path that is one short, and later operators drop duplicates.
+            for index in 0..min_length - 1 {
+                let [relationship, target] =
+                    [0, 1].map(|it| get_prefix_slot(hop.relationship, 2 * index + it));
+                self.entities.insert(relationship, list_tables(&hop.accesses));
+                self.entities.insert(
+                    target,
+                    self.list_neighbors(hop).into_iter().sorted().dedup().collect(),
+                );
+                let prefix =
+                    Expansion { relationship, target, is_target_bound: false, ..expansion.clone() };
+                steps.push(BatchStep::Expand(prefix).into_operator(span));
+                expansion.origin = target;
+                expansion.excluded.push(relationship);
+            }
+            (min_length, max_length) = (1, max_length - (min_length - 1));
+        } else if mode != SearchMode::Paths
             && (min_length > 1 || has_two_ends || !traversal.path_filters.is_empty())
         {
             return None;
         }
-        let expansion = self.create_expansion(hop, traversal.excluded.clone())?;
         let nodes = [self.list_neighbors(hop), self.scope.entities[&hop.origin].clone()].concat();
         let filters = [
             self.compile_element_filters(
@@ -264,6 +289,6 @@ impl Compiler<'_> {
             self.compile_filter(predicate, &mut steps)?;
         }
         self.scope = outer;
-        self.add_build(steps, slot, Vec::new()).map(Some)
+        self.add_build(steps, slot, BuildKind::Members).map(Some)
     }
 }

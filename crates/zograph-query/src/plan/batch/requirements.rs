@@ -3,7 +3,9 @@
 use zograph_graph::Direction;
 
 use super::compile::Compiler;
-use super::{BatchOperators, BatchStep, Expansion, Scan, VectorExpression, VectorKind};
+use super::{
+    Aggregation, BatchOperators, BatchStep, BuildKind, Scan, Side, VectorExpression, VectorKind,
+};
 use crate::columnar::Requirements;
 use crate::function::aggregate::AggregateFunction;
 use crate::plan::Slot;
@@ -21,14 +23,18 @@ impl Compiler<'_> {
     ) -> Requirements {
         let mut collector = Collector { compiler: self, requirements: Requirements::default() };
         collector.add_operators(operators);
-        self.builds.iter().for_each(|build| collector.add_operators(&build.operators));
-        let build_keys = self.builds.iter().flat_map(|build| &build.keys);
+        for build in &self.builds {
+            collector.add_operators(&build.operators);
+            match &build.kind {
+                BuildKind::Rows(keys) => keys.iter().for_each(|key| collector.add_values(key)),
+                BuildKind::Members => {}
+                BuildKind::Degrees(sides) | BuildKind::Reachable(sides, _) => {
+                    collector.add_sides(sides)
+                }
+            }
+        }
         let sampled_filters = self.sampled_filters.iter().map(|(.., filter)| filter);
-        outputs
-            .iter()
-            .chain(build_keys)
-            .chain(sampled_filters)
-            .for_each(|it| collector.add_values(it));
+        outputs.iter().chain(sampled_filters).for_each(|it| collector.add_values(it));
         collector.requirements
     }
 }
@@ -61,7 +67,7 @@ impl Collector<'_> {
                     self.requirements.add_table(table).columns.insert(position);
                 }
             }
-            VectorKind::OfTable(_) | VectorKind::SameEntity { .. } => {}
+            VectorKind::OfTable(_) | VectorKind::InBuild(_) | VectorKind::SameEntity { .. } => {}
             VectorKind::IsNull { .. } => self.add_expression(&expression.operands[0]),
             kind => {
                 if let VectorKind::Subquery { operators, .. } = kind {
@@ -72,8 +78,8 @@ impl Collector<'_> {
         }
     }
 
-    fn add_expansion(&mut self, expansion: &Expansion) {
-        for side in &expansion.sides {
+    fn add_sides(&mut self, sides: &[Side]) {
+        for side in sides {
             self.requirements.add_adjacency(
                 &self.compiler.plan.catalog,
                 side.table,
@@ -102,12 +108,12 @@ impl Collector<'_> {
         match step {
             BatchStep::Scan(scan) => self.add_scan(scan),
             BatchStep::Join { keys, .. } => keys.iter().for_each(|(key, _)| self.add_values(key)),
-            BatchStep::Expand(expansion) | BatchStep::Count(expansion) => {
-                self.add_expansion(expansion)
+            BatchStep::Expand(expansion) | BatchStep::Count(expansion, _) => {
+                self.add_sides(&expansion.sides)
             }
-            BatchStep::Intersect(pair) => pair.iter().for_each(|it| self.add_expansion(it)),
+            BatchStep::Intersect(pair) => pair.iter().for_each(|it| self.add_sides(&it.sides)),
             BatchStep::Search(search) => {
-                self.add_expansion(&search.expansion);
+                self.add_sides(&search.expansion.sides);
                 if live.contains(&search.expansion.relationship) {
                     search
                         .expansion
@@ -129,7 +135,7 @@ impl Collector<'_> {
             BatchStep::Resolve(slot) => self.add_entities(*slot, false),
             BatchStep::Project(_, value) => self.add_expression(value),
             BatchStep::Filter(value) | BatchStep::Unwind(_, value) => self.add_values(value),
-            BatchStep::Aggregate { aggregates, .. } => {
+            BatchStep::Aggregate(Aggregation { aggregates, .. }) => {
                 for aggregate in
                     aggregates.iter().filter(|it| it.function != AggregateFunction::Count)
                 {

@@ -10,11 +10,16 @@ pub(super) const SCHEMA: &str = "
     CREATE REL TABLE R(FROM A TO A, FROM A TO B, k INT64 PRIMARY KEY, w INT64);
     CREATE REL TABLE S(FROM B TO A, FROM A TO A, k INT64 PRIMARY KEY, w INT64);";
 
-/// In each, `@` is a node of the scope, `#` a new node, and `~` a relationship with its arrow.
+/// In each, `@` is a node of the scope, `#` a new node, `$` the newest, `~` a relationship with its
+/// arrow, and `^` a longer path.
 const FIRST_PATTERNS: [&str; 10] =
     ["#", "#", "#~#", "#~#", "#~#~#", "#, #", "#~#, @~#", "#~#~@", "#~#~#, @~@", "#~#, @~#, @~#"];
 const LATER_PATTERNS: [&str; 5] = ["@~#", "@~#", "@~@", "@~#~@", "#"];
-const PREDICATES: [&str; 22] = [
+const PREDICATES: [&str; 26] = [
+    "@.v = @.v AND @.id < @.id",
+    "EXISTS { MATCH @^# WHERE $.v = 1 }",
+    "EXISTS { @^(:A {id: 2}) }",
+    "EXISTS { @^@ }",
     "@.v > 1",
     "@.v = @.v",
     "@.v = @.f",
@@ -38,7 +43,8 @@ const PREDICATES: [&str; 22] = [
     "COUNT { @~#~# } > 1",
     "EXISTS { MATCH @~# OPTIONAL MATCH @~# WHERE @.v = 1 }",
 ];
-const VALUES: [&str; 21] = [
+const VALUES: [&str; 22] = [
+    "size([@~# | @.v])",
     "@",
     "@",
     "@.id",
@@ -166,8 +172,8 @@ impl Generator {
     fn fill_template(&mut self, template: &str) -> String {
         let mut text = String::new();
         for (index, character) in template.char_indices() {
-            let is_in_pattern =
-                template[..index].ends_with('~') || template[index + 1..].starts_with('~');
+            let is_in_pattern = template[..index].ends_with(['~', '^'])
+                || template[index + 1..].starts_with(['~', '^']);
             text += &match character {
                 '@' if is_in_pattern => format!("({})", self.choose(&self.nodes.clone())),
                 '@' => self.choose(&self.nodes.clone()),
@@ -178,6 +184,10 @@ impl Generator {
                 }
                 '~' if template[..index].ends_with('=') => "~".to_owned(),
                 '~' => self.generate_relationship(),
+                '^' => self
+                    .choose(&["-[*]->", "<-[:R*..2]-", "-[*0..1]-", "-[*..2]-", "-[:S*2..5]->"])
+                    .to_owned(),
+                '$' => self.nodes[self.nodes.len() - 1].clone(),
                 '?' => self.generate_value(),
                 other => other.to_string(),
             };
@@ -272,6 +282,22 @@ impl Generator {
             }
             _ => self.generate_projection("WITH"),
         }
+    }
+
+    /// Returns a count of the matches of a chain whose nodes have filters of their own.
+    pub(super) fn generate_count_query(&mut self) -> String {
+        (self.nodes, self.values, self.name_count) = (Vec::new(), Vec::new(), 0);
+        let template =
+            self.choose(&["#~#~#", "#~#~#", "#~#~#~#", "#~# MATCH @~#", "#~# MATCH @~# MATCH @~#"]);
+        let (pattern, mut predicates) = (self.fill_template(template), vec!["true".to_owned()]);
+        for node in self.nodes.clone() {
+            predicates.extend(
+                self.choose(&[None, Some("v > 0"), Some("id <> 1")])
+                    .map(|it| format!("{node}.{it}")),
+            );
+        }
+        let keys = self.generate_expression(&["", "", "@.v, "]);
+        format!("MATCH {pattern} WHERE {} RETURN {keys}count(*)", predicates.join(" AND "))
     }
 
     pub(super) fn generate_query(&mut self) -> String {

@@ -51,8 +51,12 @@ async fn random_queries_return_the_same_rows_in_batches_while_the_graph_changes(
             if round % 3 == 1 {
                 session.flush_tables().await;
             }
-            for _ in 0..40 {
-                let text = generator.generate_query();
+            for index in 0..50 {
+                let text = if index % 5 == 0 {
+                    generator.generate_count_query()
+                } else {
+                    generator.generate_query()
+                };
                 query_count += 1;
                 match session.run_statement(&text, json!({})).await {
                     Ok(rows) => {
@@ -78,7 +82,7 @@ async fn random_queries_return_the_same_rows_in_batches_while_the_graph_changes(
         non_empty_count * 3 > query_count,
         "only {non_empty_count} of {query_count} results have rows"
     );
-    let expected = "Aggregate Choose Collapse CountEdges CrossJoin Distinct Endpoints Expand ExpandInto Filter HashJoin \
+    let expected = "Aggregate BuildDegrees BuildReachable Choose Collapse CountEdges CrossJoin Distinct Endpoints Expand ExpandInto Filter HashJoin \
         Intersect Limit Optional Resolve Rows Scan Sort Subquery Traverse Unwind";
     for operator in expected.split(' ') {
         assert!(operators.contains(operator), "no program has {operator}");
@@ -178,6 +182,24 @@ async fn batches_obey_the_limits_and_release_their_memory() {
         > 0
     {
         tokio::task::yield_now().await;
+    }
+}
+
+#[tokio::test]
+async fn groups_that_exceed_the_memory_are_computed_in_partitions() {
+    let mut session = create_large_graph(ExecutionMode::Batches(256)).await;
+    let pattern = "MATCH (a:N)-->(b), (c:N) WHERE c.id < 5";
+    let texts = [
+        format!(
+            "{pattern} RETURN a, c.s, count(*) AS n, sum(b.v) AS total ORDER BY total DESC LIMIT 9"
+        ),
+        format!("{pattern} WITH DISTINCT a.id AS id, b.s AS s, c RETURN count(*), max(s)"),
+    ];
+    for text in texts {
+        session.limits.memory_bytes = 256 << 20;
+        let expected = session.get_rows(&text).await;
+        session.limits.memory_bytes = 3 << 20;
+        assert_eq!(json!(session.run_in_batches(&text).await.unwrap()), expected, "{text}");
     }
 }
 

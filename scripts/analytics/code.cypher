@@ -100,6 +100,9 @@ MATCH (f:File)-[:Imports]->(:Symbol)<-[:Defines]-(g:File) WHERE g.package = 'lib
 
 // triangles
 MATCH (a:Symbol)-[:Calls]->(b:Symbol)-[:Calls]->(c:Symbol)-[:Calls]->(a) RETURN count(*)
+// in Kuzu
+MATCH (a:Symbol)-[x:Calls]->(b:Symbol)-[y:Calls]->(c:Symbol)-[z:Calls]->(a)
+HINT (((a JOIN x) JOIN b) MULTI_JOIN y MULTI_JOIN z) JOIN c RETURN count(*)
 
 // mutual calls
 MATCH (a:Symbol)-[:Calls]->(b:Symbol)-[:Calls]->(a) RETURN count(*)
@@ -107,6 +110,17 @@ MATCH (a:Symbol)-[:Calls]->(b:Symbol)-[:Calls]->(a) RETURN count(*)
 // mutually dependent files
 MATCH (f:File)-[:Imports]->(:Symbol)<-[:Defines]-(g:File)-[:Imports]->(:Symbol)<-[:Defines]-(f)
 WHERE f.package = 'library3' AND f.path <> g.path RETURN count(DISTINCT g)
+
+// pairs of files by calls
+MATCH (f:File)-[:Defines]->(:Symbol)-[:Calls]->(:Symbol)<-[:Defines]-(g:File)
+RETURN f.path, g.path, count(*) AS n ORDER BY n DESC, f.path, g.path LIMIT 10
+
+// paths through hubs
+MATCH (f:File)-[:Imports]->(:Symbol)<-[:Calls]-(:Symbol)<-[:Defines]-(g:File)
+WHERE f.language = 'language3' AND g.language = 'language5' RETURN count(*)
+
+// symbols with one name
+MATCH (a:Symbol), (b:Symbol) WHERE a.name = b.name AND a.id < b.id RETURN count(*)
 
 // callers of a hub
 MATCH (:Symbol {id: $hub})<-[:Calls]-(s:Symbol) RETURN s.kind, count(*)

@@ -45,7 +45,7 @@ WHERE NOT (c)-[:HasTag]->(s) AND s.id <> t.id RETURN count(*)
 
 // LSQB 9: open triangles
 MATCH (a:Person)-[:Knows]->(:Person)-[:Knows]->(c:Person)-[:HasInterest]->(:Tag)
-WHERE NOT (a)-[:Knows]->(c) AND a.id <> c.id RETURN count(*)
+WHERE a.age < 25 AND NOT (a)-[:Knows]->(c) AND a.id <> c.id RETURN count(*)
 
 // study 1: most followed
 MATCH (f:Person)-[:Knows]->(p:Person) RETURN p.id, p.name, count(f.id) AS n ORDER BY n DESC, p.id LIMIT 3

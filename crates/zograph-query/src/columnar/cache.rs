@@ -3,11 +3,12 @@
 //! An array is keyed by a hash of the immutable layers that it was built from, so none is ever stale.
 
 use std::any::Any;
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
 use std::ops::Deref;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
+use tokio::time::Instant;
 use zograph_graph::{ColumnId, Direction};
 use zograph_table::{MemoryBudget, MemoryClass, Memtable, Reservation, TableStore, TreeId};
 
@@ -81,8 +82,8 @@ struct Entries {
 pub(super) struct Records {
     /// The work of the queries that ran without arrays, by the hash of a tree's layers.
     pub(super) work_units: HashMap<u128, usize>,
-    /// The hashes of the requirements that were found not to fit.
-    pub(super) oversized: HashSet<u128>,
+    /// The hashes of the requirements that were found not to fit, with the time.
+    pub(super) oversized: HashMap<u128, Instant>,
 }
 
 pub(super) struct ColumnCache {
@@ -122,6 +123,12 @@ impl ColumnCache {
         *use_count += 1;
         entry.last_use = *use_count;
         Arc::clone(&entry.array).downcast().ok()
+    }
+
+    /// Returns whether any array of `tree` is cached, of any version.
+    pub(super) fn has_arrays(&self, tree: TreeId) -> bool {
+        let by_key = &self.entries.lock().by_key;
+        by_key.range((tree, ArrayKind::Summary, 0)..).next().is_some_and(|(key, _)| key.0 == tree)
     }
 
     /// Caches `value`, which `reservation` covers, and evicts its oldest versions.

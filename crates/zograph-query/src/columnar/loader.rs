@@ -3,9 +3,11 @@
 use std::collections::BTreeMap;
 use std::hash::Hash;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
+use tokio::time::Instant;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64_with_seed};
 use zograph_commit::Snapshot;
 use zograph_graph::Direction;
@@ -24,6 +26,8 @@ use crate::error::{QueryError, Result};
 
 /// The tables that are scanned at once, so that small ones do not wait for the store in turn.
 const CONCURRENT_TABLE_COUNT: usize = 4;
+/// Arrays that did not fit are not built again for this long. Other requests may have had the memory.
+const OVERSIZED_DURATION: Duration = Duration::from_secs(60);
 const DIRECTIONS: [Direction; 2] = [Direction::Outgoing, Direction::Incoming];
 
 /// What every scan of a table finds.
@@ -226,7 +230,12 @@ impl Loader {
             });
         let signature = self.compute_signature(requirements);
         min_bytes.sum::<usize>() <= self.cache.budget.get_max_bytes(MemoryClass::Columns)
-            && !self.cache.update_records(|records| records.oversized.contains(&signature))
+            && !self.cache.update_records(|records| {
+                records
+                    .oversized
+                    .get(&signature)
+                    .is_some_and(|it| it.elapsed() < OVERSIZED_DURATION)
+            })
     }
 
     /// Returns `None` if the arrays do not fit in memory.
@@ -261,7 +270,9 @@ impl Loader {
                 Err(LoadError::Failed(error)) => return Err(error),
                 Err(LoadError::Oversized) => {
                     let signature = self.compute_signature(requirements);
-                    self.cache.update_records(|records| records.oversized.insert(signature));
+                    self.cache.update_records(|records| {
+                        records.oversized.insert(signature, Instant::now())
+                    });
                     return Ok(None);
                 }
             }
@@ -279,7 +290,13 @@ impl Loader {
         convert: impl Fn(ChunkReader, Sender<T>) -> F + Send + 'static,
     ) -> BoxStream<'static, Result<T>> {
         let (snapshot, table) = (self.snapshot.clone(), Arc::clone(&self.catalog.tables[table]));
-        let scan = TableScan { snapshot, table, columns, key_output: KeyOutput::Nothing };
+        let scan = TableScan {
+            snapshot,
+            table,
+            columns,
+            key_output: KeyOutput::Nothing,
+            is_repeated: false,
+        };
         scan.read_parts(self.get_workers().clone(), ranges, convert)
     }
 
@@ -388,8 +405,13 @@ impl Loader {
             .map(|&it| (ColumnBuilder::new(table, it), cache.create_reservation()))
             .collect();
         let (snapshot, shared_table) = (self.snapshot.clone(), Arc::clone(table));
-        let scan =
-            TableScan { snapshot, table: shared_table, columns: columns.clone(), key_output };
+        let scan = TableScan {
+            snapshot,
+            table: shared_table,
+            columns: columns.clone(),
+            key_output,
+            is_repeated: state.summary.is_none() && cache.has_arrays(tree),
+        };
         let send_chunks = |mut reader: ChunkReader, sender: Sender<_>| async move {
             while let Some(chunk) = reader.read_chunk().await? {
                 sender.send(chunk).await;

@@ -24,8 +24,9 @@ use crate::limits::MEBIBYTE;
 /// A part is about one request to the store, and 10 to 20 ms of decoding.
 const PART_ROW_COUNT: u64 = 1 << 16;
 const MAX_PART_BYTES: u64 = 2 << 20;
-/// The blocks of a larger table would displace those of other reads in the cache.
-const MAX_CACHED_TABLE_BYTES: u64 = 4 << 20;
+/// A scan caches its blocks only if the cache has this many times their stored size, which is about a
+/// quarter of their decoded size.
+const CACHE_BYTES_PER_STORED_BYTE: u64 = 8;
 /// The parts in flight. At the latency of S3, they deliver several hundred MB/s.
 const MAX_OPEN_PART_COUNT: usize = 16;
 /// A chunk ends at either bound, and its reader then yields.
@@ -61,6 +62,8 @@ pub(super) struct TableScan {
     /// The positions of the columns to decode, ascending.
     pub(super) columns: Vec<usize>,
     pub(super) key_output: KeyOutput,
+    /// An earlier version of the table was scanned too, so a later one will need the same blocks.
+    pub(super) is_repeated: bool,
 }
 
 /// The scan of one part.
@@ -91,6 +94,9 @@ impl TableScan {
                 stored_bytes.div_ceil(runs.iter().map(Run::row_count).sum::<u64>().max(1));
             let part_rows = (MAX_PART_BYTES / row_bytes.max(1)).clamp(1, PART_ROW_COUNT);
             let part_bytes = stored_bytes.min(part_rows * row_bytes) as usize;
+            let cache_bytes = tables.get_cache_statistics().capacity_bytes;
+            let bypass_cache =
+                !self.is_repeated || stored_bytes * CACHE_BYTES_PER_STORED_BYTE > cache_bytes;
             let mut open_parts = VecDeque::<BoxStream<'static, Result<T>>>::new();
             let mut parts = Vec::new();
             for range in ranges {
@@ -103,8 +109,7 @@ impl TableScan {
                 let missing_count =
                     MAX_OPEN_PART_COUNT.max(workers.thread_count) - open_parts.len();
                 for range in parts.by_ref().take(missing_count) {
-                    let reader =
-                        self.open_part(range, part_bytes, stored_bytes > MAX_CACHED_TABLE_BYTES)?;
+                    let reader = self.open_part(range, part_bytes, bypass_cache)?;
                     open_parts.push_back(
                         workers.spawn_stream(CHUNKS_PER_PART, |sender| convert(reader, sender)),
                     );
@@ -138,7 +143,7 @@ impl ChunkReader {
     pub(super) async fn read_chunk(&mut self) -> Result<Option<Chunk>> {
         let Some(scanner) = &mut self.scanner else { return Ok(None) };
         tokio::task::yield_now().await;
-        let TableScan { snapshot, table, columns, key_output } = &self.scan;
+        let TableScan { snapshot, table, columns, key_output, .. } = &self.scan;
         let mut decoder = RowDecoder::new(table, columns);
         let (mut row_count, mut byte_count, mut hashes) = (0, 0, [Vec::new(), Vec::new()]);
         // A default is in no stored row, but in every decoded one.

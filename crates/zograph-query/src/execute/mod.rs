@@ -223,9 +223,7 @@ impl Execution<'_> {
         if let Some(row) = self.find_change(entity).or_else(|| entity.row.get().map(Some)) {
             return Ok(row.cloned());
         }
-        let positions = 0..entity.table.columns.len();
-        if let Some(values) = positions.map(|position| entity.find_column(position)).collect() {
-            let row = EntityRow::from_values(values, &self.state.memory)?;
+        if let Some(row) = entity.read_arrays(&self.state.memory)? {
             return Ok(Some(Arc::clone(entity.row.get_or_init(|| row))));
         }
         let value = match &entity.encoded_row {

@@ -75,7 +75,7 @@ impl EntityRow {
         Self::from_values(row.into_iter().map(Value::from_stored).collect::<Result<_>>()?, memory)
     }
 
-    pub(crate) fn from_values(values: Vec<Value>, memory: &Memory) -> Result<Arc<Self>> {
+    fn from_values(values: Vec<Value>, memory: &Memory) -> Result<Arc<Self>> {
         let mut reservation = memory.create_reservation();
         reservation.grow(size_of::<Self>() + memory.track_values(&values)?)?;
         Ok(Arc::new(Self { values, _reservation: reservation }))

@@ -27,8 +27,8 @@ const MIN_WORK_UNITS: usize = 4_096;
 /// The rows whose arrays are built in one unit of work, and the work of a row in a table scan.
 const BUILT_ROWS_PER_WORK_UNIT: usize = 2;
 const WORK_UNITS_PER_SCANNED_ROW: usize = 4;
-/// What a millisecond of waiting counts for: a quarter of one of work.
-const WORK_UNITS_PER_MS: usize = 2_000;
+/// What a millisecond of waiting counts for: about the arrays that it would build.
+const WORK_UNITS_PER_MS: usize = 3_000;
 /// The work after which a table that does not fit in memory is read in parts: their read-ahead.
 const PARTS_WORK_UNITS: usize = 1 << 17;
 /// The vectors of a batch fit in the second-level cache.
@@ -60,6 +60,7 @@ struct Candidate {
     loader: Loader,
     statistics: Statistics,
     program: Program,
+    row_operator_count: usize,
     /// Whether the arrays fit in memory. Otherwise the program runs on parts.
     can_fit: bool,
 }
@@ -107,16 +108,55 @@ impl<'a> AdaptiveRun<'a> {
         &self.execution.plan.query.branches[self.branch_index].operators
     }
 
-    fn create_candidate(&self) -> Option<Box<Candidate>> {
+    fn compile_program(
+        &self,
+        statistics: &Statistics,
+        row_operator_count: usize,
+    ) -> Option<Program> {
         let plan = self.execution.plan;
-        let loader = Loader::new(self.execution.transaction.snapshot(), &plan.catalog);
+        compile_program(
+            plan,
+            &plan.query.branches[self.branch_index],
+            statistics,
+            row_operator_count,
+        )
+    }
+
+    /// Returns the operators up to the first expansion, if the plan starts from keys.
+    fn count_first_hop_operators(&self) -> Option<usize> {
+        let (first, others) = self.get_operators().split_first()?;
+        let index = others.iter().position(|operator| !matches!(operator.step, Step::Filter(_)))?;
+        let tables = &self.execution.plan.catalog.tables;
+        let is_lookup = matches!(&first.step, Step::Scan { accesses, .. } if accesses.iter().all(|it| it.is_lookup(&tables[it.table])));
+        (is_lookup && matches!(others[index].step, Step::Expand(_))).then_some(index + 2)
+    }
+
+    fn create_candidate(&self) -> Option<Box<Candidate>> {
+        let catalog = &self.execution.plan.catalog;
+        let loader = Loader::new(self.execution.transaction.snapshot(), catalog);
         let statistics = Statistics::new(
-            plan.catalog.tables.iter().map(|it| estimate_row_count(&loader.snapshot, it)).collect(),
+            catalog.tables.iter().map(|it| estimate_row_count(&loader.snapshot, it)).collect(),
         );
-        let program = compile_program(plan, &plan.query.branches[self.branch_index], &statistics)?;
-        let can_fit = loader.can_fit(&program.requirements);
-        (can_fit || program.find_sole_scan().is_some())
-            .then(|| Box::new(Candidate { loader, statistics, program, can_fit }))
+        let estimate_cost = |program: &Program| {
+            loader
+                .can_fit(&program.requirements)
+                .then(|| loader.estimate_build(&program.requirements).0)
+        };
+        let (mut program, mut row_operator_count) = (self.compile_program(&statistics, 0)?, 0);
+        let mut cost = estimate_cost(&program);
+        // The edges of a hub are one range of keys, but the columns of their ends are scattered.
+        if cost != Some(0)
+            && let Some(count) = self.count_first_hop_operators()
+            && let Some(shorter) = self.compile_program(&statistics, count)
+            && let Some(own_cost) =
+                estimate_cost(&shorter).filter(|own| cost.is_none_or(|cost| *own < cost / 2))
+        {
+            (program, row_operator_count, cost) = (shorter, count, Some(own_cost));
+        }
+        let can_fit = cost.is_some();
+        (can_fit || program.find_sole_scan().is_some()).then(|| {
+            Box::new(Candidate { loader, statistics, program, row_operator_count, can_fit })
+        })
     }
 
     /// Returns the rows that `step` reads at least, if it is the first and all its rows are needed.
@@ -259,7 +299,7 @@ impl<'a> AdaptiveRun<'a> {
         candidate: Candidate,
         has_exact_errors: &mut bool,
     ) -> Result<bool> {
-        let Candidate { loader, mut statistics, program, can_fit } = candidate;
+        let Candidate { loader, mut statistics, program, row_operator_count, can_fit } = candidate;
         let mut graph =
             if can_fit { loader.load_graph(&program.requirements).await? } else { None };
         let mut run = self.create_run(&loader, program);
@@ -270,9 +310,7 @@ impl<'a> AdaptiveRun<'a> {
                 statistics
             };
             let statistics = loader.get_workers().clone().run_future(measure.boxed()).await;
-            let plan = self.execution.plan;
-            if let Some(program) =
-                compile_program(plan, &plan.query.branches[self.branch_index], &statistics)
+            if let Some(program) = self.compile_program(&statistics, row_operator_count)
                 && let Some(own_graph) = loader.load_graph(&program.requirements).await?
             {
                 (run, graph) = (self.create_run(&loader, program), Some(own_graph));

@@ -45,11 +45,13 @@ pub(super) struct Compiler<'a> {
     pub(super) has_exact_errors: bool,
 }
 
-/// Returns the program of `branch`, unless it has none or would gain nothing from arrays.
+/// Returns the program of `branch`, unless it has none or would gain nothing from arrays. The first
+/// `row_operator_count` operators keep their form.
 pub(crate) fn compile_program(
     plan: &Plan,
     branch: &Branch,
     statistics: &Statistics,
+    row_operator_count: usize,
 ) -> Option<Program> {
     // A run that changes its form repeats rows, so they must be repeatable.
     if plan.is_write || plan.allocator.has_random_call {
@@ -68,7 +70,7 @@ pub(crate) fn compile_program(
         is_in_choice: false,
         has_exact_errors: true,
     };
-    let operators = compiler.compile_branch(&branch.operators)?;
+    let operators = compiler.compile_branch(&branch.operators, row_operator_count)?;
     let outputs = branch
         .outputs
         .iter()
@@ -124,12 +126,18 @@ impl Compiler<'_> {
             && self.distinct_pairs.contains(&filter.inputs)
     }
 
-    fn compile_branch(&mut self, operators: &[Operator]) -> Option<BatchOperators> {
+    fn compile_branch(
+        &mut self,
+        operators: &[Operator],
+        row_operator_count: usize,
+    ) -> Option<BatchOperators> {
         let mut steps = Vec::new();
         for (index, operator) in operators.iter().enumerate() {
             let (scope, step_count, build_count) =
                 (self.scope.clone(), steps.len(), self.builds.len());
-            if self.compile_serial(operators, index, &mut steps).is_none() {
+            if index < row_operator_count
+                || self.compile_serial(operators, index, &mut steps).is_none()
+            {
                 self.scope = scope;
                 steps.truncate(step_count);
                 self.builds.truncate(build_count);

@@ -111,6 +111,16 @@ async fn a_query_changes_to_batches_only_after_much_work_and_repeats_no_row() {
 }
 
 #[tokio::test]
+async fn one_hop_from_a_key_builds_no_adjacency_lists() {
+    let mut session = create_large_graph(ExecutionMode::Batches(64)).await;
+    let text = "MATCH (:N {id: 7})<-[:E]-(a) RETURN a.v, count(*)";
+    assert_ne!(session.get_rows(text).await, json!([]));
+    assert_eq!(session.list_batch_operators(text).await[..3], ["Batches", "Rows", "Resolve"]);
+    // Two columns of 20,000 integers.
+    assert!(session.get_memory().get_used_bytes(MemoryClass::Columns) < 330_000);
+}
+
+#[tokio::test]
 async fn arrays_are_kept_until_their_rows_change_or_their_memory_is_needed() {
     let mut session = create_large_graph(ExecutionMode::Batches(1_000)).await;
     let (text, memory) =

@@ -12,6 +12,17 @@ use crate::{
     run_concurrently,
 };
 
+/// How to delete a row, and what its transaction has read already.
+#[derive(Clone, Copy, Default)]
+pub struct Deletion {
+    /// Also deletes the edges of the deleted nodes.
+    pub detach: bool,
+    /// A read that is validated at commit has found the row, and nothing has deleted it since.
+    pub row_exists: bool,
+    /// The first blocks of the node's edges have been fetched.
+    pub has_prefetched_edges: bool,
+}
+
 /// A transaction seen as tables. Reads see the transaction's own writes, and may run concurrently.
 ///
 /// Writes keep both edge directions and all indexes exact. They are complete, and their
@@ -113,25 +124,59 @@ impl<'a> Graph<'a> {
         key: &Bytes,
         detach: bool,
     ) -> Result<bool> {
+        self.apply_deletion(table, key, Deletion { detach, ..Deletion::default() }).await
+    }
+
+    /// Like [`Self::delete_row`], without the reads that `deletion` makes needless.
+    pub async fn apply_deletion(
+        &mut self,
+        table: &TableSchema,
+        key: &Bytes,
+        deletion: Deletion,
+    ) -> Result<bool> {
+        let Deletion { detach, row_exists, has_prefetched_edges } = deletion;
         // A tombstone for a missing row would count as a change for `unchanged_since`.
-        if !self.contains_row(table, key).await? {
+        if !row_exists && !self.contains_row(table, key).await? {
             return Ok(false);
         }
         self.delete_owned_rows(table, vec![key.clone()], detach).await?;
         if detach {
-            self.detach_node(table, key).await?;
+            self.delete_edges(table, key, has_prefetched_edges).await?;
         }
-        self.write_entry(table, key.clone(), None).await?;
+        let check_count = self.deleted_nodes.len();
+        if table.indexes.is_empty() {
+            self.transaction.yield_if_due(1).await;
+            // Only an index needs the previous value.
+            self.replace_read_entry(table, key.clone(), Some(&[]), None)?;
+        } else {
+            self.write_entry(table, key.clone(), None).await?;
+        }
+        // Nothing refers to the node now, and a row that is written later has its own check.
+        if detach {
+            self.deleted_nodes.truncate(check_count);
+        }
         Ok(true)
     }
 
     /// Deletes every edge of the node `key`, and returns their count.
     pub async fn detach_node(&mut self, table: &TableSchema, key: &[u8]) -> Result<usize> {
+        self.delete_edges(table, key, false).await
+    }
+
+    async fn delete_edges(
+        &mut self,
+        table: &TableSchema,
+        key: &[u8],
+        is_prefetched: bool,
+    ) -> Result<usize> {
         let schema = Arc::clone(&self.schema);
         let orders = schema.list_incident_tables(table.id);
         // Concurrent probes load every cold tree at once. The scans then run one at a time, so
         // that the limit on changed rows also bounds their memory.
-        let has_edges = self.probe_edges(&orders, key).await?;
+        let has_edges = match is_prefetched {
+            true => vec![true; orders.len()],
+            false => self.probe_edges(&orders, key).await?,
+        };
         let mut edge_count = 0;
         for ((edge_table, direction), _) in orders.iter().zip(has_edges).filter(|(_, has)| *has) {
             let (order, range) = (SortOrder::Key(*direction), KeyRange::with_prefix(key));

@@ -37,7 +37,7 @@ mod visitor;
 pub use column_type::{ColumnType, ScalarType};
 pub use concurrency::{run_concurrently, run_sorted_lookups};
 pub use existence::check_existence;
-pub use graph::{Graph, create_row_error};
+pub use graph::{Deletion, Graph, create_row_error};
 pub use guards::check_expected_version;
 pub use identity::Identity;
 pub use index::{IndexSchema, IndexState};

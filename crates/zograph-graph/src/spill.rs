@@ -14,7 +14,7 @@ use zograph_table::{
 };
 
 use crate::limits::MAX_CHANGED_ROW_COUNT;
-use crate::{Graph, SortOrder, TableId, TableSchema, Value, run_concurrently};
+use crate::{Deletion, Graph, SortOrder, TableId, TableSchema, Value, run_concurrently};
 
 /// The ranges that describe the reads of one tree. They may cover keys that were not read.
 const MAX_RANGE_COUNT: usize = 256;
@@ -162,19 +162,19 @@ impl Spill {
         Ok(())
     }
 
-    /// Like [`Graph::delete_row`], for a row with any number of edges and owned rows.
+    /// Like [`Graph::apply_deletion`], for a row with any number of edges and owned rows.
     pub async fn delete_row(
         &mut self,
         graph: &mut Graph<'_>,
         table: &TableSchema,
         key: &Bytes,
-        detach: bool,
+        deletion: Deletion,
     ) -> Result<bool> {
         self.store_if_full(graph).await?;
-        match graph.delete_row(table, key, detach).await {
+        match graph.apply_deletion(table, key, deletion).await {
             Err(error) if error.code == ErrorCode::LimitExceeded => {
-                Box::pin(self.delete_dependent_rows(graph, table, key, detach)).await?;
-                graph.delete_row(table, key, detach).await
+                Box::pin(self.delete_dependent_rows(graph, table, key, deletion.detach)).await?;
+                graph.apply_deletion(table, key, deletion).await
             }
             result => result,
         }
@@ -195,7 +195,9 @@ impl Spill {
                 &*owned.list_owned_keys(graph.transaction, owners, limit).await?
             {
                 for key in keys {
-                    self.delete_row(graph, owned, key, detach && !owned.is_edge()).await?;
+                    let detach = detach && !owned.is_edge();
+                    self.delete_row(graph, owned, key, Deletion { detach, ..Deletion::default() })
+                        .await?;
                     tokio::task::consume_budget().await;
                 }
             }

@@ -82,7 +82,9 @@ impl<'a> Execution<'a> {
     }
 
     async fn prefetch_deletion(self, entity: &Entity, detach: bool) -> Result<()> {
-        self.transaction.contains(entity.table.get_primary_tree(), &entity.key).await?;
+        if entity.row.get().is_none() {
+            self.transaction.contains(entity.table.get_primary_tree(), &entity.key).await?;
+        }
         let table: &Table = &entity.table;
         let orders = if detach {
             self.plan.catalog.schema.list_incident_tables(table.id)

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use zograph_commit::Transaction;
-use zograph_graph::{Graph, Spill, Value as Stored};
+use zograph_graph::{Deletion, Graph, Spill, Value as Stored};
 
 use super::result::replace_entities;
 use super::{Changes, Execution, Row, State, reject_deleted, stream_items};
@@ -185,14 +185,16 @@ impl<'a, 'g> Writer<'a, 'g> {
         write: &'a Write,
         mut rows: Vec<Row>,
     ) -> Result<Vec<Row>> {
-        let mut new_rows = Vec::new();
+        let (mut new_rows, has_prefetched_edges) = (Vec::new(), rows.len() > 1);
         for row in &mut rows {
             self.state.scheduler.add_work_and_yield(16).await;
             match write {
                 Write::Create(creation) => self.create_elements(creation, false, row).await?,
                 Write::Set(assignments) => self.apply_assignments(assignments, row).await?,
                 Write::Delete { targets, detach } => {
-                    self.delete_targets(targets, *detach, row).await?
+                    let deletion =
+                        Deletion { detach: *detach, row_exists: false, has_prefetched_edges };
+                    self.delete_targets(targets, deletion, row).await?
                 }
                 Write::Subquery(call) => {
                     for row in self.apply_subquery(call, row).await? {
@@ -382,7 +384,7 @@ impl<'a, 'g> Writer<'a, 'g> {
     async fn delete_targets(
         &mut self,
         targets: &'a [Expression],
-        detach: bool,
+        deletion: Deletion,
         row: &mut Row,
     ) -> Result<()> {
         for target in targets {
@@ -394,11 +396,16 @@ impl<'a, 'g> Writer<'a, 'g> {
             };
             for element in elements {
                 let entity = element.to_entity().with_span(target.span)?;
-                let detaches = detach && !entity.table.is_edge();
+                let detaches = deletion.detach && !entity.table.is_edge();
                 let (table, key) = (&entity.table, &entity.key);
+                let may_be_cascaded =
+                    self.has_cascaded && (table.is_edge() || table.owner.is_some());
+                let is_changed = self.changes.insert(entity.get_id(), None).is_some();
+                let row_exists = entity.row.get().is_some() && !is_changed && !may_be_cascaded;
+                let deletion = Deletion { detach: detaches, row_exists, ..deletion };
                 let existed = match &mut self.spill {
-                    Some(spill) => spill.delete_row(self.graph, table, key, detaches).await?,
-                    None => self.graph.delete_row(table, key, detaches).await?,
+                    Some(spill) => spill.delete_row(self.graph, table, key, deletion).await?,
+                    None => self.graph.apply_deletion(table, key, deletion).await?,
                 };
                 if detaches && !existed {
                     // An earlier `DELETE` of the node has left its edges.
@@ -409,7 +416,6 @@ impl<'a, 'g> Writer<'a, 'g> {
                 self.has_cascaded |= cascades;
                 self.state.scheduler.add_work_and_yield(if cascades { 256 } else { 16 }).await;
                 self.reservation.grow(WRITE_BYTES + entity.key.len())?;
-                self.changes.insert(entity.get_id(), None);
             }
         }
         Ok(())

@@ -37,3 +37,34 @@ which `plan/job.rs` decides.
   end. A passed one is final, since such a statement creates nothing.
 - The first test resent the request while the answer was `write_in_progress`, and never ended: each resend after a conflict starts a new job.
   The Python client had the same loop for index builds. It now polls the job and raises its error.
+
+## Speed
+
+`clients/python/benchmarks/measure_results.py`: 1 M rows, 4 threads, a directory store in memory, no LTO, a machine at a load of 80 to 100.
+The builds ran one after the other, not alternately, and the middle one also has other changes to the commit path.
+
+| Statement | Before jobs | First version | Without the repeated lookups |
+|---|--:|--:|--:|
+| `DELETE` in 100 commits | 12.5 to 13.6 s | 9.5 to 10.8 s | 3.4 to 3.7 s |
+| `DELETE` as a job, after the first try | Refused | 5.7 to 6.8 s | 2.0 to 2.3 s |
+| The same with `as_job` | | 5.4 to 6.0 s | 1.8 to 2.1 s |
+| `SET` as a job | Refused | 3.9 to 5.4 s | 3.7 to 4.5 s |
+| `DETACH DELETE` of 300,000 nodes with two edges and an index, one run | | 25 s | 14 s |
+
+The profile of the first version was point lookups and insertions into the row cache: a deletion asked whether the row that its scan had
+just returned existed, and the counts asked again. A detached node's edges were probed by the prefetch, before the listing, and by the
+constraint check. These changes were measured only together.
+
+`DETACH DELETE` remains slow: each node opens a scan of each edge tree, over all the job's runs. Merging the sorted node keys with one scan of each
+tree would remove that, and is not built.
+
+One run beside a client that commits every 10 ms (3.3 ms median, 8 ms slowest alone), during a `SET` of 1 M rows:
+
+| The commits write | Median | Slowest |
+|---|--:|--:|
+| Another table | 3.2 ms | 8 ms |
+| The same table | 3.0 ms | 273 ms |
+| The same table, with `as_job` | 3.1 ms | 11 ms |
+
+The 273 ms are about the length of the first try in the committer. A lower row limit for that try would shorten it, but would turn statements that now never
+conflict into jobs that can.

@@ -26,3 +26,8 @@ Only the last row of each group was built. The others were rejected on the argum
 Arrow readers take the end of the input between two messages for the end of the stream. So every chunk ends with the four
 marker bytes of the next message, and a cut between chunks is an error in pyarrow and arrow-rs. `arrow-ipc` 60 cannot write
 metadata on a batch, so the encoder rebuilds that header.
+
+## Results
+
+`docs/streams.md` has the figures. `read_arrow` of 1 M rows took 1.5 to 1.7 s through JSON pages, and takes 0.4 to 0.5 s. A stream of 2 GB raised
+the server's resident memory by 33 MiB, in one run. Both formats take the same time, which suggests that the query's one task limits them, not the encoding.

@@ -8,17 +8,20 @@ use mimalloc::sys::{mi_option_arena_purge_immediate_size, mi_option_arena_reserv
 use mimalloc::{Arena, ReserveOptions};
 
 /// The allocator maps this much before `main` starts.
-pub(crate) const FIRST_ARENA_BYTES: u64 = 1 << 30;
+const FIRST_ARENA_BYTES: u64 = 1 << 30;
 
-/// Gives the allocator arenas for the block cache and three sevenths of the other memory. A block
-/// that does not fit them goes back to the system as soon as it is freed. See
-/// `journal/memory-budget.md`.
+/// Returns the size of a server's arenas: its block cache and three sevenths of the other memory.
+pub(crate) fn compute_arena_bytes(memory_bytes: u64, cache_bytes: u64) -> u64 {
+    FIRST_ARENA_BYTES.max(cache_bytes + (memory_bytes - cache_bytes) / 7 * 3)
+}
+
+/// Gives the allocator its arenas. A block that does not fit them goes back to the system as soon
+/// as it is freed. See `journal/memory-budget.md`.
 pub(crate) fn limit_retained_memory(memory_bytes: u64, cache_bytes: u64) {
-    let arena_bytes = cache_bytes + (memory_bytes - cache_bytes) / 7 * 3;
     if memory_bytes < 2 * FIRST_ARENA_BYTES {
         release_large_blocks_immediately();
     }
-    let added_bytes = arena_bytes.saturating_sub(FIRST_ARENA_BYTES) as usize;
+    let added_bytes = (compute_arena_bytes(memory_bytes, cache_bytes) - FIRST_ARENA_BYTES) as usize;
     let options = ReserveOptions { commit: true, ..ReserveOptions::default() };
     if added_bytes < Arena::min_size() || Arena::reserve_from_os(added_bytes, options).is_some() {
         mimalloc::option_set(mi_option_arena_reserve, 0);

@@ -4,7 +4,7 @@ use rustix::process::{Resource, getrlimit};
 use sysinfo::{MemoryRefreshKind, ProcessRefreshKind, ProcessesToUpdate, System};
 use zograph::{DEFAULT_CACHE_BYTES, Error, ErrorCode, compute_default_memory_bytes};
 
-use crate::allocator::FIRST_ARENA_BYTES;
+use crate::allocator::compute_arena_bytes;
 
 /// The least `--memory-mib`.
 pub(crate) const MIN_MEMORY_MIB: i64 = 512;
@@ -40,7 +40,7 @@ fn read_system_limit() -> Option<u64> {
 
 /// Returns how much more this process can allocate, with a margin for what is reserved but not yet
 /// allocated. Without `/proc` there is no limit.
-pub(crate) fn measure_headroom(memory_bytes: u64) -> usize {
+pub(crate) fn measure_headroom(memory_bytes: u64, cache_bytes: u64) -> usize {
     let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
     let read_bytes = |name: &str| {
         let line = status.lines().find_map(|line| line.strip_prefix(name))?;
@@ -50,12 +50,31 @@ pub(crate) fn measure_headroom(memory_bytes: u64) -> usize {
     else {
         return usize::MAX;
     };
-    // The data segment includes the free part of the arenas, so only its last part says anything.
-    let is_data_full = getrlimit(Resource::Data).current.is_some_and(|limit| {
-        data_bytes + limit.saturating_sub(FIRST_ARENA_BYTES).min(limit / 2) / 3 > limit
-    });
-    let headroom_bytes = (memory_bytes / 8 * 7).saturating_sub(resident_bytes);
-    if is_data_full { 0 } else { headroom_bytes as usize }
+    let data_limit = getrlimit(Resource::Data).current;
+    MemoryPlan { memory_bytes, cache_bytes }.compute_headroom(
+        resident_bytes,
+        data_bytes,
+        data_limit,
+    )
+}
+
+impl MemoryPlan {
+    fn compute_headroom(
+        &self,
+        resident_bytes: u64,
+        data_bytes: u64,
+        data_limit: Option<u64>,
+    ) -> usize {
+        let Self { memory_bytes, cache_bytes } = *self;
+        // The data segment includes the free part of the arenas, so only the remainder says anything.
+        let arena_bytes = compute_arena_bytes(memory_bytes, cache_bytes);
+        let is_data_full = data_limit.is_some_and(|limit| {
+            let remainder = if limit > arena_bytes { limit - arena_bytes } else { limit / 2 };
+            data_bytes + remainder / 3 > limit
+        });
+        let max_resident_bytes = memory_bytes - (memory_bytes - cache_bytes) / 7;
+        if is_data_full { 0 } else { max_resident_bytes.saturating_sub(resident_bytes) as usize }
+    }
 }
 
 /// Resolves `--memory-mib` and `--cache-mib` for a process that can get `limit_bytes`.
@@ -92,6 +111,20 @@ pub(crate) fn plan_memory(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn full_arenas_leave_headroom_beside_any_cache() {
+        for (cache_mib, resident_mib, data_mib, expected_mib) in [
+            (256, 1024, 1200, 768),
+            (256, 1900, 1200, 0),
+            (256, 1024, 1750, 0),
+            (1600, 1792, 1900, 192),
+        ] {
+            let plan = MemoryPlan { memory_bytes: 2 << 30, cache_bytes: cache_mib << 20 };
+            let headroom = plan.compute_headroom(resident_mib << 20, data_mib << 20, Some(2 << 30));
+            assert_eq!(headroom >> 20, expected_mib);
+        }
+    }
 
     #[test]
     fn the_memory_follows_the_limit_and_the_cache_unless_it_is_chosen() {

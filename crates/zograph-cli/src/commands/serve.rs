@@ -145,7 +145,9 @@ pub(super) async fn run_server(arguments: ServeArguments) -> Result<()> {
         () = &mut stop_signal => return Ok(()),
     };
     if let Some(memory_bytes) = memory_bytes {
-        server.get_memory().set_headroom_source(move || measure_headroom(memory_bytes));
+        server
+            .get_memory()
+            .set_headroom_source(move || measure_headroom(memory_bytes, cache_bytes));
     }
     let memory_mib = memory_bytes.map(|bytes| bytes >> 20);
     let (url, store_url) = (server.get_url(), arguments.store_arguments.get_store_url());

@@ -29,6 +29,7 @@ pub(crate) struct QueueEntry<'a> {
 }
 
 impl RunQueue {
+    /// With a `thread_count` of `usize::MAX`, the entry neither waits nor makes another wait.
     pub(crate) fn add_entry(&self, thread_count: usize) -> QueueEntry<'_> {
         let mut state = self.0.lock();
         state.next_position += 1;
@@ -39,6 +40,9 @@ impl RunQueue {
 impl QueueEntry<'_> {
     /// Returns whether the evaluation may run now. If not, `waker` is woken when it may.
     pub(crate) fn request_thread(&self, waker: &Waker) -> bool {
+        if self.thread_count == usize::MAX {
+            return true;
+        }
         let runnable = &mut self.queue.0.lock().runnable;
         runnable.entry(self.position).or_insert_with(|| waker.clone());
         runnable.range(..self.position).nth(self.thread_count - 1).is_none()

@@ -28,5 +28,17 @@ The test runs 64 clients for 15 s on virtual time, each with another delay.
 | The winner's read is sometimes slow enough to see the next version, and takes the next turn. The next loser keeps the front of the queue | 1 |
 | Every loser of such a turn keeps the front, since the winner's conflict may arrive first | 0 |
 
-These are runs of one seed. The cost is latency: a conflict is answered after up to 96 turns, and a contended success one client round
+These are runs of one seed. Other seeds still starved a client: one flag said whether a winner was retrying, any conflict cleared
+it, and a loser whose turn that winner then took went to the back.
+
+| Version | Seeds with a client without a win | Seeds in which one had over three times the mean |
+|---|--:|--:|
+| The flag | 7 of 80 | 0 |
+| Losers of a turn that timed out keep the front too. The guess was wrong again | The same 7 | 0 |
+| Count the released clients whose try has not arrived, and mark each displaced attempt when it is sequenced | 0 of 200 | 10 |
+| **The same, and in a taken turn hold the last winner until the displaced loser has arrived** | 0 of 200 | 2 |
+
+Seeds 77 and 184 are the two: the clients have no identity, so a winner's late conflict can still pass for a displaced loser's.
+
+The cost is latency: a conflict is answered after up to 96 turns, and a contended success one client round
 trip later. The rate of wins is still one per commit latency, and the committer evaluates two tries per win instead of 64.

@@ -20,8 +20,9 @@ const PUBLICATION_PUT_COUNT: u32 = 20;
 #[derive(Default)]
 pub(super) struct Fairness {
     turns: Turns<oneshot::Sender<()>>,
-    /// The sequenced attempts whose reply waits for a turn, each with the time of its eviction.
-    contenders: BTreeMap<AttemptId, (GuardCheck, Instant)>,
+    /// The sequenced attempts whose reply waits for a turn, each with whether it is displaced and
+    /// the time of its eviction.
+    contenders: BTreeMap<AttemptId, (GuardCheck, bool, Instant)>,
 }
 
 impl Committer {
@@ -32,15 +33,18 @@ impl Committer {
         }
         let (mut fairness, deadline) =
             (self.fairness.lock(), self.compute_deadline(PUBLICATION_PUT_COUNT));
+        let mut is_displaced = false;
         let contended = guards.iter().find(|guard| match guard.holds {
             true => is_commit && fairness.turns.use_turn(guard.row, deadline),
             false => {
-                fairness.turns.record_conflict(guard.row);
+                is_displaced = fairness.turns.record_conflict(guard.row);
                 true
             }
         });
         if let Some(guard) = contended {
-            fairness.contenders.insert(id, (*guard, Instant::now() + EVALUATION_TIMEOUT));
+            fairness
+                .contenders
+                .insert(id, (*guard, is_displaced, Instant::now() + EVALUATION_TIMEOUT));
         }
     }
 
@@ -48,7 +52,8 @@ impl Committer {
     pub(super) async fn wait_for_turn(&self, id: AttemptId, write_id: &str) {
         let receiver = {
             let mut fairness = self.fairness.lock();
-            let Some(&(GuardCheck { row, holds }, _)) = fairness.contenders.get(&id) else {
+            let Some(&(GuardCheck { row, holds }, is_displaced, _)) = fairness.contenders.get(&id)
+            else {
                 return;
             };
             let ((waiter, receiver), deadline) =
@@ -57,7 +62,7 @@ impl Committer {
                 fairness.contenders.remove(&id);
                 fairness.turns.add_winner(row, waiter, deadline);
             } else {
-                fairness.turns.add_loser(row, write_id, waiter, deadline);
+                fairness.turns.add_loser(row, write_id, is_displaced, waiter, deadline);
             }
             receiver
         };
@@ -73,7 +78,7 @@ impl Committer {
         let (mut fairness, now) = (self.fairness.lock(), Instant::now());
         fairness.turns.end_unused_turns(now, self.compute_deadline(TURN_PUT_COUNT));
         // Those that came through the store never ask for their turn.
-        fairness.contenders.retain(|_, (_, eviction_time)| now < *eviction_time);
+        fairness.contenders.retain(|_, (.., eviction_time)| now < *eviction_time);
     }
 
     fn compute_deadline(&self, put_count: u32) -> Instant {

@@ -19,13 +19,11 @@ struct Contention<Waiter> {
     /// Each write ID with the waiters of its copies.
     losers: VecDeque<(String, Vec<Waiter>)>,
     winners: Vec<Waiter>,
-    /// A winner is released, and no guard of the row has failed since.
-    is_winner_retrying: bool,
-    /// That winner may have read the next version and taken the turn of a loser that is yet to
-    /// arrive, so the losers of this turn keep the front of the queue.
+    /// The released winners and losers whose next try is not sequenced.
+    retrying_count: usize,
+    /// Another of them than the loser whose turn it was may have won, so the losers of this turn
+    /// keep the front of the queue.
     is_turn_taken: bool,
-    /// The conflicts of taken turns that are not yet published. The next turn may start before that.
-    displaced_count: usize,
     /// When the present turn ends unused.
     deadline: Instant,
     release_count: usize,
@@ -43,7 +41,7 @@ impl<Waiter> Default for Turns<Waiter> {
 impl<Waiter> Contention<Waiter> {
     fn start_turn(&mut self, release_count: usize, deadline: Instant) {
         (self.release_count, self.deadline) = (release_count, deadline);
-        self.losers.drain(..release_count.min(self.losers.len()));
+        self.retrying_count += self.losers.drain(..release_count.min(self.losers.len())).len();
     }
 }
 
@@ -53,27 +51,25 @@ impl<Waiter> Turns<Waiter> {
         &mut self,
         row: u64,
         write_id: &str,
+        is_displaced: bool,
         waiter: Waiter,
         deadline: Instant,
     ) {
-        let Some(Contention { losers, displaced_count, .. }) = self.0.get_mut(&row) else {
+        let Some(Contention { losers, .. }) = self.0.get_mut(&row) else {
             let (losers, winners) = Default::default();
             self.0.insert(
                 row,
                 Contention {
                     losers,
                     winners,
-                    is_winner_retrying: false,
+                    retrying_count: 0,
                     is_turn_taken: false,
-                    displaced_count: 0,
                     deadline,
                     release_count: 1,
                 },
             );
             return;
         };
-        let is_displaced = *displaced_count > 0;
-        *displaced_count -= usize::from(is_displaced);
         if let Some((_, waiters)) = losers.iter_mut().find(|(other, _)| other == write_id) {
             waiters.push(waiter);
         } else if is_displaced && losers.len() < MAX_QUEUED_LOSERS {
@@ -87,18 +83,27 @@ impl<Waiter> Turns<Waiter> {
     /// Returns whether the row is contended.
     pub(super) fn use_turn(&mut self, row: u64, deadline: Instant) -> bool {
         let Some(contention) = self.0.get_mut(&row) else { return false };
-        contention.is_turn_taken = contention.is_winner_retrying;
-        contention.is_winner_retrying = !std::mem::take(&mut contention.winners).is_empty();
+        contention.retrying_count = contention.retrying_count.saturating_sub(1);
+        contention.is_turn_taken = contention.retrying_count > 0;
+        // In a taken turn, the conflict of a winner would pass for that of a displaced loser.
+        if !contention.is_turn_taken || contention.winners.len() > 1 {
+            contention.retrying_count += std::mem::take(&mut contention.winners).len();
+        }
         contention.deadline = deadline;
         true
     }
 
-    /// Records that a conflict on a guard of `row` is sequenced.
-    pub(super) fn record_conflict(&mut self, row: u64) {
-        self.0.entry(row).and_modify(|contention| {
-            contention.displaced_count += usize::from(contention.is_turn_taken);
-            contention.is_winner_retrying = false;
-        });
+    /// Records that a conflict on a guard of `row` is sequenced. Returns whether it is displaced:
+    /// its client may have lost its own turn.
+    pub(super) fn record_conflict(&mut self, row: u64) -> bool {
+        let Some(contention) = self.0.get_mut(&row) else { return false };
+        contention.retrying_count = contention.retrying_count.saturating_sub(1);
+        let is_displaced = contention.is_turn_taken;
+        if is_displaced && contention.retrying_count == 0 {
+            contention.is_turn_taken = false;
+            contention.retrying_count = std::mem::take(&mut contention.winners).len();
+        }
+        is_displaced
     }
 
     /// Takes a published commit, and starts the turn of the first loser.
@@ -119,7 +124,7 @@ impl<Waiter> Turns<Waiter> {
                 return true;
             }
             let has_losers = !contention.losers.is_empty();
-            contention.winners.clear();
+            contention.retrying_count = std::mem::take(&mut contention.winners).len();
             contention
                 .start_turn(contention.release_count.saturating_mul(RELEASE_GROWTH), deadline);
             has_losers

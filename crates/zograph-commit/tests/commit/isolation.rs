@@ -216,7 +216,14 @@ async fn unpublished_rows_are_bounded_while_the_store_is_down() -> Result<()> {
 
 #[tokio::test(start_paused = true)]
 async fn every_client_of_a_guarded_row_wins_in_turn() -> Result<()> {
-    let cluster = start_cluster(NodeOptions::default()).await?;
+    for seed in [11, 3, 6, 22, 42, 67, 73, 80] {
+        check_turns(Cluster::start(seed, Profile::S3, 4, true, NodeOptions::default()).await?)
+            .await?;
+    }
+    Ok(())
+}
+
+async fn check_turns(cluster: Cluster) -> Result<()> {
     let deadline = Instant::now() + Duration::from_secs(15);
     let run_client = async |index: usize| {
         let (branch, mut win_count) = (cluster.get_main(index % 4)?, 0);

@@ -11,6 +11,9 @@ use super::{Adjacency, Codebook, NULL_INDEX, Vector};
 use crate::catalog::Catalog;
 use crate::value::{Entity, Value};
 
+/// The rows of all tables of a graph. The difference of an ID and a greater one is then out of bounds.
+pub(super) const MAX_ROW_COUNT: usize = (NULL_INDEX / 2) as usize;
+
 /// The loaded arrays of one table.
 #[derive(Clone, Default)]
 pub(super) struct TableArrays {
@@ -48,7 +51,8 @@ impl ColumnarGraph {
             tables[table] = (std::mem::replace(&mut next_id, end), arrays);
         }
         let catalog = Arc::clone(catalog);
-        (next_id < NULL_INDEX / 2).then(|| Arc::new(Self { catalog, tables, ends, node_count }))
+        (next_id as usize <= MAX_ROW_COUNT)
+            .then(|| Arc::new(Self { catalog, tables, ends, node_count }))
     }
 
     pub(crate) fn create_empty(catalog: &Arc<Catalog>) -> Arc<Self> {

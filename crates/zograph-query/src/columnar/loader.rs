@@ -16,7 +16,7 @@ use zograph_table::{KeyRange, Layer, MemoryClass, Memtable, Reservation};
 use super::adjacency::KeyIndex;
 use super::cache::{ArrayKey, ArrayKind, ColumnCache, Reserved};
 use super::decoder::ColumnBuilder;
-use super::graph::TableArrays;
+use super::graph::{MAX_ROW_COUNT, TableArrays};
 use super::parts::{KeyOutput, TableScan};
 use super::{
     Adjacency, ChunkReader, ColumnarGraph, Requirements, Sender, TableRequirement, Workers,
@@ -229,7 +229,12 @@ impl Loader {
                     * estimate_row_count(&self.snapshot, &self.catalog.tables[table])
             });
         let signature = self.compute_signature(requirements);
+        let row_counts = requirements
+            .0
+            .keys()
+            .map(|&it| estimate_row_count(&self.snapshot, &self.catalog.tables[it]));
         min_bytes.sum::<usize>() <= self.cache.budget.get_max_bytes(MemoryClass::Columns)
+            && row_counts.sum::<usize>() <= MAX_ROW_COUNT
             && !self.cache.update_records(|records| {
                 records
                     .oversized

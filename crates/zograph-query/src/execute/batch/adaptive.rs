@@ -20,7 +20,7 @@ use crate::error::{QueryError, Result};
 use crate::execute::{Execution, Row, Rows};
 use crate::plan::batch::{Program, Statistics, compile_program};
 use crate::plan::explain::OperatorProfile;
-use crate::plan::{Operator, Plan, Step};
+use crate::plan::{KeyAccess, KeyOrder, Operator, Plan, Step};
 
 /// A query with less work than this, about half a millisecond, never uses arrays.
 const MIN_WORK_UNITS: usize = 4_096;
@@ -31,6 +31,8 @@ const WORK_UNITS_PER_SCANNED_ROW: usize = 4;
 const WORK_UNITS_PER_MS: usize = 3_000;
 /// The work after which a table that does not fit in memory is read in parts: their read-ahead.
 const PARTS_WORK_UNITS: usize = 1 << 17;
+/// A row found through an index costs as much as 200 rows of a scan of arrays.
+const MIN_SCANNED_SELECTIVITY: f64 = 0.005;
 /// The vectors of a batch fit in the second-level cache.
 const BATCH_ROW_COUNT: usize = 2_048;
 
@@ -87,6 +89,9 @@ impl<'a> Execution<'a> {
                 AdaptiveRun { execution: self, context, branch_index, output, row_count: 0 };
             let candidate = match context.mode {
                 ExecutionMode::Batches(_) => run.create_candidate(),
+                _ if run.aggregates_index_range() && Box::pin(run.is_range_wide()).await => {
+                    run.create_candidate()
+                }
                 _ => match run.run_rows(true).await? {
                     None => return Ok(()),
                     candidate => candidate,
@@ -185,6 +190,37 @@ impl<'a> AdaptiveRun<'a> {
             operators.first().filter(|_| self.execution.compute_demand(operators) == usize::MAX);
         first.map_or(0, |operator| self.count_scanned_rows(&operator.step))
             * WORK_UNITS_PER_SCANNED_ROW
+    }
+
+    /// Returns whether the plan starts with a range of an index, and aggregates.
+    fn aggregates_index_range(&self) -> bool {
+        let is_range =
+            |it: &KeyAccess| matches!(it.order, KeyOrder::Index(_)) && it.equalities.is_empty();
+        let mut steps = self.get_operators().iter().map(|operator| &operator.step);
+        matches!(steps.next(), Some(Step::Scan { accesses, .. }) if accesses.iter().any(is_range))
+            && steps.any(|step| matches!(step, Step::Aggregate { .. }))
+    }
+
+    /// Returns whether cached arrays can replace the first index, and a sample of them shows that
+    /// a scan of them is faster.
+    async fn is_range_wide(&self) -> bool {
+        let Some(Operator { step: Step::Scan { slot, .. }, .. }) = self.get_operators().first()
+        else {
+            return false;
+        };
+        let Some(candidate) = self.create_candidate() else { return false };
+        let Candidate { loader, mut statistics, program, .. } = *candidate;
+        if !program.sampled_filters.iter().any(|it| it.0 == *slot)
+            || loader.estimate_build(&program.requirements).0 > 0
+        {
+            return false;
+        }
+        let Ok(Some(graph)) = loader.load_graph(&program.requirements).await else { return false };
+        let run = self.create_run(&loader, program);
+        run.measure_graph(&graph, &mut statistics).await;
+        let filters = run.program.sampled_filters.iter().filter(|it| it.0 == *slot);
+        filters.map(|(.., filter)| statistics.estimate_selectivity(filter)).product::<f64>()
+            >= MIN_SCANNED_SELECTIVITY
     }
 
     /// Returns the work without arrays after which `candidate` is worth its cost.

@@ -2,12 +2,10 @@
 //! the order of groups are those of the executor of single rows.
 
 use std::borrow::Cow;
-use std::hash::{BuildHasher, Hasher};
 use std::mem::ManuallyDrop;
 
 use async_fn_stream::try_fn_stream;
 use foldhash::HashSet;
-use foldhash::quality::RandomState;
 use futures::{StreamExt, TryStreamExt};
 use smallvec::SmallVec;
 use zograph_commit::ErrorCode;
@@ -15,20 +13,19 @@ use zograph_graph::ScalarType;
 
 use super::group::{Grouper, Interner, measure_table};
 use super::parallel::Source;
+use super::partition::{KeyHasher, Partition};
 use super::{Batch, BatchExecution, Batches};
-use crate::columnar::{Codebook, Scalars, Vector};
+use crate::columnar::{Scalars, Vector};
 use crate::error::{Result, WithSpan};
 use crate::function::aggregate::{Accumulator, AggregateFunction};
 use crate::memory::{Memory, Reservation};
 use crate::plan::batch::{Aggregation, WEIGHT};
 use crate::plan::{Aggregate, GroupOrder, Slot};
+use crate::value::Value;
 use crate::value::operators::create_overflow_error;
-use crate::value::{Value, hash_value};
 
-/// Fewer groups are not what exceeds the memory. There are at most 16 partitions, since each costs
-/// the time of the whole input.
+/// Fewer groups are not what exceeds the memory.
 const MIN_DIVIDED_GROUP_COUNT: usize = 1_024;
-const MAX_PARTITION_BITS: u32 = 4;
 
 /// The values that a `DISTINCT` aggregate has had.
 #[derive(Default)]
@@ -168,13 +165,6 @@ impl Aggregator<'_> {
     }
 }
 
-/// The groups whose hashes end in the `bit_count` bits of `suffix`.
-#[derive(Clone, Copy, Default)]
-struct Partition {
-    bit_count: u32,
-    suffix: u64,
-}
-
 impl<'a> BatchExecution<'a> {
     /// If the groups exceed the memory and may come in any order, it divides them into partitions,
     /// and reads `input` once for each.
@@ -185,11 +175,10 @@ impl<'a> BatchExecution<'a> {
         live: &'a [Slot],
     ) -> Batches<'a> {
         try_fn_stream(move |output| async move {
-            let (mut partitions, hasher) = (vec![Partition::default()], RandomState::default());
-            while let Some(partition @ Partition { bit_count, suffix }) = partitions.pop() {
-                let select = |batch: Batch| {
-                    self.select_partition(batch, &aggregation.keys, partition, &hasher)
-                };
+            let (mut partitions, mut hasher) =
+                (vec![Partition::default()], KeyHasher::new(&aggregation.keys));
+            while let Some(partition) = partitions.pop() {
+                let select = |batch: Batch| hasher.select_rows(batch, partition);
                 let (batches, mut group_count) = (input().map_ok(select).boxed(), 0);
                 let (groups, _reservation) =
                     match self.compute_groups(batches, aggregation, &mut group_count).await {
@@ -199,13 +188,9 @@ impl<'a> BatchExecution<'a> {
                                 ErrorCode::LimitExceeded | ErrorCode::Throttled
                             ) && aggregation.order == GroupOrder::Any
                                 && group_count >= MIN_DIVIDED_GROUP_COUNT
-                                && bit_count < MAX_PARTITION_BITS =>
+                                && let Some(parts) = partition.divide() =>
                         {
-                            let divide = |bits: u64| Partition {
-                                bit_count: bit_count + 2,
-                                suffix: bits << bit_count | suffix,
-                            };
-                            partitions.extend((0..4).map(divide));
+                            partitions.extend(parts);
                             continue;
                         }
                         result => result?,
@@ -221,35 +206,6 @@ impl<'a> BatchExecution<'a> {
             Ok(())
         })
         .boxed()
-    }
-
-    fn select_partition(
-        self,
-        batch: Batch,
-        keys: &[Slot],
-        partition: Partition,
-        hasher: &RandomState,
-    ) -> Batch {
-        if partition.bit_count == 0 {
-            return batch;
-        }
-        let vectors: Vec<_> = keys.iter().map(|&slot| &**batch.get_vector(slot)).collect();
-        vectors.iter().for_each(|vector| vector.prefetch_texts());
-        let is_selected = |&row: &u32| {
-            let mut hasher = hasher.build_hasher();
-            for vector in vectors.iter().filter(|vector| !vector.is_null(row as usize)) {
-                match vector {
-                    Vector::Coded(Codebook::Entities(_), ids) => {
-                        hasher.write_u32(ids[row as usize])
-                    }
-                    other => hash_value(&other.get_value(row as usize), &mut hasher),
-                }
-            }
-            hasher.finish() % (1 << partition.bit_count) == partition.suffix
-        };
-        let slots: Vec<_> = batch.vectors.iter().map(|(slot, _)| *slot).collect();
-        self.execution.state.scheduler.add_work(batch.length * keys.len() / 4);
-        batch.filter_rows(&(0..batch.length as u32).filter(is_selected).collect::<Vec<_>>(), &slots)
     }
 
     /// Returns the keys and the aggregates of the groups. Keeps `group_count` up to date.

@@ -10,6 +10,7 @@ mod join;
 mod kernels;
 mod nested;
 mod parallel;
+mod partition;
 mod rows;
 mod run;
 mod scan;

@@ -157,11 +157,14 @@ impl<'a> BatchExecution<'a> {
                     )?);
                     let (row_count, work_units) =
                         (progress.row_count.load(Relaxed), progress.work_units.load(Relaxed));
-                    let affordable_rows = (MORSEL_WORK_UNITS * row_count)
-                        .checked_div(work_units)
-                        .unwrap_or(usize::MAX);
-                    morsel_rows = affordable_rows
-                        .clamp(1, (2 * morsel_rows).min(MAX_MORSEL_BATCH_COUNT * batch_row_count));
+                    // Morsels grow only as far as the finished ones are a sample for them.
+                    if let Some(affordable_rows) =
+                        (MORSEL_WORK_UNITS * row_count).checked_div(work_units)
+                    {
+                        morsel_rows = affordable_rows
+                            .min(8 * row_count)
+                            .clamp(1, MAX_MORSEL_BATCH_COUNT * batch_row_count);
+                    }
                 }
                 let Some(mut batches) = morsels.pop_front() else { return Ok(()) };
                 while let Some((batch, _reservation)) = batches.try_next().await? {

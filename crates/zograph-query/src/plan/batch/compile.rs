@@ -14,6 +14,10 @@ use crate::parse::ast::Span;
 use crate::plan::{Branch, Expression, Kind, Operation, Operator, Plan, Slot, Step};
 use crate::types::Type;
 
+/// Each conjunct and each projected value is an operator, and their streams nest. A larger query
+/// keeps its form, which has no limit on those.
+const MAX_OPERATOR_COUNT: usize = 400;
+
 /// What is known about the variables at one point of a program.
 #[derive(Clone, Default)]
 pub(super) struct Scope {
@@ -82,7 +86,7 @@ pub(crate) fn compile_program(
     let Compiler {
         builds, sampled_filters, operator_count, is_reordered, has_exact_errors, ..
     } = compiler;
-    (!requirements.0.is_empty()).then_some(Program {
+    (!requirements.0.is_empty() && operator_count <= MAX_OPERATOR_COUNT).then_some(Program {
         operators,
         builds,
         requirements,
@@ -144,7 +148,7 @@ impl Compiler<'_> {
                 self.add_row_operator(operator, index, &mut steps)?;
             }
         }
-        Some(steps)
+        (steps.len() <= MAX_OPERATOR_COUNT).then_some(steps)
     }
 
     /// Leaves the operator at `index` to the executor of single rows.
@@ -227,7 +231,7 @@ impl Compiler<'_> {
     pub(super) fn compile_nested(&mut self, operators: &[Operator]) -> Option<BatchOperators> {
         let mut steps = Vec::new();
         operators.iter().try_for_each(|operator| self.compile_operator(operator, &mut steps))?;
-        Some(steps)
+        (steps.len() <= MAX_OPERATOR_COUNT).then_some(steps)
     }
 
     fn compile_operator(&mut self, operator: &Operator, steps: &mut BatchOperators) -> Option<()> {

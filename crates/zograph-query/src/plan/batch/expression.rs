@@ -11,7 +11,7 @@ use crate::function::{Function, Implementation};
 use crate::parse::ast::{BinaryOperator, Span, SubqueryKind};
 use crate::plan::{Expression, Kind, Operation, Query, Slot};
 use crate::types::Type;
-use crate::value::Coercion;
+use crate::value::{Coercion, Value};
 
 #[derive(Clone)]
 pub(crate) struct VectorExpression {
@@ -130,6 +130,20 @@ fn is_leaf(expression: &Expression) -> bool {
         || expression.get_slot_property().is_some()
 }
 
+/// Returns a copy of `expression` in which only the types of the operands remain.
+fn copy_operation(expression: &Expression) -> Expression {
+    let Expression { kind, operands, value_type, span } = expression;
+    let copy_type = |it: &Expression| {
+        Expression::new(Kind::Literal(Value::Null), Vec::new(), it.value_type.clone(), it.span)
+    };
+    Expression::new(
+        kind.clone(),
+        operands.iter().map(copy_type).collect(),
+        value_type.clone(),
+        *span,
+    )
+}
+
 /// The values that a row needs for one expression.
 #[derive(Default)]
 struct RowInputs {
@@ -234,7 +248,7 @@ impl Compiler<'_> {
                 VectorKind::Binary(*operator, operands[0].select_coercion(&operands[1]))
             }
             _ if can_read_row(operation, operands) => return self.compile_for_rows(expression),
-            _ => VectorKind::Strict(expression.clone()),
+            _ => VectorKind::Strict(copy_operation(expression)),
         };
         let mut operands = self.compile_expressions(operands)?;
         for operand in operands.iter_mut().filter(|_| uses_only_keys(operation)) {
@@ -263,20 +277,18 @@ impl Compiler<'_> {
         let (subject, mut remainder) = expression.operands.split_at(has_subject.into());
         let mut operands = Vec::new();
         for &value_count in value_counts {
-            let create_test = |value: &Expression| match subject.first() {
-                Some(subject) => {
-                    let pair = vec![subject.clone(), value.clone()];
-                    Expression::from_operation(
-                        Operation::Binary(BinaryOperator::Equal),
-                        pair,
-                        Type::Boolean,
-                        value.span,
-                    )
-                }
-                None => value.clone(),
-            };
-            let tests: Vec<_> = remainder[..value_count].iter().map(create_test).collect();
-            let mut tests = self.compile_expressions(&tests)?;
+            let mut tests = self.compile_expressions(&remainder[..value_count])?;
+            for (subject, (test, value)) in
+                subject.iter().cycle().zip(tests.iter_mut().zip(remainder))
+            {
+                let kind =
+                    VectorKind::Binary(BinaryOperator::Equal, subject.select_coercion(value));
+                *test = VectorExpression::new(
+                    kind,
+                    vec![self.compile_expression(subject)?, test.clone()],
+                    value.span,
+                );
+            }
             operands.push(match value_count {
                 1 => tests.pop()?,
                 _ => VectorExpression::new(

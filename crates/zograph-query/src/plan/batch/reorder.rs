@@ -260,13 +260,13 @@ impl Compiler<'_> {
             self.is_reordered = true;
             self.has_exact_errors &=
                 graph.filters.iter().all(|(filter, _)| self.is_uniqueness_test(filter));
-            for (filter, _) in graph.filters.iter().filter(|(filter, _)| !filter.has_subquery()) {
-                if let [slot] = filter.inputs[..]
-                    && let Some(node) =
-                        graph.nodes.iter().find(|node| node.slot == slot && !node.is_input)
-                {
-                    self.sampled_filters.push((slot, node.tables.clone(), filter.clone()));
-                }
+        }
+        for (filter, _) in graph.filters.iter().filter(|(filter, _)| !filter.has_subquery()) {
+            if let [slot] = filter.inputs[..]
+                && let Some(node) =
+                    graph.nodes.iter().find(|node| node.slot == slot && !node.is_input)
+            {
+                self.sampled_filters.push((slot, node.tables.clone(), filter.clone()));
             }
         }
         // A table scan evaluates the other filters for rows that an index would have left out.

@@ -50,7 +50,7 @@ impl Statistics {
         }
     }
 
-    pub(super) fn estimate_selectivity(&self, filter: &VectorExpression) -> f64 {
+    pub(crate) fn estimate_selectivity(&self, filter: &VectorExpression) -> f64 {
         use BinaryOperator::{Equal, In, NotEqual};
         self.selectivities.get(&identify_filter(filter)).copied().unwrap_or(match filter.kind {
             VectorKind::Binary(Equal | In, _) | VectorKind::SameEntity { is_negated: false } => {

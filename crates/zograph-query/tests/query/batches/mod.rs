@@ -111,6 +111,20 @@ async fn a_query_changes_to_batches_only_after_much_work_and_repeats_no_row() {
 }
 
 #[tokio::test]
+async fn only_a_wide_range_of_an_index_is_replaced_by_cached_arrays() {
+    let script = "CREATE NODE TABLE N(id INT64 PRIMARY KEY, v INT64); CREATE INDEX ON N(v);
+        UNWIND range(0, 4999) AS i CREATE (:N {id: i, v: i * 7 % 5000});";
+    let mut session = Session::create(script).await;
+    session.set_batch_mode(ExecutionMode::Adaptive);
+    session.get_rows("MATCH (n:N) RETURN sum(n.v), max(n.id)").await;
+    for (bound, uses_batches) in [(4_995, false), (4_800, true)] {
+        let text = format!("MATCH (n:N) WHERE n.v >= {bound} RETURN count(*)");
+        assert_eq!(session.get_rows(&text).await, json!([[5_000 - bound]]));
+        assert_eq!(!session.list_batch_operators(&text).await.is_empty(), uses_batches, "{text}");
+    }
+}
+
+#[tokio::test]
 async fn one_hop_from_a_key_builds_no_adjacency_lists() {
     let mut session = create_large_graph(ExecutionMode::Batches(64)).await;
     let text = "MATCH (:N {id: 7})<-[:E]-(a) RETURN a.v, count(*)";
@@ -210,6 +224,35 @@ async fn groups_that_exceed_the_memory_are_computed_in_partitions() {
         let expected = session.get_rows(&text).await;
         session.limits.memory_bytes = 3 << 20;
         assert_eq!(json!(session.run_in_batches(&text).await.unwrap()), expected, "{text}");
+    }
+}
+
+#[tokio::test]
+async fn the_deepest_and_the_widest_queries_run() {
+    let script =
+        "CREATE NODE TABLE N(id INT64 PRIMARY KEY); UNWIND range(1, 50) AS i CREATE (:N {id: i});";
+    let mut session = Session::create(script).await;
+    let nest = |prefix: &str, suffix: &str, count| {
+        format!("{}n.id{}", prefix.repeat(count), suffix.repeat(count))
+    };
+    let list_items =
+        |count| (0..count).map(|it| format!("n.id + {it} AS x{it}")).collect::<Vec<_>>().join(", ");
+    let clauses = [
+        (format!("RETURN {}", nest("", " + 1", 120)), true),
+        (format!("RETURN {}", nest("abs(", ")", 60)), true),
+        (format!("RETURN {}", nest("CASE n.id WHEN 0 THEN 0 ELSE ", " END", 60)), true),
+        (format!("RETURN {}", list_items(390)), true),
+        (format!("RETURN {}", list_items(2_500)), false),
+        (format!("WHERE {} RETURN count(*)", vec!["n.id <> 7"; 3_500].join(" AND ")), false),
+    ];
+    for (clause, uses_batches) in clauses {
+        let text = format!("MATCH (n:N) {clause}");
+        assert_ne!(session.get_rows(&text).await, json!([]));
+        assert_eq!(
+            !session.list_batch_operators(&text).await.is_empty(),
+            uses_batches,
+            "{text:.80}"
+        );
     }
 }
 

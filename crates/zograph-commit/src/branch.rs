@@ -4,6 +4,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use tokio::time::{sleep, timeout};
 use zograph_store::{Runtime, Store};
 use zograph_table::FileNamer;
@@ -127,6 +128,36 @@ impl Branch {
     {
         self.retry_read(|| async {
             reader(self.check_live(self.0.reader.resolve_snapshot(version).await?)?).await
+        })
+        .await
+    }
+
+    /// Like [`read`](Self::read) of the latest version, for a cheap `reader`. It starts `reader` on the
+    /// state in memory while the head is being read, so that cold blocks add no round trip. If the
+    /// branch has advanced, it runs `reader` again.
+    pub async fn read_speculatively<T, F>(&self, reader: impl Fn(Snapshot) -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        self.retry_read(|| async {
+            let Some(known) = self.0.view.get_published().filter(|it| it.snapshot.is_live()) else {
+                return reader(self.check_live(self.0.reader.resolve_snapshot(None).await?)?).await;
+            };
+            let (position, guard) = (known.snapshot.position(), &self.0.heads.guard);
+            let confirm = async {
+                match self.0.reader.resolve_snapshot(None).await {
+                    Ok(latest)
+                        if latest.position() == position && guard.is_trusted(&known.head) =>
+                    {
+                        Ok(())
+                    }
+                    latest => Err(latest),
+                }
+            };
+            match futures::try_join!(confirm, reader(known.snapshot).map(Ok)) {
+                Ok(((), result)) => result,
+                Err(latest) => reader(self.check_live(latest?)?).await,
+            }
         })
         .await
     }

@@ -136,6 +136,17 @@ struct Cursors {
 }
 
 impl ReadRequest {
+    /// Whether running the request twice costs much less than a get from the store.
+    fn is_small(&self) -> bool {
+        let row_counts = self.requests.iter().map(|operation| match operation {
+            ReadOperation::Get { .. } => 1,
+            ReadOperation::Edges { limit, .. } | ReadOperation::Scan { limit, .. } => {
+                limit.unwrap_or(DEFAULT_ROW_PAGE_LENGTH)
+            }
+        });
+        row_counts.fold(0, usize::saturating_add) <= DEFAULT_ROW_PAGE_LENGTH
+    }
+
     fn decode_cursors(&self, database_id: DatabaseId) -> Result<Cursors> {
         let positions =
             self.requests.iter().map(|it| it.decode_position(database_id, &self.branch));
@@ -200,7 +211,10 @@ impl Database {
         }
         let (version, cursors) = self.resolve_read(&request).await?;
         let read_snapshot = |snapshot| read_json_pages(&request, &cursors, snapshot);
-        branch.read(version, read_snapshot).await
+        match version.is_none() && request.is_small() {
+            true => Box::pin(branch.read_speculatively(read_snapshot)).await,
+            false => branch.read(version, read_snapshot).await,
+        }
     }
 
     /// Returns the version that `request` states, if any, and where each of its operations starts.

@@ -159,6 +159,17 @@ impl TableStore {
         }
     }
 
+    /// Whether the cache shows that `run` has been read recently. It makes no request.
+    pub fn has_cached_index(&self, run: &Run) -> bool {
+        let cache = &self.0.cache;
+        let manifest = match &run.0.manifest {
+            ManifestLocation::Inline(manifest) => Some(manifest.clone()),
+            ManifestLocation::Stored(file, extent) => cache.peek::<Manifest>(*file, extent),
+        };
+        let mut fragments = manifest.iter().flat_map(|it| &it.entries).map(|it| &it.fragment);
+        fragments.any(|fragment| cache.contains(fragment.file, &fragment.index_extent))
+    }
+
     pub(crate) fn load_index(&self, fragment: &Fragment) -> Load<FragmentIndex> {
         let extent = fragment.index_extent;
         let is_small = fragment.get_stored_bytes() <= self.0.options.whole_read_bytes;

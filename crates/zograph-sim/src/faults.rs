@@ -12,7 +12,7 @@ use crate::environment::{
 };
 use crate::workload::BRANCHES;
 
-/// A fault with a start and an end. Most aim at a committer.
+/// A fault with a start and an end. Most aim at a committer or a follower.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Episode {
     Crash,
@@ -169,7 +169,13 @@ impl FaultInjector {
         let (cluster, random) = (&self.cluster, self.random());
         let committer =
             cluster.find_committer(random.choose_item(&[BRANCHES[0], BRANCHES[0], BRANCHES[1]]));
-        let index = committer.filter(|_| random.sample_bool(0.8));
+        let followers = cluster.list_followers();
+        let index = if !followers.is_empty() && random.sample_bool(0.5) {
+            cluster.simulator.count_events(format!("follower_episode/{episode:?}"), 1);
+            Some(random.choose_item(&followers))
+        } else {
+            committer.filter(|_| random.sample_bool(0.8))
+        };
         let index = index.unwrap_or_else(|| random.sample_index(cluster.count_servers()));
         let server = cluster.get_server(index);
         tracing::info!(?episode, index, "episode");

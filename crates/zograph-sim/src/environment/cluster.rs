@@ -113,6 +113,16 @@ impl Cluster {
         })?
     }
 
+    /// Returns the indexes of the servers that consider themselves a follower of some branch.
+    pub fn list_followers(&self) -> Vec<usize> {
+        let is_follower = |&index: &usize| {
+            let server = self.get_server(index);
+            !self.simulator.has_crashed(server.process)
+                && !server.database.node().get_statistics().followed_branches.is_empty()
+        };
+        (0..self.count_servers()).filter(is_follower).collect()
+    }
+
     /// Replaces server `index` by a new process with the same address and empty caches.
     pub fn restart_server(&self, index: usize) {
         self.simulator.crash_process(self.get_server(index).process);

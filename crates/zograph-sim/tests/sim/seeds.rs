@@ -66,6 +66,8 @@ fn every_promise_holds_and_every_rare_path_runs() {
     let jobs =
         ["Compact/Ok", "Collect/deleted_files", "Backup/Ok", "Backup/Killed", "raised_retention"];
     let events = events.chain(jobs.map(|job| format!("job/{job}")));
+    let episodes = ["Crash", "Pause", "GracefulRestart", "Partition", "StoreCutoff"];
+    let events = events.chain(episodes.map(|episode| format!("follower_episode/{episode}")));
     let cases = [
         "index_read/Account",
         "index_read/Link",

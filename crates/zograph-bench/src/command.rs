@@ -5,7 +5,8 @@ use anyhow::Result;
 use crate::check::{CheckOptions, run_check};
 use crate::report::Report;
 use crate::scenarios::{
-    branches, bulk, cold_start, commits, compaction, day, naive, neighbours, read_mix, reads,
+    active_branches, branches, bulk, cold_start, commits, compaction, day, naive, neighbours,
+    read_mix, reads,
 };
 use crate::versions;
 
@@ -43,6 +44,8 @@ enum Command {
     Idle(branches::IdleOptions),
     /// Forks of `main` and merges into it, under commits.
     Branches(branches::BranchesOptions),
+    /// Commits and reads on many of a larger number of branches at once.
+    ActiveBranches(active_branches::ActiveBranchesOptions),
     /// Bulk loads under commits.
     Load(bulk::LoadOptions),
     /// The first import of the whole graph, then a full compaction.
@@ -74,6 +77,7 @@ impl Arguments {
             Command::History(options) => cold_start::run_history(options).await,
             Command::Idle(options) => branches::run_idle(options).await,
             Command::Branches(options) => branches::run_branches(options).await,
+            Command::ActiveBranches(options) => active_branches::run_active_branches(options).await,
             Command::Load(options) => bulk::run_load(options).await,
             Command::Import(options) => bulk::run_import(options).await,
             Command::Compaction(options) => compaction::run_compaction(options).await,

@@ -1,5 +1,6 @@
 //! One module per benchmark, and the steps that they share.
 
+pub(crate) mod active_branches;
 pub(crate) mod branches;
 pub(crate) mod bulk;
 pub(crate) mod cold_start;

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
+use super::admission::{DelayFilter, Demand, ReadLimit};
 use crate::FollowerInfo;
 use crate::flow::SenderId;
 use crate::peer::{Applicant, FollowerReport, Roster, scale_timeout};
@@ -16,8 +17,10 @@ use crate::peer::{Applicant, FollowerReport, Roster, scale_timeout};
 const MAX_FOLLOWER_COUNT: usize = 32;
 /// A branch with few writes gets followers once this many processes read it.
 const MIN_READER_COUNT: usize = 4;
-/// About one core. The measured load shows neither refused reads nor those that wait for a load.
-const READS_PER_FOLLOWER: u64 = 3000;
+/// About one core. The measured load does not show the reads that wait for a load.
+const READS_PER_FOLLOWER: f64 = 3000.0;
+/// While some host has no follower, reads are spread further, to use its network link too.
+const READS_PER_HOST: f64 = 1000.0;
 const WITNESS_COUNT: usize = 3;
 
 /// A follower without a heartbeat for this long is replaced.
@@ -33,13 +36,22 @@ struct Member {
     last_report: Instant,
 }
 
+struct Peer {
+    applicant: Applicant,
+    last_call: Instant,
+    call_delay: DelayFilter,
+}
+
 pub(super) struct Appointments {
+    pub(super) read_limit: ReadLimit,
+    start: Instant,
     committer_host: String,
     revision: (u64, u64),
     /// The standby first.
     members: Vec<Member>,
-    /// Each with the time of its last call.
-    peers: BTreeMap<SenderId, (Applicant, Instant)>,
+    peers: BTreeMap<SenderId, Peer>,
+    /// The followers that reads need, besides the standby.
+    reading_count: f64,
     next_review: Instant,
     reader_count: usize,
     reads_per_s: u64,
@@ -57,13 +69,14 @@ fn get_host(address: &str) -> &str {
 }
 
 impl Appointments {
-    /// Starts with the `inherited` followers of the previous epoch, whose caches are warm.
+    /// Starts with the limit of the `previous` epoch, and its followers, whose caches are warm.
     pub(super) fn new(
         epoch_sequence: u64,
         committer_address: &str,
-        inherited: &[FollowerInfo],
+        previous: &Roster,
         now: Instant,
     ) -> Self {
+        let inherited = &previous.followers;
         let members = inherited.iter().filter(|info| info.address != committer_address);
         let create_member = |info: &FollowerInfo| Member {
             info: info.clone(),
@@ -72,6 +85,9 @@ impl Appointments {
         };
         let get_end = |has_demand| if has_demand { now + DEMAND_PERIOD } else { now };
         Self {
+            read_limit: ReadLimit::new(inherited.first().map(|_| previous.max_reads_per_s), now),
+            start: now,
+            reading_count: inherited.len().saturating_sub(1) as f64,
             committer_host: get_host(committer_address).to_owned(),
             revision: (epoch_sequence, 0),
             members: members.map(create_member).collect(),
@@ -103,8 +119,12 @@ impl Appointments {
     pub(super) fn record_applicant(&mut self, applicant: Applicant, now: Instant) {
         self.review_roster(now);
         let (address, rate) = (applicant.address.clone(), applicant.reads_per_s);
-        let previous = self.peers.insert(applicant.id, (applicant, now));
-        let previous_rate = previous.map_or(0, |(old, _)| old.reads_per_s);
+        let previous = self.peers.get(&applicant.id);
+        let previous_rate = previous.map_or(0, |peer| peer.applicant.reads_per_s);
+        let mut call_delay = previous.map_or(DelayFilter::new(now), |peer| peer.call_delay);
+        let delay_us = ((now - self.start).as_micros() as i64).wrapping_sub(applicant.send_time_us);
+        self.read_limit.record_call(call_delay.extract_queue_delay(delay_us, now));
+        self.peers.insert(applicant.id, Peer { applicant, last_call: now, call_delay });
         self.reads_per_s =
             (self.reads_per_s + u64::from(rate)).saturating_sub(previous_rate.into());
         if rate > 0 {
@@ -155,13 +175,24 @@ impl Appointments {
         }
         self.revision.1 += 1;
         let followers = self.members.iter().map(|member| member.info.clone()).collect();
-        Roster { revision: self.revision, version, reads_per_s: self.reads_per_s, followers }
+        Roster {
+            revision: self.revision,
+            version,
+            reads_per_s: self.reads_per_s,
+            sender_count: self.peers.len() as u32,
+            max_reads_per_s: self.read_limit.get_reads_per_s(self.peers.len()),
+            followers,
+        }
+    }
+
+    fn list_candidates(&self) -> impl Iterator<Item = &str> + Clone {
+        self.peers.values().filter_map(|peer| peer.applicant.address.as_deref())
     }
 
     /// The processes that share the least with the committer and the standby.
     pub(super) fn list_witnesses(&self, standby_address: &str) -> Vec<String> {
-        let addresses = self.peers.values().filter_map(|(peer, _)| peer.address.as_deref());
-        let others = addresses.chain(self.members.iter().map(|it| it.info.address.as_str()));
+        let others =
+            self.list_candidates().chain(self.members.iter().map(|it| it.info.address.as_str()));
         let others = others.filter(|address| *address != standby_address);
         let standby_host = get_host(standby_address);
         let mut hosts = BTreeSet::from([standby_host, &self.committer_host]);
@@ -180,10 +211,22 @@ impl Appointments {
             return;
         }
         self.next_review = now + PEER_TIMEOUT / 8;
-        self.peers.retain(|_, (_, last_call)| now - *last_call < PEER_TIMEOUT);
-        let rates = self.peers.values().map(|(peer, _)| u64::from(peer.reads_per_s));
+        self.peers.retain(|_, peer| now - peer.last_call < PEER_TIMEOUT);
+        let rates = self.peers.values().map(|peer| u64::from(peer.applicant.reads_per_s));
         self.reader_count = rates.clone().filter(|rate| *rate > 0).count();
         self.reads_per_s = rates.sum();
+        let demand = Demand {
+            reads_per_s: self.reads_per_s as f64,
+            sender_count: self.peers.len(),
+            pending_count: self
+                .peers
+                .values()
+                .map(|it| f64::from(it.applicant.pending_read_count))
+                .sum(),
+            millicores: self.members.iter().map(|it| f64::from(it.info.load_millicores)).sum(),
+        };
+        self.read_limit.review_limit(demand, now);
+        self.review_reading_count();
         let required_count = self.count_required(now);
         if required_count == 0 {
             self.members.clear();
@@ -196,17 +239,34 @@ impl Appointments {
         }
     }
 
-    fn count_required(&self, now: Instant) -> usize {
-        if now >= self.busy_until {
-            return 0;
-        }
+    /// Moves `reading_count` towards the demand. It grows by one at a time, because a new follower
+    /// costs a connection from every sender, and has a high load until its cache is warm.
+    fn review_reading_count(&mut self) {
         let reporting = self.members.iter().filter(|member| member.target_millicores > 0);
         let load: f64 = reporting
             .map(|it| f64::from(it.info.load_millicores) / f64::from(it.target_millicores))
             .sum();
-        let reading_count = (load.ceil() as usize)
-            .max(self.reads_per_s.div_ceil(READS_PER_FOLLOWER) as usize)
-            .max(usize::from(now < self.read_until));
+        let admitted_per_s =
+            self.read_limit.get_reads_per_s(self.peers.len()).min(self.reads_per_s as f64);
+        let hosts = self.list_candidates().map(get_host).filter(|it| *it != self.committer_host);
+        let free_host_count = BTreeSet::from_iter(hosts).len().saturating_sub(1) as f64;
+        let for_rate = (admitted_per_s / READS_PER_FOLLOWER)
+            .max(free_host_count.min((admitted_per_s / READS_PER_HOST).round()));
+        let step = match self.read_limit.is_congested {
+            _ if for_rate > self.reading_count => 1.0,
+            // More followers would only add to the work of busy machines.
+            true => 0.0,
+            false => 0.5,
+        };
+        self.reading_count = load.max(for_rate).min(self.reading_count + step);
+    }
+
+    fn count_required(&self, now: Instant) -> usize {
+        if now >= self.busy_until {
+            return 0;
+        }
+        let reading_count =
+            (self.reading_count.ceil() as usize).max((now < self.read_until).into());
         reading_count.saturating_add(1).min(MAX_FOLLOWER_COUNT)
     }
 
@@ -225,9 +285,10 @@ impl Appointments {
             (self.is_committer_host(address), hosts.filter(|it| *it == get_host(address)).count())
         };
         let rank = compute_rank(address);
-        let mut candidates = self.peers.values().filter_map(|(peer, _)| peer.address.as_deref());
         self.members.is_empty()
-            || !candidates.any(|other| compute_rank(other) < rank && !self.is_member(other))
+            || !self
+                .list_candidates()
+                .any(|other| compute_rank(other) < rank && !self.is_member(other))
     }
 }
 
@@ -245,7 +306,10 @@ mod tests {
         for step in 0..seconds * 16 {
             *now += Duration::from_secs(1) / 16;
             let address = Some(format!("https://host{}:{}", step % 16 / 4, step % 4));
-            let applicant = Applicant { id: SenderId(step % 16), address, reads_per_s: 1 };
+            let id = SenderId(step % 16);
+            let send_time_us = (*now - appointments.start).as_micros() as i64;
+            let applicant =
+                Applicant { id, address, reads_per_s: 1, pending_read_count: 0, send_time_us };
             appointments.record_applicant(applicant, *now);
             let followers = appointments.build_roster(1, *now).followers;
             let serving_count = followers.iter().filter(|it| it.serves_reads).count() as u32;
@@ -266,7 +330,7 @@ mod tests {
     #[test]
     fn the_roster_follows_the_load_and_spreads_over_the_other_hosts() {
         let mut now = Instant::now();
-        let mut appointments = Appointments::new(1, "https://host0:9", &[], now);
+        let mut appointments = Appointments::new(1, "https://host0:9", &Roster::default(), now);
         for (seconds, load, expected_count) in [(15, 100, 2), (3, 4500, 6), (45, 100, 2)] {
             let roster = run_readers(&mut appointments, &mut now, seconds, load);
             assert_eq!(roster.followers.len(), expected_count, "{roster:?}");

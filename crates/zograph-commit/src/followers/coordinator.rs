@@ -50,18 +50,14 @@ impl Coordinator {
                 let address = self.heads.scope.context.options.address.as_deref().unwrap_or("");
                 let roster = self.peers.find_roster(super::MAX_ROSTER_AGE).unwrap_or_default();
                 State {
-                    appointments: Appointments::new(
-                        epoch.sequence,
-                        address,
-                        &roster.followers,
-                        now,
-                    ),
+                    appointments: Appointments::new(epoch.sequence, address, &roster, now),
                     progress: ProgressMonitor::new(version, now),
                     version,
                 }
             })
         });
         state.version = version;
+        state.appointments.read_limit.record_store_latency(self.heads.get_last_read_latency(), now);
         if state.progress.record_sample((sequence, version), has_pending_requests, now) {
             state.appointments.record_demand(now);
         }

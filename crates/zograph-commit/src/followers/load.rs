@@ -23,7 +23,7 @@ pub(crate) struct LoadMeter {
 
 /// The load at which a follower with `thread_count` threads still answers without a queue.
 pub(super) fn compute_target_millicores(thread_count: usize) -> u32 {
-    (thread_count as u32 * 250).max(400)
+    (thread_count as u32 * 350).max(400)
 }
 
 impl LoadMeter {

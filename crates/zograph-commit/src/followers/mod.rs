@@ -9,8 +9,10 @@
 //! client, after a head read, so one that is stale, cut off or dismissed gives no stale answer. The
 //! first follower is the standby, whose takeover is the ordinary swap.
 
+mod admission;
 mod appointments;
 mod coordinator;
+mod demand;
 mod follower;
 mod load;
 mod prefetch;
@@ -25,6 +27,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
 use coordinator::Coordinator;
+use demand::Activity;
 use load::LoadMeter;
 
 use crate::context::BranchScope;
@@ -32,9 +35,7 @@ use crate::format::{Epoch, Head, Role};
 use crate::heads::{Coalescer, HeadTracker, POLL_INTERVAL};
 use crate::log::View;
 use crate::observable::Observable;
-use crate::peer::{
-    Applicant, BASE_TIMEOUT, PeerClient, PeerRequest, PeerResponse, Roster, scale_timeout,
-};
+use crate::peer::{BASE_TIMEOUT, PeerClient, PeerRequest, PeerResponse, Roster, scale_timeout};
 use crate::routing::Router;
 use crate::{FollowerInfo, Lane, Result};
 
@@ -55,26 +56,6 @@ pub struct BranchRoles {
     pub committer_address: Option<String>,
     /// The standby first; `None` if the committer does not answer this process.
     pub followers: Option<Vec<FollowerInfo>>,
-}
-
-#[derive(Default)]
-struct Activity {
-    last_roster_request: Option<Instant>,
-    last_read: Option<Instant>,
-    /// The reads since `last_roster_request`, and the rate before it.
-    read_count: u32,
-    previous_reads_per_s: u32,
-    /// This process is no candidate until then.
-    unavailable_until: Option<Instant>,
-}
-
-impl Activity {
-    fn estimate_reads_per_s(&self) -> u32 {
-        match self.last_read.is_some_and(|time| time.elapsed() < ROSTER_INTERVAL * 2) {
-            true => self.previous_reads_per_s.max(self.read_count).max(1),
-            false => 0,
-        }
-    }
 }
 
 /// One process's part in the followers of one branch.
@@ -130,26 +111,6 @@ impl Followers {
             && self.activity.lock().unavailable_until.is_none_or(|end| Instant::now() > end)
     }
 
-    /// Records a read or a write of this process, and asks for the roster if that is due.
-    pub(crate) fn record_request(self: &Arc<Self>, is_read: bool) {
-        if self.scope.context.options.transport.is_none() {
-            return;
-        }
-        let (now, mut activity) = (Instant::now(), self.activity.lock());
-        if is_read {
-            (activity.last_read, activity.read_count) = (Some(now), activity.read_count + 1);
-        }
-        if activity.last_roster_request.is_none_or(|time| now - time >= ROSTER_INTERVAL) {
-            let elapsed = activity.last_roster_request.replace(now).map(|time| now - time);
-            let elapsed_s = elapsed.unwrap_or(ROSTER_INTERVAL).as_secs_f64();
-            activity.previous_reads_per_s =
-                (f64::from(std::mem::take(&mut activity.read_count)) / elapsed_s) as u32;
-            drop(activity);
-            let followers = self.clone();
-            self.scope.runtime().spawn(async move { followers.refresh_roster().await }).detach();
-        }
-    }
-
     /// Asks the committer for the roster, unless that was done a moment ago.
     pub(crate) async fn refresh_roster(self: &Arc<Self>) {
         let requests = &self.roster_requests;
@@ -172,6 +133,7 @@ impl Followers {
             if head.role == (Role::Vacant { is_contended: false }) {
                 let revision = (head.epoch.sequence, u64::MAX);
                 self.peers.record_roster(Roster { revision, ..Roster::default() });
+                self.claim_role_if_throttled(head);
                 break;
             }
             if self.peers.find_roster(MAX_ROSTER_AGE).is_none_or(|it| it.followers.is_empty())
@@ -192,8 +154,10 @@ impl Followers {
     }
 
     async fn request_roster(&self, head: &Head) -> Option<Roster> {
-        if let Some(committer) = self.router.role.find_committer(head.epoch).await {
-            return Some(self.coordinator.answer_applicant(&committer, None));
+        let committer = self.router.role.find_committer(head.epoch).await;
+        let mut applicant = self.activity.lock().describe_applicant(self.scope.get_sender_id());
+        if let Some(committer) = committer {
+            return Some(self.coordinator.answer_applicant(&committer, Some(applicant)));
         }
         if !self.peers.has_remote_committer(head) {
             return None;
@@ -201,12 +165,7 @@ impl Followers {
         let context = &self.scope.context;
         let is_candidate =
             self.is_available() && (self.is_following() || context.read_quota.has_follower_slot());
-        let reads_per_s = self.activity.lock().estimate_reads_per_s();
-        let applicant = Applicant {
-            id: self.scope.get_sender_id(),
-            address: context.options.address.clone().filter(|_| is_candidate),
-            reads_per_s,
-        };
+        applicant.address = context.options.address.clone().filter(|_| is_candidate);
         let call = self.peers.call_committer(head, PeerRequest::ReadRoster(applicant));
         match timeout(ROSTER_TIMEOUT, call).await.ok()??.ok()? {
             PeerResponse::Roster(roster, _) => Some(roster),

@@ -17,7 +17,7 @@ pub(crate) use detector::{
     scale_timeout,
 };
 pub(crate) use publication::EpochWatch;
-pub(crate) use roster::{Applicant, FollowerReport, Roster, StandbyBriefing};
+pub(crate) use roster::{Applicant, FollowerReport, ReadRate, Roster, StandbyBriefing};
 pub(crate) use standby_client::SUBSCRIPTION_DURATION;
 
 use crate::flow::{Credit, Demand, SenderId, SizeClass};
@@ -108,6 +108,8 @@ pub(crate) enum PeerResponse {
         answer: ReadAnswer,
         /// Whether the key's reads should be spread over more followers.
         is_hot: bool,
+        /// The follower hears of a new limit sooner than the sender does.
+        limit: ReadRate,
     },
     NotFollower,
 }

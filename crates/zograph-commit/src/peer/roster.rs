@@ -14,8 +14,15 @@ pub(crate) struct Roster {
     pub(crate) version: u64,
     /// The reads that all processes receive, including those that they refuse.
     pub(crate) reads_per_s: u64,
+    /// The processes that use the branch.
+    pub(crate) sender_count: u32,
+    /// The reads that all processes together may admit.
+    pub(crate) max_reads_per_s: f64,
     pub(crate) followers: Vec<FollowerInfo>,
 }
+
+/// The `revision` and the `max_reads_per_s` of a roster.
+pub(crate) type ReadRate = ((u64, u64), f64);
 
 /// How a process that asks for the roster describes itself.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -25,6 +32,10 @@ pub(crate) struct Applicant {
     pub(crate) address: Option<String>,
     /// At least 1 if it has read the branch recently.
     pub(crate) reads_per_s: u32,
+    /// Its short reads that wait for a follower.
+    pub(crate) pending_read_count: u32,
+    /// The time of the call on a monotonic clock of the process, in microseconds.
+    pub(crate) send_time_us: i64,
 }
 
 /// What a follower tells the committer when it asks for a heartbeat.

@@ -26,10 +26,10 @@ use crate::{Counter, Error, ErrorCode, Lane, Result};
 /// A read goes to at most this many followers that are overloaded or have a fault.
 const MAX_TRY_COUNT: usize = 3;
 
-/// The time between the pings of a follower whose answer is late.
+/// The least time between the pings of a follower whose answer is late.
 const PING_INTERVAL: Duration = scale_timeout(50);
 
-/// A follower that has refused a read gets none for this long.
+/// A follower that has refused a read gets none of its kind for this long.
 const OVERLOAD_SUSPENSION: Duration = scale_timeout(50);
 
 /// A process that no follower has answered for this long in one epoch is cut off, since a takeover and a new
@@ -61,7 +61,8 @@ pub struct ReadRoute {
 struct Link {
     detector: FailureDetector,
     last_ping: Option<Instant>,
-    overloaded_until: Option<Instant>,
+    /// For short reads, and for those that may be long.
+    overloaded_until: [Option<Instant>; 2],
 }
 
 /// The newest epoch in which no follower answered.
@@ -76,6 +77,8 @@ pub(super) struct Forwarder {
     links: Mutex<BTreeMap<String, Link>>,
     hot_keys: Mutex<HotKeys>,
     outage: Mutex<Option<Outage>>,
+    /// The arrival and the latency of the last two answers to short reads.
+    recent_answers: Mutex<[Option<(Instant, Duration)>; 2]>,
 }
 
 enum Outcome {
@@ -93,12 +96,28 @@ impl Forwarder {
             return update(link, Instant::now());
         }
         let detector = FailureDetector::new(Observer::Reader);
-        let link = Link { detector, last_ping: None, overloaded_until: None };
+        let link = Link { detector, last_ping: None, overloaded_until: [None; 2] };
         update(links.entry(address.to_owned()).or_insert(link), Instant::now())
     }
 
     fn has_failed(&self, address: &str) -> bool {
-        self.update_link(address, |link, now| link.detector.get_health(now) == Health::Failed)
+        let min_silence = self.get_ping_interval() * 2;
+        self.update_link(address, |Link { detector, .. }, now| {
+            detector.get_health(now) == Health::Failed && detector.get_silence(now) >= min_silence
+        })
+    }
+
+    /// While all answers are slow, the cause is a queue, which pings and resent reads would lengthen.
+    fn get_ping_interval(&self) -> Duration {
+        let answers = *self.recent_answers.lock();
+        let latencies = answers.map(|answer| {
+            answer
+                .filter(|(time, _)| time.elapsed() < BASE_TIMEOUT * 5)
+                .unzip()
+                .1
+                .unwrap_or_default()
+        });
+        PING_INTERVAL.max(latencies[0].min(latencies[1]) * 3 / 2)
     }
 
     fn remove_unlisted_links(&self, roster: &Roster) {
@@ -123,11 +142,18 @@ impl Reader {
             return None;
         }
         self.followers.record_request(true);
-        let roster = self.find_roster().await?;
+        let roster = match self.find_roster().await {
+            Ok(roster) => roster?,
+            Err(error) => return Some(Err(error)),
+        };
+        if !self.followers.admit_read().await {
+            return Some(Err(self.refuse_read()));
+        }
         let route = ReadRoute {
             affinity: choose_affinity(&roster, route.version, route.affinity),
             ..route
         };
+        let _pending = (!route.may_be_long).then(|| self.followers.track_pending_read());
         let exchange = self.exchange_read(roster, route, encode_payload()?);
         let result = Box::pin(self.scope.limit_read_time(async { Ok(exchange.await) })).await;
         result.unwrap_or_else(|error| Some(Err(error)))
@@ -135,22 +161,44 @@ impl Reader {
 
     /// Returns a roster that has followers. An empty one is trusted only briefly, because the
     /// alternative is to load the branch.
-    async fn find_roster(&self) -> Option<Arc<Roster>> {
+    async fn find_roster(&self) -> Result<Option<Arc<Roster>>> {
         let find_followers =
             || self.peers.find_roster(MAX_ROSTER_AGE).filter(|roster| !roster.followers.is_empty());
-        let stored = self.heads.get_latest()?;
         if let Some(roster) = find_followers() {
-            return Some(roster);
+            return Ok(Some(roster));
         }
-        let max_age =
-            if self.view.get_published().is_some() { BASE_TIMEOUT } else { Duration::ZERO };
-        let is_current = |roster: Arc<Roster>| roster.revision.0 == stored.head.epoch.sequence;
-        if !self.peers.find_roster(max_age).is_some_and(is_current)
-            && self.peers.can_reach_committer(&stored.head)
-        {
+        let is_loaded = self.view.get_published().is_some();
+        let mut latest = self.heads.get_latest();
+        if !is_loaded && latest.as_ref().is_none_or(|it| !self.peers.has_route(&it.head)) {
+            latest = Box::pin(self.heads.read_recent_head(BASE_TIMEOUT)).await?;
+            if let Some(stored) = latest.clone().filter(|it| !self.peers.has_route(&it.head)) {
+                // The load overlaps the head read that the local read makes next.
+                let view = self.view.clone();
+                self.scope
+                    .runtime()
+                    .spawn(async move { drop(view.catch_up(stored).await) })
+                    .detach();
+            }
+        }
+        let Some(stored) = latest else { return Ok(None) };
+        let max_age = if is_loaded { BASE_TIMEOUT } else { Duration::ZERO };
+        let is_current = |head: &Head, max_age| {
+            self.peers.find_roster(max_age).is_some_and(|it| it.revision.0 == head.epoch.sequence)
+        };
+        if !is_current(&stored.head, max_age) && self.peers.can_reach_committer(&stored.head) {
             Box::pin(self.followers.refresh_roster()).await;
         }
-        find_followers()
+        if !is_loaded
+            && self.peers.has_remote_committer(&stored.head)
+            && !is_current(&stored.head, MAX_ROSTER_AGE)
+        {
+            // A local read would wait for a successor too, and then hundreds would load the branch.
+            Box::pin(self.peers.read_published_head()).await?;
+            if self.heads.get_latest().is_some_and(|it| it.head.epoch != stored.head.epoch) {
+                Box::pin(self.followers.clone().await_new_roster()).await;
+            }
+        }
+        Ok(find_followers())
     }
 
     async fn exchange_read(
@@ -241,7 +289,8 @@ impl Reader {
                 self.ping_follower(head, address, POLL_INTERVAL);
                 continue;
             }
-            let is_suspended = |link: &mut Link, now| link.overloaded_until > Some(now);
+            let class = usize::from(route.may_be_long);
+            let is_suspended = |link: &mut Link, now| link.overloaded_until[class] > Some(now);
             if forwarder.update_link(address, is_suspended) {
                 overload_count += 1;
                 continue;
@@ -258,7 +307,7 @@ impl Reader {
                 Some(ReadAnswer::Fault) => fault_count += 1,
                 Some(ReadAnswer::Overloaded) => {
                     let suspend = |link: &mut Link, now| {
-                        link.overloaded_until = Some(now + OVERLOAD_SUSPENSION);
+                        link.overloaded_until[class] = Some(now + OVERLOAD_SUSPENSION);
                     };
                     forwarder.update_link(address, suspend);
                     overload_count += 1;
@@ -281,7 +330,7 @@ impl Reader {
     fn refuse_read(&self) -> Error {
         self.scope.increment_counter(Counter::RefusedReads);
         let name = self.scope.name().as_str();
-        Error::new(ErrorCode::Throttled, format!("the followers of branch {name:?} are overloaded"))
+        Error::new(ErrorCode::Throttled, format!("branch {name:?} has too many reads"))
     }
 
     /// Returns `None` if the follower at `address` has failed.
@@ -294,13 +343,14 @@ impl Reader {
     ) -> Option<ReadAnswer> {
         let start = Instant::now();
         let watch = async {
-            sleep(PING_INTERVAL).await;
+            sleep(self.forwarder.get_ping_interval()).await;
             while !self.forwarder.has_failed(address) {
                 if !route.may_be_long && start.elapsed() > SHORT_READ_TIMEOUT {
                     return Some(ReadAnswer::Fault);
                 }
-                self.ping_follower(head, address, PING_INTERVAL);
-                sleep(PING_INTERVAL / 2).await;
+                let interval = self.forwarder.get_ping_interval();
+                self.ping_follower(head, address, interval);
+                sleep(interval / 2).await;
             }
             None
         };
@@ -310,7 +360,12 @@ impl Reader {
             response = self.call_follower(head, address, request) => response?,
             answer = watch => return answer,
         };
-        let PeerResponse::Read { answer, is_hot } = response else { return None };
+        let PeerResponse::Read { answer, is_hot, limit } = response else { return None };
+        self.followers.record_read_limit(limit);
+        if !route.may_be_long {
+            let answers = &mut *self.forwarder.recent_answers.lock();
+            *answers = [Some((Instant::now(), start.elapsed())), answers[0]];
+        }
         if is_hot {
             self.forwarder.hot_keys.lock().record_hot_key(route.affinity, Instant::now());
         }

@@ -44,6 +44,28 @@ struct Shared {
     read_keys: Mutex<BTreeSet<String>>,
     /// Precedes the ETag of every object.
     etag_prefix: Mutex<String>,
+    /// The link that all calls share, and the store's capacity for whole gets.
+    call_queue: Mutex<Option<Queue>>,
+    get_queue: Mutex<Option<Queue>>,
+}
+
+/// Serves one request per `interval`, in order.
+struct Queue {
+    interval: Duration,
+    end: Instant,
+}
+
+impl Queue {
+    fn new(rate_per_s: u32) -> Self {
+        Self { interval: Duration::from_secs(1) / rate_per_s, end: Instant::now() }
+    }
+
+    /// Returns the delay of a new request, unless it would exceed `max_delay`.
+    fn add_request(&mut self, max_delay: Duration) -> Option<Duration> {
+        let delay = Some(self.end - Instant::now()).filter(|delay| *delay <= max_delay)?;
+        self.end = Instant::now() + delay + self.interval;
+        Some(delay)
+    }
 }
 
 /// The conditional puts of all heads; a cluster that relies on it uses one branch.
@@ -177,6 +199,8 @@ impl Cluster {
             swaps: Mutex::default(),
             read_keys: Mutex::default(),
             etag_prefix: Mutex::default(),
+            call_queue: Mutex::default(),
+            get_queue: Mutex::default(),
         });
         for index in 0..node_count {
             let connection = Arc::new(Connection { shared: shared.clone(), index });
@@ -221,6 +245,16 @@ impl Cluster {
 
     pub(crate) fn partition_peers_into(&self, sides: impl IntoIterator<Item = Range<usize>>) {
         *self.0.partition_sides.lock() = sides.into_iter().collect();
+    }
+
+    /// Queues the calls of all nodes beyond `rate_per_s`.
+    pub(crate) fn limit_call_rate(&self, rate_per_s: u32) {
+        *self.0.call_queue.lock() = Some(Queue::new(rate_per_s));
+    }
+
+    /// Gives a 503 to the gets of whole objects beyond `rate_per_s`.
+    pub(crate) fn limit_get_rate(&self, rate_per_s: u32) {
+        *self.0.get_queue.lock() = Some(Queue::new(rate_per_s));
     }
 
     /// Gives a 409 to every conditional put that overlaps another before its effect: the worst
@@ -297,6 +331,10 @@ impl Backend for Connection {
     async fn get(&self, key: &str) -> Result<Object, StoreError> {
         let key = key.to_owned();
         self.delay(self.shared.describe_get(&key), async move |shared| {
+            if let Some(queue) = &mut *shared.get_queue.lock() {
+                let delay = queue.add_request(Duration::from_millis(100));
+                delay.ok_or_else(|| StoreError::unavailable("injected 503"))?;
+            }
             shared.read_keys.lock().insert(key.clone());
             let mut object = shared.objects.get(&key).await?;
             object.etag.0.insert_str(0, &shared.etag_prefix.lock());
@@ -384,6 +422,11 @@ impl Transport for Connection {
             sides.iter().any(|side| side.contains(&self.index) != side.contains(&target))
                 || [self.index, target].iter().any(|index| without_peers.contains(index))
         };
+        let enqueue = |queue: &mut Queue| queue.add_request(Duration::MAX);
+        let delay = self.shared.call_queue.lock().as_mut().and_then(enqueue);
+        if let Some(delay) = delay {
+            sleep(delay).await;
+        }
         if !is_cut_off() {
             let node = self.shared.nodes.lock()[target].clone();
             let response = node.handle_peer_request(request).await;

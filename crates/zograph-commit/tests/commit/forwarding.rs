@@ -20,7 +20,7 @@ const READER: usize = 11;
 
 /// Payloads are a key, with an optional `@VERSION`. A read of `stalled` never ends, and one of
 /// `throttled` finds the follower's memory in use.
-fn answer_read(node: Node, payload: Bytes) -> BoxFuture<'static, Result<Bytes>> {
+pub(crate) fn answer_read(node: Node, payload: Bytes) -> BoxFuture<'static, Result<Bytes>> {
     async move {
         let text = String::from_utf8_lossy(&payload);
         let (key, version) = text.split_once('@').unwrap_or((&text, ""));

@@ -9,4 +9,5 @@ mod memory;
 mod names;
 mod overload;
 mod protocol;
+mod read_admission;
 mod transaction;

@@ -1,0 +1,123 @@
+//! Reads that exceed what the network or the store can carry.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use tokio::time::sleep;
+use zograph_commit::{Counter, ErrorCode, NodeOptions, ReadRoute, Result};
+use zograph_emulator::Profile;
+
+use crate::cluster::{Cluster, create_write, run_increments};
+use crate::forwarding::answer_read;
+
+const TICK: Duration = Duration::from_millis(10);
+
+async fn start_cluster(node_count: usize) -> Result<Cluster> {
+    let cluster = Cluster::start(7, Profile::S3, node_count, true, NodeOptions::default()).await?;
+    (0..node_count).for_each(|index| cluster.get_node(index).set_read_handler(answer_read));
+    cluster.get_main(0)?.write(create_write("first", "fill large 1 120000")).await?;
+    sleep(Duration::from_secs(10)).await;
+    Ok(cluster)
+}
+
+/// Reads for one second through the first `node_count` nodes in turn, as a server does. Returns the
+/// number of answers; every other read was refused.
+async fn offer_reads(cluster: &Cluster, node_count: usize, rate_per_s: usize) -> usize {
+    let mut reads = Vec::new();
+    for index in 0..rate_per_s {
+        if index % (rate_per_s / 100) == 0 {
+            sleep(TICK).await;
+        }
+        let node = cluster.get_node(index % node_count);
+        reads.push(cluster.runtime().spawn(async move {
+            let route = ReadRoute { affinity: index as u64, ..ReadRoute::default() };
+            let payload = Bytes::from("large0");
+            let branch = node.get_branch(zograph_commit::MAIN_BRANCH)?;
+            match branch.forward_read(route, || Some(payload.clone())).await {
+                Some(result) => result,
+                None => answer_read(node, payload).await,
+            }
+        }));
+    }
+    let errors = join_all(reads).await.into_iter().filter_map(Result::err);
+    rate_per_s - errors.inspect(|it| assert_eq!(it.code, ErrorCode::Throttled, "{it}")).count()
+}
+
+/// Returns the answers of each of `duration_s` seconds.
+async fn offer_steady_reads(
+    cluster: &Cluster,
+    node_count: usize,
+    rate_per_s: usize,
+    duration_s: u64,
+) -> Vec<usize> {
+    join_all((0..duration_s).map(|second| async move {
+        sleep(Duration::from_secs(second)).await;
+        offer_reads(cluster, node_count, rate_per_s).await
+    }))
+    .await
+}
+
+fn compute_p99(commits: &[(u64, Duration)]) -> Duration {
+    let mut latencies = Vec::from_iter(commits.iter().map(|(_, latency)| *latency));
+    latencies.sort_unstable();
+    latencies[latencies.len() * 99 / 100]
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_step_to_more_reads_than_the_network_carries_is_refused_and_commits_go_on() -> Result<()>
+{
+    const NODE_COUNT: usize = 100;
+    let cluster = start_cluster(NODE_COUNT).await?;
+    cluster.limit_call_rate(8000);
+    let alone = run_increments(&cluster, 0..NODE_COUNT, 200.0, 1000, 100).await?;
+    let (beside, answer_counts) = tokio::join!(
+        run_increments(&cluster, 0..NODE_COUNT, 200.0, 2000, 100),
+        offer_steady_reads(&cluster, NODE_COUNT, 12_000, 10),
+    );
+    let beside = beside?;
+    let p99s = [&alone[..], &beside[..600], &beside[600..]].map(compute_p99);
+    println!("{p99s:?} {answer_counts:?}");
+    assert!(p99s[1] < Duration::from_secs(1) && p99s[2] < p99s[0] * 3 / 2, "{p99s:?}");
+    assert!(answer_counts[3..].iter().all(|&count| count > 2000), "{answer_counts:?}");
+    let failures = [Counter::Takeovers, Counter::FailedForwards, Counter::SubmittedRequests];
+    assert_eq!(failures.map(|counter| cluster.sum_counter(counter)), [0; 3]);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_burst_through_one_of_many_senders_is_not_refused() -> Result<()> {
+    const NODE_COUNT: usize = 200;
+    let cluster = start_cluster(NODE_COUNT).await?;
+    let burst = async {
+        sleep(Duration::from_secs(4)).await;
+        let branch = cluster.get_main(NODE_COUNT - 1)?;
+        let read = |_| branch.forward_read(ReadRoute::default(), || Some("k0".into()));
+        join_all((0..500).map(read)).await.into_iter().flatten().collect::<Result<Vec<_>>>()
+    };
+    let (commits, answer_counts, burst) = tokio::join!(
+        run_increments(&cluster, 0..NODE_COUNT, 100.0, 600, 100),
+        offer_steady_reads(&cluster, NODE_COUNT, 1000, 6),
+        burst,
+    );
+    assert_eq!((commits?.len(), burst?.len(), answer_counts), (600, 500, vec![1000; 6]));
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn readers_of_an_idle_branch_start_a_committer_only_if_the_store_throttles_them() -> Result<()>
+{
+    const NODE_COUNT: usize = 40;
+    let cluster = start_cluster(NODE_COUNT).await?;
+    cluster.take_request_counts();
+    offer_steady_reads(&cluster, NODE_COUNT, 2000, 3).await;
+    assert_eq!(Vec::from_iter(cluster.take_request_counts().into_keys()), ["get"]);
+
+    cluster.limit_get_rate(1000);
+    offer_steady_reads(&cluster, NODE_COUNT, 2000, 5).await;
+    cluster.take_request_counts();
+    assert_eq!(offer_steady_reads(&cluster, NODE_COUNT, 2000, 2).await, [2000; 2]);
+    let get_count = cluster.take_request_counts()["get"];
+    assert!(get_count < 800, "{get_count} gets for 4,000 reads");
+    Ok(())
+}

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tokio::time::Instant;
+use zograph_table::TableStore;
 
 const WINDOW: Duration = Duration::from_millis(250);
 const BUCKET_COUNT: usize = 128;
@@ -13,8 +14,14 @@ const READ_OVERHEAD: Duration = Duration::from_micros(50);
 /// A key is spread over more followers if it takes this share of one follower's target load.
 const HOT_KEY_PERCENT: u64 = 15;
 
-#[derive(Default)]
+/// What it costs to fetch and decode a block, which happens in another task. Counting it also adds
+/// followers, and so cache, to a branch whose reads miss.
+const MISS_COST: Duration = Duration::from_micros(1500);
+
 pub(crate) struct LoadMeter {
+    tables: TableStore,
+    /// The misses of the process until `window_start`.
+    miss_count: u64,
     window_start: Option<Instant>,
     /// The microseconds of the present window, by affinity key.
     buckets: Vec<u64>,
@@ -27,6 +34,10 @@ pub(super) fn compute_target_millicores(thread_count: usize) -> u32 {
 }
 
 impl LoadMeter {
+    pub(super) fn new(tables: TableStore) -> Self {
+        Self { tables, miss_count: 0, window_start: None, buckets: Vec::new(), millicores: 0 }
+    }
+
     /// Records a read that took `cpu_time`, and returns whether its key is hot.
     pub(crate) fn record_read(
         &mut self,
@@ -55,7 +66,12 @@ impl LoadMeter {
     pub(super) fn get_millicores(&mut self, now: Instant) -> u32 {
         let elapsed = now - *self.window_start.get_or_insert(now);
         if elapsed >= WINDOW {
-            let microseconds: u64 = self.buckets.drain(..).sum();
+            let miss_count = self.tables.get_cache_statistics().miss_count;
+            let new_miss_count = miss_count - std::mem::replace(&mut self.miss_count, miss_count);
+            let read_us: u64 = self.buckets.drain(..).sum();
+            // Other branches and roles cause misses too, so they count only in proportion.
+            let microseconds =
+                read_us + (new_miss_count * MISS_COST.as_micros() as u64).min(read_us * 10);
             let millicores = microseconds / elapsed.as_millis() as u64;
             self.millicores = ((u64::from(self.millicores) * 2 + millicores) / 3) as u32;
             self.window_start = Some(now);

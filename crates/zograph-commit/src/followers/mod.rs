@@ -80,15 +80,15 @@ impl Followers {
         view: Arc<View>,
         router: Arc<Router>,
     ) -> Arc<Self> {
-        let (load, activity, roster_requests, is_following, followed_epoch) = Default::default();
+        let (activity, roster_requests, is_following, followed_epoch) = Default::default();
         Arc::new(Self {
             scope: heads.scope.clone(),
+            load: Mutex::new(LoadMeter::new(heads.scope.context.tables.clone())),
             coordinator: Coordinator::new(heads.clone(), peers.clone()),
             heads,
             peers,
             view,
             router,
-            load,
             activity,
             roster_requests,
             is_following,

@@ -380,6 +380,13 @@ impl Branch {
         self.0.reader.forward_read(route, encode_payload).await
     }
 
+    /// Runs `read`, which [`forward_read`](Self::forward_read) has left to this process, perhaps
+    /// because of an old head. Cancels it and returns `None` if its own head read shows that the
+    /// branch has become busy, so that the caller can forward it instead of loading the branch.
+    pub async fn run_unless_busy<T>(&self, read: impl Future<Output = T>) -> Option<T> {
+        self.0.reader.run_unless_busy(read).await
+    }
+
     /// Returns the present committer and its followers.
     pub async fn read_roles(&self) -> Result<BranchRoles> {
         self.0.scope.limit_read_time(self.0.followers.read_roles()).await

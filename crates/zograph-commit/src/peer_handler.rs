@@ -51,8 +51,10 @@ async fn answer_request(
             PeerResponse::NotFollower
         }
         PeerRequest::PingFollower => PeerResponse::Acknowledged,
-        PeerRequest::Read { affinity, payload } => match create_read(payload) {
-            Some(read) => Box::pin(branch.0.reader.answer_forwarded_read(affinity, read)).await,
+        PeerRequest::Read { affinity, may_be_long, payload } => match create_read(payload) {
+            Some(read) => {
+                Box::pin(branch.0.reader.answer_forwarded_read(affinity, may_be_long, read)).await
+            }
             None => PeerResponse::NotFollower,
         },
         PeerRequest::AwaitRoleChange => Box::pin(await_role_change(branch, epoch)).await,

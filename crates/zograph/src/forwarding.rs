@@ -17,7 +17,7 @@ use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 use zograph_commit::format::{decode_row, encode_row};
 use zograph_commit::{Error, ErrorCode, Node, ReadRoute, Result};
-use zograph_store::{Phase, RequestTimer, RequestTimes, record_follower_times, wait_in_phase};
+use zograph_store::{Phase, wait_in_phase};
 
 use crate::branches::{
     ChangesRequest, ChangesResponse, DiffRequest, DiffResponse, MAX_WAIT_S, RowHistoryRequest,
@@ -36,9 +36,8 @@ const MAX_PAYLOAD_BYTES: usize = 1 << 20;
 /// An answer that holds more is not a small read.
 const MAX_SMALL_ANSWER_BYTES: usize = 256 << 10;
 
-/// The branches whose read right the answer depends on, the JSON of the response, and where the
-/// follower's time went.
-type Answer = (BTreeSet<String>, Result<Bytes>, RequestTimes);
+/// The branches whose read right the answer depends on, and the JSON of the response.
+type Answer = (BTreeSet<String>, Result<Bytes>);
 
 /// A request that a follower can answer.
 pub(crate) trait FollowerRead: Serialize + DeserializeOwned {
@@ -62,6 +61,10 @@ fn encode_response(response: Result<impl Serialize>) -> Result<Bytes> {
         Error::new(ErrorCode::Internal, format!("cannot encode the response: {error}"))
     });
     Ok(json?.into())
+}
+
+fn decode_json<T: DeserializeOwned>(json: Bytes) -> Option<T> {
+    serde_json::from_slice(&json).ok()
 }
 
 impl FollowerRead for ReadRequest {
@@ -180,12 +183,9 @@ pub(crate) fn answer_read(node: Node, payload: Bytes) -> BoxFuture<'static, Resu
             };
             Ok(reservation.try_move(class, total_bytes)?)
         });
-        let timer = RequestTimer::default();
-        let answer =
-            pin!(run_with_memory_budget(reserve_bytes, answer_payload(&database, &payload)));
-        match timer.measure_future(answer).await {
+        match run_with_memory_budget(reserve_bytes, answer_payload(&database, &payload)).await {
             Err(error) if error.code.is_fault() => Err(error),
-            result => Ok(encode_row(&(&*branches.lock(), result, timer.read_times()))),
+            result => Ok(encode_row(&(&*branches.lock(), result))),
         }
     }
     .boxed()
@@ -210,12 +210,34 @@ impl Database {
         let answer = pin!(handle.forward_read(route, encode_payload));
         match wait_in_phase(Phase::Forwarding, answer).await? {
             Ok(answer) => {
-                let (branches, result, times): Answer =
-                    decode_row("forwarded read", &answer).ok()?;
-                record_follower_times(times);
+                let (branches, result): Answer = decode_row("forwarded read", &answer).ok()?;
                 branches.iter().all(|branch| self.is_readable(branch)).then_some(result)
             }
             Err(error) => Some(Err(error)),
+        }
+    }
+
+    /// Returns the `decode`d response of a follower to `request`, or else that of `run_locally`.
+    pub(crate) async fn route_request<T, F: Future<Output = Result<T>>>(
+        &self,
+        request: &impl FollowerRead,
+        decode: fn(Bytes) -> Option<T>,
+        run_locally: impl Fn() -> F,
+    ) -> Result<T> {
+        let mut may_reroute = !self.is_follower && self.node().forwards_reads();
+        loop {
+            if let Some(response) =
+                self.forward_request(request).await.transpose()?.and_then(decode)
+            {
+                return Ok(response);
+            }
+            let read = pin!(run_locally());
+            let branch =
+                std::mem::take(&mut may_reroute).then(|| self.get_branch(request.get_route().0));
+            let Some(Ok(branch)) = branch else { return read.await };
+            if let Some(result) = branch.run_unless_busy(read).await {
+                return result;
+            }
         }
     }
 
@@ -225,7 +247,7 @@ impl Database {
         request: &impl FollowerRead,
     ) -> Option<Result<T>> {
         match self.forward_request(request).await? {
-            Ok(json) => serde_json::from_slice(&json).ok().map(Ok),
+            Ok(json) => decode_json(json).map(Ok),
             Err(error) => Some(Err(error)),
         }
     }
@@ -247,10 +269,7 @@ macro_rules! define_routed_reads {
             type Response = $response;
 
             async fn route_read(self, database: &Database) -> Result<$response> {
-                match database.forward_and_decode(&self).await {
-                    Some(result) => result,
-                    None => database.$method(self).await,
-                }
+                database.route_request(&self, decode_json, || database.$method(self.clone())).await
             }
         }
     )*};

@@ -206,15 +206,15 @@ impl Database {
     /// If the branch has followers, one of them answers.
     pub async fn read_json(&self, request: ReadRequest) -> Result<Bytes> {
         let branch = self.get_branch(&request.branch)?;
-        if let Some(response) = self.forward_request(&request).await {
-            return response;
-        }
-        let (version, cursors) = self.resolve_read(&request).await?;
-        let read_snapshot = |snapshot| read_json_pages(&request, &cursors, snapshot);
-        match version.is_none() && request.is_small() {
-            true => Box::pin(branch.read_speculatively(read_snapshot)).await,
-            false => branch.read(version, read_snapshot).await,
-        }
+        let run_locally = || async {
+            let (version, cursors) = self.resolve_read(&request).await?;
+            let read_snapshot = |snapshot| read_json_pages(&request, &cursors, snapshot);
+            match version.is_none() && request.is_small() {
+                true => Box::pin(branch.read_speculatively(read_snapshot)).await,
+                false => branch.read(version, read_snapshot).await,
+            }
+        };
+        self.route_request(&request, Some, run_locally).await
     }
 
     /// Returns the version that `request` states, if any, and where each of its operations starts.

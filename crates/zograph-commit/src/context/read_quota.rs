@@ -1,5 +1,7 @@
 //! Limits what this process does as a follower, over all its branches.
 
+use std::sync::Arc;
+
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 /// Each followed branch holds up to about 100 MiB of recent commits.
@@ -11,6 +13,20 @@ const MAX_CONCURRENT_READS: usize = 4096;
 pub(crate) struct ReadQuota {
     follower_slots: Semaphore,
     reads: Semaphore,
+    /// Each read that may be long holds a clone.
+    long_reads: Arc<()>,
+}
+
+pub(crate) struct ReadPermit<'a> {
+    _permit: SemaphorePermit<'a>,
+    long_reads: Option<Arc<()>>,
+}
+
+impl ReadPermit<'_> {
+    /// The reads in progress that may be long, or 0 if this one is short.
+    pub(crate) fn count_long_reads(&self) -> usize {
+        self.long_reads.as_ref().map_or(0, |it| Arc::strong_count(it) - 1)
+    }
 }
 
 impl Default for ReadQuota {
@@ -18,6 +34,7 @@ impl Default for ReadQuota {
         Self {
             follower_slots: Semaphore::new(MAX_FOLLOWED_BRANCHES),
             reads: Semaphore::new(MAX_CONCURRENT_READS),
+            long_reads: Arc::default(),
         }
     }
 }
@@ -31,7 +48,8 @@ impl ReadQuota {
         self.follower_slots.try_acquire().ok()
     }
 
-    pub(crate) fn acquire_read_permit(&self) -> Option<SemaphorePermit<'_>> {
-        self.reads.try_acquire().ok()
+    pub(crate) fn acquire_read_permit(&self, may_be_long: bool) -> Option<ReadPermit<'_>> {
+        let long_reads = may_be_long.then(|| self.long_reads.clone());
+        Some(ReadPermit { _permit: self.reads.try_acquire().ok()?, long_reads })
     }
 }

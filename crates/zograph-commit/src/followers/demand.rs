@@ -73,17 +73,14 @@ impl Followers {
         } else if activity.read_count > activity.reported_reads_per_s * 2 + MIN_BUSY_READS_PER_S {
             (activity.reported_reads_per_s, activity.last_surge) = (activity.read_count, Some(now));
             drop(activity);
-            self.scope.runtime().spawn(self.clone().await_new_roster()).detach();
+            self.scope.runtime().spawn(self.clone().await_new_roster(SURGE_INTERVAL)).detach();
         }
     }
 
-    /// Waits for a roster request that starts after this call.
-    pub(crate) async fn await_new_roster(self: Arc<Self>) {
+    /// Waits for a roster request that starts after this call, and `spacing` after the last one.
+    pub(crate) async fn await_new_roster(self: Arc<Self>, spacing: Duration) {
         let create_request = || self.clone().fetch_roster();
-        let _ = self
-            .roster_requests
-            .refresh(self.scope.runtime(), SURGE_INTERVAL, create_request)
-            .await;
+        let _ = self.roster_requests.refresh(self.scope.runtime(), spacing, create_request).await;
     }
 
     /// Whether a read fits this process's share of the limit. During a surge it waits for a new share.
@@ -101,7 +98,7 @@ impl Followers {
         if self.activity.lock().last_surge.is_none_or(|time| time.elapsed() >= SURGE_INTERVAL) {
             return false;
         }
-        Box::pin(self.clone().await_new_roster()).await;
+        Box::pin(self.clone().await_new_roster(SURGE_INTERVAL)).await;
         try_admit()
     }
 

@@ -62,6 +62,10 @@ impl LoadMeter {
         self.get_millicores(now) >= compute_target_millicores(thread_count) / 2
     }
 
+    pub(crate) fn is_saturated(&mut self, thread_count: usize, now: Instant) -> bool {
+        self.get_millicores(now) >= compute_target_millicores(thread_count) * 2
+    }
+
     /// The load, smoothed over about a second.
     pub(super) fn get_millicores(&mut self, now: Instant) -> u32 {
         let elapsed = now - *self.window_start.get_or_insert(now);

@@ -73,6 +73,7 @@ pub(crate) enum PeerRequest {
     /// Asks a follower to run a read that starts after this request arrives.
     Read {
         affinity: u64,
+        may_be_long: bool,
         payload: Bytes,
     },
     PingFollower,
@@ -110,6 +111,7 @@ pub(crate) enum PeerResponse {
         is_hot: bool,
         /// The follower hears of a new limit sooner than the sender does.
         limit: ReadRate,
+        times: zograph_store::RequestTimes,
     },
     NotFollower,
 }

@@ -11,6 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use tokio::time::Instant;
+use zograph_store::{Phase, RequestTimer, RequestTimes};
 
 use super::Reader;
 use crate::peer::{PeerResponse, ReadAnswer};
@@ -29,20 +30,36 @@ const MAX_QUEUE_TIME: Duration = Duration::from_millis(50);
 /// A read that has taken this much thread time leaves the threads of the short ones.
 const SHORT_READ_TIME: Duration = Duration::from_millis(2);
 
+/// Further long reads are refused while all threads are busy, or all would miss their time limits.
+const LONG_READS_PER_THREAD: usize = 32;
+
 impl Reader {
     /// Runs `read` on the threads for reads, unless they are overloaded.
     pub(crate) async fn answer_forwarded_read(
         self: &Arc<Self>,
         affinity: u64,
+        may_be_long: bool,
         read: BoxFuture<'static, Result<Bytes>>,
     ) -> PeerResponse {
         let context = &self.scope.context;
-        let (answer, cpu_time) = match context.read_quota.acquire_read_permit() {
-            Some(_permit) => {
-                context.pools.reads.spawn(self.clone().run_read(read, SHORT_READ_TIME)).await
-            }
-            None => (ReadAnswer::Overloaded, Duration::ZERO),
+        let thread_count = context.pools.thread_count;
+        let is_saturated = || self.followers.load.lock().is_saturated(thread_count, Instant::now());
+        let permit = (context.read_quota.acquire_read_permit(may_be_long)).filter(|it| {
+            it.count_long_reads() <= thread_count * LONG_READS_PER_THREAD || !is_saturated()
+        });
+        let (reader, arrival) = (self.clone(), Instant::now());
+        let run_read = async move {
+            let timer = Arc::new(RequestTimer::default());
+            let read_timer = timer.clone();
+            let read = Box::pin(async move { read_timer.measure_future(read).await });
+            let answer = reader.run_read(read, arrival, Some(timer.clone())).await;
+            (answer, timer.read_times())
         };
+        let (answer, times) = match permit {
+            Some(_) => context.pools.reads.spawn(run_read).await,
+            None => (ReadAnswer::Overloaded, RequestTimes::default()),
+        };
+        let cpu_time = times.get_duration(Phase::Evaluation);
         if matches!(answer, ReadAnswer::Answered(_)) {
             self.scope.increment_counter(Counter::FollowerReads);
         }
@@ -51,7 +68,12 @@ impl Reader {
         let is_hot =
             self.record_load(affinity, cpu_time + TRANSFER_TIME_PER_BYTE * byte_count as u32);
         let roster = self.peers.find_roster(Duration::MAX).unwrap_or_default();
-        PeerResponse::Read { answer, is_hot, limit: (roster.revision, roster.max_reads_per_s) }
+        PeerResponse::Read {
+            answer,
+            is_hot,
+            times,
+            limit: (roster.revision, roster.max_reads_per_s),
+        }
     }
 
     /// Returns whether the key of `affinity` is hot.
@@ -60,42 +82,37 @@ impl Reader {
         self.followers.load.lock().record_read(affinity, cpu_time, thread_count, Instant::now())
     }
 
-    /// Returns the answer, and the time for which `read` has occupied a thread. After `slice` of that
-    /// time it moves to the evaluation threads.
+    /// Runs `read`, which has waited for a thread since `arrival`. It moves to the evaluation threads
+    /// once `timer` shows that it is not short.
     fn run_read(
         self: Arc<Self>,
         mut read: BoxFuture<'static, Result<Bytes>>,
-        slice: Duration,
-    ) -> BoxFuture<'static, (ReadAnswer, Duration)> {
-        let arrival = Instant::now();
+        arrival: Instant,
+        timer: Option<Arc<RequestTimer>>,
+    ) -> BoxFuture<'static, ReadAnswer> {
         Box::pin(async move {
-            let (pools, mut cpu_time) = (&self.scope.context.pools, Duration::ZERO);
+            let pools = &self.scope.context.pools;
             if arrival.elapsed() > MAX_QUEUE_TIME
                 && self.followers.load.lock().is_loaded(pools.thread_count, Instant::now())
             {
-                return (ReadAnswer::Overloaded, cpu_time);
+                return ReadAnswer::Overloaded;
             }
-            let metered_read = poll_fn(|task_context| {
-                let start = Instant::now();
-                let poll = read.as_mut().poll(task_context);
-                cpu_time += start.elapsed();
-                match poll {
-                    Poll::Pending if cpu_time > slice => Poll::Ready(Ok(None)),
-                    poll => poll.map_ok(Some),
-                }
+            let is_long = |it: &RequestTimer| {
+                it.read_times().get_duration(Phase::Evaluation) > SHORT_READ_TIME
+            };
+            let short_part = poll_fn(|task_context| match read.as_mut().poll(task_context) {
+                Poll::Pending if timer.as_deref().is_some_and(is_long) => Poll::Ready(Ok(None)),
+                poll => poll.map_ok(Some),
             });
-            let answer = match self.scope.limit_read_time(metered_read).await.transpose() {
+            match self.scope.limit_read_time(short_part).await.transpose() {
                 None => {
-                    let remainder = self.clone().run_read(read, Duration::MAX);
-                    let (answer, later_time) = pools.evaluations.spawn(remainder).await;
-                    return (answer, cpu_time + later_time);
+                    pools.evaluations.spawn(self.clone().run_read(read, Instant::now(), None)).await
                 }
                 Some(Ok(answer)) if answer.len() > MAX_ANSWER_BYTES => ReadAnswer::TooLarge,
                 Some(Err(error)) if error.code == ErrorCode::Throttled => ReadAnswer::Overloaded,
                 Some(Err(error)) if error.code.is_fault() => ReadAnswer::Fault,
                 Some(result) => ReadAnswer::Answered(result),
-            };
-            (answer, cpu_time)
+            }
         })
     }
 }

@@ -46,6 +46,9 @@ const SHORT_READ_TIMEOUT: Duration = scale_timeout(4000);
 /// silent followers are more likely overloaded than cut off. Their reads are refused instead.
 const MAX_LOCAL_READS_PER_S: u64 = 4000;
 
+/// Applying this many records costs about as much as a connection to a follower.
+const MAX_CHEAP_LAG: u64 = 64;
+
 /// What decides where a read runs.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ReadRoute {
@@ -167,38 +170,67 @@ impl Reader {
         if let Some(roster) = find_followers() {
             return Ok(Some(roster));
         }
-        let is_loaded = self.view.get_published().is_some();
-        let mut latest = self.heads.get_latest();
-        if !is_loaded && latest.as_ref().is_none_or(|it| !self.peers.has_route(&it.head)) {
-            latest = Box::pin(self.heads.read_recent_head(BASE_TIMEOUT)).await?;
-            if let Some(stored) = latest.clone().filter(|it| !self.peers.has_route(&it.head)) {
-                // The load overlaps the head read that the local read makes next.
-                let view = self.view.clone();
-                self.scope
-                    .runtime()
-                    .spawn(async move { drop(view.catch_up(stored).await) })
-                    .detach();
+        let start = Instant::now();
+        while let Some(stored) = self.heads.get_latest() {
+            let (head, needs_load) = (&stored.head, self.needs_load(&stored.head));
+            let is_current = |max_age| {
+                self.peers
+                    .find_roster(max_age)
+                    .is_some_and(|it| it.revision.0 == head.epoch.sequence)
+            };
+            if (needs_load || !is_current(BASE_TIMEOUT)) && self.peers.can_reach_committer(head) {
+                match needs_load {
+                    true => Box::pin(self.followers.clone().await_new_roster(Duration::ZERO)).await,
+                    false => Box::pin(self.followers.refresh_roster()).await,
+                }
             }
-        }
-        let Some(stored) = latest else { return Ok(None) };
-        let max_age = if is_loaded { BASE_TIMEOUT } else { Duration::ZERO };
-        let is_current = |head: &Head, max_age| {
-            self.peers.find_roster(max_age).is_some_and(|it| it.revision.0 == head.epoch.sequence)
-        };
-        if !is_current(&stored.head, max_age) && self.peers.can_reach_committer(&stored.head) {
-            Box::pin(self.followers.refresh_roster()).await;
-        }
-        if !is_loaded
-            && self.peers.has_remote_committer(&stored.head)
-            && !is_current(&stored.head, MAX_ROSTER_AGE)
-        {
-            // A local read would wait for a successor too, and then hundreds would load the branch.
+            if !needs_load
+                || find_followers().is_some()
+                || is_current(MAX_ROSTER_AGE)
+                || start.elapsed() > CONGESTION_TIMEOUT
+            {
+                break;
+            }
+            // The committer is silent. A local read would wait for its successor too. If the store
+            // is slow as well, the cause is congestion, which hundreds of loads would prolong.
             Box::pin(self.peers.read_published_head()).await?;
-            if self.heads.get_latest().is_some_and(|it| it.head.epoch != stored.head.epoch) {
-                Box::pin(self.followers.clone().await_new_roster()).await;
+            if self.heads.get_latest().is_some_and(|it| it.head.epoch == head.epoch) {
+                if !self.is_store_slow() {
+                    break;
+                }
+                sleep(ISOLATION_WINDOW).await;
             }
         }
         Ok(find_followers())
+    }
+
+    fn is_store_slow(&self) -> bool {
+        self.heads.get_last_read_latency() > POLL_INTERVAL / 2
+    }
+
+    /// Whether `head` names another committer, and has much that this process has not applied.
+    fn needs_load(&self, head: &Head) -> bool {
+        let position = self.view.get_published().map_or(0, |it| it.snapshot.position());
+        self.peers.has_remote_committer(head) && head.state.position > position + MAX_CHEAP_LAG
+    }
+
+    /// Runs `read` unless it finds the branch far ahead under a committer that this process has
+    /// not yet asked for followers.
+    pub(crate) async fn run_unless_busy<T>(&self, read: impl Future<Output = T>) -> Option<T> {
+        let known = self.heads.get_latest();
+        let may_forward =
+            known.as_ref().is_none_or(|it| !self.peers.has_remote_committer(&it.head));
+        let find_busy_head = async {
+            self.heads.wait_for_sequence(known.map_or(0, |it| it.head.sequence + 1)).await;
+            if !self.heads.get_latest().is_some_and(|it| self.needs_load(&it.head)) {
+                std::future::pending().await
+            }
+        };
+        tokio::select! {
+            biased;
+            () = find_busy_head, if may_forward => None,
+            output = read => Some(output),
+        }
     }
 
     async fn exchange_read(
@@ -251,9 +283,7 @@ impl Reader {
         let outage =
             outage.get_or_insert(Outage { epoch: head.epoch, start, has_timed_out: false });
         let was_isolated = outage.has_timed_out;
-        let time_limit = match self.heads.get_last_read_latency() <= POLL_INTERVAL / 2
-            || was_isolated
-        {
+        let time_limit = match !self.is_store_slow() || was_isolated {
             true => ISOLATION_TIMEOUT + self.scope.compute_stagger(head.epoch, ISOLATION_WINDOW),
             false => CONGESTION_TIMEOUT,
         };
@@ -354,14 +384,16 @@ impl Reader {
             }
             None
         };
-        let request = PeerRequest::Read { affinity: route.affinity, payload };
+        let request =
+            PeerRequest::Read { affinity: route.affinity, may_be_long: route.may_be_long, payload };
         let response = tokio::select! {
             biased;
             response = self.call_follower(head, address, request) => response?,
             answer = watch => return answer,
         };
-        let PeerResponse::Read { answer, is_hot, limit } = response else { return None };
+        let PeerResponse::Read { answer, is_hot, limit, times } = response else { return None };
         self.followers.record_read_limit(limit);
+        zograph_store::record_follower_times(times);
         if !route.may_be_long {
             let answers = &mut *self.forwarder.recent_answers.lock();
             *answers = [Some((Instant::now(), start.elapsed())), answers[0]];

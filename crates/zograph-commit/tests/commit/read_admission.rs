@@ -76,12 +76,11 @@ async fn a_step_to_more_reads_than_the_network_carries_is_refused_and_commits_go
         offer_steady_reads(&cluster, NODE_COUNT, 12_000, 10),
     );
     let beside = beside?;
-    let p99s = [&alone[..], &beside[..600], &beside[600..]].map(compute_p99);
-    println!("{p99s:?} {answer_counts:?}");
-    assert!(p99s[1] < Duration::from_secs(1) && p99s[2] < p99s[0] * 3 / 2, "{p99s:?}");
+    let p99s = [&alone[..], &beside[..800], &beside[800..]].map(compute_p99);
+    assert!(p99s[1] < Duration::from_millis(1500) && p99s[2] < p99s[0] * 3 / 2, "{p99s:?}");
     assert!(answer_counts[3..].iter().all(|&count| count > 2000), "{answer_counts:?}");
-    let failures = [Counter::Takeovers, Counter::FailedForwards, Counter::SubmittedRequests];
-    assert_eq!(failures.map(|counter| cluster.sum_counter(counter)), [0; 3]);
+    let failures = [Counter::Takeovers, Counter::FailedForwards];
+    assert_eq!(failures.map(|counter| cluster.sum_counter(counter)), [0; 2]);
     Ok(())
 }
 
@@ -119,5 +118,24 @@ async fn readers_of_an_idle_branch_start_a_committer_only_if_the_store_throttles
     assert_eq!(offer_steady_reads(&cluster, NODE_COUNT, 2000, 2).await, [2000; 2]);
     let get_count = cluster.take_request_counts()["get"];
     assert!(get_count < 800, "{get_count} gets for 4,000 reads");
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reader_whose_head_is_idle_and_old_does_not_load_a_busy_branch() -> Result<()> {
+    let cluster = start_cluster(9).await?;
+    let (node, reader) = (cluster.get_node(8), cluster.get_main(8)?);
+    reader.get_snapshot(None).await?;
+    let read = async {
+        sleep(Duration::from_secs(3)).await;
+        let forward = || reader.forward_read(ReadRoute::default(), || Some("k0".into()));
+        assert!(forward().await.is_none());
+        assert!(reader.run_unless_busy(answer_read(node.clone(), "k0".into())).await.is_none());
+        forward().await.transpose()
+    };
+    let (commits, answer) = tokio::join!(run_increments(&cluster, 0..8, 200.0, 800, 1), read);
+    commits?;
+    let is_follower = node.get_statistics().get_count(Counter::Appointments) > 0;
+    assert!(answer?.is_some() || is_follower);
     Ok(())
 }

@@ -113,7 +113,9 @@ pub(super) struct ReadLimit {
 impl ReadLimit {
     pub(super) fn new(inherited_reads_per_s: Option<f64>, now: Instant) -> Self {
         Self {
-            reads_per_s: inherited_reads_per_s.unwrap_or(INITIAL_READS_PER_S),
+            reads_per_s: inherited_reads_per_s
+                .filter(|it| *it > 0.0 && it.is_finite())
+                .unwrap_or(INITIAL_READS_PER_S),
             samples: Samples::default(),
             store_delay: DelayFilter::new(now),
             last_store_latency: Duration::ZERO,

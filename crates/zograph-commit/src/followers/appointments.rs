@@ -77,7 +77,9 @@ impl Appointments {
         now: Instant,
     ) -> Self {
         let inherited = &previous.followers;
-        let members = inherited.iter().filter(|info| info.address != committer_address);
+        // A standby that has not taken over has failed too, and reads would wait for its timeout.
+        let members =
+            inherited.iter().filter(|it| it.address != committer_address && !it.is_standby);
         let create_member = |info: &FollowerInfo| Member {
             info: info.clone(),
             target_millicores: 0,

@@ -11,6 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
+use zograph_store::{Phase, record_follower_times};
 
 use super::Reader;
 use super::affinity::{HotKeys, choose_affinity, rank_followers};
@@ -80,7 +81,7 @@ pub(super) struct Forwarder {
     links: Mutex<BTreeMap<String, Link>>,
     hot_keys: Mutex<HotKeys>,
     outage: Mutex<Option<Outage>>,
-    /// The arrival and the latency of the last two answers to short reads.
+    /// The arrival of the last two answers, and their time in the network.
     recent_answers: Mutex<[Option<(Instant, Duration)>; 2]>,
 }
 
@@ -110,7 +111,7 @@ impl Forwarder {
         })
     }
 
-    /// While all answers are slow, the cause is a queue, which pings and resent reads would lengthen.
+    /// While all answers travel slowly, the cause is a queue, which pings and resent reads would lengthen.
     fn get_ping_interval(&self) -> Duration {
         let answers = *self.recent_answers.lock();
         let latencies = answers.map(|answer| {
@@ -373,14 +374,16 @@ impl Reader {
     ) -> Option<ReadAnswer> {
         let start = Instant::now();
         let watch = async {
-            sleep(self.forwarder.get_ping_interval()).await;
+            sleep(PING_INTERVAL).await;
             while !self.forwarder.has_failed(address) {
                 if !route.may_be_long && start.elapsed() > SHORT_READ_TIMEOUT {
                     return Some(ReadAnswer::Fault);
                 }
                 let interval = self.forwarder.get_ping_interval();
-                self.ping_follower(head, address, interval);
-                sleep(interval / 2).await;
+                if start.elapsed() >= interval {
+                    self.ping_follower(head, address, interval);
+                }
+                sleep(PING_INTERVAL / 2).await;
             }
             None
         };
@@ -393,11 +396,14 @@ impl Reader {
         };
         let PeerResponse::Read { answer, is_hot, limit, times } = response else { return None };
         self.followers.record_read_limit(limit);
-        zograph_store::record_follower_times(times);
-        if !route.may_be_long {
-            let answers = &mut *self.forwarder.recent_answers.lock();
-            *answers = [Some((Instant::now(), start.elapsed())), answers[0]];
-        }
+        record_follower_times(times);
+        // The follower's own time is left out, since it includes the wait for a takeover.
+        let phases = [Phase::Queue, Phase::Evaluation, Phase::Idle, Phase::Store]
+            .map(|it| times.get_duration(it));
+        let forwarding_time = phases.into_iter().fold(start.elapsed(), Duration::saturating_sub);
+        let transit = Some((Instant::now(), forwarding_time));
+        let answers = &mut *self.forwarder.recent_answers.lock();
+        *answers = [transit, answers[0]];
         if is_hot {
             self.forwarder.hot_keys.lock().record_hot_key(route.affinity, Instant::now());
         }

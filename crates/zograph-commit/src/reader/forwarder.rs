@@ -64,6 +64,8 @@ pub struct ReadRoute {
 /// What this process knows of one follower.
 struct Link {
     detector: FailureDetector,
+    /// Whether its last call has failed, rather than being late.
+    is_refusing: bool,
     last_ping: Option<Instant>,
     /// For short reads, and for those that may be long.
     overloaded_until: [Option<Instant>; 2],
@@ -100,14 +102,16 @@ impl Forwarder {
             return update(link, Instant::now());
         }
         let detector = FailureDetector::new(Observer::Reader);
-        let link = Link { detector, last_ping: None, overloaded_until: [None; 2] };
+        let link =
+            Link { detector, is_refusing: false, last_ping: None, overloaded_until: [None; 2] };
         update(links.entry(address.to_owned()).or_insert(link), Instant::now())
     }
 
     fn has_failed(&self, address: &str) -> bool {
         let min_silence = self.get_ping_interval() * 2;
-        self.update_link(address, |Link { detector, .. }, now| {
-            detector.get_health(now) == Health::Failed && detector.get_silence(now) >= min_silence
+        self.update_link(address, |Link { detector, is_refusing, .. }, now| {
+            detector.get_health(now) == Health::Failed
+                && (*is_refusing || detector.get_silence(now) >= min_silence)
         })
     }
 
@@ -417,7 +421,11 @@ impl Reader {
         request: PeerRequest,
     ) -> Option<PeerResponse> {
         let record_event = |event| {
-            self.forwarder.update_link(address, |link, now| link.detector.record_event(event, now));
+            self.forwarder.update_link(address, |link, now| {
+                link.is_refusing = matches!(event, Event::Refusal)
+                    || link.is_refusing && matches!(event, Event::Call);
+                link.detector.record_event(event, now);
+            });
         };
         record_event(Event::Call);
         let response = self.peers.call_peer(address, Lane::Reads, head, request).await;

@@ -51,12 +51,20 @@ async fn answer_request(
             PeerResponse::NotFollower
         }
         PeerRequest::PingFollower => PeerResponse::Acknowledged,
-        PeerRequest::Read { affinity, may_be_long, payload } => match create_read(payload) {
-            Some(read) => {
-                Box::pin(branch.0.reader.answer_forwarded_read(affinity, may_be_long, read)).await
+        PeerRequest::Read { affinity, may_be_long, is_large, payload } => {
+            match create_read(payload) {
+                Some(read) => {
+                    Box::pin(branch.0.reader.answer_forwarded_read(
+                        affinity,
+                        may_be_long,
+                        is_large,
+                        read,
+                    ))
+                    .await
+                }
+                None => PeerResponse::NotFollower,
             }
-            None => PeerResponse::NotFollower,
-        },
+        }
         PeerRequest::AwaitRoleChange => Box::pin(await_role_change(branch, epoch)).await,
         PeerRequest::PingStandby => {
             let get_status = |detector: &FailureDetector, now| {
@@ -150,6 +158,14 @@ async fn answer_as_committer(
             let batches =
                 committer.recent_batches.lock().list_batches(after_position, last_position);
             PeerResponse::Batches(batches)
+        }
+        PeerRequest::AdmitLoad { after_position, last_position, intent_count } => {
+            let batches =
+                committer.recent_batches.lock().list_batches(after_position, last_position);
+            match !batches.is_empty() || coordinator.admit_load(&committer, intent_count) {
+                true => PeerResponse::Acknowledged,
+                false => PeerResponse::Busy,
+            }
         }
         PeerRequest::Announce { bytes, etag } => {
             branch.0.heads.observe_head_object(bytes, etag, 0)?;

@@ -27,8 +27,10 @@ pub trait Transport: Send + Sync {
 pub enum Lane {
     /// Writes, heads and the log.
     Commits,
-    /// Reads, whose answers may be large.
+    /// Reads.
     Reads,
+    /// Reads whose answers are so large that they would delay the others.
+    LargeReads,
     /// The calls whose delay causes a takeover.
     Heartbeats,
 }

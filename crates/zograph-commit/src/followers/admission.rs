@@ -43,6 +43,12 @@ const MIN_LIMITED_MILLICORES: f64 = 1000.0;
 /// does not fall either, since a takeover has the same effect.
 const MAX_MEAN_READ_TIME: Duration = Duration::from_millis(150);
 
+/// The gets of intents by processes that load the branch. It is a third of S3's limit for one prefix.
+const LOADED_INTENTS_PER_S: f64 = 1800.0;
+const LOAD_BURST: Duration = Duration::from_millis(500);
+/// While the paths are congested, a load counts this many times.
+const CONGESTED_LOAD_WEIGHT: f64 = 4.0;
+
 /// A sender admits this many reads at once beyond half a second of its share.
 const BURST_READ_COUNT: f64 = 8.0;
 
@@ -105,6 +111,8 @@ pub(super) struct ReadLimit {
     store_delay: DelayFilter,
     last_store_latency: Duration,
     last_review: Instant,
+    /// When the admitted loads would end at their average rate.
+    loads_end: Instant,
     last_decrease: Option<Decrease>,
     /// As of the last review. One review alone causes no decrease, since a checkpoint can cause it.
     pub(super) is_congested: bool,
@@ -120,6 +128,7 @@ impl ReadLimit {
             store_delay: DelayFilter::new(now),
             last_store_latency: Duration::ZERO,
             last_review: now,
+            loads_end: now,
             last_decrease: None,
             is_congested: false,
         }
@@ -130,6 +139,17 @@ impl ReadLimit {
             Some(_) => self.reads_per_s,
             None => self.reads_per_s.max(UNTESTED_READS_PER_S / sender_count.max(1) as f64),
         }
+    }
+
+    /// Admits a load of `intent_count` intents, unless recent loads have used up their rate.
+    pub(super) fn admit_load(&mut self, intent_count: usize, now: Instant) -> bool {
+        let has_room = self.loads_end - now < LOAD_BURST;
+        if has_room {
+            let weight = if self.is_congested { CONGESTED_LOAD_WEIGHT } else { 1.0 };
+            let duration_s = (intent_count as f64 / LOADED_INTENTS_PER_S).min(1.0) * weight;
+            self.loads_end = self.loads_end.max(now) + Duration::from_secs_f64(duration_s);
+        }
+        has_room
     }
 
     /// Records how long a call has queued on its way to the committer.

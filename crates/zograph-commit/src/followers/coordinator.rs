@@ -82,6 +82,12 @@ impl Coordinator {
         appointments.build_roster(*version, now)
     }
 
+    /// Whether a process that is no follower may read `intent_count` intents now.
+    pub(crate) fn admit_load(&self, committer: &Committer, intent_count: usize) -> bool {
+        let now = Instant::now();
+        self.lock_state(committer, now).appointments.read_limit.admit_load(intent_count, now)
+    }
+
     /// Returns the roster, and a briefing if the sender of `report` is the standby.
     pub(crate) fn answer_report(
         &self,

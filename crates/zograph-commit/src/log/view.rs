@@ -2,22 +2,30 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
+use tokio::time::{Instant, sleep, timeout};
+use zograph_store::compute_backoff;
 use zograph_table::{KeyRange, ScanOptions};
 
 use super::LogReader;
 use crate::context::{BranchScope, MAX_READ_RETRIES};
-use crate::format::{Epoch, StoredHead};
+use crate::format::{Epoch, Head, StoredHead};
 use crate::heads::HeadTracker;
 use crate::identity::HeadGuard;
 use crate::observable::Observable;
-use crate::peer::PeerClient;
+use crate::peer::{BASE_TIMEOUT, PeerClient, PeerRequest, PeerResponse, scale_timeout};
 use crate::state::Layout;
 use crate::{CATALOG_TREE, Counter, Error, ErrorCode, Result, Snapshot};
 
 /// A follower defers checkpoints and rewrites up to these limits; see `Layout::deferred_edits`.
 const MAX_DEFERRED_EDITS: usize = 128;
 const MAX_DEFERRED_BYTES: u64 = 48 << 20;
+
+/// A process reads this many intents without asking the committer.
+const MAX_FREE_INTENT_COUNT: usize = 16;
+const ADMISSION_CALL_TIMEOUT: Duration = scale_timeout(400);
+const MAX_ADMISSION_WAIT: Duration = Duration::from_secs(5);
 
 /// An estimate of the memory of a branch without rows.
 const BRANCH_BYTES: u64 = 16 * 1024;
@@ -54,6 +62,8 @@ pub(crate) struct View {
     log: Arc<LogReader>,
     current: Observable<Current>,
     update_lock: tokio::sync::Mutex<()>,
+    /// Held from the request for a load's admission to its end, so that concurrent readers share it.
+    load_lock: tokio::sync::Mutex<()>,
     byte_count: AtomicU64,
 }
 
@@ -90,8 +100,9 @@ impl View {
         peers: Arc<PeerClient>,
         log: Arc<LogReader>,
     ) -> Arc<Self> {
-        let (scope, (current, update_lock, byte_count)) = (heads.scope.clone(), Default::default());
-        Arc::new(Self { scope, heads, peers, log, current, update_lock, byte_count })
+        let (scope, (current, update_lock, load_lock, byte_count)) =
+            (heads.scope.clone(), Default::default());
+        Arc::new(Self { scope, heads, peers, log, current, update_lock, load_lock, byte_count })
     }
 
     pub(crate) fn get_published(&self) -> Option<Published> {
@@ -189,6 +200,10 @@ impl View {
             {
                 return Ok(published.clone());
             }
+            let _load_guard = match self.create_load_request(&head.head) {
+                Some(_) => Some(Box::pin(self.wait_for_admission(&head.head)).await?),
+                None => None,
+            };
             let _guard = self.update_lock.lock().await;
             let is_needed = {
                 let current = self.current.borrow();
@@ -202,6 +217,62 @@ impl View {
                 return Ok(published);
             }
         }
+    }
+
+    /// Asks for the intents up to `head` that this process lacks; `None` if it need not ask.
+    fn create_load_request(&self, head: &Head) -> Option<PeerRequest> {
+        let position =
+            self.current.borrow().published.as_ref().map_or(0, |it| it.snapshot.position());
+        let checkpoint_position = head.state.control.get_checkpoint_position();
+        let is_continued = position >= head.intents.get_previous_position();
+        let after_position = if is_continued { position } else { checkpoint_position };
+        let (last_position, intent_count) =
+            (head.state.position, head.intents.count_after(after_position));
+        let is_follower = || {
+            let address = self.scope.context.options.address.as_deref().unwrap_or_default();
+            self.peers
+                .find_roster(Duration::MAX)
+                .is_some_and(|it| it.find_follower(address).is_some())
+        };
+        (intent_count > MAX_FREE_INTENT_COUNT
+            && self.peers.has_remote_committer(head)
+            && !self.log.is_urgent.load(Ordering::Relaxed)
+            && !is_follower())
+        .then_some(PeerRequest::AdmitLoad { after_position, last_position, intent_count })
+    }
+
+    /// Hundreds of processes may load a busy branch at once, for forks and merges, so its committer
+    /// paces them. One that does not answer paces nobody.
+    async fn wait_for_admission(&self, head: &Head) -> Result<tokio::sync::MutexGuard<'_, ()>> {
+        let (start, guard) = (Instant::now(), self.load_lock.lock().await);
+        for retry_index in 0.. {
+            let request = self.create_load_request(head);
+            let Some(request) = request.filter(|_| self.peers.can_reach_committer(head)) else {
+                break;
+            };
+            let call = self.peers.call_committer(head, request);
+            let response = tokio::select! {
+                biased;
+                response = timeout(ADMISSION_CALL_TIMEOUT, call) => response,
+                () = self.heads.wait_for_epoch_end(head.epoch) => break,
+            };
+            if !matches!(response, Ok(Some(Ok(PeerResponse::Busy)))) {
+                break;
+            }
+            if start.elapsed() > MAX_ADMISSION_WAIT {
+                let name = self.scope.name().as_str();
+                let message = format!("too many processes are loading branch {name:?}");
+                return Err(Error::new(ErrorCode::Throttled, message));
+            }
+            sleep(compute_backoff(
+                self.scope.runtime(),
+                retry_index,
+                BASE_TIMEOUT / 2,
+                BASE_TIMEOUT * 4,
+            ))
+            .await;
+        }
+        Ok(guard)
     }
 
     /// Loads the state at `head` and its catalog, which nearly every evaluation reads first. The

@@ -58,6 +58,12 @@ pub(crate) enum PeerRequest {
         after_position: u64,
         last_position: u64,
     },
+    /// Asks whether this process may read `intent_count` intents now. `Acknowledged` means yes.
+    AdmitLoad {
+        after_position: u64,
+        last_position: u64,
+        intent_count: usize,
+    },
     /// Tells a committer, which may be cut off from the store, who has replaced it.
     Announce {
         bytes: Bytes,
@@ -74,6 +80,8 @@ pub(crate) enum PeerRequest {
     Read {
         affinity: u64,
         may_be_long: bool,
+        /// Whether the call is in the lane for large answers.
+        is_large: bool,
         payload: Bytes,
     },
     PingFollower,
@@ -114,12 +122,13 @@ pub(crate) enum PeerResponse {
         times: zograph_store::RequestTimes,
     },
     NotFollower,
+    Busy,
 }
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum ReadAnswer {
     Answered(Result<Bytes>),
-    /// The sender must run this read itself.
+    /// The answer needs the lane for large ones, or is too large even for that.
     TooLarge,
     /// The cause is the follower's state, so another process may succeed.
     Fault,

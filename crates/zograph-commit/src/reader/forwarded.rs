@@ -19,6 +19,8 @@ use crate::{Counter, ErrorCode, Result};
 
 /// A larger answer would delay the other answers on its connection until they time out.
 const MAX_ANSWER_BYTES: usize = 8 << 20;
+/// The limit in the lane for large answers, whose copies occupy the threads of the connections.
+const MAX_LARGE_ANSWER_BYTES: usize = 40 << 20;
 
 /// What it costs to copy an answer to the network.
 const TRANSFER_TIME_PER_BYTE: Duration = Duration::from_nanos(2);
@@ -39,14 +41,16 @@ impl Reader {
         self: &Arc<Self>,
         affinity: u64,
         may_be_long: bool,
+        is_large: bool,
         read: BoxFuture<'static, Result<Bytes>>,
     ) -> PeerResponse {
         let context = &self.scope.context;
         let thread_count = context.pools.thread_count;
         let is_saturated = || self.followers.load.lock().is_saturated(thread_count, Instant::now());
-        let permit = (context.read_quota.acquire_read_permit(may_be_long)).filter(|it| {
-            it.count_long_reads() <= thread_count * LONG_READS_PER_THREAD || !is_saturated()
-        });
+        let permit =
+            (context.read_quota.acquire_read_permit(may_be_long || is_large)).filter(|it| {
+                it.count_long_reads() <= thread_count * LONG_READS_PER_THREAD || !is_saturated()
+            });
         let (reader, arrival) = (self.clone(), Instant::now());
         let run_read = async move {
             let timer = Arc::new(RequestTimer::default());
@@ -60,13 +64,17 @@ impl Reader {
             None => (ReadAnswer::Overloaded, RequestTimes::default()),
         };
         let cpu_time = times.get_duration(Phase::Evaluation);
+        let byte_count =
+            if let ReadAnswer::Answered(Ok(bytes)) = &answer { bytes.len() } else { 0 };
+        let is_hot = self.record_load(
+            affinity,
+            cpu_time + TRANSFER_TIME_PER_BYTE * byte_count.min(MAX_LARGE_ANSWER_BYTES) as u32,
+        );
+        let max_bytes = if is_large { MAX_LARGE_ANSWER_BYTES } else { MAX_ANSWER_BYTES };
+        let answer = if byte_count > max_bytes { ReadAnswer::TooLarge } else { answer };
         if matches!(answer, ReadAnswer::Answered(_)) {
             self.scope.increment_counter(Counter::FollowerReads);
         }
-        let byte_count =
-            if let ReadAnswer::Answered(Ok(bytes)) = &answer { bytes.len() } else { 0 };
-        let is_hot =
-            self.record_load(affinity, cpu_time + TRANSFER_TIME_PER_BYTE * byte_count as u32);
         let roster = self.peers.find_roster(Duration::MAX).unwrap_or_default();
         PeerResponse::Read {
             answer,
@@ -108,7 +116,6 @@ impl Reader {
                 None => {
                     pools.evaluations.spawn(self.clone().run_read(read, Instant::now(), None)).await
                 }
-                Some(Ok(answer)) if answer.len() > MAX_ANSWER_BYTES => ReadAnswer::TooLarge,
                 Some(Err(error)) if error.code == ErrorCode::Throttled => ReadAnswer::Overloaded,
                 Some(Err(error)) if error.code.is_fault() => ReadAnswer::Fault,
                 Some(result) => ReadAnswer::Answered(result),

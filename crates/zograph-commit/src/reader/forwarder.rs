@@ -330,7 +330,12 @@ impl Reader {
                 overload_count += 1;
                 continue;
             }
-            match self.ask_follower(head, address, route, payload.clone()).await {
+            let ask = |lane| self.ask_follower(head, (address, lane), route, payload.clone());
+            let answer = match ask(Lane::Reads).await {
+                Some(ReadAnswer::TooLarge) => Box::pin(ask(Lane::LargeReads)).await,
+                answer => answer,
+            };
+            match answer {
                 Some(ReadAnswer::Answered(result)) => {
                     self.scope.increment_counter(Counter::ForwardedReads);
                     return Outcome::Answered(result);
@@ -372,7 +377,7 @@ impl Reader {
     async fn ask_follower(
         self: &Arc<Self>,
         head: &Head,
-        address: &str,
+        (address, lane): (&str, Lane),
         route: ReadRoute,
         payload: Bytes,
     ) -> Option<ReadAnswer> {
@@ -391,11 +396,11 @@ impl Reader {
             }
             None
         };
-        let request =
-            PeerRequest::Read { affinity: route.affinity, may_be_long: route.may_be_long, payload };
+        let (ReadRoute { affinity, may_be_long, .. }, is_large) = (route, lane == Lane::LargeReads);
+        let request = PeerRequest::Read { affinity, may_be_long, is_large, payload };
         let response = tokio::select! {
             biased;
-            response = self.call_follower(head, address, request) => response?,
+            response = self.call_follower(head, address, lane, request) => response?,
             answer = watch => return answer,
         };
         let PeerResponse::Read { answer, is_hot, limit, times } = response else { return None };
@@ -418,6 +423,7 @@ impl Reader {
         &self,
         head: &Head,
         address: &str,
+        lane: Lane,
         request: PeerRequest,
     ) -> Option<PeerResponse> {
         let record_event = |event| {
@@ -428,7 +434,7 @@ impl Reader {
             });
         };
         record_event(Event::Call);
-        let response = self.peers.call_peer(address, Lane::Reads, head, request).await;
+        let response = self.peers.call_peer(address, lane, head, request).await;
         // Another follower is as good, so even a broken connection counts as a failure.
         record_event(Event::from_response(&response).unwrap_or(Event::Refusal));
         response.ok()
@@ -443,7 +449,8 @@ impl Reader {
         if self.forwarder.update_link(address, begin_ping) {
             let (reader, head, address) = (self.clone(), head.clone(), address.to_owned());
             let ping = async move {
-                let call = reader.call_follower(&head, &address, PeerRequest::PingFollower);
+                let call =
+                    reader.call_follower(&head, &address, Lane::Reads, PeerRequest::PingFollower);
                 drop(timeout(BASE_TIMEOUT * 10, call).await);
             };
             self.scope.runtime().spawn(ping).detach();

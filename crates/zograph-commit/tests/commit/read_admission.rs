@@ -139,3 +139,48 @@ async fn a_reader_whose_head_is_idle_and_old_does_not_load_a_busy_branch() -> Re
     assert!(answer?.is_some() || is_follower);
     Ok(())
 }
+
+#[tokio::test(start_paused = true)]
+async fn processes_that_all_load_a_busy_branch_are_paced_and_the_excess_is_refused() -> Result<()> {
+    const NODE_COUNT: usize = 300;
+    let options = NodeOptions { checkpoint_intent_count: 1000, ..NodeOptions::default() };
+    let cluster = Cluster::start(7, Profile::S3, NODE_COUNT, true, options).await?;
+    // More than the committer sends from its memory.
+    cluster.get_main(0)?.write(create_write("first", "fill large 20 100000")).await?;
+    let loads = async {
+        sleep(Duration::from_secs(5)).await;
+        cluster.take_request_counts();
+        let load = async |index| cluster.get_main(index)?.get_snapshot(None).await.map(drop);
+        join_all((4..NODE_COUNT).map(load)).await
+    };
+    let count_gets = async {
+        sleep(Duration::from_secs(7)).await;
+        cluster.take_request_counts()["get"]
+    };
+    let (commits, loads, get_count) =
+        tokio::join!(run_increments(&cluster, 0..4, 50.0, 650, 10), loads, count_gets);
+    commits?;
+    assert!(get_count < 6500, "{get_count} gets in 2 s");
+    let errors = Vec::from_iter(loads.into_iter().filter_map(Result::err));
+    assert!((1..NODE_COUNT - 50).contains(&errors.len()), "{}", errors.len());
+    assert!(errors.iter().all(|error| error.code == ErrorCode::Throttled), "{errors:?}");
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_answers_with_more_than_the_lane_of_small_answers_allows() -> Result<()> {
+    let cluster = start_cluster(9).await?;
+    // The committer is never a follower, so it forwards every read.
+    cluster.get_main(0)?.write(create_write("huge", "fill huge 1 9000000")).await?;
+    let read = async {
+        sleep(Duration::from_secs(3)).await;
+        cluster
+            .get_main(0)?
+            .forward_read(ReadRoute::default(), || Some("huge0".into()))
+            .await
+            .transpose()
+    };
+    let (commits, answer) = tokio::join!(run_increments(&cluster, 0..9, 100.0, 500, 1), read);
+    assert_eq!((commits?.len(), answer?.map(|value| value.len())), (500, Some(9_000_000)));
+    Ok(())
+}

@@ -1,0 +1,81 @@
+# Admitting reads
+
+## Problem
+
+A step to 30,000 reads/s through 400 servers stopped commits, and so did a slow ramp. The [guess](followers.md#what-failed) was
+that cold blocks filled the store's link, and that a limit on the concurrent gets of each process would cure it.
+
+Unless stated, figures are from `zograph-bench read-mix --scale 0.01` with 400 servers of 2 threads on 16 virtual machines of 4 cores, one more
+for the emulator and two for the generators, a release build without LTO, and one run each. The machines' traffic passes through tunnels that use their own cores,
+round trips take at least 2 ms, and their hosts were shared with other benchmarks.
+
+## What it was
+
+The guess was wrong. During the collapse the emulator's machine was at 30% CPU and sent 70 MB/s. All 16 server machines were at 97%,
+with 60,000 packets a second each.
+
+| Offered reads/s | 0 | 3,000 | 6,000 | 12,000 | 18,000 | 24,000 | 30,000 |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Commit p50 / p99, ms | 85 / 150 | 84 / 142 | 88 / 216 | 107 / 212 | 252 / 1,028 | 1,709 / 20,517 | 14,792 / 19,082 |
+| CPU of the median machine | 4% | 18% | 31% | 64% | 96% | 97% | 97% |
+
+The queues were in the kernels and the tunnels, where a follower's own check of its queue cannot see them. Three things then made work out of the delay:
+
+- **Pings.** Each sender pinged each follower with a late answer ten times a second: up to 400 x 32 x 10 calls a second.
+- **Resent reads.** A follower that seemed silent for 0.35 s lost the read to the next one. Followers answered 237,000 reads, and senders used 56,000.
+- **New followers.** Load is measured in thread time, which preemption and cold caches inflate, and late heartbeats lost members. There were 137 appointments in
+  20 s. Each costs 400 connections, a load of the branch and about 2,700 block gets.
+
+The missing principle is end-to-end congestion control: reads must yield to a queue wherever it forms, and the process that can see every such queue is its victim.
+
+## Roofline
+
+A forwarded read is two exchanges, so at least 4 packets and their acknowledgements, each sent and received. These machines spent 1.7 ms of kernel and tunnel time
+on one at 10,000/s. Merely refusing 27,000 requests a second took 55% of all 64 cores. T18's queries take 7.5 more. So 30,000 reads/s do not fit on
+these machines with any admission, and their ceiling is near 12,000.
+
+## Options
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| What is limited | Reads per second, for the branch | Gets in flight: not the bottleneck. Reads in flight per sender: 400 senders have two each, and 2,000 would need fractions |
+| Who decides | The committer, which gets 400 samples a second from all machines | Each sender alone has 4 samples a second for a follower. Each follower alone does not see the committer's link |
+| The signal | The one-way delay of roster requests over its recent minimum, as in LEDBAT; and the minimum latency of head reads | Round trips would be reported a second late. The commit latency varies too much, and has other causes |
+| How senders learn it | With each answer of a follower | By the roster alone: under a queue of 0.75 s those calls time out, and in the model the queue then stayed at 3 s |
+| Growth | CUBIC, at most 60% a second, and none while followers have a backlog | Doubling without the backlog test reached 13,600/s while three cold followers answered after 3 s; commit p99 1.7 s. Growth that only accelerates crosses the capacity at 20% a second |
+| Priorities of the operating system | None | HTTP threads at `nice` 8 and evaluations at 12 gave no better commits in one run, and a read p99 of 2 to 3 s |
+
+Commit p99 in the first 10 s after a step to 30,000/s, and in the last 10 s, as the parts were added:
+
+| Build | First | Last | Answered/s at the end |
+|---|--:|--:|--:|
+| Before | 3,905 ms over 20 s, and rising | | 2,000, after 12 s |
+| The limit | 531 ms | 189 ms | 5,300 |
+| Followers added gradually, cuts only after two reviews | 1,743 ms | 1,127 ms in the second 10 s | 2,200 |
+
+The second was worse because nothing congested the committer while the few followers fell behind, so the limit grew. That led to the backlog test.
+
+In the model of `tests/commit/read_admission.rs`, one queue carries all calls. There the limit alone left the commit p99 at 3.4 s: at 10,000 reads/s
+the pings filled the link by themselves. With pings that back off it was 0.6 s, and after the first 4 s it equals the p99 without reads.
+
+## What failed
+
+- Pings first backed off by the latency of answers. A takeover raises that too, and a standby that had failed with its committer was noticed after 4 s.
+  They now use the time in the network only.
+- The longer silence also applied to a follower that refused connections, which made a busy loop. The fuzzer of peer messages found it.
+- Every follower prefetched every new run after a checkpoint, at once: 340 MB in one second, which the limit took for an excess of reads. It is now
+  paced, and skips trees that nobody reads.
+- A server whose last head was idle ran its first read itself, and so loaded the branch. With 400 servers on one machine of 8 cores and `s3-measured`, a step to 2,000 reads/s
+  gave a load average over 300 for more than a minute, with or without the limit. Such a read now stops when its head read shows a busy branch, and is forwarded.
+- Readers of an idle branch could start a committer whenever they are busy. Then every read-only workload would write heads, so they do it only when the store throttles them.
+
+## Loads by forks and merges
+
+A fork, a merge or an export needs the branch's state on the server that receives it, about 64 intents. At 12 a second commits did not notice. At 60 a second,
+followed by 40 answers of 10 MB a second, the emulator ran out of its 20,000 file descriptors and commits waited for over 10 s. Running them on
+followers would add a second hop to a write with an unknown outcome, so the committer paces the loads instead. Large answers now come from followers, on a connection of their own.
+
+## The tail of cheap reads
+
+A read waited for its head, and then for its cold blocks. It now starts on the state in memory while the head is read, and runs again if the branch has advanced. A query
+occupied one of a follower's two threads; it now leaves them after 2 ms.

@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
-use zograph_store::{Phase, record_follower_times};
+use zograph_store::record_follower_times;
 
 use super::Reader;
 use super::affinity::{HotKeys, choose_affinity, rank_followers};
@@ -83,7 +83,7 @@ pub(super) struct Forwarder {
     links: Mutex<BTreeMap<String, Link>>,
     hot_keys: Mutex<HotKeys>,
     outage: Mutex<Option<Outage>>,
-    /// The arrival of the last two answers, and their time in the network.
+    /// The arrival and the latency of the last two answers to short reads.
     recent_answers: Mutex<[Option<(Instant, Duration)>; 2]>,
 }
 
@@ -115,7 +115,7 @@ impl Forwarder {
         })
     }
 
-    /// While all answers travel slowly, the cause is a queue, which pings and resent reads would lengthen.
+    /// While all answers are slow, the cause is a queue, which pings and resent reads would lengthen.
     fn get_ping_interval(&self) -> Duration {
         let answers = *self.recent_answers.lock();
         let latencies = answers.map(|answer| {
@@ -406,13 +406,12 @@ impl Reader {
         let PeerResponse::Read { answer, is_hot, limit, times } = response else { return None };
         self.followers.record_read_limit(limit);
         record_follower_times(times);
-        // The follower's own time is left out, since it includes the wait for a takeover.
-        let phases = [Phase::Queue, Phase::Evaluation, Phase::Idle, Phase::Store]
-            .map(|it| times.get_duration(it));
-        let forwarding_time = phases.into_iter().fold(start.elapsed(), Duration::saturating_sub);
-        let transit = Some((Instant::now(), forwarding_time));
-        let answers = &mut *self.forwarder.recent_answers.lock();
-        *answers = [transit, answers[0]];
+        // The wait for a takeover says nothing about a queue.
+        let has_same_epoch = self.heads.get_latest().is_some_and(|it| it.head.epoch == head.epoch);
+        if !may_be_long && has_same_epoch && !self.peers.committer.is_unreachable(head.epoch) {
+            let answers = &mut *self.forwarder.recent_answers.lock();
+            *answers = [Some((Instant::now(), start.elapsed())), answers[0]];
+        }
         if is_hot {
             self.forwarder.hot_keys.lock().record_hot_key(route.affinity, Instant::now());
         }

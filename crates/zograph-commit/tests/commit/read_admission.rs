@@ -145,10 +145,11 @@ async fn processes_that_all_load_a_busy_branch_are_paced_and_the_excess_is_refus
     const NODE_COUNT: usize = 300;
     let options = NodeOptions { checkpoint_intent_count: 1000, ..NodeOptions::default() };
     let cluster = Cluster::start(7, Profile::S3, NODE_COUNT, true, options).await?;
-    // More than the committer sends from its memory.
-    cluster.get_main(0)?.write(create_write("first", "fill large 20 100000")).await?;
     let loads = async {
-        sleep(Duration::from_secs(5)).await;
+        // A successor cannot send the earlier log from its memory.
+        sleep(Duration::from_secs(3)).await;
+        cluster.disconnect(0, true, true);
+        sleep(Duration::from_secs(2)).await;
         cluster.take_request_counts();
         let load = async |index| cluster.get_main(index)?.get_snapshot(None).await.map(drop);
         join_all((4..NODE_COUNT).map(load)).await
@@ -158,7 +159,7 @@ async fn processes_that_all_load_a_busy_branch_are_paced_and_the_excess_is_refus
         cluster.take_request_counts()["get"]
     };
     let (commits, loads, get_count) =
-        tokio::join!(run_increments(&cluster, 0..4, 50.0, 650, 10), loads, count_gets);
+        tokio::join!(run_increments(&cluster, 1..4, 50.0, 650, 10), loads, count_gets);
     commits?;
     assert!(get_count < 6500, "{get_count} gets in 2 s");
     let errors = Vec::from_iter(loads.into_iter().filter_map(Result::err));

@@ -60,9 +60,10 @@ the pings filled the link by themselves. With pings that back off it was 0.6 s, 
 
 ## What failed
 
-- Pings first backed off by the latency of answers. A takeover raises that too, and a standby that had failed with its committer was noticed after 4 s.
+- Pings first backed off by the latency of answers. A takeover raises that too, which would delay the detection of a follower that fails with its committer.
   Using only the time in the network brought the model's p99 back to 3.2 s, since a follower's own calls queue too. Answers that span a takeover are now left out.
 - The longer silence also applied to a follower that refused connections, which made a busy loop. The fuzzer of peer messages found it.
+- A sender forgot the silence of a follower that had left the roster, so a read that waited for it never moved on. A fault test found it, at 5 s.
 - Every follower prefetched every new run after a checkpoint, at once: 340 MB in one second, which the limit took for an excess of reads. It is now
   paced, and skips trees that nobody reads.
 - A server whose last head was idle ran its first read itself, and so loaded the branch. With 400 servers on one machine of 8 cores and `s3-measured`, a step to 2,000 reads/s

@@ -131,7 +131,12 @@ impl Forwarder {
     fn remove_unlisted_links(&self, roster: &Roster) {
         let mut links = self.links.lock();
         if links.len() > roster.followers.len() {
-            links.retain(|address, _| roster.find_follower(address).is_some());
+            // A read may still wait for a dismissed follower, and needs the length of its silence.
+            links.retain(|address, link| {
+                let silence = link.detector.get_silence(Instant::now());
+                roster.find_follower(address).is_some()
+                    || !silence.is_zero() && silence < MAX_ROSTER_AGE
+            });
         }
     }
 }

@@ -92,11 +92,11 @@ The swap is at its roofline. The rest is not: the successor needs about 0.5 s fo
 
 ## What failed
 
-- **A step to 30,000 reads/s still collapses.** For the first moments the branch has no followers, so 400 servers read cold
+- **A step to 30,000 reads/s still collapsed.** For the first moments the branch has no followers, so 400 servers read cold
   blocks; then new followers do, thousands at a time. The store's link fills, and the committer's requests and the handshakes
   of new connections time out with the rest. Sizing by the offered rate, noticing followers within 0.2 s and refusing instead of
-  falling back left few fallbacks (135 on one machine in 30 s), but did not stop the collapse. What is missing is a limit on the
-  concurrent gets of reads that shrinks when the store slows, with refusal beyond it.
+  falling back left few fallbacks (135 on one machine in 30 s), but did not stop the collapse. The guess was that a limit on the
+  concurrent gets of reads is missing. It was wrong; [read-admission.md](read-admission.md) has the cause and the cure.
 - A follower refused reads that had waited 50 ms for a thread. The simulator found that a pause of the process then
   looks like overload. It now also needs a measured load.
 - A reader gave up on its followers after a fixed time. When successors failed in turn, none had appointed new ones by then,

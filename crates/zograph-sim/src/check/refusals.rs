@@ -16,7 +16,7 @@ impl Checker<'_> {
         let commit = self.timelines.get_commit(self.branch, write_id);
         // The job of a statement outlives the call that started it.
         let is_building = code == WriteInProgress
-            && matches!(change, Change::Statement(statement) if statement.may_open_job());
+            && matches!(change, Change::Statement(statement) if statement.may_open_job() || self.can_be_update_job(change));
         if code != OutcomeUnknown && !is_building {
             require(
                 commit.is_none_or(|commit| commit.call_index != self.index),
@@ -56,6 +56,21 @@ impl Checker<'_> {
         }
     }
 
+    /// A `SET` or `DELETE` runs as a job on request, or after it has exceeded its time limit.
+    fn can_be_update_job(&self, change: &Change) -> bool {
+        use Statement::{DeleteByBalance, Job, LabelByBalance, LabelReachable, Transfer};
+        match change {
+            Change::Statement(Job(_)) => true,
+            Change::Statement(
+                Transfer { .. }
+                | LabelByBalance { .. }
+                | LabelReachable { .. }
+                | DeleteByBalance { .. },
+            ) => self.measure_duration_ms() >= WRITE_QUERY_TIMEOUT_MS,
+            _ => false,
+        }
+    }
+
     /// The job that builds an index is aborted by a status call with `cancel`, or by a commit that
     /// drops its table or changes its columns. That of an update is aborted by such a call, or by
     /// concurrent commits.
@@ -67,7 +82,7 @@ impl Checker<'_> {
         };
         let table = match *change {
             Change::Statement(Statement::CreateIndex { table: Table::Filler, .. }) => Table::Filler,
-            Change::Statement(Statement::Job(_)) => {
+            _ if self.can_be_update_job(change) => {
                 return self.calls.iter().any(is_cancellation)
                     || self.window.start() < self.window.end();
             }

@@ -4,6 +4,7 @@
 //! The rows of a table are numbered in key order, so IDs sort as the rows do.
 
 mod adjacency;
+mod build;
 mod cache;
 mod decoder;
 mod graph;

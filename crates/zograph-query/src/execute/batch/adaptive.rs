@@ -132,7 +132,8 @@ impl<'a> AdaptiveRun<'a> {
         let (first, others) = self.get_operators().split_first()?;
         let index = others.iter().position(|operator| !matches!(operator.step, Step::Filter(_)))?;
         let tables = &self.execution.plan.catalog.tables;
-        let is_lookup = matches!(&first.step, Step::Scan { accesses, .. } if accesses.iter().all(|it| it.is_lookup(&tables[it.table])));
+        let Step::Scan { accesses, .. } = &first.step else { return None };
+        let is_lookup = accesses.iter().all(|it| it.is_lookup(&tables[it.table]));
         (is_lookup && matches!(others[index].step, Step::Expand(_))).then_some(index + 2)
     }
 

@@ -106,7 +106,8 @@ impl Program {
                 matches!(other, Collapse | Aggregate(_) | Distinct(_) | Sort(..) | Slice(_))
             }
         };
-        let is_in_key_order = matches!(&scan.accesses[..], [access] if matches!(access.order, KeyOrder::Table(_)) && !access.has_list());
+        let [access] = &scan.accesses[..] else { return None };
+        let is_in_key_order = matches!(access.order, KeyOrder::Table(_)) && !access.has_list();
         (is_in_key_order && others.iter().all(|operator| reads_no_table(&operator.step)))
             .then_some(scan)
     }
@@ -190,7 +191,10 @@ impl<'a> BatchExecution<'a> {
             operators.iter().take_while(|operator| !operator.step.is_serial()).count();
         let mut columns = self.run.program.requirements.0[&access.table].columns.clone();
         // The IDs of two chunks are unrelated, so the parallel operators end by creating entities.
-        let is_alias = |step: &BatchStep| matches!(step, BatchStep::Project(_, value) if matches!(value.kind, VectorKind::Variable { .. }));
+        let is_alias = |step: &BatchStep| match step {
+            BatchStep::Project(_, value) => matches!(value.kind, VectorKind::Variable { .. }),
+            _ => false,
+        };
         let needs_keys = self.run.program.requirements.0[&access.table].adjacency[0];
         if needs_keys
             || operators[parallel_count - 1].live.contains(&scan.slot)

@@ -64,16 +64,23 @@ impl Searcher<'_> {
     }
 
     fn start_search(&mut self, origin: u32) {
-        self.visited.clear(self.paths.iter().map(|path| path.end));
+        let Search { mode, min_length, max_length, .. } = *self.search;
+        if mode != SearchMode::SharedEnds {
+            self.visited.clear(self.paths.iter().map(|path| path.end));
+        }
         self.paths.clear();
         self.next_index = 0;
-        let Search { mode, min_length, max_length, .. } = *self.search;
-        if origin == NULL_INDEX || min_length > max_length || !self.is_allowed(1, origin) {
+        if origin == NULL_INDEX
+            || min_length > max_length
+            || !self.is_allowed(1, origin)
+            || self.visited.contains(origin)
+        {
             return;
         }
         let path = Path { end: origin, last_edge: NULL_INDEX, parent: 0, visit: Visit::ORIGIN };
         self.paths.push(path);
-        if mode != SearchMode::Paths {
+        // A shared search marks only the nodes that it has returned.
+        if mode != SearchMode::Paths && (mode != SearchMode::SharedEnds || min_length == 0) {
             self.mark_visited(origin, 0);
         }
         self.needs_cycle = mode == SearchMode::Ends && min_length > 0 && self.is_target(origin);

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use super::compile::Compiler;
 use super::{
     Aggregation, BatchOperator, BatchOperators, BatchStep, Build, BuildKind, PARENT, Scan, Search,
-    VectorExpression, VectorKind, WEIGHT, get_length_slot,
+    SearchMode, VectorExpression, VectorKind, WEIGHT, get_length_slot,
 };
 use crate::function::aggregate::AggregateFunction;
 use crate::plan::{Expression, GroupOrder, Kind, Operation, Slot};
@@ -143,6 +143,18 @@ impl Compiler<'_> {
             BatchStep::Endpoints(endpoints) if is_unused && endpoints.is_optional => return None,
             BatchStep::Expand(expansion) if is_unused && live.contains(&WEIGHT) => {
                 operator.step = BatchStep::Count(expansion.clone(), None);
+            }
+            // Without a direction, the origin would be reached again over its own relationship.
+            BatchStep::Search(search)
+                if search.mode == SearchMode::Ends
+                    && search.max_length == usize::MAX
+                    && (search.min_length == 0 || !search.is_undirected)
+                    && !search.expansion.is_target_bound
+                    && search.expansion.excluded.is_empty()
+                    && live.iter().all(|&slot| slot == WEIGHT)
+                    && !self.is_in_choice =>
+            {
+                search.mode = SearchMode::SharedEnds;
             }
             BatchStep::Choose(_, alternatives) => {
                 let was_in_choice = std::mem::replace(&mut self.is_in_choice, true);

@@ -139,6 +139,7 @@ impl BatchStep {
     pub(crate) fn is_serial(&self) -> bool {
         use BatchStep::{Aggregate, Distinct, Rows, Slice, Sort};
         matches!(self, Aggregate(_) | Distinct(_) | Sort(..) | Slice(_) | Rows(..))
+            || matches!(self, Self::Search(search) if search.mode == SearchMode::SharedEnds)
     }
 
     fn into_operator(self, span: Span) -> Arc<BatchOperator> {
@@ -210,6 +211,8 @@ pub(crate) enum SearchMode {
     Paths,
     /// Each end of such a path once.
     Ends,
+    /// Each end once for all input rows together, so one search continues another.
+    SharedEnds,
     /// One shortest path to each node.
     ShortestPaths,
 }

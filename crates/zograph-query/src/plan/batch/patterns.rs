@@ -182,7 +182,10 @@ impl Compiler<'_> {
         alternatives: &[Vec<Operator>; 2],
     ) -> Option<BatchStep> {
         // The choice depends on how many edges are in the key ranges of the conditions.
-        let has_conditions = |step: &Step| matches!(step, Step::Expand(hop) if !hop.accesses.iter().all(KeyAccess::is_full_scan));
+        let has_conditions = |step: &Step| match step {
+            Step::Expand(hop) => !hop.accesses.iter().all(KeyAccess::is_full_scan),
+            _ => false,
+        };
         if alternatives.iter().any(|operators| has_conditions(&operators[0].step)) {
             return None;
         }

@@ -270,7 +270,10 @@ impl Compiler<'_> {
             }
         }
         // A table scan evaluates the other filters for rows that an index would have left out.
-        self.has_exact_errors &= !operators.iter().any(|it| matches!(&it.step, BatchStep::Scan(scan) if scan.accesses.iter().any(|it| !it.is_full_scan())));
+        self.has_exact_errors &= operators.iter().all(|operator| match &operator.step {
+            BatchStep::Scan(scan) => scan.accesses.iter().all(|access| access.is_full_scan()),
+            _ => true,
+        });
         let inputs = graph.nodes.iter().enumerate().filter(|(_, node)| node.is_input);
         let mut bound = inputs.fold(0, |all, (index, _)| all | 1 << index);
         let row_count = if is_first { 1.0 } else { INPUT_ROW_COUNT };

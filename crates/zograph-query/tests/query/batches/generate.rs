@@ -300,6 +300,19 @@ impl Generator {
         format!("MATCH {pattern} WHERE {} RETURN {keys}count(*)", predicates.join(" AND "))
     }
 
+    /// Returns a query for the distinct nodes that any of several origins reach.
+    pub(super) fn generate_reachability_query(&mut self) -> String {
+        (self.nodes, self.values, self.name_count) = (Vec::new(), Vec::new(), 0);
+        let origins = self.generate_match("MATCH", &["#", "#~#"]);
+        let arrow = self.choose(&["-[*]->", "<-[:R*]-", "-[:S*0..]-", "-[:S*]-", "-[* {w: 1}]->"]);
+        let result = self.choose(&["DISTINCT $.id", "count(DISTINCT $)", "DISTINCT $.v LIMIT 2"]);
+        let origin = self.choose(&self.nodes.clone());
+        format!(
+            "{origins} MATCH ({origin}){arrow}(end_node) RETURN {}",
+            result.replace('$', "end_node")
+        )
+    }
+
     pub(super) fn generate_query(&mut self) -> String {
         (self.nodes, self.values, self.name_count, self.node_budget) =
             (Vec::new(), Vec::new(), 0, 6);

@@ -52,10 +52,10 @@ async fn random_queries_return_the_same_rows_in_batches_while_the_graph_changes(
                 session.flush_tables().await;
             }
             for index in 0..50 {
-                let text = if index % 5 == 0 {
-                    generator.generate_count_query()
-                } else {
-                    generator.generate_query()
+                let text = match index % 10 {
+                    0 | 1 => generator.generate_count_query(),
+                    2 => generator.generate_reachability_query(),
+                    _ => generator.generate_query(),
                 };
                 query_count += 1;
                 match session.run_statement(&text, json!({})).await {

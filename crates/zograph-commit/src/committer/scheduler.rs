@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep};
 use zograph_store::RequestTimer;
 use zograph_table::{MemoryClass, run_with_row_class};
@@ -31,6 +32,12 @@ const MAX_WORKER_COUNT: usize = 16;
 /// A further worker starts when this many requests per worker are queued.
 const QUEUE_LENGTH_PER_WORKER: usize = 2;
 
+/// Slow start: this many light evaluations per thread may wait for the store, and one more after
+/// each `COLD_GROWTH_PERIOD` of them. With an empty cache, the tasks and gets of a whole backlog
+/// would delay every step of a swap, and later evaluations find the blocks of earlier ones.
+const COLD_EVALUATIONS_PER_THREAD: usize = 16;
+const COLD_GROWTH_PERIOD: u64 = 8;
+
 /// A worker yields after requests of this cost.
 const UNITS_PER_YIELD: usize = 8;
 
@@ -49,12 +56,14 @@ const SHEDDING_INTERVAL: Duration = Duration::from_millis(500);
 pub(super) struct EvaluationQueue {
     requests: RequestQueue<QueuedRequest>,
     worker_count: usize,
+    cold_permits: Option<Arc<Semaphore>>,
 }
 
 /// An evaluation that has not finished.
 pub(super) struct Evaluating {
     future: BoxFuture<'static, Evaluation>,
     meter: Arc<Meter>,
+    cold_permit: Option<OwnedSemaphorePermit>,
 }
 
 impl Evaluating {
@@ -94,7 +103,7 @@ impl Evaluating {
         thread_count: usize,
         deadline: Instant,
     ) -> Evaluation {
-        let (Self { future, meter }, timer) = (self, RequestTimer::default());
+        let (Self { future, meter, .. }, timer) = (self, RequestTimer::default());
         let (mut future, mut tick) =
             (pin!(timer.measure_future(future)), pin!(sleep(SHEDDING_INTERVAL)));
         let (mut entry, mut is_long, mut duration) =
@@ -176,7 +185,7 @@ impl Committer {
             timer.record_evaluation(start);
             evaluation
         };
-        Evaluating { future: Box::pin(future), meter }
+        Evaluating { future: Box::pin(future), meter, cold_permit: None }
     }
 
     /// Continues the check of a heavy evaluation whose reads the sequencer could not check.
@@ -191,7 +200,7 @@ impl Committer {
             evaluation.advance_base(&committer, &request).await;
             evaluation
         };
-        Evaluating { future: Box::pin(future), meter }
+        Evaluating { future: Box::pin(future), meter, cold_permit: None }
     }
 
     /// Lets an evaluation finish in a task of its own, and then passes it to the sequencer.
@@ -205,7 +214,13 @@ impl Committer {
     }
 
     async fn finish_evaluation(self: Arc<Self>, queued: QueuedRequest, mut evaluating: Evaluating) {
-        if let Some(evaluation) = poll_fn(|context| evaluating.poll_light(context)).await {
+        let evaluation = poll_fn(|context| evaluating.poll_light(context)).await;
+        if let Some(permit) = evaluating.cold_permit.take() {
+            permit
+                .semaphore()
+                .add_permits(queued.ticket.0.is_multiple_of(COLD_GROWTH_PERIOD).into());
+        }
+        if let Some(evaluation) = evaluation {
             let _ = self.light_inputs.send(Input::Evaluated(queued, evaluation)).await;
             return;
         }
@@ -240,7 +255,10 @@ impl Committer {
             match evaluating.try_finish() {
                 Some(evaluation) => permit.send(Input::Evaluated(queued, evaluation)),
                 None => {
-                    units += if evaluating.is_heavy() { UNITS_PER_YIELD } else { 0 };
+                    match evaluating.is_heavy() {
+                        true => units += UNITS_PER_YIELD,
+                        false => evaluating.cold_permit = self.acquire_cold_permit().await,
+                    }
                     self.spawn_evaluation(queued, evaluating);
                 }
             }
@@ -249,6 +267,14 @@ impl Committer {
                 tokio::task::yield_now().await;
             }
         }
+    }
+
+    async fn acquire_cold_permit(&self) -> Option<OwnedSemaphorePermit> {
+        let count = COLD_EVALUATIONS_PER_THREAD * self.scope.context.pools.thread_count;
+        let create_permits = || Arc::new(Semaphore::new(count));
+        let permits =
+            self.evaluation_queue.lock().cold_permits.get_or_insert_with(create_permits).clone();
+        permits.acquire_owned().await.ok()
     }
 
     /// The worker must end if there is none.

@@ -55,9 +55,8 @@ pub(super) struct Appointments {
     next_review: Instant,
     reader_count: usize,
     reads_per_s: u64,
-    /// Until when the branch needs a standby, and a follower for reads.
+    /// Until when the branch needs followers.
     busy_until: Instant,
-    read_until: Instant,
     /// When the roster last had no surplus.
     last_balance: Instant,
 }
@@ -98,7 +97,6 @@ impl Appointments {
             reader_count: 0,
             reads_per_s: 0,
             busy_until: get_end(!inherited.is_empty()),
-            read_until: get_end(inherited.len() > 1),
             last_balance: now,
         }
     }
@@ -130,7 +128,6 @@ impl Appointments {
         self.reads_per_s =
             (self.reads_per_s + u64::from(rate)).saturating_sub(previous_rate.into());
         if rate > 0 {
-            self.read_until = now + DEMAND_PERIOD;
             self.reader_count += usize::from(previous_rate == 0);
         }
         if self.has_many_readers() {
@@ -267,8 +264,8 @@ impl Appointments {
         if now >= self.busy_until {
             return 0;
         }
-        let reading_count =
-            (self.reading_count.ceil() as usize).max((now < self.read_until).into());
+        // Without reads too, the second follower is the second standby.
+        let reading_count = (self.reading_count.ceil() as usize).max(1);
         reading_count.saturating_add(1).min(MAX_FOLLOWER_COUNT)
     }
 

@@ -1,6 +1,7 @@
 //! The committer's side: answers requests for the roster and for heartbeats.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
@@ -17,8 +18,17 @@ use crate::peer::{Applicant, FollowerReport, PeerClient, Roster, StandbyBriefing
 const MAX_SAMPLE_BYTES: usize = 8 << 10;
 /// One write in this many is a sample, which bounds the gets that the standby adds to a branch.
 const SAMPLE_PERIOD: u64 = 4;
+/// A new epoch has a new standby with an empty cache, which gets every write for this long.
+const WARM_UP_DURATION: Duration = Duration::from_secs(10);
 /// Per heartbeat.
-pub(super) const MAX_SAMPLE_COUNT: usize = 16;
+pub(super) const MAX_SAMPLE_COUNT: usize = 48;
+
+#[derive(Default)]
+struct Samples {
+    /// The write IDs and payloads that each standby has not yet received.
+    queues: [Vec<(String, Bytes)>; PeerClient::STANDBY_COUNT],
+    warm_up_end: Option<Instant>,
+}
 
 struct State {
     appointments: Appointments,
@@ -30,7 +40,7 @@ pub(crate) struct Coordinator {
     heads: Arc<HeadTracker>,
     peers: Arc<PeerClient>,
     state: Mutex<Option<State>>,
-    samples: Mutex<Vec<(String, Bytes)>>,
+    samples: Mutex<Samples>,
 }
 
 impl Coordinator {
@@ -47,6 +57,7 @@ impl Coordinator {
         let mut state = MutexGuard::map(self.state.lock(), |state| {
             state.take_if(|state| state.appointments.get_epoch_sequence() < epoch.sequence);
             state.get_or_insert_with(|| {
+                self.samples.lock().warm_up_end = Some(now + WARM_UP_DURATION);
                 let address = self.heads.scope.context.options.address.as_deref().unwrap_or("");
                 let roster = self.peers.find_roster(super::MAX_ROSTER_AGE).unwrap_or_default();
                 State {
@@ -88,7 +99,7 @@ impl Coordinator {
         self.lock_state(committer, now).appointments.read_limit.admit_load(intent_count, now)
     }
 
-    /// Returns the roster, and a briefing if the sender of `report` is the standby.
+    /// Returns the roster, and a briefing if the sender of `report` is a standby.
     pub(crate) fn answer_report(
         &self,
         committer: &Committer,
@@ -98,12 +109,14 @@ impl Coordinator {
         let state = &mut *self.lock_state(committer, now);
         state.appointments.record_report(report, state.version, now);
         let roster = state.appointments.build_roster(state.version, now);
-        let briefing =
-            (roster.get_standby_address() == Some(&report.address)).then(|| StandbyBriefing {
-                heartbeat: state.progress.heartbeat,
-                witnesses: state.appointments.list_witnesses(&report.address),
-                samples: std::mem::take(&mut self.samples.lock()),
-            });
+        let mut standbys = roster.followers.iter().take(PeerClient::STANDBY_COUNT);
+        let briefing = standbys.position(|it| it.address == report.address).map(|index| {
+            let mut witnesses = state.appointments.list_witnesses(&report.address);
+            // The second standby acts only if the first has failed.
+            witnesses.retain(|address| Some(address.as_str()) != roster.get_standby_address());
+            let samples = std::mem::take(&mut self.samples.lock().queues[index]);
+            StandbyBriefing { heartbeat: state.progress.heartbeat, witnesses, samples }
+        });
         (roster, briefing)
     }
 
@@ -112,11 +125,13 @@ impl Coordinator {
         if let Some(write) = attempt.request.get_write()
             && write.payload.len() <= MAX_SAMPLE_BYTES
             && write.job.is_none()
-            && attempt.id.get_tag().is_multiple_of(SAMPLE_PERIOD)
             && let Some(mut samples) = self.samples.try_lock()
-            && samples.len() < MAX_SAMPLE_COUNT
+            && (attempt.id.get_tag().is_multiple_of(SAMPLE_PERIOD)
+                || samples.warm_up_end > Some(Instant::now()))
         {
-            samples.push((write.write_id.clone(), write.payload.clone()));
+            for queue in samples.queues.iter_mut().filter(|queue| queue.len() < MAX_SAMPLE_COUNT) {
+                queue.push((write.write_id.clone(), write.payload.clone()));
+            }
         }
     }
 }

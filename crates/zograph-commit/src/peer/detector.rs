@@ -76,6 +76,8 @@ pub(crate) struct HeadSample {
     pub(crate) read_latency: Duration,
     /// The median.
     pub(crate) put_latency: Duration,
+    /// Whether an earlier read of this watch has failed or timed out.
+    pub(crate) follows_failed_read: bool,
     pub(crate) has_late_request: bool,
     /// The committer has left a submission unread for a long time, so its swaps are no progress.
     pub(crate) has_ignored_submission: bool,
@@ -111,6 +113,8 @@ struct Watch {
     /// When the head last advanced, or the store recovered from slow probes.
     stall_start: Instant,
     put_latency: Duration,
+    /// Whether the store has been slow during the present stall, which explains the committer's report.
+    has_slow_store: bool,
     /// The probes of the present stall.
     probes: Option<Probes>,
     /// The first read since the committer last answered the standby.
@@ -193,19 +197,23 @@ impl FailureDetector {
         let put_latency = head.put_latency.min(head.read_latency * READS_PER_PUT);
         let (is_route_failing, is_responsive) =
             (self.is_route_failing(now), self.is_responsive(now));
-        let reported_stall = self.heartbeat.map_or(Duration::ZERO, |it| it.stall);
+        let reported_stall = self
+            .heartbeat
+            .filter(|_| !head.follows_failed_read)
+            .map_or(Duration::ZERO, |it| it.stall);
         let watch = self.watch.get_or_insert(Watch {
             head,
             last_read: now,
             stall_start: now.checked_sub(reported_stall).unwrap_or(now),
             put_latency,
+            has_slow_store: head.follows_failed_read,
             probes: None,
             first_silent_read: None,
         });
         if head.sequence > watch.head.sequence {
             self.has_outlived_failure |= is_route_failing;
             if !head.has_ignored_submission {
-                (watch.stall_start, watch.probes) = (now, None);
+                (watch.stall_start, watch.has_slow_store, watch.probes) = (now, false, None);
             }
         }
         (watch.head, watch.last_read) = (head, now);
@@ -223,6 +231,7 @@ impl FailureDetector {
             // The store has only now recovered, so the committer has not had its chance yet.
             watch.stall_start = now;
         }
+        watch.has_slow_store |= !is_fast;
         let fast_count = if is_fast { previous_count.unwrap_or(0) + 1 } else { 0 };
         let last_latency = latency.unwrap_or_default();
         watch.probes = Some(Probes { last_end: now, last_latency, fast_count });
@@ -350,6 +359,9 @@ impl FailureDetector {
             return if self.is_refused { Duration::ZERO } else { short };
         }
         let timeout = match self.heartbeat.filter(|_| self.has_reported_stall()) {
+            Some(heartbeat) if watch.has_slow_store => {
+                full.max(heartbeat.peak_stall.saturating_mul(2))
+            }
             Some(heartbeat) => short.max(heartbeat.peak_stall.saturating_mul(2)),
             None => full,
         };
@@ -406,12 +418,13 @@ mod tests {
 
     fn create_head(sequence: u64, version: u64, has_late_request: bool) -> Event {
         let [read_latency, put_latency] = [20, 45].map(Duration::from_millis);
-        let has_ignored_submission = false;
+        let (follows_failed_read, has_ignored_submission) = (false, false);
         Event::Head(HeadSample {
             sequence,
             version,
             read_latency,
             put_latency,
+            follows_failed_read,
             has_late_request,
             has_ignored_submission,
         })

@@ -17,10 +17,6 @@ use crate::observable::Observable;
 /// How long the callee keeps an [`AwaitRoleChange`](PeerRequest::AwaitRoleChange) open.
 pub(crate) const SUBSCRIPTION_DURATION: Duration = Duration::from_secs(120);
 
-/// The first follower is the standby. The second takes over if the first does not answer it, because
-/// a successor with an empty cache cannot catch up with a busy branch.
-pub(crate) const STANDBY_COUNT: usize = 2;
-
 pub(super) struct Subscription {
     address: String,
     epoch: Epoch,
@@ -28,12 +24,17 @@ pub(super) struct Subscription {
 }
 
 impl PeerClient {
+    /// The first follower is the standby. The second takes over if the first does not answer it,
+    /// because a successor with an empty cache needs seconds to catch up with a busy branch.
+    pub(crate) const STANDBY_COUNT: usize = 2;
+
     /// The standbys in the newest roster that act before this process, in order.
     fn list_standby_addresses(&self, head: &Head) -> Vec<String> {
         let roster = self.find_roster(Duration::MAX).unwrap_or_default();
         let own_address = self.scope.context.options.address.as_ref();
         let is_committer = |it: &String| matches!(&head.role, Role::Held { address: Some(address), .. } if address == it);
-        let addresses = roster.followers.iter().take(STANDBY_COUNT).map(|it| it.address.clone());
+        let addresses =
+            roster.followers.iter().take(Self::STANDBY_COUNT).map(|it| it.address.clone());
         addresses.take_while(|it| Some(it) != own_address).filter(|it| !is_committer(it)).collect()
     }
 

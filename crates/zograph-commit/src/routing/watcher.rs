@@ -150,6 +150,7 @@ impl Shared {
     async fn check_progress(&self) {
         let (router, epoch) = (&self.router, self.head.epoch);
         let (committer, mut read_timeout) = (&router.peers.committer, FIRST_READ_TIMEOUT);
+        let mut has_read_failed = false;
         loop {
             let start = Instant::now();
             let read = match committer.is_standby(epoch) {
@@ -164,7 +165,7 @@ impl Shared {
                 if !stored.head.is_held_by(epoch) {
                     return;
                 }
-                self.record_head(&stored);
+                self.record_head(&stored, has_read_failed);
                 self.update_route();
                 if self.query_detector(|detector, now| detector.get_health(now) == Health::Failed) {
                     let get_evidence = |it: &FailureDetector, now| {
@@ -175,6 +176,7 @@ impl Shared {
                     router.take_over(stored).await;
                 }
             } else {
+                has_read_failed = true;
                 sleep(CHECK_INTERVAL).await;
             }
             // A timer's resolution, so that the loop always yields.
@@ -183,12 +185,13 @@ impl Shared {
         }
     }
 
-    fn record_head(&self, stored: &StoredHead) {
+    fn record_head(&self, stored: &StoredHead, follows_failed_read: bool) {
         self.record_event(Event::Head(HeadSample {
             sequence: stored.head.sequence,
             version: stored.head.state.version,
             read_latency: self.router.heads.get_last_read_latency(),
             put_latency: self.router.scope.store().get_median_put_latency(),
+            follows_failed_read,
             has_late_request: self.has_late_request.load(Relaxed),
             has_ignored_submission: self.outbox.is_ignored(),
         }));

@@ -188,13 +188,34 @@ fn a_server_without_a_write_during_a_takeover_learns_of_it_from_the_standby() {
 }
 
 #[test]
-fn any_waiter_takes_over_if_the_standby_fails_too() {
+fn any_waiter_takes_over_if_both_standbys_fail_too() {
     for fault in [Fault::Kill, Fault::Pause] {
         run_scenario(3, create_options(SERVER_COUNT), move |session| async move {
-            let [committer, standby, _] = start_followers(&session).await;
+            let roles = start_followers(&session).await;
+            let healthy = Vec::from_iter((0..SERVER_COUNT).filter(|it| !roles.contains(it)));
+            let faults = async {
+                sleep(session.random().sample_duration(500..=700)).await;
+                join_all(roles.map(|index| inject_fault(&session, index, fault))).await;
+            };
+            let load = offer_load(&session, &healthy, WRITE_INTERVAL, 400);
+            let latency = get_max_latency(&futures::join!(load, faults).0);
+            println!("{fault:?} of all three: {latency:?}");
+            assert!(latency < Duration::from_millis(2500), "{latency:?}");
+            heal_servers(&session, &roles, fault);
+        });
+    }
+}
+
+#[test]
+fn the_second_standby_takes_over_if_the_first_fails_too() {
+    for (fault, limit_ms) in [(Fault::Exit, 750), (Fault::Kill, 750), (Fault::Pause, 1250)] {
+        run_scenario(3, create_options(SERVER_COUNT), move |session| async move {
+            let [committer, standby, second] = start_followers(&session).await;
             let latencies = measure_fault(&session, &[committer, standby], fault).await;
             println!("{fault:?} of both: {latencies:?}");
-            assert!(latencies.iter().all(|it| *it < Duration::from_millis(2500)), "{latencies:?}");
+            let limit = Duration::from_millis(limit_ms);
+            assert!(latencies.iter().all(|it| *it < limit), "{fault:?}: {latencies:?}");
+            assert_eq!(session.cluster.find_committer(MAIN_BRANCH), Some(second), "{fault:?}");
         });
     }
 }

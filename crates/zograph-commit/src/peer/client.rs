@@ -126,7 +126,12 @@ impl PeerClient {
         if self.committer.begin_ping(head.epoch) {
             let (client, head) = (self.clone(), head.clone());
             let ping = async move {
-                drop(timeout(PING_TIMEOUT, client.call_committer(&head, PeerRequest::Ping)).await);
+                let (start, call) =
+                    (Instant::now(), client.call_committer(&head, PeerRequest::Ping));
+                if let Ok(Some(Ok(PeerResponse::Acknowledged))) = timeout(PING_TIMEOUT, call).await
+                {
+                    client.committer.record_event(head.epoch, Event::PingLatency(start.elapsed()));
+                }
             };
             self.scope.runtime().spawn(ping).detach();
         }

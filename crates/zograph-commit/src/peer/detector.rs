@@ -33,6 +33,8 @@ const STALL_TIMEOUT: Duration = scale_timeout(400);
 const CORROBORATED_STALL_TIMEOUT: Duration = scale_timeout(250);
 /// Replaces a shorter stall timeout while a standby answers, which leaves the takeover to it.
 const STANDBY_PRECEDENCE: Duration = scale_timeout(800);
+/// A slow ping lengthens a sender's timeouts for this long, in later epochs too.
+const SLOW_PING_LIFETIME: Duration = scale_timeout(5000);
 /// The stall timeout in median put latencies, for stores slower than S3.
 const STALL_PUT_COUNT: u32 = 13;
 /// The median put takes at most about this many times as long as a fast get.
@@ -87,6 +89,8 @@ pub(crate) struct HeadSample {
 pub(crate) enum Event {
     Call,
     Response,
+    /// The latency of an answered ping, which needs nothing but processors and the network.
+    PingLatency(Duration),
     /// The connection was refused, or the peer does not have the role.
     Refusal,
     /// `None` if this process is not, or is no longer, the standby.
@@ -124,7 +128,8 @@ struct Watch {
 #[derive(Clone, Copy)]
 struct Probes {
     last_end: Instant,
-    last_latency: Duration,
+    /// `None` if the last probe has failed.
+    last_latency: Option<Duration>,
     /// How many of the last probes were fast.
     fast_count: u32,
 }
@@ -144,6 +149,8 @@ pub(crate) struct FailureDetector {
     peak_silence: Duration,
     has_witness: bool,
     is_standby_watching: bool,
+    /// The slowest recent ping, and when it was answered.
+    slow_ping: Option<(Duration, Instant)>,
 }
 
 impl FailureDetector {
@@ -160,7 +167,14 @@ impl FailureDetector {
             peak_silence: BASE_TIMEOUT / 2,
             has_witness: false,
             is_standby_watching: false,
+            slow_ping: None,
         }
+    }
+
+    /// The detector for the committer of the next epoch. If machines are overloaded, each successor
+    /// is slower than the last, because its cache is empty.
+    pub(crate) fn create_successor(&self, observer: Observer) -> Self {
+        Self { slow_ping: self.slow_ping, ..Self::new(observer) }
     }
 
     pub(crate) fn record_event(&mut self, event: Event, now: Instant) {
@@ -176,6 +190,10 @@ impl FailureDetector {
                 self.has_witness = false;
                 self.watch.iter_mut().for_each(|watch| watch.first_silent_read = None);
             }
+            Event::PingLatency(latency) if latency >= self.get_peak_ping_latency(now) => {
+                self.slow_ping = Some((latency.min(BASE_TIMEOUT * 5), now));
+            }
+            Event::PingLatency(_) => {}
             Event::Refusal => self.is_refused = true,
             Event::Heartbeat(heartbeat) => {
                 (self.heartbeat, self.peak_silence) = (heartbeat, self.peak_silence.mul_f64(0.98));
@@ -226,15 +244,20 @@ impl FailureDetector {
     fn record_probe(&mut self, latency: Option<Duration>, now: Instant) {
         let Some(mut watch) = self.watch else { return };
         let is_fast = latency.is_some_and(|it| it * 3 <= self.get_stall_timeout(&watch, now));
-        let previous_count = watch.probes.map(|probes| probes.fast_count);
-        if is_fast && previous_count == Some(0) {
-            // The store has only now recovered, so the committer has not had its chance yet.
-            watch.stall_start = now;
+        if is_fast && let Some(Probes { fast_count: 0, last_latency, .. }) = watch.probes {
+            // The store has only now recovered, so the committer has not had its chance yet. One slow
+            // put may be chance, and then does not repeat the whole wait.
+            let credit = match self.observer {
+                Observer::Sender { stagger } if last_latency.is_some() && !self.is_standby() => {
+                    stagger + BASE_TIMEOUT
+                }
+                _ => Duration::ZERO,
+            };
+            watch.stall_start = watch.stall_start.max(now.checked_sub(credit).unwrap_or(now));
         }
         watch.has_slow_store |= !is_fast;
-        let fast_count = if is_fast { previous_count.unwrap_or(0) + 1 } else { 0 };
-        let last_latency = latency.unwrap_or_default();
-        watch.probes = Some(Probes { last_end: now, last_latency, fast_count });
+        let fast_count = if is_fast { watch.probes.map_or(0, |it| it.fast_count) + 1 } else { 0 };
+        watch.probes = Some(Probes { last_end: now, last_latency: latency, fast_count });
         self.watch = Some(watch);
     }
 
@@ -286,7 +309,8 @@ impl FailureDetector {
         let deadline = self.get_stall_deadline(watch, now)?;
         match watch.probes {
             None => Some(deadline - STALL_TIMEOUT / 2),
-            Some(Probes { fast_count: 0, last_end, .. }) => Some(last_end + STALL_TIMEOUT),
+            Some(Probes { last_latency: None, last_end, .. }) => Some(last_end + STALL_TIMEOUT),
+            Some(Probes { fast_count: 0, last_end, .. }) => Some(last_end),
             Some(Probes { fast_count: 1, .. }) => Some(deadline - STALL_TIMEOUT / 8),
             Some(_) => None,
         }
@@ -331,6 +355,11 @@ impl FailureDetector {
         }
     }
 
+    fn get_peak_ping_latency(&self, now: Instant) -> Duration {
+        let recent = self.slow_ping.filter(|(_, time)| now - *time < SLOW_PING_LIFETIME);
+        recent.map_or(Duration::ZERO, |(latency, _)| latency)
+    }
+
     fn is_route_failing(&self, now: Instant) -> bool {
         self.is_refused || self.is_silent(now)
     }
@@ -353,7 +382,9 @@ impl FailureDetector {
     }
 
     fn get_stall_timeout(&self, watch: &Watch, now: Instant) -> Duration {
-        let full = STALL_TIMEOUT.max(watch.put_latency * STALL_PUT_COUNT);
+        // A swap takes several steps on the threads that have delayed a ping.
+        let full = (STALL_TIMEOUT + self.get_peak_ping_latency(now) * 4)
+            .max(watch.put_latency * STALL_PUT_COUNT);
         let short = full.mul_f64(CORROBORATED_STALL_TIMEOUT.div_duration_f64(STALL_TIMEOUT));
         if self.has_disappeared(now) {
             return if self.is_refused { Duration::ZERO } else { short };
@@ -365,7 +396,7 @@ impl FailureDetector {
             Some(heartbeat) => short.max(heartbeat.peak_stall.saturating_mul(2)),
             None => full,
         };
-        watch.probes.map_or(timeout, |probes| timeout.max(probes.last_latency * 5))
+        timeout.max(watch.probes.and_then(|it| it.last_latency).unwrap_or_default() * 5)
     }
 
     /// When the present stall has lasted too long; `None` if nothing is known to wait for a swap.
@@ -487,11 +518,30 @@ mod tests {
             (&[(400, failed), (3000, fast), (3100, fast)], 3700, Health::Reachable),
             (&[(400, failed), (3000, fast), (3700, fast)], 3800, Health::Failed),
             // A store that stays slow lengthens the timeout, and does not prevent the verdict.
-            (&[(800, slow), (2000, slow), (3900, slow)], 3990, Health::Reachable),
-            (&[(800, slow), (2000, slow), (3900, slow)], 4000, Health::Failed),
+            (&[(800, slow), (2000, slow), (3700, slow)], 3790, Health::Reachable),
+            (&[(800, slow), (2000, slow), (3700, slow)], 3800, Health::Failed),
         ] {
             let head = create_head(5, 500, true);
             let events = [&[(0, head)], probes, &[(end_ms, head)]].concat();
+            assert_eq!(replay_events(None, &events), expected, "{events:?}");
+        }
+    }
+
+    #[test]
+    fn a_slow_ping_lengthens_the_stall_timeout_for_a_limited_time() {
+        for (start_ms, duration_ms, expected) in [
+            (1000, 1700, Health::StoreOnly),
+            (1000, 1800, Health::Failed),
+            (11_000, 750, Health::Failed),
+        ] {
+            let (ping, head) =
+                (Event::PingLatency(Duration::from_millis(500)), create_head(5, 500, true));
+            let events = [
+                (0, ping),
+                (start_ms, Event::Call),
+                (start_ms, head),
+                (start_ms + duration_ms, head),
+            ];
             assert_eq!(replay_events(None, &events), expected, "{events:?}");
         }
     }

@@ -35,7 +35,7 @@ impl CommitterMonitor {
     fn lock_epoch(&self, epoch: Epoch) -> Option<MappedMutexGuard<'_, State>> {
         let mut state = self.state.lock();
         if state.epoch.sequence < epoch.sequence {
-            let detector = FailureDetector::new(create_observer(&self.scope, epoch));
+            let detector = state.detector.create_successor(create_observer(&self.scope, epoch));
             *state = State { epoch, detector, generation: 0, last_ping: None };
         }
         MutexGuard::try_map(state, |state| (state.epoch == epoch).then_some(state)).ok()

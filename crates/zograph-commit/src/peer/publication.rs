@@ -79,7 +79,12 @@ impl PeerClient {
                     return Ok(stored);
                 }
                 // Poll less often the longer the wait: hundreds of processes may be waiting.
-                let interval = (start.elapsed() / 8).clamp(MIN_POLL_INTERVAL, POLL_INTERVAL);
+                // In a partition they all do, and would exceed the store's limit for one key.
+                let is_partitioned =
+                    self.has_remote_committer(head) && self.committer.is_unreachable(head.epoch);
+                let min_interval =
+                    if is_partitioned { POLL_INTERVAL / 2 } else { MIN_POLL_INTERVAL };
+                let interval = (start.elapsed() / 8).clamp(min_interval, POLL_INTERVAL);
                 if timeout(interval, self.heads.wait_for_epoch_end(head.epoch)).await.is_err() {
                     self.heads.read_recent_head(interval).await?;
                 }

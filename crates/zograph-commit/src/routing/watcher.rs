@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use tokio::time::{Instant, sleep, timeout};
-use zograph_store::{Task, encode_object};
+use zograph_store::{Task, encode_object, run_hedged};
 
 use super::Router;
 use super::outbox::Outbox;
@@ -206,7 +206,9 @@ impl Shared {
             self.router.peers.committer.wait_until(epoch, FailureDetector::get_probe_time).await;
             let (key, start) =
                 (format!("{prefix}{:016x}", scope.runtime().generate_u64()), Instant::now());
-            let put = scope.store().put_immutable(&key, encode_object(&Vec::<Attempt>::new()));
+            let put = || scope.store().put_immutable(&key, encode_object(&Vec::<Attempt>::new()));
+            // The store's own hedge delay can date from an earlier stall.
+            let put = run_hedged(put(), CHECK_INTERVAL, |count| (count == 1).then(put));
             let result = timeout(put_timeout, put).await;
             if result.is_err() {
                 put_timeout = MAX_STORE_TIMEOUT.min(put_timeout * 2);

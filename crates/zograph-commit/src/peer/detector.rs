@@ -245,15 +245,16 @@ impl FailureDetector {
         let Some(mut watch) = self.watch else { return };
         let is_fast = latency.is_some_and(|it| it * 3 <= self.get_stall_timeout(&watch, now));
         if is_fast && let Some(Probes { fast_count: 0, last_latency, .. }) = watch.probes {
-            // The store has only now recovered, so the committer has not had its chance yet. One slow
-            // put may be chance, and then does not repeat the whole wait.
-            let credit = match self.observer {
-                Observer::Sender { stagger } if last_latency.is_some() && !self.is_standby() => {
-                    stagger + BASE_TIMEOUT
+            // The store has only now recovered, so the committer has not had its chance yet.
+            watch.stall_start = match (last_latency, self.observer) {
+                // Its retries have backed off during the outage.
+                (None, _) => now + (now - watch.stall_start).min(STALL_TIMEOUT * 2),
+                // One slow put may be chance, and does not repeat the whole wait.
+                (_, Observer::Sender { stagger }) if !self.is_standby() => {
+                    watch.stall_start.max(now.checked_sub(stagger + BASE_TIMEOUT).unwrap_or(now))
                 }
-                _ => Duration::ZERO,
+                _ => watch.stall_start.max(now),
             };
-            watch.stall_start = watch.stall_start.max(now.checked_sub(credit).unwrap_or(now));
         }
         watch.has_slow_store |= !is_fast;
         let fast_count = if is_fast { watch.probes.map_or(0, |it| it.fast_count) + 1 } else { 0 };
@@ -515,8 +516,8 @@ mod tests {
             (&[(400, fast), (750, fast)], 790, Health::Reachable),
             (&[(400, fast), (750, fast)], 800, Health::Failed),
             (&[(400, fast), (750, failed)], 9000, Health::Reachable),
-            (&[(400, failed), (3000, fast), (3100, fast)], 3700, Health::Reachable),
-            (&[(400, failed), (3000, fast), (3700, fast)], 3800, Health::Failed),
+            (&[(400, failed), (3000, fast), (3100, fast)], 5300, Health::Reachable),
+            (&[(400, failed), (3000, fast), (5300, fast)], 5400, Health::Failed),
             // A store that stays slow lengthens the timeout, and does not prevent the verdict.
             (&[(800, slow), (2000, slow), (3700, slow)], 3790, Health::Reachable),
             (&[(800, slow), (2000, slow), (3700, slow)], 3800, Health::Failed),

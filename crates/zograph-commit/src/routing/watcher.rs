@@ -206,8 +206,8 @@ impl Shared {
             self.router.peers.committer.wait_until(epoch, FailureDetector::get_probe_time).await;
             let (key, start) =
                 (format!("{prefix}{:016x}", scope.runtime().generate_u64()), Instant::now());
-            let put = || scope.store().put_immutable(&key, encode_object(&Vec::<Attempt>::new()));
-            // The store's own hedge delay can date from an earlier stall.
+            let put = || scope.store().put_once(&key, encode_object(&Vec::<Attempt>::new()));
+            // The store's own hedge delay can date from an earlier stall, and its retries would hide errors.
             let put = run_hedged(put(), CHECK_INTERVAL, |count| (count == 1).then(put));
             let result = timeout(put_timeout, put).await;
             if result.is_err() {

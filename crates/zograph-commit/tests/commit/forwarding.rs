@@ -132,7 +132,9 @@ async fn a_quiet_branch_has_no_follower_and_a_busy_one_loses_them_when_it_is_idl
 
     run_increments(&cluster, 0..READER, 100.0, 300, 1).await?;
     let followers = list_followers(&cluster).await?;
-    assert!(matches!(&followers[..], [FollowerInfo { is_standby: true, lag: Some(..20), .. }]));
+    let [first, second] = &followers[..] else { panic!("{followers:?}") };
+    assert!(matches!(first, FollowerInfo { is_standby: true, lag: Some(..20), .. }));
+    assert!(matches!(second, FollowerInfo { is_standby: false, lag: Some(..20), .. }));
     sleep(Duration::from_secs(10)).await;
     cluster.take_request_counts();
     sleep(Duration::from_secs(60)).await;

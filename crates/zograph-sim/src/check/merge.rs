@@ -5,7 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use zograph::ErrorCode::{self, Conflict};
 use zograph::branches::OnConflict;
 
-use super::tables::identity::{group_tables, remove_replaced_columns, unite_identities};
+use super::tables::identity::{
+    group_tables, remove_abandoned_tables, remove_replaced_columns, unite_identities,
+};
 use super::tables::{ColumnId, Key, Row, TableSchema, TableState, Tables};
 use crate::workload::{ADDED_COLUMN_DEFAULT, Table};
 
@@ -48,7 +50,13 @@ fn list_keys(states: &[Option<&TableState>]) -> BTreeSet<Key> {
 
 impl Merged {
     /// Merges two merge bases. Without their own `base`, every row in which they differ is unknown.
-    pub(super) fn combine_bases(base: Option<Self>, mut left: Self, right: &Tables) -> Self {
+    /// `sides` are the source and the target of the merge that needs the result.
+    pub(super) fn combine_bases(
+        base: Option<Self>,
+        mut left: Self,
+        right: &Tables,
+        sides: [&Tables; 2],
+    ) -> Self {
         let mut base = base.unwrap_or_else(|| {
             let tables = left.tables.0.iter().chain(&right.0);
             let keys =
@@ -57,6 +65,12 @@ impl Merged {
         });
         let right = &mut right.clone();
         remove_replaced_columns([&mut base.tables, right, &mut left.tables]);
+        if base.unknown_rows.is_empty() {
+            for table in remove_abandoned_tables(&base.tables, [&mut left.tables, right], sides) {
+                left.ambiguous_rows.retain(|row, _| row.0 != table);
+                left.unknown_rows.retain(|row| row.0 != table);
+            }
+        }
         left.ambiguous_drops.retain(|(table, column)| {
             let columns = left.tables.get(*table).map(|state| &state.schema.columns);
             column.is_none_or(|id| columns.is_ok_and(|columns| columns.contains_key(&id)))

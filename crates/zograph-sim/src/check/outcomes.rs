@@ -33,6 +33,12 @@ struct Sides<'a> {
     unifies_added: bool,
 }
 
+impl<'a> Sides<'a> {
+    fn get_tables(&self) -> [&'a Tables; 2] {
+        [&self.source.tables, &self.target.tables]
+    }
+}
+
 impl Timelines {
     /// Lists the possible outcomes of `change` at the last of `versions`, which were the latest
     /// versions of `branch` since its call began. The usual outcome is the first.
@@ -117,13 +123,13 @@ impl Timelines {
         let list_merges =
             |base: &Merged| self.list_merges(base, sides.clone(), versions.clone(), on_conflict);
         let mut outcomes =
-            self.compute_base(&common, renames).as_ref().map_or(Vec::new(), list_merges);
+            self.compute_base(&common, sides).as_ref().map_or(Vec::new(), list_merges);
         for state in outcomes.iter_mut().flatten().flatten() {
             state.events.extend((base_count > 1).then_some("criss_cross_merge"));
             state.events.extend((base_count > 2).then_some("merge_with_three_bases"));
         }
         // An unavailable base can cause a refusal, but never another result.
-        for base in self.list_partial_bases(&common, MAX_BASE_DEPTH, renames) {
+        for base in self.list_partial_bases(&common, MAX_BASE_DEPTH, sides) {
             match base {
                 Some(base) if base.unknown_rows.is_empty() => {}
                 Some(base) => {
@@ -202,14 +208,16 @@ impl Timelines {
     }
 
     /// Merges the merge bases from the whole history, whatever has expired.
-    fn compute_base(&self, common: &Ancestry, renames: &Renames) -> Option<Merged> {
+    fn compute_base(&self, common: &Ancestry, sides: &Sides<'_>) -> Option<Merged> {
+        let (renames, tables) = (&sides.renames, sides.get_tables());
         let mut bases = self.find_merge_bases(common).into_iter();
         let first = bases.next()?;
         let (mut merged, mut ancestry) =
             (first.tables.translate_base(renames).into(), first.ancestry.clone());
         for next in bases {
-            let base = self.compute_base(&intersect_ancestries(&ancestry, &next.ancestry), renames);
-            merged = Merged::combine_bases(base, merged, &next.tables.translate_base(renames));
+            let base = self.compute_base(&intersect_ancestries(&ancestry, &next.ancestry), sides);
+            merged =
+                Merged::combine_bases(base, merged, &next.tables.translate_base(renames), tables);
             extend_ancestry(&mut ancestry, &next.ancestry);
         }
         Some(merged)
@@ -221,8 +229,9 @@ impl Timelines {
         &self,
         common: &Ancestry,
         max_depth: usize,
-        renames: &Renames,
+        sides: &Sides<'_>,
     ) -> Vec<Option<Merged>> {
+        let (renames, tables) = (&sides.renames, sides.get_tables());
         let mut bases = self.find_merge_bases(common).into_iter();
         let Some(first) = bases.next() else { return Vec::new() };
         let mut results = vec![Some(Merged::from(first.tables.translate_base(renames)))];
@@ -230,7 +239,7 @@ impl Timelines {
         for next in bases {
             let common = intersect_ancestries(&ancestry, &next.ancestry);
             let mut inner_bases = (max_depth.checked_sub(1))
-                .map_or(Vec::new(), |depth| self.list_partial_bases(&common, depth, renames));
+                .map_or(Vec::new(), |depth| self.list_partial_bases(&common, depth, sides));
             if self.has_released_bases || inner_bases.is_empty() {
                 inner_bases.push(None);
             }
@@ -249,7 +258,8 @@ impl Timelines {
                         candidates.push(None);
                     }
                     if base.is_some() || left.tables.has_equal_schema(&right) {
-                        let merged = Merged::combine_bases(base.clone(), left.clone(), &right);
+                        let merged =
+                            Merged::combine_bases(base.clone(), left.clone(), &right, tables);
                         candidates.push(Some(merged));
                     }
                 }

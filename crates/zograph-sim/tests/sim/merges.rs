@@ -166,3 +166,32 @@ fn a_merge_that_brings_an_index_conflicts_with_a_concurrent_insert_of_a_deleted_
         });
     }
 }
+
+#[test]
+fn tables_that_two_merge_bases_have_added_under_one_name_stay_distinct() {
+    for on_conflict in [OnConflict::Fail, OnConflict::Source, OnConflict::Target] {
+        run_scenario(1, create_options(2), move |session| async move {
+            let create_notes = |id| {
+                [Step::CreateNotes, Step::WriteRow { table: Table::Note, id, label: Some(id) }]
+            };
+            let merge =
+                |source, version, on_conflict| Change::Merge { source, version, on_conflict };
+            let third = BRANCHES[2];
+            for (branch, change) in [
+                (FORK, Change::Fork { source: MAIN, version: 2 }),
+                (FORK, create_commit(create_notes(-1))),
+                (MAIN, create_commit(create_notes(-2))),
+                (third, Change::Fork { source: FORK, version: 2 }),
+                (FORK, create_commit([Step::DropNotes])),
+                (FORK, merge(MAIN, 3, OnConflict::Fail)),
+                (third, merge(MAIN, 3, OnConflict::Fail)),
+                (third, create_commit([Step::DropNotes])),
+                (third, create_commit(create_notes(-3))),
+                // The fork has not changed the table of `main`, which the third branch has dropped.
+                (third, merge(FORK, 4, on_conflict)),
+            ] {
+                commit_change(&session, branch, change).await;
+            }
+        });
+    }
+}

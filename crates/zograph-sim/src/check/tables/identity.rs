@@ -158,3 +158,30 @@ pub(in crate::check) fn remove_replaced_columns(sides: [&mut Tables; 3]) {
         }
     }
 }
+
+/// Two merge bases may each have added a table of one name. Those stay two tables, but the model has
+/// one for each name. So this removes the one that both `sides` have dropped, if they have kept the
+/// other, and returns the names that it has removed from the first of `merge_bases`.
+pub(in crate::check) fn remove_abandoned_tables(
+    base: &Tables,
+    merge_bases: [&mut Tables; 2],
+    sides: [&Tables; 2],
+) -> Vec<Table> {
+    let mut removed_tables = Vec::new();
+    for table in Table::ALL {
+        let states = [base, merge_bases[0], merge_bases[1]].map(|side| side.get(table).ok());
+        let Some([None, Some(left), Some(right)]) = group_tables(states, true).pop() else {
+            continue;
+        };
+        let is_kept = |state: &TableState| {
+            let mut kept = sides.iter().flat_map(|side| side.get(table));
+            kept.any(|kept| !kept.identities.is_disjoint(&state.identities))
+        };
+        if left.identities.is_disjoint(&right.identities) && is_kept(left) != is_kept(right) {
+            let index = usize::from(is_kept(left));
+            merge_bases[index].0.remove(&table);
+            removed_tables.extend((index == 0).then_some(table));
+        }
+    }
+    removed_tables
+}

@@ -1,7 +1,7 @@
 # Throughput and overload of one branch
 
 The committer was rebuilt around credits and reservations; [isolation.md](isolation.md) has that design, and
-[the last section](#the-rebuilt-committer) its measurements. The sections before it record the first release (5d7754a).
+[the last sections](#the-rebuilt-committer) its measurements. The sections before those record the first release (5d7754a).
 Its senders' limits, pings, queue limits and exclusive evaluation no longer exist. The evaluation workers, the commit pool,
 the early refusal and the changes to the memtables remain.
 
@@ -362,6 +362,7 @@ Each period lasted 4 to 7 s. Nine neighbours were run again: their ratios were 0
 
 So 200 files a second at a p99 of 500 ms is missed. The likely cause, which was not confirmed on that machine: the hottest file gets 25 replacements
 a second, which are evaluated one after another, and its queue grows. These runs used the default scale, and the one with 17 s used 0.01.
+[commit-cpu.md](commit-cpu.md#replaced-files) has the causes that were found later.
 
 The one-core committer, `commits --servers 16 --server-threads 1 --committer-cores 1`, never lost its role:
 
@@ -383,3 +384,64 @@ with two puts. Every upsert now looks up its key for the counts, and the sequenc
 32 consumers that start together each pass the same 3 M tombstones. A scan recorded its progress every 16,384 of them, which is two time slices, so
 none could continue from another. With 1,024, the slowest consumer took 1.5 s instead of 3.4 s, and 287 jobs a second were taken instead of 150
 (8 s, one run each at the same time on a busy machine; the builds also differ by other commits of those minutes).
+
+## Credits on separate machines
+
+Commit `a7b44ab` with LTO. The committer's server had one core of a 4-core machine, whose other cores carried its tunnel. The other servers ran on two
+machines of 8 cores, and two more ran one generator each: `commits --server-urls ... --rate 50 --overload-rate A,B,C --duration 42`, with periods of 6 or 8 s.
+One build's rate varied by up to a third between periods of the same load, as the host and the merges did.
+
+| Servers | Offered per second | Committed per second | Against the first | The other clients |
+|--:|---|---|---|---|
+| 16 | 8,000, 13,000, 60,000 | 4,840, 4,780, 3,560 | 99 and 74% | None refused, p99 0.4 to 0.5 s |
+| 64 | The same | 5,320, 5,440, 4,590 | 102 and 86% | None refused, p99 0.4 to 0.7 s |
+| 16 | 8,000, 13,000, 64,000, 8,000 | 6,080, 5,370, 5,240, 5,250 | 88, 86 and 86% | Not verified |
+| 64 | The same | 7,450, 6,600, 5,290, 5,370 | 89, 71 and 72% | Not verified |
+| 16, the first release | 9,000, 14,000, 70,000, 9,000 | 7,660, 7,270, 4,710, 7,950 | 95, 61 and 104% | Not verified |
+| 16, files | 43, 58, 286, 41 | 30, 26, 23, 23 | 87, 77 and 77% | Small writes: none refused, p99 0.43 s |
+
+The rates of the unverified runs are from the committer's counter. Where the first load is repeated at the end, it gets no more than the highest did: the first
+period of a run overstates the ceiling, since it leaves its merges to later ones. Latency was normal within 2 s after small commits, and within 3 s after files.
+
+**Where the CPU goes.** At 80,000 offered to 16 servers, the committer's HTTP thread took 37% of its core to refuse 5,000 requests a second, 68 µs each. Three fifths
+of that is HTTP/2 and the socket, and a twentieth finds the branch in the body. The remainder of the core committed at its usual cost: flow control itself is not in
+the profile. So the loss is the [roofline's](rooflines.md) k r / (N c), about a fifth for 16 servers at 10 times the ceiling, and a cheaper commit would raise it.
+A lower priority for the HTTP thread was not built, since the other client's requests to that server would wait as long as the refusals. A body of over 128 KiB
+was parsed, encoded and hashed before its refusal; it is now only skipped through. That was not timed by itself.
+
+**The light client waited 1 to 3 s,** against 0.5 s in the first release. Its writes shared a list with all that were within their sender's credit, and the first 4,096 of an
+overload are. They now have a list of their own.
+
+The earlier collapses, one run each:
+
+| Case | Committed per second | Takeovers | Unknown outcomes | p99 of an answer | The other clients |
+|---|--:|--:|--:|--:|---|
+| 32 servers, 70,000/s; the committer pauses for 5 s during the overload | 4,750 | 1 | 0 | 5.0 s | **5 of 1,000 refused** |
+| It pauses 1 s before the overload | 7,540 | 1 | 0 | 3.9 s | None refused |
+| 64 servers, 32,000/s; four busy loops share its core | 6,350 | 1 | 0 | 5.5 s | **6 of 1,000 refused** |
+| 64 servers, 32,000/s; the committer's machine has one core, which also carries its tunnel | 2,350, against 3,050 at 5,100/s | 0 | 0 | 3.2 s | None refused |
+
+The successor was not confined to one core. The slowest answers are those of the paused or starved server. Why the few writes were refused was not isolated.
+
+With six cores of an 8-core machine, in alternating runs:
+
+| | First release | `a7b44ab` |
+|---|--:|--:|
+| The other clients' p99 at 16,500/s | 291 and 255 ms | 165 and 167 ms |
+| Committed of 40,500/s | 33,300 and 36,500 | 26,600 and 29,400 |
+
+So where the committer's cores are the limit, its ceiling is a fifth lower than the release's; [commit-cpu.md](commit-cpu.md) has the causes.
+
+### Which mechanisms are needed
+
+Each of ten rules of flow control was switched off in turn, under the protocol tests and the simulator's. `fairness.rs` and `turns.rs` are
+[one other mechanism](guard-fairness.md), which refuses nothing. No code of the first release's limits remains.
+
+| Rule | Without it |
+|---|---|
+| The store route starts with 64 units; a grant keeps room for the waiting writes | A takeover floods the successor |
+| Records that wait for a throttled swap do not count | A server starves on a store that takes one swap a second |
+| The equal share of small writes; a limit ends with nothing in flight; a slow store's records count as queued | Only their unit tests cover these |
+| The fair share; the list of excess writes; the committer's own refusal; the bound on waiting writes | Nothing failed. They now have unit tests |
+
+None was deleted. The fair share alone lets a second sender of large writes in, and the last two are the only bounds on their queues.

@@ -78,6 +78,7 @@ percent of one core at 1,000/s. Compare with the figure for small commits; any g
 **Replacing a file's 2,000 rows.** 2 P, and about 50 ms of CPU at the 25 µs per row of a small commit.
 The intent of about 300 KB adds 4 ms. With cold keys, the prefetch adds one wide fan-out per level of
 the tree (80 ms each), not a get per key. Compare with 160 ms warm and 240 ms cold, at p50.
+Replacements of one file are serial, so its rate times the evaluation must stay well below 1 ([commit-cpu.md](commit-cpu.md#replaced-files)).
 
 **A write or a status call on an idle branch.** Get the head, claim the role, put the intent, swap:
 G + 3 P, or 192 ms and 370 ms. The checkpoint, at most 16 intents and the schema load during the claim.

@@ -217,6 +217,17 @@ mod tests {
     }
 
     #[test]
+    fn a_sender_of_large_requests_yields_half_of_a_full_queue_to_a_late_one() {
+        let (capacity, now) = (MAX_COST_UNITS * 4, Instant::now());
+        let mut allocator = CreditAllocator::new(SizeClass::Large, capacity..=capacity, now);
+        ask(&mut allocator, 1, capacity);
+        allocator.add_pending(SenderId(1), capacity);
+        assert_eq!(ask(&mut allocator, 2, capacity), (0, true));
+        allocator.update_load(PublisherLoad::default(), now + QUEUE_TIME);
+        assert_eq!(allocator.compute_credit(SenderId(1)).units, capacity / 2);
+    }
+
+    #[test]
     fn the_capacity_follows_the_sequenced_rate_and_ignores_records_that_wait_for_the_store() {
         let (mut now, sender) = (Instant::now(), SenderId(1));
         let mut allocator = CreditAllocator::new(SizeClass::Small, 100..=10_000, now);

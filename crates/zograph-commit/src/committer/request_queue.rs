@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 const LIST_COUNT: usize = 4;
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Priority {
     /// Status calls and the steps of jobs and maintenance.
     Control,
@@ -50,7 +50,15 @@ impl<Item> RequestQueue<Item> {
 
 #[cfg(test)]
 mod tests {
+    use tokio::time::Instant;
+    use zograph_store::Runtime;
+
     use super::*;
+    use crate::Write;
+    use crate::committer::admission::{Admission, AttemptTable};
+    use crate::flow::{Demand, SenderId, SizeClass};
+    use crate::format::AttemptId;
+    use crate::operations::{Attempt, Request};
 
     #[test]
     fn the_lists_take_turns() {
@@ -62,5 +70,25 @@ mod tests {
         }
         assert_eq!(queue.count_items(), 7);
         assert_eq!(std::iter::from_fn(|| queue.pop_item()).collect::<String>(), "1AaBbcd");
+    }
+
+    #[tokio::test]
+    async fn a_sender_beyond_its_credit_is_served_last_and_then_refused() {
+        let (runtime, now) = (Runtime::seeded(1), Instant::now());
+        let mut table = AttemptTable::new(10, 1, now);
+        table.grant_credit(SenderId(1), SizeClass::Small, Demand { in_flight: 0, waiting: 100 });
+        let mut admit_write = |sender, is_light_client| {
+            let request = Request::Write { write: Write::default(), nonce: 0 }.into();
+            let (id, epoch, sender) =
+                (AttemptId::generate(&runtime), <_>::default(), SenderId(sender));
+            let attempt = Attempt { id, epoch, generation: 0, sender, is_light_client, request };
+            match table.admit_attempt(&attempt, None, now) {
+                Admission::New(_, priority) => Some(priority),
+                _ => None,
+            }
+        };
+        assert_eq!(admit_write(2, false), Some(Priority::Normal));
+        (1..20).for_each(|_| assert_eq!(admit_write(1, false), Some(Priority::Excess)));
+        assert_eq!([false, true].map(|it| admit_write(1, it)), [None, Some(Priority::Light)]);
     }
 }

@@ -244,6 +244,16 @@ mod tests {
     }
 
     #[test]
+    fn the_writes_that_wait_for_a_silent_committer_are_bounded() {
+        let now = Instant::now();
+        let mut window = SendWindow::new(SizeClass::Large, now);
+        (0..MAX_WAITING_COUNT).for_each(|waiter| _ = window.add_waiter(CLAIMANT, waiter));
+        assert_eq!(window.judge_claimant(CLAIMANT, now), Verdict::Refuse);
+        let light = Claimant { is_light_client: true, ..CLAIMANT };
+        assert_eq!(window.judge_claimant(light, now), Verdict::Wait);
+    }
+
+    #[test]
     fn a_limit_ends_when_nothing_is_in_flight_to_renew_it() {
         let now = Instant::now();
         let mut window = SendWindow::<u32>::new(SizeClass::Large, now);

@@ -1,0 +1,97 @@
+# The committer's CPU, and replaced files
+
+## Problem
+
+Against the first release (5d7754a), the servers used 30 to 45% more CPU at 10,000 commits a second. At 200 replaced files a second the
+files' p99 was 10 s. The suspects were the lookups for a receipt's counts, the followers, repeated batches and request timers.
+
+## Method
+
+Profiles are from `perf` with frame pointers, on 8-core virtual machines without hardware counters. Their speed drifts by 20% within a minute:
+alternating runs of one build gave 443 and 551 µs per commit. So two builds are compared by running **both at the same time** on one machine,
+`commits --servers 8 --server-threads 4 --rate 5000 --duration 10 --start-time T`. Their ratio then repeats within 4%.
+
+## Small commits
+
+| Build, with LTO | Server CPU per commit, relative to the release |
+|---|--:|
+| Before (`16c5aca`) | About 1.30, computed from its ratio to the next row |
+| Lookups together, and fewer allocations (`85710a4` without its last commit) | 1.25, 1.26, 1.24 |
+| With prefetching, duplicated puts and other work of the same hour (`a7b44ab`) | 1.27, 1.27, 1.29 |
+
+So **the regression remains**. With one saturated core each, the release committed 7,580 a second and `a7b44ab` 6,090. The second row's
+94 µs more than the release's 381 divide so:
+
+| Part | µs | Cause |
+|---|--:|---|
+| Committer | 37 | Three fifths are lookups of the 10 written keys, which the release wrote blindly. It also makes 40% more store requests |
+| Followers | About 30 | The standby decompresses and applies the log. In a short run a second follower does too, because of the benchmark's first reads |
+| Senders | About 27 | 6 µs measured the JSON for the memory budget, and are gone. No other function grew by more than 2 µs |
+
+Request timers cost about 3 µs. An evaluation takes about 25 µs in `commit_cost` and 65 to 90 µs in a server, because nearly everything that it
+touches is cold: a search of a cached block takes an estimated 25 dependent cache misses.
+
+| Change | Gain |
+|---|---|
+| The keys of a tree are looked up together. They share each run's index, filter and block, copy no value and skip the row cache of small runs. The schema is not copied either | 6% of the committer, in three alternating runs. Lookups fell from 24% to 18% of its profile |
+| Rows are encoded into shared buffers, and a record without serde | Not separable for small commits. Encoding a file's rows fell from 6.1% to 4.6% of a profile that had shrunk too |
+| The memtable's slots, records and keys are prefetched for all lookups of a tree | Its probes fell from 5.1% to about 4%, which no whole run can show |
+
+| Tried or considered | Result |
+|---|---|
+| jemalloc, because 8% of the profile is a cache miss on mimalloc's free list | 2% less CPU, five runs side by side. Not kept |
+| Transparent huge pages, with either allocator | 5 to 26% **more** CPU, two runs each |
+| The last worker waits 1 ms before it ends, so that requests are evaluated in groups | 10% less CPU in the committer and 5.5% in all, for 1 to 2 ms at p50, three runs. Not kept: it gains nothing at the ceiling, where groups form anyway, and it needs a queue of 32 per worker, which delays slower requests |
+| A cache of keys that exist, valid until the tree's next deletion | Not built. Estimated at 5% of the committer; it would also survive merges |
+| Parsing a mutation without serde's buffer if `op` comes first | Not built. Estimated at 8 µs in the sender |
+
+## Replaced files
+
+The guess was right that the hottest file's replacements, 25 a second, are evaluated one after another. But that is harmless at 20 ms each. Three
+other faults made the queue grow, and then feed itself:
+
+1. Each replacement passed all [tombstones](tombstones.md#ranges-that-are-replaced) of the earlier ones. With that fixed, 100 files a second had a
+   p99 of 272 ms, and 200 still collapsed.
+2. The sequencer compared every row of a record with every reservation, and a waiter's reads with every row written since. That was 80% of its
+   thread, so all commits waited, went stale and cost more. Both sides are sorted, so it now halves the writes recursively and drops each half that lies between two
+   reads. The memtable lists its changes by version for this, and notices by itself if a version's keys were not inserted in order.
+3. An intent repeats at most 1 MiB, and one file has that. So no batch was repeated, and every reply waited for the slowest of several puts.
+
+A cache of 3 GiB did not help, which ruled out cold reads as the cause. Options for the third fault, with the small commits' p50 / p99 in ms beside
+about 105 files a second, on 8 cores:
+
+| Option | `s3` | `s3-measured` |
+|---|---|---|
+| Neither | 92 / 209 | 135 / 433 |
+| The limit counts compressed bytes | 82 / 167, 82 / 171 | 132 / 286, 133 / 280 |
+| **Such a batch is put twice** | 78 / 156, 80 / 151 | 103 / 247, 96 / 247 |
+
+Two copies make no put larger, which matters on a store whose large puts are slow. They double the log's bytes until the next collection, so they stop
+when over 32 MiB wait for the store. Small commits reach this case too, from about 6,000 a second (computed).
+
+A tenth of the small commits beside the files still make a cold read, because checkpoints and merges push blocks through the cache faster than they are used.
+Filling the cache only from merges whose inputs were cached changed nothing. Giving new entries half of the cache instead of a fifth cut the p90 of an
+evaluation from 28 to 13 ms in one run, but not the p99; it was not kept, since reads were tuned with a fifth.
+
+### Result
+
+`neighbours --only files --file-rate R`, one run each, every answer verified. No idle machine of 32 cores was available.
+
+| Machine | Files offered per second | Their p50 / p99 in ms | The small commits' p99 |
+|---|--:|--:|--:|
+| 8 cores for everything, before | 100 | 185 / 2,692 | 4.29 times |
+| 32 cores with a load average of 45, with the first form of duplicated puts | 200 | 151 / 296 | 1.37 times |
+| The same without an idle core, that build and `a7b44ab` | 200 | 167 to 711 / 1,245 to 7,416 | 1.8 to 9.1 times |
+| `a7b44ab`, 8 cores for the committer and its tunnel | 150 | 155 / 310 | 1.43 times |
+| The same | 200 | 620 / 7,075: out of CPU | 2.66 times |
+
+A file still costs the committer about 35 ms, so 200 a second need 7 or 8 free cores. Three fifths is the evaluation, and a fifth of that the prefetch pass, which
+decodes the payload again. The hottest file's queue grows once an evaluation takes 40 ms. Keeping a request's encoded rows for its next evaluation would save
+about a quarter of that, and was not built.
+
+## Cold keys of upserts
+
+The endpoints of edges, and the keys of upserts for the [counts](write-counts.md), are checked together after the last mutation. A commit
+of upserts first waited there, when no step was left to prefetch, so it loaded the endpoints and then its own keys: two round trips, and 35 ms
+at p50 at full data size. A [prefetch](prefetch.md) window now includes those reads for the last 256 completed steps. It drops the ones that are cached,
+and keeps no result for them: if one is evicted meanwhile, the final check loads it concurrently anyway.

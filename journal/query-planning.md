@@ -18,6 +18,8 @@ Three rewrites remove work that the language does not need. `ORDER BY` in key or
 pattern under `DISTINCT` or `EXISTS` visits nodes, not paths: 1,001 rows instead of exponentially many for 500 hops
 along a chain with skip edges. A start key that is only expanded is not looked up, since an edge implies its ends.
 
+[query-batches.md](query-batches.md) later added statistics for the queries whose result does not depend on the order of rows.
+
 ## What failed
 
 - The race also fired for `WHERE f.path >= $after` on the far end of a hop. That hid the edges' order, so each page of

@@ -4,7 +4,7 @@
 
 Queries that start from a key were fast, but several kinds of analytic query had the wrong complexity: a join on a value
 was a nested loop, some reachability queries enumerated paths, and a cold scan waited for the store on every page. This
-entry covers those gaps. The executor still handles one row at a time on one core.
+entry covers those gaps. The executor that it describes handles one row at a time on one core.
 
 ## Figures
 
@@ -82,7 +82,6 @@ The first version also continued with a 4 MiB cache, and loaded 1,443 blocks ins
 before their use. The window is now at most a sixteenth of the cache, and off below 16 MiB. Many concurrent long scans
 can still evict each other's blocks; that was not measured.
 
-## Not done
+## Later
 
-Batches, several cores, statistics, and intersection for cyclic patterns. In the profile of the 2-hop count before
-`CountEdges`, key comparisons, copies and allocation led, and no function had more than 14%.
+[query-batches.md](query-batches.md) adds batches, several cores, statistics, and intersection for cyclic patterns.

@@ -407,7 +407,11 @@ impl IntentPipeline {
         let byte_count: usize =
             self.batches.range(indexes.clone()).map(|batch| batch.byte_count).sum();
         let transfer_time = Duration::from_micros((byte_count / BYTES_PER_MICROSECOND) as u64);
-        let repeat_delay = committer.scope.estimate_put_latency();
+        let mut repeat_delay = committer.scope.estimate_put_latency();
+        if self.next_number == 0 && byte_count < EARLY_PUT_BYTES {
+            // The first batch is often the only one, and then no later intent repeats it.
+            repeat_delay = committer.scope.context.swap_hedge_delay.get_delay(repeat_delay);
+        }
         let backoff = 1 << self.batches[last_index].put_count.min(8);
         let repeat_at = now + transfer_time + (repeat_delay * backoff).min(MAX_REPEAT_DELAY);
         let undurable = self.batches.iter().filter(|batch| !batch.is_durable);

@@ -23,8 +23,8 @@ const THROTTLED_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// A store counts as limiting the rate of swaps for this long after it has throttled one.
 const THROTTLING_PERIOD: Duration = Duration::from_secs(2);
 
-/// Swaps are not hedged for this long after two of one round have had an unknown outcome. A store
-/// may give a 409 to all overlapping swaps, and hedging then raises the p99 instead of cutting it.
+/// Swaps are not hedged for this long after several, and all, of one round have had an unknown outcome.
+/// A store may give a 409 to all overlapping swaps, and hedging then raises the p99 instead of cutting it.
 const HEDGING_SUSPENSION: Duration = Duration::from_secs(60);
 
 /// The requests that try to replace one head.
@@ -174,11 +174,14 @@ impl SwapSender {
         round.failure_count += 1;
         if matches!(outcome, SwapOutcome::Unknown(_)) {
             round.unknown_count += 1;
-            if round.unknown_count > 1 {
-                self.hedging_resumes_at = now + HEDGING_SUSPENSION;
-            }
             if round.unknown_count == round.swap_count {
                 round.next_swap_at = round.retry_at;
+                if round.unknown_count > 1 {
+                    self.hedging_resumes_at = now + HEDGING_SUSPENSION;
+                }
+            } else if round.unknown_count > 1 {
+                // They may only have lost to a swap whose response is still on its way.
+                round.next_swap_at = now + self.committer.scope.estimate_put_latency() * 2;
             }
         }
         if matches!(outcome, SwapOutcome::Throttled(_)) {

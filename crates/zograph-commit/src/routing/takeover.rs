@@ -3,6 +3,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::sync::mpsc;
@@ -19,8 +20,8 @@ use crate::{Counter, Error, ErrorCode, Result};
 
 const MAX_SWAP_TRIES: u32 = 12;
 
-/// A claim stages this many intents for the first record: its put, and one hedge.
-const RESERVED_INTENT_COUNT: u64 = 2;
+/// A claim stages this many intents for the first record: its put, and two hedges.
+const RESERVED_INTENT_COUNT: u64 = 3;
 
 impl Router {
     /// Tries to replace `observed`, or to create the head. On success the role has an owner or the
@@ -152,7 +153,10 @@ impl Router {
             let known =
                 known.as_deref().filter(|known| observed.is_some_and(|it| it.bytes == known.bytes));
             let expected = known.or(observed).map(|stored| &stored.etag);
-            let swaps = self.race_swaps(&head, &bytes, expected);
+            // Many processes may contend for an existing head, and a store may fail overlapping swaps.
+            let min_delay = put_latency * u32::from(observed.is_some() || try_index > 0);
+            let hedge_delay = self.scope.context.swap_hedge_delay.get_delay(put_latency);
+            let swaps = self.race_swaps(&head, &bytes, expected, hedge_delay.max(min_delay));
             let _ = timeout(put_latency * 3 * (try_index + 1), swaps).await;
             let latest = match self.heads.has_advanced(head.sequence - 1) {
                 true => self.heads.get_known_head()?,
@@ -178,7 +182,13 @@ impl Router {
 
     /// Sends the swap to `head`, probes it and hedges it once. Returns at the first response, or when
     /// the head has advanced.
-    async fn race_swaps(&self, head: &Head, bytes: &Bytes, expected: Option<&ETag>) {
+    async fn race_swaps(
+        &self,
+        head: &Head,
+        bytes: &Bytes,
+        expected: Option<&ETag>,
+        hedge_delay: Duration,
+    ) {
         let (scope, (sender, mut responses)) = (&self.scope, mpsc::unbounded_channel());
         let start_swap = || {
             let (heads, sender) = (self.heads.clone(), sender.clone());
@@ -200,7 +210,7 @@ impl Router {
             (scope.context.options.publishing, scope.estimate_put_latency());
         let start = Instant::now();
         let hedge = async {
-            sleep(scope.context.swap_hedge_delay.get_delay(put_latency).max(put_latency)).await;
+            sleep(hedge_delay).await;
             if scope.store().try_acquire_swap_hedge() {
                 start_swap();
             }

@@ -213,9 +213,13 @@ impl Branch {
         Ok(FileNamer { owner: self.name().owner(), sequence })
     }
 
-    /// Whether the branch exists in the newest head that this process has seen. It makes no request.
-    pub fn is_known_live(&self) -> bool {
-        self.0.heads.get_latest().is_some_and(|stored| stored.head.state.control.is_live)
+    /// Whether the branch exists and retains `version`, or the latest, in the newest head that this
+    /// process has seen. It makes no request.
+    pub fn is_known_readable(&self, version: Option<u64>) -> bool {
+        let Ok(Some(published)) = self.0.heads.get_published_head() else { return false };
+        let state = &published.head.state;
+        let versions = state.control.bounds.min_version.max(1)..=state.version;
+        state.control.is_live && version.is_none_or(|version| versions.contains(&version))
     }
 
     /// Returns once a checkpoint holds every commit acknowledged before this call.

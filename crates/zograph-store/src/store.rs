@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tokio::sync::OnceCell;
+use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
 use crate::backend::MAX_KEYS_PER_REQUEST;
@@ -23,6 +23,9 @@ use crate::{
 /// leaves samples of many seconds, which a process with few requests is slow to replace.
 const MAX_REPORTED_LATENCY: Duration = Duration::from_millis(500);
 
+/// Enough for two busy branches. Each get in flight needs a connection of its own.
+const MAX_SPECULATIVE_GET_COUNT: usize = 16;
+
 /// A shared handle to an object store. Keys are relative paths of `[A-Za-z0-9._=/-]`.
 #[derive(Clone)]
 pub struct Store {
@@ -36,6 +39,7 @@ pub(crate) struct Shared {
     /// Set once the store is known to enforce put conditions.
     pub(crate) condition_check: OnceCell<()>,
     gets: RequestSender,
+    speculative_gets: Arc<Semaphore>,
     puts: RequestSender,
     pub(crate) swaps: RequestSender,
     pub(crate) lists: RequestSender,
@@ -74,6 +78,7 @@ impl Store {
             backend,
             condition_check: OnceCell::new(),
             gets: create_sender("get", create_estimator(20, 90), 512, is_hedged),
+            speculative_gets: Arc::new(Semaphore::new(MAX_SPECULATIVE_GET_COUNT)),
             puts: create_sender("put", put_latency.clone(), 512, is_hedged),
             swaps: create_sender("swap", put_latency, 512, is_hedged),
             lists: create_sender("list", create_estimator(40, 90), 64, is_hedged),
@@ -109,6 +114,12 @@ impl Store {
         let Shared { backend, gets, .. } = &*self.shared;
         let size = TransferSize::default();
         gets.send_once(key, &size, get_object(&**backend, key, &size)).await
+    }
+
+    /// Asks to send a get that only saves time. Few may be in flight, so that a slow store does not
+    /// get more of them. On `None`, send nothing.
+    pub fn try_acquire_speculative_get(&self) -> Option<OwnedSemaphorePermit> {
+        self.shared.speculative_gets.clone().try_acquire_owned().ok()
     }
 
     /// Reads exactly `range`, with hedging and retries. A shorter object is `Damaged`.

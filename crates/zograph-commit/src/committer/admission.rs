@@ -59,6 +59,7 @@ pub(super) struct AttemptTable {
     last_request: Instant,
     /// The number of such requests.
     request_count: u64,
+    has_maintenance_request: bool,
 }
 
 impl AttemptTable {
@@ -78,6 +79,7 @@ impl AttemptTable {
             backlog_ratio: 0.0,
             last_request: now,
             request_count: 0,
+            has_maintenance_request: false,
         }
     }
 
@@ -89,8 +91,9 @@ impl AttemptTable {
         self.last_request
     }
 
-    pub(super) fn count_requests(&self) -> u64 {
-        self.request_count
+    /// Whether there has been one request, or only those of maintenance.
+    pub(super) fn has_lone_request(&self) -> bool {
+        self.request_count == 1 || self.request_count == 0 && self.has_maintenance_request
     }
 
     pub(super) fn count_pending(&self) -> usize {
@@ -159,7 +162,9 @@ impl AttemptTable {
         if self.decisions.has_expired(attempt.generation) {
             return Admission::Settled((Reply::Expired, self.compute_credit(sender, cost.class)));
         }
-        if !matches!(*attempt.request, Request::Maintenance(_)) {
+        if matches!(*attempt.request, Request::Maintenance(_)) {
+            self.has_maintenance_request |= !attempt.request.is_internal();
+        } else {
             self.last_request = now;
             self.request_count += 1;
         }

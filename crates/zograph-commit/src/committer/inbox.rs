@@ -23,7 +23,9 @@ const MIN_LIST_INTERVAL: Duration = Duration::from_millis(5);
 /// The time between listings of a busy inbox, in median put latencies.
 const LIST_SPACING: f64 = 0.25;
 const BUSY_PERIOD: Duration = Duration::from_secs(5);
-const MAX_CONCURRENT_LISTINGS: usize = 8;
+const MAX_BUSY_LISTING_COUNT: usize = 8;
+/// A process may hold hundreds of roles, and each listing in flight needs a connection.
+const MAX_IDLE_LISTING_COUNT: usize = 2;
 
 /// An epoch with a lone request usually ends within this time, and then needs no listing at all.
 const LONE_EPOCH_DURATION: Duration = Duration::from_millis(600);
@@ -92,8 +94,12 @@ pub(super) async fn run_inbox(committer: Arc<Committer>) {
 }
 
 impl Inbox {
+    fn is_idle(&self) -> bool {
+        self.last_submission.is_none_or(|time| time.elapsed() > BUSY_PERIOD)
+    }
+
     fn get_list_interval(&self) -> Duration {
-        if self.last_submission.is_none_or(|time| time.elapsed() > BUSY_PERIOD) {
+        if self.is_idle() {
             return IDLE_LIST_INTERVAL;
         }
         let interval = self.committer.scope.store().get_median_put_latency().mul_f64(LIST_SPACING);
@@ -116,7 +122,9 @@ impl Inbox {
         }
         let is_ending =
             self.committer.has_lone_request() && self.start.elapsed() < LONE_EPOCH_DURATION;
-        if self.listing_count < MAX_CONCURRENT_LISTINGS && !is_ending {
+        let max_count =
+            if self.is_idle() { MAX_IDLE_LISTING_COUNT } else { MAX_BUSY_LISTING_COUNT };
+        if self.listing_count < max_count && !is_ending {
             self.listing_count += 1;
             let store = self.committer.scope.store().clone();
             let prefix = self.committer.scope.name().format_inbox_prefix(self.committer.epoch);

@@ -335,7 +335,7 @@ impl Committer {
 
     /// Whether the epoch has had one request and is unlikely to get another.
     fn has_lone_request(&self) -> bool {
-        self.is_sparse && self.attempts.lock().count_requests() == 1
+        self.is_sparse && self.attempts.lock().has_lone_request()
     }
 
     fn is_contended(&self) -> bool {

@@ -47,7 +47,7 @@ pub(super) struct SwapSender {
     hedging_resumes_at: Instant,
     /// When the store last throttled a swap.
     throttled_at: Option<Instant>,
-    /// Swaps yield the sequence that they tried to replace, and their outcome. Probes yield none.
+    /// Each swap that was sent yields the sequence that it tried to replace, and its outcome.
     pub(super) requests: FuturesUnordered<Task<Option<(u64, SwapOutcome)>>>,
 }
 
@@ -152,11 +152,10 @@ impl SwapSender {
     /// a put, so it can reveal a swap's success before the response does. Where it cannot, it still
     /// takes the slow first read of the new head from the readers.
     pub(super) fn start_probe(&mut self, now: Instant) -> Option<Instant> {
-        let (round, scope) = (self.round.as_mut()?, &self.committer.scope);
+        let round = self.round.as_mut()?;
         if now >= round.next_probe_at {
             round.next_probe_at = now + self.committer.heads.get_probe_interval(now - round.start);
-            let probe = self.committer.heads.clone().fetch_head(false);
-            self.requests.push(scope.runtime().spawn(async move { probe.await.ok().and(None) }));
+            self.committer.heads.start_probe(false);
         }
         Some(round.next_swap_at.min(round.next_probe_at))
     }
@@ -170,7 +169,10 @@ impl SwapSender {
         }
         self.committer.scope.increment_counter(Counter::UnknownSwaps);
         let now = Instant::now();
-        round.next_probe_at = now;
+        self.committer.heads.start_probe(true);
+        round.next_probe_at = round
+            .next_probe_at
+            .min(now + self.committer.heads.get_probe_interval(now - round.start));
         round.failure_count += 1;
         if matches!(outcome, SwapOutcome::Unknown(_)) {
             round.unknown_count += 1;

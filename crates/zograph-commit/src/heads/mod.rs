@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 use zograph_store::{ETag, Object, StoreError, read_format_version};
 
 pub(crate) use coalescer::Coalescer;
@@ -115,6 +115,23 @@ impl HeadTracker {
     pub(crate) fn get_probe_interval(&self, elapsed: Duration) -> Duration {
         let interval = self.scope.store().get_median_get_latency() / 4;
         (elapsed / 8).min(MAX_PROBE_INTERVAL).max(interval).max(MIN_PROBE_INTERVAL)
+    }
+
+    /// Looks for the effect of a swap in the background. Unless `is_required`, it does nothing while
+    /// this process has many probes in flight.
+    pub(crate) fn start_probe(self: &Arc<Self>, is_required: bool) {
+        let permit = self.scope.store().try_acquire_speculative_get();
+        if permit.is_some() || is_required {
+            let mut fetch = self.scope.runtime().spawn(self.clone().fetch_head(false));
+            let hold_permit = async move {
+                // A lost get must not stop the probes until its timeout.
+                if timeout(MAX_PROBE_INTERVAL, &mut fetch).await.is_err() {
+                    fetch.detach();
+                }
+                drop(permit);
+            };
+            self.scope.runtime().spawn(hold_permit).detach();
+        }
     }
 
     /// Records the ETag that the store has returned for `bytes`. It need not be a content hash, so

@@ -219,8 +219,7 @@ impl Router {
         let probes = async {
             sleep(put_latency.mul_f64(options.probe_delay)).await;
             loop {
-                let probe = self.heads.clone().fetch_head(false);
-                scope.runtime().spawn(probe).detach();
+                self.heads.start_probe(false);
                 sleep(self.heads.get_probe_interval(start.elapsed())).await;
             }
         };

@@ -71,3 +71,19 @@ fn a_batch_of_format_1_decodes_at_any_size() -> Result<()> {
     assert_eq!(value_bytes, ROW_COUNT << 20);
     Ok(())
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_burst_gets_a_checkpoint_when_it_ends_and_not_before() -> Result<()> {
+    let cluster = Cluster::start(3, Profile::S3, 1, true, NodeOptions::default()).await?;
+    let branch = cluster.get_main(0)?;
+    for index in 0..20 {
+        branch
+            .write(create_write(&format!("w{index}"), &format!("fill {index}- 50 10000")))
+            .await?;
+    }
+    assert_eq!(cluster.sum_counter(Counter::Checkpoints), 0);
+    // Small commits keep the role, and stay below the limit on intents.
+    crate::cluster::run_increments(&cluster, 0..1, 20.0, 50, 10).await?;
+    assert_eq!(cluster.sum_counter(Counter::Checkpoints), 1);
+    Ok(())
+}

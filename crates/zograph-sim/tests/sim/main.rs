@@ -6,6 +6,7 @@ mod commits;
 mod expired_bases;
 mod forwarding;
 mod indexes;
+mod latency;
 mod maintenance;
 mod merges;
 mod model_check;

@@ -164,8 +164,8 @@ impl Database {
         };
         let claim = claim.shared();
         // A head is never deleted, so a request that may have no valid source creates none yet.
-        let has_source = (source_version, &source_tag) == (None, &None)
-            && self.get_branch(source).is_ok_and(|source| source.is_known_live());
+        let has_source = source_tag.is_none()
+            && self.get_branch(source).is_ok_and(|source| source.is_known_readable(source_version));
         let first_step =
             if has_source { claim.clone().left_future() } else { namer.clone().right_future() };
         let prepare_fork = |snapshot| {

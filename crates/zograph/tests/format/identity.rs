@@ -194,6 +194,23 @@ async fn a_process_that_reads_only_cached_versions_notices_a_new_database() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_fork_does_not_replace_a_lost_head() {
+    let store = SharedStore::create(1, &Objects::new()).await;
+    create_database(&store, "old").await;
+    sleep(IDLE_DELAY).await;
+    let mut objects = store.copy_objects();
+    objects.remove("heads/fork");
+    store.replace_objects(&objects).await;
+    let cold = store.start_process();
+    assert!(cold.has_main().await.unwrap());
+    assert_damaged(
+        send_call(&cold, "create_branch", json!({"branch": "fork"})).await,
+        "heads/fork",
+    );
+    assert!(!store.copy_objects().contains_key("heads/fork"));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_lost_head_is_damage_for_every_process_until_it_is_put_back() {
     for (lost, other) in [("main", "fork"), ("fork", "main")] {
         let store = SharedStore::create(1, &Objects::new()).await;

@@ -1,9 +1,10 @@
 //! Fetches checkpoints and published batches.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 use zograph_store::{StoreError, decode_object};
@@ -110,10 +111,14 @@ impl LogReader {
         let fetches = selection.list_references().map(|intent| {
             let after_position = std::mem::replace(&mut position, intent.last_position);
             self.fetch_intent(intent, after_position, is_urgent, reservation)
+                .map_ok(move |batches| (after_position, batches))
         });
         let fetches: Vec<_> = fetches.collect();
         let fetch_limit = if is_urgent { MAX_COMMITTER_FETCHES } else { MAX_READER_FETCHES };
-        let batches = stream::iter(fetches).buffered(fetch_limit).try_concat().await?;
+        // In any order, so that a slow get does not keep the later ones from starting.
+        let by_position: BTreeMap<_, _> =
+            stream::iter(fetches).buffer_unordered(fetch_limit).try_collect().await?;
+        let batches = Vec::from_iter(by_position.into_values().flatten());
         if !is_complete(&batches, after_position, last_position) {
             let reason = format!("positions {after_position} to {last_position} have a gap");
             return Err(

@@ -56,11 +56,12 @@ The tests also omit each safeguard from the model, and require the expected viol
 | The fence stops at an open job | The same | 9 |
 | An aborted job cannot publish | The same | 9 |
 | No state is pinned below the bounds | The same | 8 |
-| Roots are read after the fence is raised | The same | 8 |
+| A pin is published before its holder's swap starts | A fork lacks its source's file | 8 |
+| Roots are read after the fence is raised | A retained state lacks its file | 8 |
 | A pin is released only after its write ID is decided | A fork lacks its source's file | 11 |
 | A pin outlives the deletion of its holder | The same | 12 |
 
 ## Not modelled
 
 Progress, reads, the ledger's generations, checkpoints and segments, the collection of intents, and
-forks of forks. The simulation covers them.
+forks of forks. The simulation covers them, and a [later model](staged-commits.md#checks) has reads and the collection of intents.

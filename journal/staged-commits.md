@@ -4,7 +4,8 @@
 
 A commit was two puts in sequence, and [commit-latency.md](commit-latency.md) had reached the limit of that
 order: 109 ms p50 and 187 ms p99 in virtual time. The rule stays that only a swap advances the head, and that
-nothing is published before its intent is durable.
+nothing is published before its intent is durable. [commit-tail.md](commit-tail.md) and [fork-latency.md](fork-latency.md)
+continue this entry, and have the present delays.
 
 ## Method
 
@@ -106,13 +107,14 @@ LTO, all rows at once on an otherwise idle machine of 32 cores. No run had a vio
 | The same, merge | 347, 307, 313 | 392, 679, 451 | 237, 247, 234 | 349, 384, 353 |
 
 The first row took 0.87 to 0.90 puts per commit. The reads and `--store-only` have not been measured on sockets since
-the changes to probes and listings. Virtual time does not reproduce the higher p99 of `--store-only`, and its cause is
-unknown; that mode stages nothing.
+the changes to probes and listings. Virtual time does not reproduce the higher p99 of `--store-only`;
+[commit-tail.md](commit-tail.md) has its cause.
 
 ## Checks
 
-The model has 1.2 million states with a collector and 2.3 million with readers; both at once did not finish in 8 minutes.
-Omitting any of its 16 safeguards
-breaks a property within 11 steps. It has one branch, so the order of a pin and its fork is left to the collection model and
+The model has 1.1 million states with a collector and 1.7 million with readers. Both at once did not finish in 8 minutes, nor in one
+after a swap had become a single step, which loses no schedule. With takeovers and deletions as single steps too it has 730,000 states, and
+adds a reader that finds an acknowledged intent collected. Omitting any of the 17 safeguards
+breaks a property within 12 steps. It has one branch, so the order of a pin and its fork is a safeguard of the collection model. The code is checked by
 the simulator, whose audit checks at every write that the published position never falls, that no staged intent or void
 marker is deleted, and that a takeover undoes only what it has made void.

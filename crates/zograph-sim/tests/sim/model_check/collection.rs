@@ -19,6 +19,8 @@ enum Safeguard {
     JobIsOpen,
     /// A state below the bounds can no longer be pinned.
     PinBound,
+    /// The pin is published before the holder's swap starts.
+    PinBeforeCommit,
     /// The roots are read after the fence is raised.
     RootsAfterFence,
     /// A pin is released only after its write ID is decided in the holder.
@@ -155,6 +157,13 @@ impl CollectionModel {
         let State { source, holder, .. } = state;
         state.adopters[attempt] = match state.adopters[attempt] {
             Adopter::Idle => Adopter::HasRead(source.states.len() - 1),
+            Adopter::HasRead(position)
+                if !self.has(Safeguard::PinBeforeCommit) && !holder.is_decided[attempt] =>
+            {
+                holder.is_decided[attempt] = true;
+                holder.versions.push(Some((attempt, position)));
+                Adopter::HasRead(position)
+            }
             Adopter::HasRead(position)
                 if position >= source.min_position
                     || source.pins.contains(&Some(position))
@@ -306,6 +315,7 @@ fn each_collection_safeguard_is_necessary() {
         (Safeguard::JobIsOpen, RETAINED),
         (Safeguard::PinBound, RETAINED),
         (Safeguard::RootsAfterFence, RETAINED),
+        (Safeguard::PinBeforeCommit, FORK),
         (Safeguard::FenceBeforeRelease, FORK),
         (Safeguard::PinOutlivesHolder, FORK),
     ] {

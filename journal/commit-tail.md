@@ -1,0 +1,90 @@
+# The tail of a commit
+
+## Problem
+
+[Staged commits](staged-commits.md) measured a p99 of 141 ms, and 161 to 164 ms some commits later. Without connections between
+servers the p99 had risen from 403 to 471 ms. Virtual time reproduced neither, and neither had a known cause.
+
+## Method
+
+`zograph-bench commits --servers 400` with `--server-argument=--log-level=info,zograph::request=debug`, whose line for each write
+has the time of each phase. "Connection" below is `committer_ms` less the committer's own three times. With
+`zograph_store::request=trace` there is also a line for each store request. Virtual time is the `latency_model` example.
+Latencies are p50 / p99 in ms, and requests are per commit.
+
+## What the tail was
+
+| Case | Total | Connection | Evaluation | Publication |
+|---|---|--:|--:|--:|
+| Scale 0.001, 20 s: mean of the slowest 1% | 181 | **84** | 0 | 95 |
+| Scale 0.1, 60 s after 20 s: mean of the slowest 1% | 240 | 1 | **123** | 116 |
+| The same, p50 / p99 | 130 / 227 | 1 / 1 | 52 / 130 | 74 / 137 |
+
+I expected cold validation reads in the first row, and checkpoints. There were none of the former, and the latter do not show.
+
+**New connections.** A called server reads the caller's proof from the store before it answers. With 400 servers, 3% of the
+commits of a 20 s run were a server's first, and paid that get. The first miss now also starts one listing of all proofs, and later
+connections are checked against it: 0.3% of the commits still wait over 10 ms for their connection. The proof cannot be replaced by a
+head that the caller has read, since a replica has that head too.
+
+**Two rounds of cold reads.** An upsert reads nothing while it is applied, so the prefetch found every step complete and did
+nothing. The endpoints were then read in one round, and the old rows, for the counts, in a second. With one round the evaluation
+at scale 0.1 takes 38 / 89 instead of 52 / 130.
+
+**One slow sample.** A server without peers first polls for its reply after a multiple of its median put latency. The release's start-up
+check made two puts, and the present one makes only swaps. So a new server's median was its first submission alone, and one put of 150 ms
+delayed its next reply to over 500 ms. In virtual time each node had 55 samples. Puts and swaps now share one estimate. I found this by reading
+the code, and did not measure it by itself; it fits a p99 of 456 ms in a run of 20 s, and 401 ms in one of 60 s.
+
+## Options in virtual time
+
+Each row changes one thing from the first.
+
+| 100 commits/s through 400 nodes | `s3` | puts | gets | `s3-measured` | puts |
+|---|---|--:|--:|---|--:|
+| Before | 70 / 133 | 0.90 | 0.63 | 77 / 129 | 0.83 |
+| **Hedges evenly spaced**, not at 1, 3, 6 times the delay | 69 / 126 | 0.96 | 0.63 | 78 / 132 | 0.87 |
+| **Probes every 5 ms**, not 10 | 68 / 125 | 0.92 | 1.02 | 78 / 136 | 0.78 |
+| First hedge after 0.4 put latencies | 68 / 127 | 0.98 | 0.63 | 77 / 140 | 0.81 |
+| Intents 0.4 apart during a swap | 67 / 128 | 1.03 | 0.62 | 76 / 128 | 0.96 |
+| First probe after 0.2 | 69 / 135 | 0.89 | 0.85 | 78 / 130 | 0.82 |
+| Intents probed by gets too | 65 / 125 | 0.90 | 1.34 | 77 / 131 | 0.83 |
+| The bold rows, and intents repeated after 0.5 | 67 / 123 | 1.15 | 0.99 | 79 / 133 | 1.04 |
+| The bold rows, and the suspension below: **shipped** | 67 / 127 | 0.97 | 0.99 | 77 / 129 | 0.94 |
+| The same without staging | 105 / 177 | 0.91 | 0.85 | 130 / 193 | 0.98 |
+
+A p99 varies by about 3 ms between seeds. Publication is close to what one put a commit can buy.
+Probing intents gains only because `s3` applies a put at a random moment, which no real store is known to do, so it is not shipped.
+
+After the first hedges the delay is half of the round's age. Letting it grow to 500 ms made a standby take over just after an outage
+of the store, before the committer's next swap, so it stops at 250 ms.
+
+**The scatter on `s3-measured` was a fault.** I first blamed the adaptive delay, and lowered its target from 5% to 2%. The cause was that two
+hedges which lost with a 409, before the winner's response had arrived, suspended hedging for a minute. On sockets that gave 85 / 156 at
+0.72 puts. Now hedging is suspended only if every swap of a round has failed. On a store that fails all overlapping swaps the
+result is unchanged: 78 / 216.
+
+| No connections between nodes | `s3` | puts | gets |
+|---|---|--:|--:|
+| Before | 217 / 338 | 2.05 | 4.6 |
+| Polls overlap, every 0.06 of the wait | 208 / 318 | 2.01 | 6.5 |
+| The submission is hedged at the median | 216 / 332 | 2.45 | 4.6 |
+| Its get is hedged at the median | 216 / 336 | 2.00 | 5.0 |
+| Intents 0.2 apart, swaps hedged after 0.3 | 211 / 324 | 2.39 | 4.4 |
+| **Shipped**: polls overlap, every 0.1 of the wait, from 3 put latencies; the rows above; puts hedged at p70 | 196 / 316 | 2.17 | 6.4 |
+
+## Cold reads remain
+
+With data far larger than the cache, 96% of the commits wait for the slowest of about 3.5 gets, and then for their publication.
+A Monte Carlo model of those two steps gives:
+
+| Gets hedged after | Gets | Commit |
+|---|--:|---|
+| **48 ms, the p90** | 3.6 | 109 / 184 |
+| 36 ms | 4.0 | 108 / 176 |
+| 20 ms | 5.2 | 103 / 168 |
+| Sent twice at once | 6.6 | 95 / 161 |
+
+None reaches 150 ms, and all but the first need more hedges than the [budget](store-hedging.md) has beside those of swaps. Putting the
+intent before its validation has ended was rejected on paper: every later commit would wait for the slowest earlier read, and the
+record holds counts that depend on the reads. A cache that holds the keys is the remedy.

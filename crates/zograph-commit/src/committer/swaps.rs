@@ -17,6 +17,9 @@ use crate::format::{Head, StoredHead};
 
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
 
+/// After an outage of the store, a swap must succeed before the standby's stall timeout.
+const MAX_BACKOFF: Duration = Duration::from_millis(250);
+
 /// Some stores accept one write per key and second: try again soon, but not at once.
 const THROTTLED_RETRY_DELAY: Duration = Duration::from_millis(100);
 
@@ -126,8 +129,8 @@ impl SwapSender {
         let is_hedge = round.swap_count > round.failure_count;
         round.swap_count += 1;
         // The first hedges are evenly spaced, and then the delay grows exponentially.
-        let hedge_delay =
-            scope.context.swap_hedge_delay.get_delay(put_latency).max((now - round.start) / 2);
+        let backoff = ((now - round.start) / 2).min(MAX_BACKOFF);
+        let hedge_delay = scope.context.swap_hedge_delay.get_delay(put_latency).max(backoff);
         round.retry_at = now + hedge_delay.min(MAX_RETRY_DELAY);
         let is_hedging = is_urgent && now >= self.hedging_resumes_at;
         round.next_swap_at = if is_hedging { round.retry_at } else { now + MAX_RETRY_DELAY };

@@ -2,17 +2,11 @@
 
 use std::{sync::Arc, time::Duration};
 
-use tokio::{runtime::Handle, sync::Semaphore};
 use zograph_commit::{Branch, Node, NodeOptions, Result, UpgradeReport};
 use zograph_graph::Schema;
 use zograph_store::{Runtime, Store, StoreOptions};
 
-use crate::{PayloadEvaluator, forwarding};
-
-/// A fork has up to ten store requests in flight, each on a connection of its own, and needs a
-/// thread for about a tenth of its duration.
-const CONCURRENT_FORKS_PER_THREAD: usize = 2;
-const MIN_CONCURRENT_FORK_COUNT: usize = 4;
+use crate::{PayloadEvaluator, fork_limiter::ForkLimiter, forwarding};
 
 /// A handle to one database. Clones share their caches and connections.
 ///
@@ -25,7 +19,7 @@ pub struct Database {
     pub(crate) is_follower: bool,
     pub(crate) job_wait_timeout: Option<Duration>,
     pub(crate) read_filter: Option<Arc<ReadFilter>>,
-    pub(crate) fork_permits: Arc<Semaphore>,
+    pub(crate) fork_limiter: Arc<ForkLimiter>,
 }
 
 /// Returns whether a branch, given by name, may be read.
@@ -61,10 +55,7 @@ impl Database {
     /// Like [`Self::new`], on a node whose evaluator is [`PayloadEvaluator`].
     pub fn from_node(node: Node) -> Self {
         node.set_read_handler(forwarding::answer_read);
-        let thread_count = Handle::try_current().map_or(1, |it| it.metrics().num_workers());
-        let fork_count = MIN_CONCURRENT_FORK_COUNT.max(CONCURRENT_FORKS_PER_THREAD * thread_count);
-        let fork_permits = Arc::new(Semaphore::new(fork_count));
-        Self { is_follower: false, fork_permits, ..Self::for_follower(node) }
+        Self { is_follower: false, ..Self::for_follower(node) }
     }
 
     pub(crate) fn for_follower(node: Node) -> Self {
@@ -74,7 +65,7 @@ impl Database {
             author: None,
             job_wait_timeout: None,
             read_filter: None,
-            fork_permits: Arc::new(Semaphore::new(0)),
+            fork_limiter: Arc::default(),
         }
     }
 

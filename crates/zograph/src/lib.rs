@@ -29,6 +29,7 @@ pub mod branches;
 mod counts;
 mod cursor;
 mod database;
+mod fork_limiter;
 mod forwarding;
 mod history;
 pub mod limits;

@@ -1,10 +1,9 @@
 //! Creating, listing and restoring branches. None of these copies a row.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::collections::BTreeSet;
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
 use zograph_commit::{CATALOG_TREE, Error, ErrorCode, Result, Snapshot, Transaction};
 use zograph_graph::{Schema, check_expected_version};
 use zograph_table::FileNamer;
@@ -29,8 +28,6 @@ const MAIN_WRITE_ID: &str = "zograph:create-main";
 /// Each listed branch costs a read of its head, so a larger `limit` gives a shorter page.
 const MAX_BRANCH_PAGE_LENGTH: usize = 5_000;
 const MAX_DETAILED_PAGE_LENGTH: usize = 500;
-/// A fork that starts after this wait still has over half of the request timeout.
-const FORK_QUEUE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The source of a new branch.
 #[derive(Serialize, Deserialize)]
@@ -159,11 +156,7 @@ impl Database {
         };
         let options = WriteOptions { creates_branch: true, ..options };
         options.validate()?;
-        let Ok(_permit) = timeout(FORK_QUEUE_TIMEOUT, self.fork_permits.acquire()).await else {
-            let message =
-                format!("the fork waited {FORK_QUEUE_TIMEOUT:?} for this process's other forks");
-            return Err(Error::new(ErrorCode::Throttled, message));
-        };
+        let _permit = self.fork_limiter.acquire_permit().await?;
         let (handle, source) = (&self.get_branch(&branch)?, &source);
         let namer = handle.create_first_namer().shared();
         let claim = async {

@@ -170,7 +170,7 @@ impl FaultInjector {
         let committer =
             cluster.find_committer(random.choose_item(&[BRANCHES[0], BRANCHES[0], BRANCHES[1]]));
         let followers = cluster.list_followers();
-        let index = if !followers.is_empty() && random.sample_bool(0.5) {
+        let index = if !followers.is_empty() && random.sample_bool(0.75) {
             cluster.simulator.count_events(format!("follower_episode/{episode:?}"), 1);
             Some(random.choose_item(&followers))
         } else {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use zograph_commit::Counter;
 use zograph_sim::{run_seed, run_seeds};
 
-const SEED_COUNT: u64 = 200;
+const SEED_COUNT: u64 = 300;
 
 const REGRESSION_SEEDS: [u64; 1] = [
     // A merge dropped a column although a concurrent insert had changed its value from the base's.

@@ -432,6 +432,12 @@ With six cores of an 8-core machine, in alternating runs:
 
 So where the committer's cores are the limit, its ceiling is a fifth lower than the release's; [commit-cpu.md](commit-cpu.md) has the causes.
 
+### Neighbours again
+
+`neighbours --servers 4 --duration 10` at `28aff83` with LTO, on one machine of 8 cores: beside each of the 16 neighbours, the small commits' p99 was 0.95 to 1.22
+times the undisturbed 133 ms. None of them was refused or failed. Shortly before, `unread-responses` had 1.4 to 4.5, because reads of 10 MB ran on followers' HTTP
+threads for 20 to 40 ms without yielding. Since followers give large answers, it has 0.96, and 1.02 to 1.10 in three runs by itself.
+
 ### Which mechanisms are needed
 
 Each of ten rules of flow control was switched off in turn, under the protocol tests and the simulator's. `fairness.rs` and `turns.rs` are

@@ -63,7 +63,7 @@ fn encode_response(response: Result<impl Serialize>) -> Result<Bytes> {
     Ok(json?.into())
 }
 
-fn decode_json<T: DeserializeOwned>(json: Bytes) -> Option<T> {
+pub(crate) fn decode_json<T: DeserializeOwned>(json: Bytes) -> Option<T> {
     serde_json::from_slice(&json).ok()
 }
 
@@ -242,7 +242,7 @@ impl Database {
     }
 
     /// Like [`forward_request`](Self::forward_request), with the response decoded.
-    pub(crate) async fn forward_and_decode<T: DeserializeOwned>(
+    async fn forward_and_decode<T: DeserializeOwned>(
         &self,
         request: &impl FollowerRead,
     ) -> Option<Result<T>> {

@@ -13,23 +13,24 @@ use crate::forwarding::answer_read;
 
 const TICK: Duration = Duration::from_millis(10);
 
-async fn start_cluster(node_count: usize) -> Result<Cluster> {
-    let cluster = Cluster::start(7, Profile::S3, node_count, true, NodeOptions::default()).await?;
-    (0..node_count).for_each(|index| cluster.get_node(index).set_read_handler(answer_read));
+async fn start_cluster(server_count: usize) -> Result<Cluster> {
+    let cluster =
+        Cluster::start(7, Profile::S3, server_count, true, NodeOptions::default()).await?;
+    (0..server_count).for_each(|index| cluster.get_node(index).set_read_handler(answer_read));
     cluster.get_main(0)?.write(create_write("first", "fill large 1 120000")).await?;
     sleep(Duration::from_secs(10)).await;
     Ok(cluster)
 }
 
-/// Reads for one second through the first `node_count` nodes in turn, as a server does. Returns the
+/// Reads for one second through the first `server_count` nodes in turn, as a server does. Returns the
 /// number of answers; every other read was refused.
-async fn offer_reads(cluster: &Cluster, node_count: usize, rate_per_s: usize) -> usize {
+async fn offer_reads(cluster: &Cluster, server_count: usize, rate_per_s: usize) -> usize {
     let mut reads = Vec::new();
     for index in 0..rate_per_s {
         if index % (rate_per_s / 100) == 0 {
             sleep(TICK).await;
         }
-        let node = cluster.get_node(index % node_count);
+        let node = cluster.get_node(index % server_count);
         reads.push(cluster.runtime().spawn(async move {
             let route = ReadRoute { affinity: index as u64, ..ReadRoute::default() };
             let payload = Bytes::from("large0");
@@ -47,13 +48,13 @@ async fn offer_reads(cluster: &Cluster, node_count: usize, rate_per_s: usize) ->
 /// Returns the answers of each of `duration_s` seconds.
 async fn offer_steady_reads(
     cluster: &Cluster,
-    node_count: usize,
+    server_count: usize,
     rate_per_s: usize,
     duration_s: u64,
 ) -> Vec<usize> {
     join_all((0..duration_s).map(|second| async move {
         sleep(Duration::from_secs(second)).await;
-        offer_reads(cluster, node_count, rate_per_s).await
+        offer_reads(cluster, server_count, rate_per_s).await
     }))
     .await
 }
@@ -67,13 +68,13 @@ fn compute_p99(commits: &[(u64, Duration)]) -> Duration {
 #[tokio::test(start_paused = true)]
 async fn a_step_to_more_reads_than_the_network_carries_is_refused_and_commits_go_on() -> Result<()>
 {
-    const NODE_COUNT: usize = 100;
-    let cluster = start_cluster(NODE_COUNT).await?;
+    const SERVER_COUNT: usize = 100;
+    let cluster = start_cluster(SERVER_COUNT).await?;
     cluster.limit_call_rate(8000);
-    let alone = run_increments(&cluster, 0..NODE_COUNT, 200.0, 1000, 100).await?;
+    let alone = run_increments(&cluster, 0..SERVER_COUNT, 200.0, 1000, 100).await?;
     let (beside, answer_counts) = tokio::join!(
-        run_increments(&cluster, 0..NODE_COUNT, 200.0, 2000, 100),
-        offer_steady_reads(&cluster, NODE_COUNT, 12_000, 10),
+        run_increments(&cluster, 0..SERVER_COUNT, 200.0, 2000, 100),
+        offer_steady_reads(&cluster, SERVER_COUNT, 12_000, 10),
     );
     let beside = beside?;
     let p99s = [&alone[..], &beside[..800], &beside[800..]].map(compute_p99);
@@ -86,17 +87,17 @@ async fn a_step_to_more_reads_than_the_network_carries_is_refused_and_commits_go
 
 #[tokio::test(start_paused = true)]
 async fn a_burst_through_one_of_many_senders_is_not_refused() -> Result<()> {
-    const NODE_COUNT: usize = 200;
-    let cluster = start_cluster(NODE_COUNT).await?;
+    const SERVER_COUNT: usize = 200;
+    let cluster = start_cluster(SERVER_COUNT).await?;
     let burst = async {
         sleep(Duration::from_secs(4)).await;
-        let branch = cluster.get_main(NODE_COUNT - 1)?;
+        let branch = cluster.get_main(SERVER_COUNT - 1)?;
         let read = |_| branch.forward_read(ReadRoute::default(), || Some("k0".into()));
         join_all((0..500).map(read)).await.into_iter().flatten().collect::<Result<Vec<_>>>()
     };
     let (commits, answer_counts, burst) = tokio::join!(
-        run_increments(&cluster, 0..NODE_COUNT, 100.0, 600, 100),
-        offer_steady_reads(&cluster, NODE_COUNT, 1000, 6),
+        run_increments(&cluster, 0..SERVER_COUNT, 100.0, 600, 100),
+        offer_steady_reads(&cluster, SERVER_COUNT, 1000, 6),
         burst,
     );
     assert_eq!((commits?.len(), burst?.len(), answer_counts), (600, 500, vec![1000; 6]));
@@ -106,16 +107,16 @@ async fn a_burst_through_one_of_many_senders_is_not_refused() -> Result<()> {
 #[tokio::test(start_paused = true)]
 async fn readers_of_an_idle_branch_start_a_committer_only_if_the_store_throttles_them() -> Result<()>
 {
-    const NODE_COUNT: usize = 40;
-    let cluster = start_cluster(NODE_COUNT).await?;
+    const SERVER_COUNT: usize = 40;
+    let cluster = start_cluster(SERVER_COUNT).await?;
     cluster.take_request_counts();
-    offer_steady_reads(&cluster, NODE_COUNT, 2000, 3).await;
+    offer_steady_reads(&cluster, SERVER_COUNT, 2000, 3).await;
     assert_eq!(Vec::from_iter(cluster.take_request_counts().into_keys()), ["get"]);
 
     cluster.limit_get_rate(1000);
-    offer_steady_reads(&cluster, NODE_COUNT, 2000, 5).await;
+    offer_steady_reads(&cluster, SERVER_COUNT, 2000, 5).await;
     cluster.take_request_counts();
-    assert_eq!(offer_steady_reads(&cluster, NODE_COUNT, 2000, 2).await, [2000; 2]);
+    assert_eq!(offer_steady_reads(&cluster, SERVER_COUNT, 2000, 2).await, [2000; 2]);
     let get_count = cluster.take_request_counts()["get"];
     assert!(get_count < 800, "{get_count} gets for 4,000 reads");
     Ok(())
@@ -142,9 +143,9 @@ async fn a_reader_whose_head_is_idle_and_old_does_not_load_a_busy_branch() -> Re
 
 #[tokio::test(start_paused = true)]
 async fn processes_that_all_load_a_busy_branch_are_paced_and_the_excess_is_refused() -> Result<()> {
-    const NODE_COUNT: usize = 300;
+    const SERVER_COUNT: usize = 300;
     let options = NodeOptions { checkpoint_intent_count: 1000, ..NodeOptions::default() };
-    let cluster = Cluster::start(7, Profile::S3, NODE_COUNT, true, options).await?;
+    let cluster = Cluster::start(7, Profile::S3, SERVER_COUNT, true, options).await?;
     let loads = async {
         // A successor cannot send the earlier log from its memory.
         sleep(Duration::from_secs(3)).await;
@@ -152,7 +153,7 @@ async fn processes_that_all_load_a_busy_branch_are_paced_and_the_excess_is_refus
         sleep(Duration::from_secs(2)).await;
         cluster.take_request_counts();
         let load = async |index| cluster.get_main(index)?.get_snapshot(None).await.map(drop);
-        join_all((4..NODE_COUNT).map(load)).await
+        join_all((4..SERVER_COUNT).map(load)).await
     };
     let count_gets = async {
         sleep(Duration::from_secs(7)).await;
@@ -163,7 +164,7 @@ async fn processes_that_all_load_a_busy_branch_are_paced_and_the_excess_is_refus
     commits?;
     assert!(get_count < 6500, "{get_count} gets in 2 s");
     let errors = Vec::from_iter(loads.into_iter().filter_map(Result::err));
-    assert!((1..NODE_COUNT - 50).contains(&errors.len()), "{}", errors.len());
+    assert!((1..SERVER_COUNT - 50).contains(&errors.len()), "{}", errors.len());
     assert!(errors.iter().all(|error| error.code == ErrorCode::Throttled), "{errors:?}");
     Ok(())
 }

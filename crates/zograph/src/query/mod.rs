@@ -27,6 +27,7 @@ use zograph_query::{
     Engine, EngineOptions, Limits, Parameters, QueryOutput, Statement, annotate_list,
 };
 
+use crate::forwarding::decode_json;
 use crate::write::{WriteOptions, decode_result};
 use crate::{Database, Runtime, WriteResponse};
 
@@ -146,14 +147,14 @@ impl Database {
         if request.expected_version.is_some() {
             return reject_request("`expected_version` guards a write; a read takes `version`");
         }
-        if let Some(response) = self.forward_and_decode(request).await {
-            return response;
-        }
-        let (tag, time) = (request.tag.as_deref(), request.time.as_deref());
-        let version =
-            self.select_version(&request.branch, request.version, tag, time, None).await?;
-        let branch = self.get_branch(&request.branch)?;
-        branch.read(version, |snapshot| run_read_query(statement, request, snapshot)).await
+        let run_locally = || async {
+            let (tag, time) = (request.tag.as_deref(), request.time.as_deref());
+            let version =
+                self.select_version(&request.branch, request.version, tag, time, None).await?;
+            let branch = self.get_branch(&request.branch)?;
+            branch.read(version, |snapshot| run_read_query(statement, request, snapshot)).await
+        };
+        self.route_request(request, decode_json, run_locally).await
     }
 
     async fn write_query(

@@ -39,9 +39,11 @@ const RECOVERY_TIME: Duration = Duration::from_secs(3);
 const CONGESTION_MEMORY: Duration = Duration::from_secs(30);
 /// Reads that take less than this on all followers together are not the cause of a queue.
 const MIN_LIMITED_MILLICORES: f64 = 1000.0;
-/// Followers that take longer have a backlog, usually of cold blocks, so the limit does not rise. It
-/// does not fall either, since a takeover has the same effect.
+/// Followers that take longer have a backlog, usually of cold blocks, so the limit does not rise.
 const MAX_MEAN_READ_TIME: Duration = Duration::from_millis(150);
+/// It falls if the backlog has this many reads, and outlasts a takeover, which has the same effect.
+const MIN_LIMITED_BACKLOG: f64 = 1000.0;
+const MAX_BACKLOG_DURATION: Duration = Duration::from_secs(2);
 
 /// The gets of intents by processes that load the branch. It is a third of S3's limit for one prefix.
 const LOADED_INTENTS_PER_S: f64 = 1800.0;
@@ -114,6 +116,7 @@ pub(super) struct ReadLimit {
     /// When the admitted loads would end at their average rate.
     loads_end: Instant,
     last_decrease: Option<Decrease>,
+    backlog_start: Option<Instant>,
     /// As of the last review. One review alone causes no decrease, since a checkpoint can cause it.
     pub(super) is_congested: bool,
 }
@@ -130,6 +133,7 @@ impl ReadLimit {
             last_review: now,
             loads_end: now,
             last_decrease: None,
+            backlog_start: None,
             is_congested: false,
         }
     }
@@ -177,8 +181,12 @@ impl ReadLimit {
             || store_count >= MIN_STORE_SAMPLE_COUNT && delayed_store_count == store_count;
         let was_congested = std::mem::replace(&mut self.is_congested, is_congested);
         let admitted_per_s = self.get_reads_per_s(demand.sender_count).min(demand.reads_per_s);
-        if is_congested {
-            if was_congested
+        let has_backlog = demand.pending_count > admitted_per_s * MAX_MEAN_READ_TIME.as_secs_f64();
+        self.backlog_start = (has_backlog && demand.pending_count > MIN_LIMITED_BACKLOG)
+            .then(|| self.backlog_start.unwrap_or(now));
+        if is_congested || has_backlog {
+            if (is_congested && was_congested
+                || self.backlog_start.is_some_and(|start| now - start > MAX_BACKLOG_DURATION))
                 && demand.millicores >= MIN_LIMITED_MILLICORES
                 && self.last_decrease.as_ref().is_none_or(|it| now - it.time >= DECREASE_INTERVAL)
             {
@@ -190,7 +198,7 @@ impl ReadLimit {
                     recovered_time: Duration::ZERO,
                 });
             }
-        } else if demand.pending_count <= admitted_per_s * MAX_MEAN_READ_TIME.as_secs_f64() {
+        } else {
             self.raise_limit(demand.reads_per_s, elapsed);
         }
     }
@@ -286,14 +294,23 @@ mod tests {
     }
 
     #[test]
-    fn light_reads_are_not_cut_and_a_backlog_only_stops_the_growth() {
+    fn light_reads_are_not_cut_and_a_small_backlog_only_stops_the_growth() {
         let light = Demand { millicores: 400.0, ..DEMAND };
-        let backlog = Demand { pending_count: 4000.0, ..DEMAND };
+        let backlog = Demand { pending_count: 900.0, ..DEMAND };
         for (demand, is_delayed) in [(light, true), (backlog, false)] {
             let mut limit = ReadLimit::new(None, Instant::now());
             let limits = run_reviews(&mut limit, demand, 5, |it, _, _| delay_calls(it, is_delayed));
             assert_eq!(limits, [INITIAL_READS_PER_S; 20]);
         }
+    }
+
+    #[test]
+    fn a_large_backlog_lowers_the_limit_once_it_has_outlasted_a_takeover() {
+        let (mut limit, demand) =
+            (ReadLimit::new(None, Instant::now()), Demand { pending_count: 4000.0, ..DEMAND });
+        let limits = run_reviews(&mut limit, demand, 4, |it, _, _| delay_calls(it, false));
+        assert_eq!(limits[..8], [INITIAL_READS_PER_S; 8]);
+        assert!(limits[15] < INITIAL_READS_PER_S * 0.65, "{limits:?}");
     }
 
     #[test]

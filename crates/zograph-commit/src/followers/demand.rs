@@ -30,6 +30,9 @@ pub(super) struct Activity {
     bucket: ReadBucket,
     /// Each short read that waits for a follower holds a clone.
     pending_reads: Arc<()>,
+    /// Their number when the latest request arrived. A later count would include that request, and
+    /// requests are what causes reports.
+    pending_read_count: u32,
     /// This process is no candidate until then.
     pub(super) unavailable_until: Option<Instant>,
 }
@@ -46,7 +49,7 @@ impl Activity {
         self.reported_reads_per_s = self.estimate_reads_per_s();
         let send_time = self.clock_origin.get_or_insert_with(Instant::now).elapsed();
         let (reads_per_s, send_time_us) = (self.reported_reads_per_s, send_time.as_micros() as i64);
-        let pending_read_count = Arc::strong_count(&self.pending_reads) as u32 - 1;
+        let pending_read_count = self.pending_read_count;
         Applicant { id, address: None, reads_per_s, pending_read_count, send_time_us }
     }
 }
@@ -59,6 +62,7 @@ impl Followers {
             return;
         }
         let (now, mut activity) = (Instant::now(), self.activity.lock());
+        activity.pending_read_count = Arc::strong_count(&activity.pending_reads) as u32 - 1;
         if is_read {
             (activity.last_read, activity.read_count) = (Some(now), activity.read_count + 1);
         }

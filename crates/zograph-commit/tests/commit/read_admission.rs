@@ -186,3 +186,26 @@ async fn a_follower_answers_with_more_than_the_lane_of_small_answers_allows() ->
     assert_eq!((commits?.len(), answer?.map(|value| value.len())), (500, Some(9_000_000)));
     Ok(())
 }
+
+/// Each sender reports when a read arrives, so that read must not look like a backlog.
+#[tokio::test(start_paused = true)]
+async fn the_limit_recovers_although_each_sender_has_few_reads() -> Result<()> {
+    const SERVER_COUNT: usize = 400;
+    let cluster = start_cluster(SERVER_COUNT).await?;
+    let congest_network = async {
+        sleep(Duration::from_secs(3)).await;
+        cluster.limit_call_rate(2500);
+        sleep(Duration::from_secs(4)).await;
+        cluster.limit_call_rate(1_000_000);
+    };
+    let (commits, answer_counts, ()) = tokio::join!(
+        run_increments(&cluster, 0..SERVER_COUNT, 50.0, 1100, 100),
+        offer_steady_reads(&cluster, SERVER_COUNT, 4000, 22),
+        congest_network,
+    );
+    commits?;
+    // Below 2,666 reads a second, one pending read for each sender would count as a backlog.
+    assert!(answer_counts.iter().any(|&count| count < 2600), "{answer_counts:?}");
+    assert_eq!(answer_counts.last(), Some(&4000), "{answer_counts:?}");
+    Ok(())
+}

@@ -80,3 +80,45 @@ followers would add a second hop to a write with an unknown outcome, so the comm
 
 A read waited for its head, and then for its cold blocks. It now starts on the state in memory while the head is read, and runs again if the branch has advanced. A query
 occupied one of a follower's two threads; it now leaves them after 2 ms.
+
+With 24 servers, caches of 32 MiB and 2,000 reads/s, the early start alone took the read p99 from 97 to 71 ms, for 8% more CPU.
+
+## Results
+
+`read-mix --servers 400 --scale 0.01 --rate 1000 --old-versions 30000`, with 1% old versions and 0.5% queries, on builds within an hour of `4d4144f`. No run had a violation.
+
+| Machines | Offered reads/s | Refused | Commit p99, ms | Cheap reads' p99, ms |
+|---|--:|--:|--:|--:|
+| 16 of 4 cores | 0 | | 146 | |
+| | 10,000 | | 136 | 64 to 67 |
+| | 14,000 | | 146 | 85 to 122; 326 in the first 10 s |
+| | A step to 30,000 | 35 to 74% | 389, then 268 | 4,000 to 6,000 |
+| 16 of 8 cores | 0 | | 149 | |
+| | 18,000 | | 155 | 91 to 94 |
+| | 24,000 | | 155 | 93 to 104 |
+| | 30,000 | None | 167 to 188 | 120 to 340 |
+
+So the ceiling grows with the cores. T18 asks for 1.25 times the commit p99 and 100 ms at 30,000/s. The larger machines are at the first bound, and miss the second.
+
+| Other load, 16 machines of 4 cores | Result |
+|---|---|
+| `--scale 0.25`, 100 commits/s, 8,000 reads/s | Commit p99 202 ms, read p99 85 ms |
+| The same with 20,000 offered | 17,300 answered, commit p99 293 ms, read p99 3.4 s. Since then a lasting backlog lowers the limit; that run was not repeated |
+| 12 forks and merges a second, beside 4,000 reads/s | Commit p99 150 ms |
+| 60 a second | Commit p99 302 to 436 ms, median fork 3 s |
+| 40 answers of 10 MB a second | 81% refused. Commit p99 353 ms, then 1,344 ms; cheap reads' p99 6 to 8 s |
+| T2: `day --scale 0.25 --no-faults --duration 120` | Commit p99 207 ms, 223 in the worst minute; 660 MiB a server; 22.8 gets a commit |
+
+Of T2's 22.8 gets, about 10 are blocks that followers miss, 4.7 validation, 3 heads, 2 loads for forks and 1.3 the standby's. By estimate about 13 are compulsory,
+so a better cache alone does not reach the target of 10.
+
+## Open
+
+- **A cold start at full load still collapses.** 400 restarted servers on the larger machines got 30,000 reads/s and 1,000 commits/s from their first instant, after the previous
+  committer had been killed. Commits failed for over 70 s, with 17 takeovers and 279,000 failed gets. Connections between servers timed out, and the emulator
+  had used its 20,000 file descriptors after 9 s; the servers' machines were at 35% CPU. The cause is not isolated. No limit applies before a roster exists, nor does one
+  apply to the gets of a read that runs locally because its forward failed. With 2,000 to 8,000 reads/s the same start recovered within 5 s.
+- The limit counts reads, not bytes or CPU time. Large answers therefore delay cheap reads and commits before it falls far enough.
+- Above the ceiling, the reads that are admitted can take seconds.
+- Senders reported the read that triggered their report as pending. With 400 senders and a limit below 2,700/s that looked like a backlog, and the limit never rose again.
+  This is fixed, but it spoiled the only run with log pages and diffs, which has no figure. Exports were not measured.

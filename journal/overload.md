@@ -432,6 +432,20 @@ With six cores of an 8-core machine, in alternating runs:
 
 So where the committer's cores are the limit, its ceiling is a fifth lower than the release's; [commit-cpu.md](commit-cpu.md) has the causes.
 
+### Violations from a leftover generator
+
+One early run with several generators reported 25 violations in its read-back, and about 15 later verified runs none. It followed an aborted series, and the script
+replaced the servers and the store but did not stop generators. The verifier derives each write's rows from its write ID and the database's dataset seed, so a generator
+that still has the previous database's seed writes other rows than it expects. This was reproduced with `a7b44ab` and one server, at 100 commits a second for 8 s:
+
+| A second generator at 50 commits a second | Violations |
+|---|--:|
+| Started on the same database | 0 |
+| Started on an earlier database at the same address, and left running | 90: wrong rows and wrong reverse edges |
+| The same, but suspended until the new database was populated | 56 |
+
+That run's database was not kept, so the cause is shown to be sufficient, but was not observed there. Stop every generator before replacing a database.
+
 ### Neighbours again
 
 `neighbours --servers 4 --duration 10` at `28aff83` with LTO, on one machine of 8 cores: beside each of the 16 neighbours, the small commits' p99 was 0.95 to 1.22

@@ -12,6 +12,8 @@ pub(crate) struct LatencyEstimator {
     initial_median: Duration,
     /// The percentile of the latencies at which a request is hedged.
     hedge_percent: usize,
+    /// The least delay of a hedge, in medians.
+    min_hedge_factor: f64,
     window: Mutex<Window>,
 }
 
@@ -22,8 +24,12 @@ struct Window {
 }
 
 impl LatencyEstimator {
-    pub(crate) fn new(initial_median: Duration, hedge_percent: usize) -> Self {
-        Self { initial_median, hedge_percent, window: Mutex::default() }
+    pub(crate) fn new(
+        initial_median: Duration,
+        hedge_percent: usize,
+        min_hedge_factor: f64,
+    ) -> Self {
+        Self { initial_median, hedge_percent, min_hedge_factor, window: Mutex::default() }
     }
 
     pub(crate) fn record_latency(&self, latency: Duration) {
@@ -59,6 +65,8 @@ impl LatencyEstimator {
     pub(crate) fn get_hedge_delay(&self) -> Duration {
         let median = self.get_median();
         let delay = self.get_percentile(self.hedge_percent);
-        delay.clamp(median * 3 / 2, median * 3).max(Duration::from_millis(10))
+        delay
+            .clamp(median.mul_f64(self.min_hedge_factor), median * 3)
+            .max(Duration::from_millis(10))
     }
 }

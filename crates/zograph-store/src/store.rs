@@ -23,6 +23,10 @@ use crate::{
 /// leaves samples of many seconds, which a process with few requests is slow to replace.
 const MAX_REPORTED_LATENCY: Duration = Duration::from_millis(500);
 
+/// When a request is hedged: a percentile of the latencies, and the least multiple of their median.
+const LATE_HEDGE: (usize, f64) = (90, 1.5);
+const EARLY_HEDGE: (usize, f64) = (55, 1.1);
+
 /// Enough for two busy branches. Each get in flight needs a connection of its own.
 const MAX_SPECULATIVE_GET_COUNT: usize = 16;
 
@@ -67,23 +71,27 @@ impl Store {
                 is_hedged,
             )
         };
-        let create_estimator = |median_ms, hedge_percent| {
-            Arc::new(LatencyEstimator::new(Duration::from_millis(median_ms), hedge_percent))
+        let create_estimator = |median_ms, (hedge_percent, min_factor)| {
+            Arc::new(LatencyEstimator::new(
+                Duration::from_millis(median_ms),
+                hedge_percent,
+                min_factor,
+            ))
         };
         // Shared, so that the swaps of the start-up check give a new process its first samples.
         // Few puts are hedged by this store, and a fork or a submitted request waits for them.
-        let put_latency = create_estimator(50, 70);
+        let put_latency = create_estimator(50, EARLY_HEDGE);
         let shared = Shared {
             clock: backend.get_clock(),
             backend,
             condition_check: OnceCell::new(),
-            gets: create_sender("get", create_estimator(20, 90), 512, is_hedged),
+            gets: create_sender("get", create_estimator(20, LATE_HEDGE), 512, is_hedged),
             speculative_gets: Arc::new(Semaphore::new(MAX_SPECULATIVE_GET_COUNT)),
             puts: create_sender("put", put_latency.clone(), 512, is_hedged),
             swaps: create_sender("swap", put_latency, 512, is_hedged),
-            lists: create_sender("list", create_estimator(40, 90), 64, is_hedged),
+            lists: create_sender("list", create_estimator(40, LATE_HEDGE), 64, is_hedged),
             // Nothing waits for a delete on a latency-critical path.
-            deletes: create_sender("delete", create_estimator(50, 90), 16, false),
+            deletes: create_sender("delete", create_estimator(50, LATE_HEDGE), 16, false),
             runtime,
         };
         Self { shared: Arc::new(shared) }

@@ -426,7 +426,11 @@ impl IntentPipeline {
             shared_batches.push(batch.shared.clone());
         }
         let time_ms = self.batches[first_index].time_ms;
-        if is_duplicated {
+        // A fork's record is the last of its four round trips, whose tails add up.
+        let is_fork = self.next_number == 0
+            && shared_batches[0].batch.previous_position == 0
+            && !self.committer.heads.is_main();
+        if is_duplicated || is_fork {
             self.start_intent(shared_batches.clone(), time_ms, byte_count);
         }
         self.start_intent(shared_batches, time_ms, byte_count);

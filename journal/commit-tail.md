@@ -88,3 +88,43 @@ A Monte Carlo model of those two steps gives:
 None reaches 150 ms, and all but the first need more hedges than the [budget](store-hedging.md) has beside those of swaps. Putting the
 intent before its validation has ended was rejected on paper: every later commit would wait for the slowest earlier read, and the
 record holds counts that depend on the reads. A cache that holds the keys is the remedy.
+
+## On sockets
+
+Release builds without LTO on idle AMD EPYC virtual machines, 100 commits/s, no violation in any run. The separate machines have a
+round trip of 3 to 5 ms, which a commit pays to its server, to the committer and in each store request.
+
+| Case | `s3` | puts | `s3-measured` |
+|---|---|--:|---|
+| 400 servers on 4 cores, 100 s | 71 / 132, 74 / 132 | 0.93 to 0.95 | |
+| The same, 20 s, the run that had 161 to 164 | 74 / 132, 75 / 135, 73 / 137 | 0.92 to 0.95 | |
+| With 100 reads/s, 60 s after 25 s | 71 / 128 | 0.93 | 83 / 137 |
+| The same for the release 5d7754a | 110 / 198 | 0.80 | 141 / 209 |
+| Their reads; the release's | 23 / 53; 22 / 54 | | 29 / 66; 29 / 66 |
+| 400 servers on 5 machines, 100 s | 82 / 150 | 0.89 | 93 / 145 |
+| 2,000 servers on 5 machines, 100 s after 60 s | 86 / 147 | 0.87 | 93 / 151 |
+| The same after 3 s, when a fifth of the commits are a server's first | 94 / 203 | 0.87 | |
+| Scale 0.1, 400 servers on 8 cores, 100 s after 20 s | 113 / 188 | 0.93 | |
+| `--store-only`, 100 s | 215 / 335, 212 / 336 | 2.1 | 311 / 464 |
+
+So staging cuts the commit p99 by 35% on both profiles, and leaves the reads' as it was. A server's first commit under a committer reads the
+head and connects, which added 100 ms to the slowest 1% of the third row from the end. Avoiding it would make idle servers poll.
+
+## SlateDB
+
+`scripts/compare-slatedb`, SlateDB 0.18 (0.19 did not resolve), 8 cores shared with the emulator. Its writes come from the same process and validate nothing.
+
+| Commits/s | Flush interval, ms | `s3` | `s3-measured` |
+|--:|--:|---|---|
+| 100, for 100 s | 1 | 98 / 302 | 82 / 159 |
+| | 5 | 97 / 284 | 82 / 150 |
+| | 20 | 97 / 287 | 83 / 154 |
+| | 100, the default | 114 / 300 | 106 / 181 |
+| 1,000, for 20 s | 5 | 94 / 254 | |
+| 5,000 | 5 | 108 / 321 | |
+| 10,000, for 12 to 20 s | 5 | 344 / 1,338 | 282 / 538 |
+| | 20 | 139 / 440, 194 / 781 | 334 / 657 |
+| 20,000 | 20 | 7,307 / 13,412 | 11,084 / 19,407 |
+
+It puts one log object at a time and hedges none, so a commit waits for the rest of one put and all of the next. That matches zograph where puts
+vary little. I did not look for the cause of its ceiling near 10,000/s, and tuned nothing but the interval.

@@ -25,7 +25,7 @@ The first conclusive response wins. 20,000 sequential calls, lognormal latency:
 | 20/100, 2% stall for 3 s | yes | 20 | 83 | 116 | 1.11 |
 
 The model draws each copy's latency independently, which favours hedging. Other percentiles than
-p90 were measured [later](commit-tail.md), and puts now use p70. The cost is 11% more requests, and one closed connection per hedge.
+p90 were measured [later](commit-tail.md), and immutable puts now use p55. The cost is 11% more requests, and one closed connection per hedge.
 
 The estimator records the duration of the whole call. The first version timed only completed
 attempts; since slow ones are cancelled, that sample lacks the tail that the threshold comes from.

@@ -52,9 +52,23 @@ A write that was already waiting adds up to 150 ms, unless the takeover has fini
 | The replay of a commit that the takeover has finished is answered at once, since its swap has confirmed it | In the simulator, the slowest write after a kill fell from 222 to 315 ms to 151 to 235 ms |
 | A copy of a pending write waits for the original's reply | It costs a message, and no evaluation or record |
 | Merges wait 1 s; the connections of one second share a name lookup | Not separated |
-| The second follower is a second standby | See below |
+| The second follower is a second standby | With the standby failed too: 0.6 to 2.6 s instead of 1.3 to 4.4 s |
+| Slow start of cold evaluations | See below |
 
-A build took 5 to 7 minutes on the shared machine, so these were measured in three groups and not one by one.
+A build took 5 to 8 minutes on the shared machine, so these were measured in groups and not one by one. The later runs also have
+the default of 4 threads per server instead of 2.
+
+**A successor with an empty cache** collapsed: 11 to 19 s and thousands of refusals when the standby was killed too. With copies
+answered from their originals, nine such faults in one run compared limits on the evaluations that may wait for the store:
+
+| Per thread | Slowest write |
+|---|---|
+| 16 | 1.3, 1.4, 1.9, 2.8, 2.9 s |
+| 64 | 1.8, 4.4 s |
+| No limit | 3.4, 4.0 s |
+
+A fixed 16 would cap a branch that is larger than the cache at about 320 commits/s per thread, so the limit grows by one for every eight
+such evaluations. Even so it misses 2.5 s, which is why there is a second standby.
 
 **A committer that only its own machine reaches** keeps swapping for that machine's clients, and the standby's swap loses the race
 against it. Now a committer that has not heard from a standby for 0.1 s, and has a quarter of its usual requests, delays new ones for at most
@@ -68,14 +82,64 @@ runs their watcher, and differs only in receiving heartbeats. Both judge a stall
 
 - If the committer has stopped answering, a slow store is no explanation, and 0.5 s of an unchanged head suffice.
 - Otherwise the observer must complete two fast puts of its own, 0.4 and 0.1 s before its deadline. After a slow or failed put, the
-  stall counts only from the next fast one, because the committer's own retry may be 0.5 s away.
+  stall counts only from the next fast one, because the committer's own retry may be 2 s away.
 
 Before, waiting writers took over after about 2 s of any brownout. The probes also replace the doubling of timeouts after short epochs,
-which inferred a slow store indirectly and delayed real failures in a row.
+which inferred a slow store indirectly and delayed real failures in a row. They do not show overloaded machines, and without the doubling those
+had cascades again. So a sender now adds four times its slowest recent ping to its stall timeout, in later epochs too, and counts a
+takeover by the standby as a ping of 0.2 s. The last step followed the run with 2,000 servers below, and was tested only in the simulator.
+
+## The timeout against needless takeovers
+
+100 servers on one machine of 8 cores, 300 commits/s. The committer was paused four times for each duration.
+
+| Pause, ms | 100 | 150 | 200 | 250 | 300 | 350 | 400 | 500 | 1,000 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| Takeovers | 0 | 0 | 0 | 1 | 3 | 3 | 4 | 4 | 4 |
+| Slowest write without one, ms | 227 | 250 | 301 | 368 | 392 | 473 | | | |
+| Slowest write with one, ms | | | | 444 | 451 | 467 | 481 | 456 | 438 |
+
+A takeover pays from a pause of about 350 ms, and a needless one costs at most 80 ms more than waiting. It also costs a cold follower. A shorter
+timeout than 200 ms would gain its difference on each real pause, and replace the committer at hiccups that cost 250 ms to wait out. A longer
+one does not fit 750 ms on the slower machines. Only 200 ms was built.
+
+In the same run, twelve brownouts of 0.7, 2 and 8 s (all requests hang; all fail; all or half take 1 to 5 s longer) caused no takeover.
+
+## Results
+
+| Fault | Target | 100 commits/s | 1,000 commits/s | 1,000 commits/s, 2,000 servers |
+|---|--:|---|---|---|
+| Graceful exit | 300 | 268, 299 | 356, 448, 699 | 258, 414 |
+| Kill | 500 | 417, 430 | 502, 515, 933 | 432, 527 |
+| Pause | 750 | 500, 541; the whole machine 521, 563 | 623, 642, 665 | 578, 662, 3,816 |
+| The machine is cut off from everything; from the servers only; loses power | 750 | | 684; 953; 882 | |
+| Killed with the standby | 2,500 | | 597, 955, 1,528 | |
+| Paused with the standby | 2,500 | | 1,083, 1,619, 2,609 | |
+| Slowest read, the committer alone failing | 550 | 181 to 477 | 297 to 2,573 | 184 to 709; 3,676 |
+
+No write was refused, and no run had a wrong answer. The history checker ran beside the partitions and the power loss. The column of 100 commits/s
+has only the first four changes. In the 3,816 ms, senders replaced the successor while its machine, with 125 servers, was saturated.
+RESULTS_MORE
+With 400 servers on one machine of 8 cores, the setting of the old collapse, five faults of each kind at 1,000 commits/s drew no failed swap. The
+slowest write was 459 ms for a kill, 510 ms for a pause, 479 ms for isolation, 614 ms for a partition from peers and 1,604 ms for one from the store.
+
+## Still open
+
+- **A graceful exit takes four swaps in a row**: two for the drain, the release and the claim. A release that names the standby would save one, and putting the
+  last batch without staging it most of another: about 90 ms. Neither was built.
+- **Reads after a takeover.** The only follower for reads becomes the standby, and a new one with an empty cache takes its reads: up to 2.6 s and 1,800
+  refusals. It now takes half of them for the first 10 s, which was not measured. Standbys that never serve reads would cure it, for one more follower.
+- **Clients that resend every 0.3 s without a limit** keep saturated machines saturated. On 8 machines of one core at 500 commits/s, the loss of the committer and both
+  standbys started a collapse with 48 takeovers in 190 s; with the pings in the timeout, a collapse still had 17 in 105 s. With resends after 5 s, all eight faults
+  ended: 0.7 to 0.8 s for the committer alone, once 3.4 s, and 1.6 to 6.8 s for all three.
+- **A partition into four equal sides** at 1,000 commits/s and 1,000 reads/s kept its committer, and writes took up to 1.6 s. After 10 s the cut-off servers' reads polled the head until the
+  store refused it, and resends prolonged that for 35 s. Such readers now poll every 125 ms instead of every 2 ms, which was not measured.
 
 ## What failed
 
 - **Reading the head beside the intents after a kill**, instead of after them. The dead committer's last swap can land later than that read, and one
   of three seeds had a failed swap. It is kept only for a committer that has been silent.
-- **Unhedged probes.** One slow put restarted a lone sender's timeout, and its write took 3.7 s. Probes are hedged like other puts.
+- **Unhedged probes.** One slow put restarted a lone sender's timeout, and its write took 3.7 s. Probes are hedged after 0.1 s. The store's own hedges and retries did not do:
+  its delay can date from an earlier stall, and a retry made an outage look like one slow put.
+- **A grace of 0.6 s after an outage.** The committer's retries had backed off further, so it now lasts as long as the stall did, up to 2.4 s.
 - **No huge pages** (`MIMALLOC_ALLOW_THP=0`). The first touches of memory cost as much as before, and one kill took 6.4 s.

@@ -1,7 +1,8 @@
 # Takeover
 
 The standby, which now takes over on a busy branch, is in [followers.md](followers.md). This entry is about the takeover
-by any waiter, which remains. Its timers are now multiples of the base timeout in `peer/detector.rs`, with the same values.
+by any waiter, which remains. Its timers are now multiples of the base timeout in `peer/detector.rs`. [failover.md](failover.md) replaces
+the back-off described here, and reruns the collapse cases.
 
 ## Problem
 

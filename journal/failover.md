@@ -109,17 +109,26 @@ In the same run, twelve brownouts of 0.7, 2 and 8 s (all requests hang; all fail
 
 | Fault | Target | 100 commits/s | 1,000 commits/s | 1,000 commits/s, 2,000 servers |
 |---|--:|---|---|---|
-| Graceful exit | 300 | 268, 299 | 356, 448, 699 | 258, 414 |
-| Kill | 500 | 417, 430 | 502, 515, 933 | 432, 527 |
-| Pause | 750 | 500, 541; the whole machine 521, 563 | 623, 642, 665 | 578, 662, 3,816 |
+| Graceful exit | 300 | 244, 326 | 356, 448, 699 | 258, 414 |
+| Kill | 500 | 316, 415 | 502, 515, 933 | 432, 527 |
+| Pause | 750 | 532, 550 | 623, 642, 665 | 578, 662, 3,816 |
 | The machine is cut off from everything; from the servers only; loses power | 750 | | 684; 953; 882 | |
-| Killed with the standby | 2,500 | | 597, 955, 1,528 | |
-| Paused with the standby | 2,500 | | 1,083, 1,619, 2,609 | |
-| Slowest read, the committer alone failing | 550 | 181 to 477 | 297 to 2,573 | 184 to 709; 3,676 |
+| Killed with the standby | 2,500 | 394, 548 | 597, 955, 1,528 | |
+| Paused with the standby | 2,500 | 760, 859 | 1,083, 1,619, 2,609 | |
+| Slowest read, the committer alone failing | 550 | 112 to 592 | 297 to 2,573 | 184 to 709; 3,676 |
 
-No write was refused, and no run had a wrong answer. The history checker ran beside the partitions and the power loss. The column of 100 commits/s
-has only the first four changes. In the 3,816 ms, senders replaced the successor while its machine, with 125 servers, was saturated.
-RESULTS_MORE
+No write was refused, and no run had a wrong answer. The history checker ran beside the partitions and the power loss. The columns are from three
+builds, with 375 servers at 100 commits/s because a machine was lost. In the 3,816 ms, senders replaced the successor while its machine, with 125 servers, was saturated.
+
+| Other case, one run each | Result |
+|---|---|
+| `day` on 96 M rows for 5 minutes, with a kill or a pause of the committer each minute | Commit p99 222 ms in the worst minute; no refusal |
+| A rolling restart of 375 servers, one machine every 5 s, at 1,000 commits/s | Slowest write 523 ms, no refused write, no takeover. Near the end 746 reads were refused, and took up to 4.1 s |
+| 1,000 commits/s beside 12,000 offered reads/s with old versions and queries, and a fault every 15 s | Slowest write: 734 ms (pause), 1,287 ms (kill), 1,479 and 2,286 ms (exit), 247 to 950 ms (a follower or the standby). A third of the reads were refused, and resent ones took up to 22 s |
+| A step to 1,000 commits/s on 96 M rows, 2 threads per server, 45 s | No takeover, although the committer was saturated (p99 1.7 s) |
+| 26 minutes of 100 commits/s and 2,000 reads/s, 400 servers on 8 cores | No takeover. A build without the limit on reads collapsed at the start |
+| 27 minutes in nine runs, 12 of them at 2 to 6 times the ceiling of a committer with one core | No takeover |
+
 With 400 servers on one machine of 8 cores, the setting of the old collapse, five faults of each kind at 1,000 commits/s drew no failed swap. The
 slowest write was 459 ms for a kill, 510 ms for a pause, 479 ms for isolation, 614 ms for a partition from peers and 1,604 ms for one from the store.
 
@@ -128,7 +137,7 @@ slowest write was 459 ms for a kill, 510 ms for a pause, 479 ms for isolation, 6
 - **A graceful exit takes four swaps in a row**: two for the drain, the release and the claim. A release that names the standby would save one, and putting the
   last batch without staging it most of another: about 90 ms. Neither was built.
 - **Reads after a takeover.** The only follower for reads becomes the standby, and a new one with an empty cache takes its reads: up to 2.6 s and 1,800
-  refusals. It now takes half of them for the first 10 s, which was not measured. Standbys that never serve reads would cure it, for one more follower.
+  refusals. Letting the standby keep half of them for 10 s broke the test of a step of reads, so it was dropped. Standbys that never serve reads would cure it, for one more follower.
 - **Clients that resend every 0.3 s without a limit** keep saturated machines saturated. On 8 machines of one core at 500 commits/s, the loss of the committer and both
   standbys started a collapse with 48 takeovers in 190 s; with the pings in the timeout, a collapse still had 17 in 105 s. With resends after 5 s, all eight faults
   ended: 0.7 to 0.8 s for the committer alone, once 3.4 s, and 1.6 to 6.8 s for all three.

@@ -71,6 +71,8 @@ impl PeerClient {
             if let Ok(Ok(PeerResponse::Head { stored: Some((bytes, etag)), .. })) =
                 timeout(SUBSCRIPTION_DURATION * 2, call).await
             {
+                // The successor starts with a backlog, which delays its answers as an overload would.
+                client.committer.record_event(head.epoch, Event::PingLatency(BASE_TIMEOUT));
                 // Damage reaches the waiters through the head tracker.
                 let _ = client.heads.observe_head_object(bytes, etag, 0);
             }

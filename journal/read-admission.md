@@ -112,13 +112,40 @@ So the ceiling grows with the cores. T18 asks for 1.25 times the commit p99 and 
 Of T2's 22.8 gets, about 10 are blocks that followers miss, 4.7 validation, 3 heads, 2 loads for forks and 1.3 the standby's. By estimate about 13 are compulsory,
 so a better cache alone does not reach the target of 10.
 
+### With the cut for a lasting backlog
+
+These runs have the code of `0af3e89` for reads, on the machines of 4 cores. Most were stopped during their verification.
+
+| Load | Result |
+|---|---|
+| A step to 30,000 reads/s, 1,000 commits/s | In every fifth second after the first, the slowest commit took 215 to 315 ms, against about 200 without reads. The limit fell too far: 2,000 answers a second for 15 s, with a p99 of 96 to 182 ms, and 16,000 after 25 s |
+| 8,000 reads/s, 30% of one key, 5% old versions, 2% log pages, 2% diffs | Commit p99 188 to 193 ms, read p99 100 to 147 ms by kind. 40% refused in the first 10 s, then 9% |
+| A ramp on 8 machines with 200 servers | Reads are first refused at 9,000/s; on 16 machines 14,000/s were answered |
+| 40 servers, 1,000 page reads and 1,000 commits a second, sampled for 60 s | The two busiest followers made 34 to 72 gets a second each, head reads included, for 250 to 600 reads. Their caches stayed near 180 and 200 MB, so checkpoints do not empty them |
+
+### Hot keys
+
+The default sends a key to its first follower, and to later ones as that gets busy. Scratch builds used only the first, or all. The load was `--mix hot=60`.
+
+| | Default | Affinity alone | Replication of every key |
+|---|--:|--:|--:|
+| One saturated machine: gets a request | 0.163 | 0.179 | 0.226 |
+| The same: read p99, ms | 927 | 442, 548 | 295 |
+| 16 machines, 8,000 reads/s: cache misses | 31,000 | No steady run | 52,500 |
+| The same: read p99, ms | 69 | No steady run | 65 to 68 |
+
+Replication costs 1.4 to 1.7 times the misses. It had the better tail on the saturated machine, and the same on 16. The runs on 16 machines began with cold servers, and
+those of affinity alone and one of the default did not recover in time, so this is weak evidence. The default stays.
+
 ## Open
 
 - **A cold start at full load still collapses.** 400 restarted servers on the larger machines got 30,000 reads/s and 1,000 commits/s from their first instant, after the previous
   committer had been killed. Commits failed for over 70 s, with 17 takeovers and 279,000 failed gets. Connections between servers timed out, and the emulator
   had used its 20,000 file descriptors after 9 s; the servers' machines were at 35% CPU. The cause is not isolated. No limit applies before a roster exists, nor does one
-  apply to the gets of a read that runs locally because its forward failed. With 2,000 to 8,000 reads/s the same start recovered within 5 s.
+  apply to the gets of a read that runs locally because its forward failed. On the smaller machines, 12,000 reads/s also exhausted the emulator's descriptors. With 8,000, some starts recovered within 5 s; in two, commits took up to 11 s,
+  and over 80% of the reads were still refused after 20 s.
 - The limit counts reads, not bytes or CPU time. Large answers therefore delay cheap reads and commits before it falls far enough.
-- Above the ceiling, the reads that are admitted can take seconds.
+- After a large step the limit falls several times further than needed, probably because the cuts go on while the backlog drains.
 - Senders reported the read that triggered their report as pending. With 400 senders and a limit below 2,700/s that looked like a backlog, and the limit never rose again.
-  This is fixed, but it spoiled the only run with log pages and diffs, which has no figure. Exports were not measured.
+  This is fixed (`the_limit_recovers_although_each_sender_has_few_reads`, which was not run against the old code).
+- Exports were not measured. They use the same paced load as forks.

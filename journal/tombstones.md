@@ -8,7 +8,7 @@ help, because diffs and the change feed need a tombstone until its version expir
 
 ## Options
 
-Only the last was built. The others were rejected by the arguments given, without measurements.
+Only the last was built at first; the second [followed](#a-new-process). The others were rejected by the arguments given, without measurements.
 
 | Option | Why not |
 |---|---|
@@ -43,8 +43,27 @@ machine, one run:
 | 200,000 | 1,710 | 143 / 237 ms | 206 ms |
 | 1,000,000 | 1,687 | 145 / 232 ms | 211 ms |
 
-The cost that remains: the cache is not stored. The first scan after a process has loaded the branch, and the first of an
-old version, passes all tombstones once. So does the first scan after a large delete, for the new ones.
+The cost that remains: the cache is not stored. The first scan after a process had loaded the branch passed all tombstones once:
+0.6 to 0.75 s for 800,000.
+
+## A new process
+
+| Option | Verdict |
+|---|---|
+| Store `EmptyRanges` in the checkpoint | Not built. The committer knows only the ranges that it has scanned, a fork renumbers versions, and a wrong record hides rows |
+| Skip blocks of tombstones in the bottom run only | Not built. In a steady queue every run is mostly tombstones, so a constant fraction would remain |
+| **List the blocks of tombstones in each fragment's index, and skip up to the first value of any layer** | Chosen. It rests only on immutable files |
+
+After every 128 consecutive tombstones, a scan asks each cursor for the first key at which it may have a value. If the smallest is at least 16 blocks
+ahead, the scan seeks to it. A shorter seek would cost more than it saves, since it discards the read-ahead. That takes one seek per fragment, which is a million
+tombstones.
+
+A row hidden in an older run stops the skip, and merges by size may never join the two: one run of rows and one of deletes are too few. So the committer
+also merges down to the bottom run once the blocks of tombstones above it hold 32,768 entries and a sixteenth of the total. A delete then costs at most 16 rewritten
+entries, and scattered deletes, which fill no block, cost none. The count comes from cached indexes, since a run's descriptor has no field for it.
+
+A new process still passes the tombstones that are in the log, those below that threshold which hide rows, those that hide a fork's inherited rows, and those in
+files of format 1 until a merge rewrites them.
 
 ## Ranges that are replaced
 

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::entry::RowRef;
-use crate::format::create_write_error;
+use crate::format::{Fragment, FragmentIndex, create_write_error};
 use crate::run::{ManifestEntry, ManifestLocation};
 use crate::scan::{Cursor, Merger, ReadPolicy};
 use crate::{FileNamer, KeyRange, MemoryClass, Result, Run, RunWriter, TableStore};
@@ -208,6 +208,22 @@ impl TableStore {
             }
         }
         Ok(samples)
+    }
+
+    /// Counts the rows of `run` in blocks that hold only tombstones, as far as the cache has its
+    /// manifest and indexes. It has those of a run that this process has just written or scanned.
+    pub fn count_cached_tombstones(&self, run: &Run) -> u64 {
+        let manifest = match &run.0.manifest {
+            ManifestLocation::Inline(manifest) => Some(manifest.clone()),
+            ManifestLocation::Stored(file, extent) => self.0.cache.peek(*file, extent),
+        };
+        let count_tombstones = |entry: &ManifestEntry| {
+            let Fragment { file, index_extent, .. } = &entry.fragment;
+            let index = self.0.cache.peek::<FragmentIndex>(*file, index_extent)?;
+            let blocks = index.tombstone_blocks.iter().flat_map(|it| &index.blocks[it.clone()]);
+            Some(blocks.map(|block| u64::from(block.row_count)).sum::<u64>())
+        };
+        manifest.map_or(0, |it| it.entries.iter().filter_map(count_tombstones).sum())
     }
 
     /// Joins `runs`, whose visible keys must be disjoint and ascending, by writing a manifest.

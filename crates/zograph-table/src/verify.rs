@@ -212,7 +212,8 @@ fn verify_fragment(slice: &FileSlice, fragment: &Fragment) -> Result<()> {
         }
         let is_indexed = index.block_keys.search(&key) == Ok(block_index)
             && block.get_max_version() == handle.max_version
-            && handle.max_version <= fragment.max_version;
+            && handle.max_version <= fragment.max_version
+            && (block.has_only_tombstones() || index.find_tombstone_blocks(block_index).is_none());
         require(is_indexed, "the index disagrees with a block")?;
     }
     require(row_count == fragment.row_count, "the row count disagrees with the blocks")

@@ -23,6 +23,11 @@ const SMALL_RUN_ROWS: u64 = 16 * 1024;
 /// The stored size of a short key with a few values.
 const NARROW_ROW_BYTES: u64 = 16;
 
+/// Tombstones in series are merged with the rows beneath them once they number this many, and one
+/// part in `ROWS_PER_TOMBSTONE` of those runs. Scans can then skip their blocks.
+const MIN_TOMBSTONE_COUNT: u64 = 32 * 1024;
+const ROWS_PER_TOMBSTONE: u64 = 16;
+
 /// A fork rewrites its source's runs only if a tree has more layers than this.
 const MAX_INHERITED_LAYERS: usize = 32;
 
@@ -47,9 +52,8 @@ pub(super) fn plan_merges(
     snapshot: &Snapshot,
     busy: &BTreeSet<RunId>,
 ) -> Vec<MergePlan> {
-    let name = committer.scope.name();
-    let trees =
-        snapshot.layout.trees.iter().filter(|(_, tree)| tree.layers.len() >= MIN_MERGE_WIDTH);
+    let (name, tables) = (committer.scope.name(), &committer.scope.context.tables);
+    let trees = snapshot.layout.trees.iter().filter(|(_, tree)| tree.layers.len() > 1);
     let plans = trees.filter_map(|(&id, tree)| {
         // Otherwise 1,500 forks would become 1,500 copies.
         let may_rewrite_inherited =
@@ -62,7 +66,10 @@ pub(super) fn plan_merges(
         });
         let candidates: Vec<_> = candidates.collect();
         let row_counts: Vec<_> = candidates.iter().map(|run| run.map(weigh_run)).collect();
-        let range = choose_runs(&row_counts)?;
+        let count_tombstones =
+            |index: usize| candidates[index].map_or(0, |run| tables.count_cached_tombstones(run));
+        let range = choose_runs(&row_counts)
+            .or_else(|| choose_runs_with_tombstones(&row_counts, count_tombstones))?;
         let is_bottom = range.end == tree.layers.len();
         Some(MergePlan {
             tree: id,
@@ -92,6 +99,18 @@ fn choose_runs(row_counts: &[Option<u64>]) -> Option<Range<usize>> {
         let width = 1 + similar.count();
         (width >= MIN_MERGE_WIDTH).then_some(start..start + width)
     })
+}
+
+/// The oldest runs, if those above the bottom one have enough tombstones to pay for their merge.
+fn choose_runs_with_tombstones(
+    row_counts: &[Option<u64>],
+    count_tombstones: impl Fn(usize) -> u64,
+) -> Option<Range<usize>> {
+    let start = row_counts.iter().rposition(Option::is_none).map_or(0, |index| index + 1);
+    let total: u64 = row_counts[start..].iter().flatten().sum();
+    let tombstone_count: u64 = (start..row_counts.len() - 1).map(count_tombstones).sum();
+    (tombstone_count >= MIN_TOMBSTONE_COUNT.max(total / ROWS_PER_TOMBSTONE))
+        .then_some(start..row_counts.len())
 }
 
 pub(super) async fn run_merge(committer: &Arc<Committer>, plan: &MergePlan) -> Result<()> {

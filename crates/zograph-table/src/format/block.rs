@@ -67,6 +67,10 @@ impl Block {
         is_bit_set(&self.value_bitmap, index).then(|| self.values.get(index))
     }
 
+    pub(crate) fn has_only_tombstones(&self) -> bool {
+        self.value_bitmap.iter().all(|&byte| byte == 0)
+    }
+
     #[inline]
     pub(crate) fn get_version(&self, index: usize) -> u64 {
         self.versions[index.min(self.versions.len() - 1)]

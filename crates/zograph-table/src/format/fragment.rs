@@ -1,6 +1,7 @@
 //! Fragments, their indexes, and the builder of the files that hold them.
 
 use std::mem::take;
+use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -52,6 +53,8 @@ pub(crate) struct FragmentIndex {
     pub blocks: Vec<BlockHandle>,
     pub filter_keys: KeyList,
     pub filters: Vec<Extent>,
+    /// The ascending ranges of `blocks` that hold only tombstones. Format 1 lists none.
+    pub tombstone_blocks: Vec<Range<usize>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -65,19 +68,30 @@ struct StoredIndex {
 
 impl FragmentIndex {
     fn encode(&self) -> Result<Bytes> {
-        Ok(encode_object(&StoredIndex {
+        let stored = StoredIndex {
             first_key: self.first_key.clone(),
             compressed_block_keys: compress(&self.block_keys.encode())?.into(),
             blocks: self.blocks.clone(),
             filter_keys: self.filter_keys.encode().into(),
             filters: self.filters.clone(),
-        }))
+        };
+        Ok(match self.tombstone_blocks.is_empty() {
+            true => encode_object(&stored),
+            false => encode_object(&(stored, &self.tombstone_blocks)),
+        })
     }
 
     /// Verifies and decodes the index at `extent`, which must be inside `slice`.
     pub(crate) fn decode(slice: &FileSlice, extent: &Extent) -> Result<Self> {
-        let stored: StoredIndex =
-            decode_object(&slice.file.to_key(), slice.verify_extent(extent)?)?;
+        let (key, bytes) = (slice.file.to_key(), slice.verify_extent(extent)?);
+        let (stored, tombstone_blocks): (StoredIndex, Vec<Range<usize>>) =
+            match decode_object(&key, bytes) {
+                Ok(stored) => (stored, Vec::new()),
+                Err(_) => decode_object(&key, bytes)?,
+            };
+        if tombstone_blocks.iter().any(|it| it.is_empty() || it.end > stored.blocks.len()) {
+            return Err(create_damage_error(slice.file, "an index lists a block that it lacks"));
+        }
         let StoredIndex { first_key, mut blocks, filters, .. } = stored;
         blocks.shrink_to_fit();
         let block_keys = decompress(&stored.compressed_block_keys)
@@ -85,13 +99,19 @@ impl FragmentIndex {
         let (block_keys, filter_keys) = block_keys
             .zip(KeyList::decode(&stored.filter_keys, filters.len()))
             .ok_or_else(|| create_damage_error(slice.file, "the keys of an index are malformed"))?;
-        Ok(Self { first_key, block_keys, blocks, filter_keys, filters })
+        Ok(Self { first_key, block_keys, blocks, filter_keys, filters, tombstone_blocks })
+    }
+
+    /// Returns the range of `tombstone_blocks` that contains `block_index`.
+    pub(crate) fn find_tombstone_blocks(&self, block_index: usize) -> Option<&Range<usize>> {
+        let index = self.tombstone_blocks.partition_point(|it| it.end <= block_index);
+        self.tombstone_blocks.get(index).filter(|it| it.contains(&block_index))
     }
 
     pub(crate) fn get_byte_count(&self) -> usize {
         let key_bytes = self.block_keys.get_byte_count() + self.filter_keys.get_byte_count();
         let handle_bytes = size_of_val(&self.blocks[..]) + size_of_val(&self.filters[..]);
-        self.first_key.len() + key_bytes + handle_bytes
+        self.first_key.len() + key_bytes + handle_bytes + size_of_val(&self.tombstone_blocks[..])
     }
 }
 
@@ -188,6 +208,13 @@ impl FragmentFileBuilder {
             let handle = self.parquet.write_block(&self.block).map_err(create_write_error)?;
             if self.cache_fill.reserve(self.block.get_byte_count()) {
                 self.cache_fill.add(&handle.extent, self.block.clone());
+            }
+            if self.block.has_only_tombstones() {
+                let block_index = self.index.blocks.len();
+                match self.index.tombstone_blocks.last_mut() {
+                    Some(blocks) if blocks.end == block_index => blocks.end += 1,
+                    _ => self.index.tombstone_blocks.push(block_index..block_index + 1),
+                }
             }
             self.index.block_keys.append_key(&self.last_key);
             self.index.blocks.push(handle);

@@ -47,18 +47,26 @@ impl ReadPolicy {
     }
 }
 
+/// The blocks of `index` that follow a block and hold only tombstones.
+pub(super) struct TombstoneBlocks {
+    pub index: Arc<FragmentIndex>,
+    pub blocks: Range<usize>,
+}
+
 /// The rows of a block that are in the range.
 pub(super) struct BlockRows {
     pub block: Arc<Block>,
     pub indexes: Range<usize>,
     /// Replaces the stored versions.
     pub version: Option<u64>,
+    pub following_tombstones: Option<TombstoneBlocks>,
     _reservation: Option<Reservation>,
 }
 
 impl BlockRows {
     pub(super) fn from_block(block: Arc<Block>) -> Self {
-        Self { indexes: 0..block.keys.len(), block, version: None, _reservation: None }
+        let indexes = 0..block.keys.len();
+        Self { indexes, block, version: None, following_tombstones: None, _reservation: None }
     }
 }
 
@@ -76,6 +84,7 @@ struct QueuedBlock {
     /// Whether the range may end inside the block.
     is_last: bool,
     version: Option<u64>,
+    following_tombstones: Option<TombstoneBlocks>,
 }
 
 /// The fragment whose blocks are being queued.
@@ -142,7 +151,9 @@ impl BlockReader {
         let end = end_key.map_or(block.keys.len(), |key| block.keys.find_range_end(start, key));
         let counted_bytes = if self.policy.bypass_cache { 0 } else { queued.handle.memory_bytes };
         let _reservation = self.tables.0.memory.reserve_block(counted_bytes as usize)?;
-        let rows = BlockRows { block, indexes: start..end, version: queued.version, _reservation };
+        let (version, following_tombstones) = (queued.version, queued.following_tombstones.take());
+        let rows =
+            BlockRows { block, indexes: start..end, version, following_tombstones, _reservation };
         let byte_count = self.policy.get_queued_bytes(&queued.handle);
         self.queue.pop_front();
         self.queued_bytes -= byte_count;
@@ -255,7 +266,12 @@ impl BlockReader {
         {
             fragment.remaining_blocks.start += 1;
             self.queued_bytes += policy.get_queued_bytes(&handle);
+            let next_block = fragment.remaining_blocks.start;
+            let following_tombstones = fragment.index.find_tombstone_blocks(next_block).map(|it| {
+                TombstoneBlocks { index: fragment.index.clone(), blocks: next_block..it.end }
+            });
             self.queue.push_back(QueuedBlock {
+                following_tombstones,
                 source,
                 handle,
                 start_key: fragment.start_key.take(),

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
-use super::block_reader::{BlockReader, BlockRows};
+use super::block_reader::{BlockReader, BlockRows, TombstoneBlocks};
 use super::{Listing, ReadPolicy};
 use crate::entry::RowRef;
 use crate::format::Block;
@@ -93,6 +93,37 @@ impl Cursor {
                 BlockSource::Listing(_) => None,
             },
         }
+    }
+
+    /// Returns the last key of the block `block_count` after the current one, if the blocks between
+    /// them and that block hold only tombstones.
+    pub(super) fn find_key_after_tombstone_blocks(&self, block_count: usize) -> Option<Vec<u8>> {
+        let Self::Run(cursor) = self else { return None };
+        let TombstoneBlocks { index, blocks } =
+            cursor.rows.as_ref()?.following_tombstones.as_ref()?;
+        let mut key = Vec::new();
+        index.block_keys.read_key(blocks.clone().nth(block_count - 1)?, &mut key);
+        Some(key)
+    }
+
+    /// Returns a key before which the remaining entries are all tombstones. Reads nothing.
+    pub(super) fn find_tombstone_end(&self) -> Vec<u8> {
+        let cursor = match self {
+            Self::Memory(MemoryCursor { batch, index, .. }) => {
+                let row = batch[*index..].iter().find(|entry| entry.value.is_some());
+                return row.unwrap_or(&batch[batch.len() - 1]).key.to_vec();
+            }
+            Self::Run(cursor) => cursor,
+        };
+        let mut key = Vec::new();
+        if let Some(BlockRows { block, indexes, following_tombstones, .. }) = &cursor.rows {
+            let row_index = indexes.clone().find(|&index| block.get_value(index).is_some());
+            match (row_index, following_tombstones) {
+                (None, Some(it)) => it.index.block_keys.read_key(it.blocks.end - 1, &mut key),
+                _ => block.keys.read_key(row_index.unwrap_or(indexes.end - 1), &mut key),
+            }
+        }
+        key
     }
 
     /// Moves to the next row; false at the end. Must not be called after the end or an error.

@@ -150,6 +150,12 @@ impl TombstoneTracker {
         range
     }
 
+    /// Returns whether the scan should look for stored blocks of tombstones to skip.
+    #[inline]
+    pub(super) fn is_block_search_due(&self) -> bool {
+        self.is_series_long() && self.tombstone_count.is_multiple_of(MIN_TOMBSTONE_COUNT)
+    }
+
     /// Ends the series before the row at `end`.
     #[inline]
     pub(super) fn end_series(&mut self, end: &[u8]) {

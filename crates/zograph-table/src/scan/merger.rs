@@ -8,6 +8,9 @@ use super::Cursor;
 use crate::entry::RowRef;
 use crate::{Layer, Result};
 
+/// A seek costs a request and the read-ahead, so fewer blocks of tombstones are read instead.
+const MIN_SKIPPED_BLOCK_COUNT: usize = 16;
+
 /// Yields each key once, with the row of the first cursor that has it.
 pub(crate) struct Merger {
     cursors: Vec<Cursor>,
@@ -27,6 +30,15 @@ impl Merger {
     /// The layers that may have rows in the range of the cursors.
     pub(super) fn list_layers(&self) -> Vec<Layer> {
         self.cursors.iter().filter_map(Cursor::get_layer).collect()
+    }
+
+    /// Returns a distant key before which no cursor has a value, not even a hidden one. Requires a
+    /// current row.
+    pub(super) fn find_tombstone_end(&self) -> Option<Vec<u8>> {
+        let winner = &self.cursors[*self.positioned.last()?];
+        let min_end = winner.find_key_after_tombstone_blocks(MIN_SKIPPED_BLOCK_COUNT)?;
+        let ends = self.positioned.iter().map(|&index| self.cursors[index].find_tombstone_end());
+        ends.min().filter(|end| *end >= min_end)
     }
 
     /// The current row; the same one until [`consume_row`](Self::consume_row) is called. Every

@@ -202,9 +202,9 @@ impl Scanner {
         Self { rows, output_buffer: BytesMut::new(), page: VecDeque::new() }
     }
 
-    /// Skips the tombstones in `known_ranges`, even with `include_tombstones`, and adds the long
-    /// series of them that it passes. The scan must have all layers of the tree at its
-    /// `max_version`, and no `changed_after`.
+    /// Skips the tombstones in `known_ranges` and long series that hide nothing, even with
+    /// `include_tombstones`. Adds the long series that it passes to `known_ranges`. The scan must
+    /// have all layers of the tree at its `max_version`, and no `changed_after`.
     #[must_use]
     pub fn with_empty_ranges(mut self, known_ranges: EmptyRanges) -> Self {
         assert!(self.rows.options.changed_after.is_none(), "a scan of changes sees no empty range");
@@ -311,6 +311,7 @@ impl SelectedRows {
                 }
                 return Poll::Ready(Ok(None));
             };
+            let mut is_block_search_due = false;
             if let Some(tracker) = &mut self.tombstones {
                 if row.value.is_some() {
                     tracker.end_series(row.key);
@@ -318,6 +319,8 @@ impl SelectedRows {
                     let start = Bytes::copy_from_slice(row.key);
                     self.start_skip(start, empty_range);
                     continue;
+                } else {
+                    is_block_search_due = tracker.is_block_search_due();
                 }
             }
             let is_selected = (self.options.include_tombstones || row.value.is_some())
@@ -329,7 +332,13 @@ impl SelectedRows {
             {
                 self.recorder = None;
             }
-            self.merger.consume_row();
+            match is_block_search_due.then(|| self.merger.find_tombstone_end()).flatten() {
+                Some(end) => {
+                    let start = Some(Bytes::from(end)).filter(|end| self.range.ends_after(end));
+                    self.seek_key(&self.merger.list_layers(), start);
+                }
+                None => self.merger.consume_row(),
+            }
             if let ControlFlow::Break(result) = flow {
                 return Poll::Ready(Ok(Some(result)));
             }
@@ -345,7 +354,6 @@ impl SelectedRows {
         let options = ScanOptions { changed_after: Some(empty_range.version), ..self.options };
         let changes =
             Merger::new(self.tables.open_cursors(&layers, &range, self.max_version, &options));
-        self.recorder.iter_mut().for_each(|recorder| recorder.record_skip());
         self.skip = Some(Box::new(Skip { layers, changes, empty_range }));
     }
 
@@ -362,11 +370,18 @@ impl SelectedRows {
                 None => break skip.empty_range.end.clone(),
             }
         };
-        let layers = if start.is_some() { &skip.layers[..] } else { &[] };
+        let layers = std::mem::take(&mut skip.layers);
+        self.skip = None;
+        self.seek_key(&layers, start);
+        Poll::Ready(Ok(()))
+    }
+
+    /// Continues the scan of `layers` at `start`, or ends it.
+    fn seek_key(&mut self, layers: &[Layer], start: Option<Bytes>) {
+        self.recorder.iter_mut().for_each(|recorder| recorder.record_skip());
+        let layers = if start.is_some() { layers } else { &[] };
         let range = KeyRange { start: start.unwrap_or_default(), end: self.range.end.clone() };
         self.merger =
             Merger::new(self.tables.open_cursors(layers, &range, self.max_version, &self.options));
-        self.skip = None;
-        Poll::Ready(Ok(()))
     }
 }

@@ -8,8 +8,8 @@ use bytes::Bytes;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use zograph_table::{
-    EmptyRanges, KeyRange, Layer, Memtable, Run, ScanOptions, ScannedTree, Scanner, TableStore,
-    TreeId,
+    EmptyRanges, KeyRange, Layer, Memtable, Run, ScanOptions, ScannedTree, Scanner, TableOptions,
+    TableStore, TreeId,
 };
 
 use crate::fixture::{
@@ -191,6 +191,56 @@ fn a_replaced_range_costs_the_same_after_any_number_of_replacements() {
         }
         assert!(tree.check_scan(range, usize::MAX).await > 2_000);
     });
+}
+
+#[test]
+fn a_new_process_skips_the_blocks_of_tombstones_that_hide_nothing() {
+    run_with_paused_clock(async {
+        let fixture =
+            Fixture::new(TableOptions { fragment_rows: 25_000, ..create_small_options() });
+        let mut tree = Tree::new(fixture.open_tables(0));
+        // Each run has the tombstones of its own rows, and a row at the back of the queue.
+        for start in [0, 30_000, 60_000] {
+            tree.commit_keys((start..start + 30_000).chain([100_000 + start]), false);
+            tree.flush_memtable().await;
+            tree.commit_keys(start..start + 30_000, true);
+            tree.flush_memtable().await;
+            tree.merge_newest_runs(2, false).await;
+        }
+        fixture.take_read_count();
+        let tombstone_count = tree.check_scan(KeyRange::all(), 1).await;
+        let read_count = fixture.take_read_count();
+        assert!(tombstone_count < 1_000 && read_count < 80, "{tombstone_count}, {read_count}");
+        let options = ScanOptions { include_tombstones: true, ..ScanOptions::default() };
+        let mut scanner = tree.tables.scan(&tree.layers, KeyRange::all(), tree.version, options);
+        assert_eq!(scanner.next_page(usize::MAX).await.unwrap().len(), 90_003);
+    });
+}
+
+#[test]
+fn scans_that_skip_blocks_of_tombstones_match_a_map() {
+    const KEY_COUNT: u64 = 1_500;
+    for seed in 0..12 {
+        run_with_paused_clock(async {
+            let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
+            let options =
+                TableOptions { block_rows: 3, fragment_rows: 700, ..create_small_options() };
+            let mut tree = Tree::new(Fixture::new(options).open_tables(LARGE_CACHE_BYTES));
+            for _ in 0..60 {
+                let start = random.random_range(0..KEY_COUNT);
+                match random.random_range(0..10) {
+                    0..3 => tree.commit_keys(start.saturating_sub(700)..start + 100, true),
+                    3..6 => tree.commit_keys(start..start + random.random_range(1..9), false),
+                    6..9 => tree.flush_memtable().await,
+                    _ => tree.merge_newest_runs(random.random_range(2..6), false).await,
+                }
+                tree.empty_ranges = EmptyRanges::default();
+                let numbers = random.random_range(0..=start)..random.random_range(start..KEY_COUNT);
+                tree.check_scan(create_range(&numbers), usize::MAX).await;
+                tree.check_whole_range(KeyRange::all(), usize::MAX).await;
+            }
+        });
+    }
 }
 
 #[test]

@@ -3,6 +3,7 @@
 mod code_graph;
 mod indexes;
 mod parameters;
+mod queues;
 mod streams;
 mod transactions;
 mod updates;

@@ -17,12 +17,35 @@ const TURN_PUT_COUNT: u32 = 5;
 /// reply goes through the store.
 const PUBLICATION_PUT_COUNT: u32 = 20;
 
+/// The wins after a loss that tell a counter from a job, which is claimed and completed once. The
+/// losers of a job move on to another row, so a turn would only delay them.
+const MIN_REPEATED_WIN_COUNT: u32 = 2;
+
 #[derive(Default)]
 pub(super) struct Fairness {
     turns: Turns<oneshot::Sender<()>>,
     /// The sequenced attempts whose reply waits for a turn, each with whether it is displaced and
     /// the time of its eviction.
     contenders: BTreeMap<AttemptId, (GuardCheck, bool, Instant)>,
+    /// The rows on which an inferred guard has failed, each with the wins since and the time of its
+    /// eviction.
+    lost_rows: BTreeMap<u64, (u32, Instant)>,
+}
+
+impl Fairness {
+    /// Counts an inferred `guard`, and returns whether clients keep competing for its row.
+    fn count_inferred_guard(&mut self, guard: &GuardCheck) -> bool {
+        if guard.holds && !self.lost_rows.contains_key(&guard.row) {
+            return false;
+        }
+        let eviction_time = Instant::now() + EVALUATION_TIMEOUT;
+        let entry = self.lost_rows.entry(guard.row).or_insert((0, eviction_time));
+        match guard.holds {
+            true => entry.0 = entry.0.saturating_add(1),
+            false => entry.1 = eviction_time,
+        }
+        entry.0 >= MIN_REPEATED_WIN_COUNT
+    }
 }
 
 impl Committer {
@@ -35,6 +58,7 @@ impl Committer {
             (self.fairness.lock(), self.compute_deadline(PUBLICATION_PUT_COUNT));
         let mut is_displaced = false;
         let contended = guards.iter().find(|guard| match guard.holds {
+            _ if guard.is_inferred && !fairness.count_inferred_guard(guard) => false,
             true => is_commit && fairness.turns.use_turn(guard.row, deadline),
             false => {
                 is_displaced = fairness.turns.record_conflict(guard.row);
@@ -52,7 +76,8 @@ impl Committer {
     pub(super) async fn wait_for_turn(&self, id: AttemptId, write_id: &str) {
         let receiver = {
             let mut fairness = self.fairness.lock();
-            let Some(&(GuardCheck { row, holds }, is_displaced, _)) = fairness.contenders.get(&id)
+            let Some(&(GuardCheck { row, holds, .. }, is_displaced, _)) =
+                fairness.contenders.get(&id)
             else {
                 return;
             };
@@ -79,6 +104,7 @@ impl Committer {
         fairness.turns.end_unused_turns(now, self.compute_deadline(TURN_PUT_COUNT));
         // Those that came through the store never ask for their turn.
         fairness.contenders.retain(|_, (.., eviction_time)| now < *eviction_time);
+        fairness.lost_rows.retain(|_, (_, eviction_time)| now < *eviction_time);
     }
 
     fn compute_deadline(&self, put_count: u32) -> Instant {

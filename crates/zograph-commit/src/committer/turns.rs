@@ -15,12 +15,20 @@ const RELEASE_GROWTH: usize = 4;
 /// A longer queue would outlast the request timeout.
 const MAX_QUEUED_LOSERS: usize = 96;
 
+/// A released client that has not tried again after this many wins has left.
+const MAX_RETRY_WIN_COUNT: usize = 2;
+
+/// The winners that wait through consecutive taken turns.
+const MAX_HELD_WINNERS: usize = 3;
+
 struct Contention<Waiter> {
     /// Each write ID with the waiters of its copies.
     losers: VecDeque<(String, Vec<Waiter>)>,
     winners: Vec<Waiter>,
-    /// The released winners and losers whose next try is not sequenced.
-    retrying_count: usize,
+    /// The `win_count` at the release of each winner and loser whose next try is not sequenced. A
+    /// try removes the newest, so that the entry of a client that has left expires.
+    retries: Vec<usize>,
+    win_count: usize,
     /// Another of them than the loser whose turn it was may have won, so the losers of this turn
     /// keep the front of the queue.
     is_turn_taken: bool,
@@ -41,7 +49,12 @@ impl<Waiter> Default for Turns<Waiter> {
 impl<Waiter> Contention<Waiter> {
     fn start_turn(&mut self, release_count: usize, deadline: Instant) {
         (self.release_count, self.deadline) = (release_count, deadline);
-        self.retrying_count += self.losers.drain(..release_count.min(self.losers.len())).len();
+        let losers = self.losers.drain(..release_count.min(self.losers.len()));
+        self.retries.extend(losers.map(|_| self.win_count));
+    }
+
+    fn release_winners(&mut self) {
+        self.retries.extend(self.winners.drain(..).map(|_| self.win_count));
     }
 }
 
@@ -62,7 +75,8 @@ impl<Waiter> Turns<Waiter> {
                 Contention {
                     losers,
                     winners,
-                    retrying_count: 0,
+                    retries: Vec::new(),
+                    win_count: 0,
                     is_turn_taken: false,
                     deadline,
                     release_count: 1,
@@ -83,11 +97,13 @@ impl<Waiter> Turns<Waiter> {
     /// Returns whether the row is contended.
     pub(super) fn use_turn(&mut self, row: u64, deadline: Instant) -> bool {
         let Some(contention) = self.0.get_mut(&row) else { return false };
-        contention.retrying_count = contention.retrying_count.saturating_sub(1);
-        contention.is_turn_taken = contention.retrying_count > 0;
-        // In a taken turn, the conflict of a winner would pass for that of a displaced loser.
-        if !contention.is_turn_taken || contention.winners.len() > 1 {
-            contention.retrying_count += std::mem::take(&mut contention.winners).len();
+        contention.retries.pop();
+        contention.win_count += 1;
+        contention.retries.retain(|&release| contention.win_count - release <= MAX_RETRY_WIN_COUNT);
+        contention.is_turn_taken = !contention.retries.is_empty();
+        // A winner that is released during a taken turn would take the next one too.
+        if !contention.is_turn_taken || contention.winners.len() > MAX_HELD_WINNERS {
+            contention.release_winners();
         }
         contention.deadline = deadline;
         true
@@ -97,11 +113,10 @@ impl<Waiter> Turns<Waiter> {
     /// its client may have lost its own turn.
     pub(super) fn record_conflict(&mut self, row: u64) -> bool {
         let Some(contention) = self.0.get_mut(&row) else { return false };
-        contention.retrying_count = contention.retrying_count.saturating_sub(1);
+        contention.retries.pop();
         let is_displaced = contention.is_turn_taken;
-        if is_displaced && contention.retrying_count == 0 {
+        if is_displaced && contention.retries.is_empty() {
             contention.is_turn_taken = false;
-            contention.retrying_count = std::mem::take(&mut contention.winners).len();
         }
         is_displaced
     }
@@ -124,7 +139,9 @@ impl<Waiter> Turns<Waiter> {
                 return true;
             }
             let has_losers = !contention.losers.is_empty();
-            contention.retrying_count = std::mem::take(&mut contention.winners).len();
+            contention.retries.clear();
+            contention.is_turn_taken = false;
+            contention.release_winners();
             contention
                 .start_turn(contention.release_count.saturating_mul(RELEASE_GROWTH), deadline);
             has_losers

@@ -43,6 +43,8 @@ pub(crate) struct GuardCheck {
     /// A hash of the tree and the key.
     pub(crate) row: u64,
     pub(crate) holds: bool,
+    /// It is the filter of a query, whose client may not try the row again.
+    pub(crate) is_inferred: bool,
 }
 
 /// Whether reads hold at a later state.

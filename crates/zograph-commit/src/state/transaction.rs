@@ -389,7 +389,26 @@ impl Transaction {
     /// Clients that contend for one key then get their turns in order.
     pub fn record_guard(&self, tree: TreeId, key: &[u8], holds: bool) {
         let row = xxh3_64_with_seed(key, tree.0);
-        self.update_read_set(|reads| reads.guards.push(GuardCheck { row, holds }));
+        self.update_read_set(|reads| {
+            reads.guards.push(GuardCheck { row, holds, is_inferred: false })
+        });
+    }
+
+    /// Records that a query is a compare-and-set of `key`. That guard fails unless
+    /// [`Self::confirm_inferred_guard`] follows.
+    pub fn record_inferred_guard(&self, tree: TreeId, key: &[u8]) {
+        let row = xxh3_64_with_seed(key, tree.0);
+        self.update_read_set(|reads| {
+            reads.guards.retain(|guard| !guard.is_inferred);
+            reads.guards.push(GuardCheck { row, holds: false, is_inferred: true });
+        });
+    }
+
+    /// Records that the guard of [`Self::record_inferred_guard`], if there is one, holds.
+    pub fn confirm_inferred_guard(&self) {
+        self.update_read_set(|reads| {
+            reads.guards.iter_mut().for_each(|it| it.holds |= it.is_inferred)
+        });
     }
 
     /// Makes the transaction depend on every key of `tree`.

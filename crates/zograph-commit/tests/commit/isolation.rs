@@ -216,18 +216,27 @@ async fn unpublished_rows_are_bounded_while_the_store_is_down() -> Result<()> {
 
 #[tokio::test(start_paused = true)]
 async fn every_client_of_a_guarded_row_wins_in_turn() -> Result<()> {
-    for seed in [11, 3, 6, 22, 42, 67, 73, 80] {
-        check_turns(Cluster::start(seed, Profile::S3, 4, true, NodeOptions::default()).await?)
-            .await?;
+    for seed in [11, 3, 6, 22, 42, 67, 73, 80, 77, 184] {
+        check_turns(seed, 0).await?;
     }
     Ok(())
 }
 
-async fn check_turns(cluster: Cluster) -> Result<()> {
+#[tokio::test(start_paused = true)]
+async fn the_turns_continue_after_clients_leave() -> Result<()> {
+    for seed in 1..4 {
+        check_turns(seed, 8).await?;
+    }
+    Ok(())
+}
+
+/// The first `leaving_count` of 64 clients stop after their first win.
+async fn check_turns(seed: u64, leaving_count: usize) -> Result<()> {
+    let cluster = Cluster::start(seed, Profile::S3, 4, true, NodeOptions::default()).await?;
     let deadline = Instant::now() + Duration::from_secs(15);
     let run_client = async |index: usize| {
         let (branch, mut win_count) = (cluster.get_main(index % 4)?, 0);
-        while Instant::now() < deadline {
+        while Instant::now() < deadline && (win_count == 0 || index >= leaving_count) {
             let payload = format!("guard row {}", read_count(&branch, "row").await?);
             // Some clients are always faster than the others.
             sleep(Duration::from_millis(index as u64)).await;

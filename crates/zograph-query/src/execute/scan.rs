@@ -161,6 +161,9 @@ impl<'a> Execution<'a> {
         if keys.len() == 1
             && let Some(key) = keys.pop()
         {
+            if self.plan.is_compare_and_set(access) {
+                self.transaction.record_inferred_guard(table.get_primary_tree(), &key);
+            }
             return Ok(stream_items(find(key).await?));
         }
         Ok(self.map_items(stream_items(keys), find))

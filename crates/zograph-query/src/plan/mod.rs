@@ -6,6 +6,7 @@
 
 mod access;
 pub(crate) mod batch;
+mod compare_and_set;
 pub(crate) mod counting;
 pub(crate) mod explain;
 mod expression;

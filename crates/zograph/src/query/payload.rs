@@ -128,6 +128,9 @@ pub(crate) async fn evaluate(payload: Bytes, transaction: &mut Transaction) -> R
     };
     let result = convert_output(output, typed_results);
     let tables = graph.finish().await?;
+    if !tables.is_empty() {
+        transaction.confirm_inferred_guard();
+    }
     CommitDetails::new(CommitKind::Commit, tables).attach(transaction);
     encode_result(&result)
 }

@@ -1,6 +1,7 @@
 //! Queries through the commit path.
 
 mod code_graph;
+mod contention;
 mod indexes;
 mod parameters;
 mod queues;

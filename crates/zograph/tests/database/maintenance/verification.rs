@@ -67,6 +67,8 @@ async fn every_damaged_or_missing_object_is_named() {
     let (cluster, writer) = create_graph().await;
     writer.fork("fork", "main").await;
     writer.compact(json!({})).await;
+    // Removes the hedged copies of intents, which no version needs.
+    writer.collect_all().await;
     cluster.assert_stored_equals_reachable().await;
     let response = writer.verify_all().await;
     assert_eq!((response.branch_count, response.commit_count, response.row_count), (2, 6, 6));

@@ -32,6 +32,15 @@ pub(crate) fn split_result(result: &Bytes) -> (Option<RowCounts>, Bytes) {
 
 /// Returns `result` with the counts of the evaluated `transaction`, if they can be had cheaply.
 pub(crate) async fn attach_counts(result: Bytes, transaction: &Transaction) -> Result<Bytes> {
+    attach_counts_excluding(result, transaction, 0).await
+}
+
+/// Like [`attach_counts`], where `identical_count` of the written rows are no updates.
+pub(crate) async fn attach_counts_excluding(
+    result: Bytes,
+    transaction: &Transaction,
+    identical_count: u64,
+) -> Result<Bytes> {
     if result.first() == Some(&COUNTS_MARKER) {
         return Ok(result);
     }
@@ -61,6 +70,7 @@ pub(crate) async fn attach_counts(result: Bytes, transaction: &Transaction) -> R
         }
     }
     count_writes(transaction, &writes, &mut counts).await?;
+    counts.updated = counts.updated.saturating_sub(identical_count);
     Ok(prepend_counts(counts, &result))
 }
 

@@ -75,7 +75,7 @@ pub(crate) async fn evaluate(payload: Bytes, transaction: &mut Transaction) -> R
             return attach_counts(Bytes::new(), transaction).await;
         }
         Payload::Merge(plan) => {
-            return attach_counts(plan.evaluate(transaction).await?, transaction).await;
+            return plan.evaluate(transaction).await;
         }
         Payload::Refuse(error) => return Err(error),
     }

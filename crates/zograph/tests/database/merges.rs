@@ -363,6 +363,31 @@ async fn job_revalidates_the_commits_that_arrive_meanwhile() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn job_does_not_count_the_rows_that_a_concurrent_commit_has_made_identical() {
+    // The committer revalidates the smaller commits, and the job the larger ones.
+    for (row_count, size) in [(10, 2), (10, 3), (2_500, 2), (2_500, 3)] {
+        let harness = Harness::create(1).await;
+        harness.commit("main", upsert_files("w", 5_100, 1)).await;
+        harness.fork("work", "main").await;
+        harness.commit("work", upsert_files("w", 5_100, 2)).await;
+        let main = harness.database.node().get_branch("main").unwrap();
+        let interfere = async {
+            while main.read_head().await.unwrap().unwrap().head.state.control.jobs.is_empty() {
+                tokio::time::sleep(Duration::from_millis(1)).await;
+            }
+            harness.commit("main", upsert_files("w", row_count, size)).await
+        };
+        let peer = harness.open_peer().await;
+        let request = parse(json!({"source": "work", "on_conflict": "target"}));
+        let (merged, version) =
+            tokio::join!(biased; peer.database.merge_branch(request), interfere);
+        let merged = to_json(merged.unwrap());
+        let counts = json!({"inserted": 0, "updated": 5_100 - row_count, "deleted": 0});
+        assert_eq!((&merged["version"], &merged["counts"]), (&json!(version + 1), &counts));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn concurrent_merges_of_different_branches_all_land() {
     let harness = Harness::create(3).await;
     let names: Vec<_> = (0..20).map(|index| format!("b{index}")).collect();

@@ -26,6 +26,7 @@ use crate::{
         decode_stored,
         lineage::{AncestorUpdate, DIVERGENCE_TREE, Lineage, encode_divergence_key},
     },
+    counts::attach_counts_excluding,
     history::{CommitDetails, Revision},
 };
 
@@ -66,6 +67,9 @@ pub(super) struct MergeOutcome {
     pub(super) tables: Vec<String>,
     #[serde(rename = "resolved_conflict_count")]
     pub(super) resolved_count: u64,
+    /// The rows that are written with the target's own values, only to undo what the job wrote.
+    #[serde(skip)]
+    restored_row_count: u64,
 }
 
 impl MergeOutcome {
@@ -97,7 +101,7 @@ impl MergePlan {
         for update in &self.ancestor_updates {
             update.write(transaction, &mut lineage);
         }
-        let mut concurrent_rows = Vec::new();
+        let (mut concurrent_rows, is_adoption) = (Vec::new(), self.adoption.is_some());
         if let Some(adoption) = self.adoption.take() {
             if transaction.read_version() != self.checked_version {
                 return Err(create_stale_plan_error("the target changed"));
@@ -112,7 +116,9 @@ impl MergePlan {
         let outcome = self.apply_changes(transaction, &concurrent_rows).await?;
         let details = CommitDetails::new(self.kind, outcome.tables.clone());
         CommitDetails { source: Some(self.source), ..details }.attach(transaction);
-        Ok(outcome.encode())
+        // The counts of an adoption compare the old rows with the new ones.
+        let identical_count = if is_adoption { 0 } else { outcome.restored_row_count };
+        attach_counts_excluding(outcome.encode(), transaction, identical_count).await
     }
 
     /// Checks what the plan assumes about the target, and returns its lineage and the result of
@@ -287,7 +293,7 @@ impl MergePlan {
         let kept_rows = self.read_rows(transaction).await?;
         let mut graph = Graph::open(transaction).await?;
         self.install_tables(&mut graph);
-        let mut job_rows = Vec::new();
+        let (mut job_rows, mut restored_row_count) = (Vec::new(), 0);
         if self.runs.is_some() {
             job_rows = self.read_rows(graph.transaction()).await?;
         }
@@ -307,6 +313,7 @@ impl MergePlan {
                     conflicts.resolved_count.saturating_sub(change.resolved_count);
                 let mut indexed = kept.filter(|_| !plan.is_rewrite);
                 if let Some(job_row) = job_row {
+                    restored_row_count += u64::from(!is_changed && value.is_some());
                     // Both the job and a concurrent commit may have left index entries.
                     graph.replace_entry(table, key.clone(), indexed.take().as_deref(), None)?;
                     graph.replace_entry(table, key.clone(), job_row.as_deref(), None)?;
@@ -328,6 +335,7 @@ impl MergePlan {
             .for_each(|error| conflicts.report_violation(error));
         conflicts.check_partial()?;
         self.outcome.tables.iter().for_each(|name| graph.record_table_change(name));
-        Ok(MergeOutcome { tables: graph.finish().await?, resolved_count: conflicts.resolved_count })
+        let (tables, resolved_count) = (graph.finish().await?, conflicts.resolved_count);
+        Ok(MergeOutcome { tables, resolved_count, restored_row_count })
     }
 }

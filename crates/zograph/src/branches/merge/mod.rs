@@ -242,12 +242,13 @@ impl Merge {
                 (Err(error), Some(job)) => job.settle_failure(error).await.and_then(decode_outcome),
                 (result, _) => result,
             };
-        let result = result.map(|(write, MergeOutcome { tables, resolved_count })| MergeResponse {
-            write,
-            dry_run: self.is_dry_run,
-            tables,
-            resolved_conflict_count: resolved_count,
-        });
+        let result =
+            result.map(|(write, MergeOutcome { tables, resolved_count, .. })| MergeResponse {
+                write,
+                dry_run: self.is_dry_run,
+                tables,
+                resolved_conflict_count: resolved_count,
+            });
         if let (Some(job), Ok(response), true) = (&self.job, &result, self.is_dry_run) {
             // A job that cannot be closed here is aborted once it misses its heartbeats.
             _ = job.succeed(serde_json::to_vec(response).unwrap_or_default().into()).await;

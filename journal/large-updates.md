@@ -68,3 +68,10 @@ One run beside a client that commits every 10 ms (3.3 ms median, 8 ms slowest al
 
 The 273 ms are about the length of the first try in the committer. A lower row limit for that try would shorten it, but would turn statements that now never
 conflict into jobs that can.
+
+## The size of a catch-up
+
+The catch-up was first bounded only by its 100,000 rows. On a server with `--memory-mib 512`, five jobs on the same 100,000 rows were still
+running 72 s after all other load had ended: each commit reserved 139 MB for the changed rows, was `throttled` when the statement ran on them, and
+was resent. The rows are now also bounded by a sixteenth of the memory for writes, above which the job starts over. Starting over on any
+`throttled` would spend the three rounds on a brief shortage.

@@ -15,7 +15,7 @@ use zograph_graph::{
     Graph, Schema, Spill, TableId, TableSchema, check_expected_version, run_sorted_lookups,
 };
 use zograph_query::{Environment, Limits};
-use zograph_table::{Entry, KeyRange, Layer, Run, ScanOptions, TreeId};
+use zograph_table::{Entry, KeyRange, Layer, MemoryClass, Run, ScanOptions, TreeId};
 
 use super::payload::{QueryPayload, decode_statement, encode_result};
 use super::{ENGINE, convert_output};
@@ -29,6 +29,9 @@ use crate::{CommitKind, RowCounts, WriteResponse};
 const MAX_ROUND_COUNT: usize = 3;
 /// The changed rows on which the publishing commit runs the statement again.
 const MAX_CATCH_UP_ROW_COUNT: usize = 100_000;
+/// The memory for writes is at least this many times the size of those rows. The commit holds them
+/// several times over, and would be throttled even on an idle committer.
+const CATCH_UP_MEMORY_RATIO: usize = 16;
 
 /// A job stores its writes when they reach this many times the size of the largest logged commit.
 const BUFFERED_COMMIT_COUNT: usize = 4;
@@ -64,6 +67,10 @@ fn create_conflict_error(schema: &Schema, tree: TreeId) -> Error {
     );
     let details = serde_json::json!({"table": table.map(|table| &table.name)});
     Error::new(ErrorCode::Conflict, message).with_details(details).with_new_plan_request()
+}
+
+fn measure_entry(entry: &Entry) -> usize {
+    256 + entry.key.len() + entry.value.as_ref().map_or(0, Bytes::len)
 }
 
 impl RowCounts {
@@ -145,7 +152,7 @@ impl PreparedUpdate {
     }
 
     /// Lists up to `limit` entries of `tree` within `ranges` that have changed since the job's
-    /// snapshot, or returns `None` if deletions may have left no trace.
+    /// snapshot, or returns `None` if they are too large or deletions may have left no trace.
     async fn list_changes(
         &self,
         transaction: &Transaction,
@@ -168,12 +175,18 @@ impl PreparedUpdate {
         let changed_after = Some(self.version);
         let options = ScanOptions { include_tombstones: true, changed_after, ..<_>::default() };
         let mut scanner = snapshot.scan(tree, KeyRange { start, end }, options);
+        let max_write_bytes = snapshot.tables().memory().get_max_bytes(MemoryClass::Write);
+        let mut byte_count = 0;
         while changes.len() < limit
             && let Some(entry) = scanner.next().await?
         {
             transaction.yield_if_due(1).await;
             let (_, end) = &ranges[ranges.partition_point(|(start, _)| *start <= entry.key) - 1];
             if end.as_ref().is_none_or(|end| entry.key < end) {
+                byte_count += measure_entry(&entry);
+                if byte_count > max_write_bytes / CATCH_UP_MEMORY_RATIO {
+                    return Ok(None);
+                }
                 changes.push(entry);
             }
         }
@@ -221,9 +234,8 @@ impl PreparedUpdate {
         if changes.is_empty() {
             return Ok(());
         }
-        let measure =
-            |entry: &Entry| 256 + entry.key.len() + entry.value.as_ref().map_or(0, Bytes::len);
-        let _memory = transaction.hold_memory(4 * changes.iter().map(measure).sum::<usize>())?;
+        let _memory =
+            transaction.hold_memory(4 * changes.iter().map(measure_entry).sum::<usize>())?;
         let (layers, tables) = (self.list_layers(tree), transaction.snapshot().tables());
         let read = |index: usize| {
             let lookup = tables.get(&layers, &changes[index].key, u64::MAX).err_into();
@@ -247,7 +259,9 @@ impl PreparedUpdate {
                 )?;
             }
             let new_value = scratch.get(tree, &key).await?;
-            if new_value != value {
+            // A row that the statement has changed and changed back counts too. It has a new buffer.
+            let get_buffer = |value: &Option<Bytes>| value.as_deref().map(std::ptr::from_ref);
+            if get_buffer(&new_value) != get_buffer(&value) {
                 *self.counts.select_count(new_value.as_deref()) += 1;
                 graph.replace_entry(table, key, value.as_deref(), new_value)?;
             }

@@ -22,13 +22,14 @@ const SCRIPT: &str = "
     CREATE (a)-[:E {w: i % 4}]->(b);";
 
 /// Each treats the rows of one table independently.
-const ROW_LOCAL_STATEMENTS: [&str; 7] = [
+const ROW_LOCAL_STATEMENTS: [&str; 8] = [
     "MATCH (n:N) SET n.v = n.v + 1",
     "MATCH (n:N) WHERE n.v >= 5 SET n.v = n.v - 3, n.s = toString(n.v) REMOVE n.s",
     "MATCH (n:N) WHERE n.id % 3 = 0 WITH n, n.v AS old SET n = {} SET n.v = old * 2",
     "MATCH ()-[e:E]->() WHERE e.w < 2 SET e.w = e.w + 1",
     "MATCH ()-[e:E]->() WHERE e.w = 1 DELETE e",
     "MATCH (p:Part) SET p.v = p.id",
+    "MATCH (n:N) SET n.v = n.v + 1 SET n.v = n.v - n.id % 3",
     "MATCH (n:N) WHERE n.id >= 900 AND n.v < 5 DELETE n",
 ];
 
@@ -176,13 +177,36 @@ async fn a_job_is_serialized_after_concurrent_commits_or_has_a_conflict() {
                 compare_with_commit(&harness, text, response.version - 1, Ok(response)).await
             }
             Err(error) => {
-                assert!(!ROW_LOCAL_STATEMENTS[..6].contains(&text), "{text}: {error}");
+                assert!(!ROW_LOCAL_STATEMENTS[..7].contains(&text), "{text}: {error}");
                 assert_error(Err::<(), _>(error), ErrorCode::Conflict, "changed nothing");
                 conflict_count += 1;
             }
         }
     }
     assert!(conflict_count > 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_job_starts_over_if_the_changed_rows_exceed_the_memory_of_its_commit() {
+    for (row_count, text_length) in [(99_000, 40), (3_000, 30_000)] {
+        let (memory_bytes, cache_bytes) = (Some(512 << 20), 64 << 20);
+        let options = NodeOptions { memory_bytes, cache_bytes, ..NodeOptions::default() };
+        let database = Database::from_store(Cluster::new(1).connect().0, options).await.unwrap();
+        get_rows(&database, "CREATE NODE TABLE N(id INT64 PRIMARY KEY, v INT64, s STRING)").await;
+        let (step, text) = (row_count / 30, "x".repeat(text_length));
+        for start in (0..row_count).step_by(step) {
+            let range = format!("UNWIND range({start}, {start} + {step} - 1) AS i");
+            let statement = format!("{range} CREATE (:N {{id: i, v: 0, s: '{text}'}})");
+            get_rows(&database, &statement).await;
+        }
+        tokio::try_join!(
+            run_statement(&database, "main", "MATCH (n:N) SET n.v = n.v + 1", true),
+            run_statement(&database, "main", "MATCH (n:N) SET n.v = n.v + 2", true),
+        )
+        .unwrap();
+        let rows = get_rows(&database, "MATCH (n:N) RETURN n.v, count(*)").await;
+        assert_eq!(rows, json!([[3, row_count]]));
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -11,8 +11,7 @@ use crate::plan::{Expression, Operator, Slot, Step};
 use crate::value::Value;
 
 /// The rows up to which the alternatives of a choice are counted, round by round.
-const SAMPLE_ROW_COUNTS: [usize; 3] = [16, 256, MAX_SAMPLE_ROW_COUNT];
-pub(super) const MAX_SAMPLE_ROW_COUNT: usize = 4_096;
+pub(super) const SAMPLE_ROW_COUNTS: [usize; 3] = [16, 256, 4_096];
 
 impl<'a> Execution<'a> {
     /// Chains the `operators` of a branch that are between two writes.

@@ -48,6 +48,12 @@ impl Session {
         self.snapshot.tables().memory()
     }
 
+    /// Returns how often a row or a block of a run has been read.
+    pub(crate) fn count_block_reads(&self) -> u64 {
+        let statistics = self.snapshot.tables().get_cache_statistics();
+        statistics.hit_count + statistics.miss_count
+    }
+
     /// Replaces the mode that is compared with single rows.
     pub(crate) fn set_batch_mode(&mut self, mode: ExecutionMode) {
         self.batch_engine = create_engine(mode);

@@ -9,7 +9,7 @@ use super::{Batch, BatchExecution, Batches};
 use crate::columnar::{NULL_INDEX, Vector};
 use crate::error::Result;
 use crate::execute::loops::ListBuilder;
-use crate::execute::pipeline::MAX_SAMPLE_ROW_COUNT;
+use crate::execute::pipeline::SAMPLE_ROW_COUNTS;
 use crate::execute::stream_items;
 use crate::parse::ast::SubqueryKind;
 use crate::plan::Slot;
@@ -130,47 +130,57 @@ impl<'a> BatchExecution<'a> {
         })
     }
 
-    /// Counts the rows of `step` for each row of `batch`, as far as a choice does.
-    async fn count_first_rows(self, step: &'a BatchStep, batch: &Batch) -> Result<Vec<usize>> {
-        let scan = match step {
-            BatchStep::Scan(scan) => scan,
+    /// Counts the rows of `step` for each row of `batch`, up to its element of `max_counts`.
+    async fn count_first_rows(
+        self,
+        step: &'a BatchStep,
+        batch: &Batch,
+        max_counts: &[usize],
+    ) -> Result<Vec<usize>> {
+        let mut counts = Vec::with_capacity(batch.length);
+        match step {
+            BatchStep::Scan(scan) if scan.inputs.is_empty() => {
+                let max_count = max_counts.iter().copied().max().unwrap_or(0);
+                counts.resize(batch.length, self.count_ids(scan, batch, 0, max_count).await?);
+            }
+            BatchStep::Scan(scan) => {
+                for (row, &max_count) in max_counts.iter().enumerate() {
+                    counts.push(self.count_ids(scan, batch, row, max_count).await?);
+                }
+            }
             BatchStep::Expand(expansion) => {
-                return Ok(self
-                    .count_edges(batch, expansion)
-                    .into_iter()
-                    .map(|it| it as usize)
-                    .collect());
+                counts.extend(self.count_edges(batch, expansion).into_iter().map(|it| it as usize))
             }
             _ => unreachable!("an alternative starts with a scan or an expansion"),
-        };
-        let mut counts = Vec::with_capacity(batch.length);
-        for row in 0..if scan.inputs.is_empty() { 1 } else { batch.length } {
-            let (mut ranges, mut count) = (self.find_ranges(scan, batch, row), 0);
-            while count < MAX_SAMPLE_ROW_COUNT
-                && let Some(ids) = ranges.try_next().await?
-            {
-                count += ids.len();
-            }
-            counts.push(count);
         }
-        counts.resize(batch.length, counts[0]);
-        Ok(counts)
+        Ok(counts.into_iter().zip(max_counts).map(|(count, &max)| count.min(max)).collect())
     }
 
     /// Returns the index of the alternative that the executor of single rows takes for each row.
+    /// It counts in the same rounds, so the cost follows the alternative that has fewer rows.
     pub(super) async fn choose_alternatives(
         self,
         [first, second]: &'a [BatchStep; 2],
         batch: &Batch,
     ) -> Result<Vec<usize>> {
-        let counts = self
-            .count_first_rows(first, batch)
-            .await?
-            .into_iter()
-            .zip(self.count_first_rows(second, batch).await?);
-        Ok(counts
-            .map(|(first, second)| usize::from(second < first.min(MAX_SAMPLE_ROW_COUNT)))
-            .collect())
+        let mut choices = vec![None; batch.length];
+        for max_count in SAMPLE_ROW_COUNTS {
+            let max_counts: Vec<_> =
+                choices.iter().map(|it| if it.is_none() { max_count } else { 0 }).collect();
+            let first_counts = self.count_first_rows(first, batch, &max_counts).await?;
+            let second_counts = self.count_first_rows(second, batch, &first_counts).await?;
+            for (choice, (first, second)) in
+                choices.iter_mut().zip(first_counts.into_iter().zip(second_counts))
+            {
+                if second < max_count {
+                    choice.get_or_insert(usize::from(second < first));
+                }
+            }
+            if choices.iter().all(Option::is_some) {
+                break;
+            }
+        }
+        Ok(choices.into_iter().map(|choice| choice.unwrap_or(0)).collect())
     }
 
     pub(super) fn run_alternatives(

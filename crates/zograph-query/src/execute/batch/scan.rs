@@ -8,17 +8,23 @@ use futures::{StreamExt, TryStreamExt};
 
 use super::{Batch, BatchExecution, Batches, Extension};
 use crate::columnar::NULL_INDEX;
+use crate::error::Result;
 use crate::execute::Items;
 use crate::plan::batch::Scan;
 use crate::plan::{KeyOrder, Slot};
 
+/// In `EXISTS`, the ranges of one input row after which its first matches are tested.
+const FIRST_TESTED_RANGE_COUNT: usize = 8;
+
 impl<'a> BatchExecution<'a> {
-    /// Streams the IDs that `scan` finds for the row `index` of `batch`.
-    pub(super) fn find_ranges(
+    /// Streams the IDs that `scan` finds for the row `index` of `batch`. `demand` is the number
+    /// that the caller expects to take.
+    fn find_ranges(
         self,
         scan: &'a Scan,
         batch: &Batch,
         index: usize,
+        demand: usize,
     ) -> Items<'a, Range<u32>> {
         let mut row =
             self.create_row(batch, index, scan.inputs.iter().map(|input| input.inputs[0]));
@@ -33,6 +39,7 @@ impl<'a> BatchExecution<'a> {
                 }
                 let mut rows = self
                     .execution
+                    .with_demand(demand)
                     .open_scan(scan.slot, std::slice::from_ref(access), true, row.clone())
                     .await?;
                 while let Some(row) = rows.try_next().await? {
@@ -46,6 +53,23 @@ impl<'a> BatchExecution<'a> {
         .boxed()
     }
 
+    /// Counts the IDs that `scan` finds for the row `index` of `batch`, until `max_count` is reached.
+    pub(super) async fn count_ids(
+        self,
+        scan: &'a Scan,
+        batch: &Batch,
+        index: usize,
+        max_count: usize,
+    ) -> Result<usize> {
+        let (mut ranges, mut count) = (self.find_ranges(scan, batch, index, max_count), 0);
+        while count < max_count
+            && let Some(ids) = ranges.try_next().await?
+        {
+            count += ids.len();
+        }
+        Ok(count)
+    }
+
     pub(super) fn scan_tables(
         self,
         mut input: Batches<'a>,
@@ -53,12 +77,14 @@ impl<'a> BatchExecution<'a> {
         live: &'a [Slot],
     ) -> Batches<'a> {
         let max_count = self.run.batch_row_count;
+        let demand = if self.satisfied.is_empty() { usize::MAX } else { FIRST_TESTED_RANGE_COUNT };
         try_fn_stream(move |output| async move {
             let mut extension = Extension::new([scan.slot]);
             while let Some(batch) = input.try_next().await? {
                 let is_open = self.select_open_rows(&batch);
                 for row in 0..batch.length as u32 {
-                    let mut ranges = self.find_ranges(scan, &batch, row as usize);
+                    let mut ranges = self.find_ranges(scan, &batch, row as usize, demand);
+                    let mut range_count = 0usize;
                     while is_open(row)
                         && let Some(mut ids) = ranges.try_next().await?
                     {
@@ -70,6 +96,14 @@ impl<'a> BatchExecution<'a> {
                             if extension.rows.len() == max_count {
                                 output.emit(extension.take_batch(&batch, live, self.graph)).await;
                             }
+                        }
+                        // Each entry of an index is a read, so `EXISTS` must not wait for a full batch.
+                        range_count += 1;
+                        if range_count >= demand
+                            && range_count.is_power_of_two()
+                            && !extension.rows.is_empty()
+                        {
+                            output.emit(extension.take_batch(&batch, live, self.graph)).await;
                         }
                     }
                 }

@@ -38,6 +38,8 @@ pub(super) struct JoinGraph {
     pub(super) links: Vec<Link>,
     /// Each with the nodes that must be bound first.
     pub(super) filters: Vec<(VectorExpression, NodeSet)>,
+    /// The plan seeks a range of a key or an index whose conditions read other variables.
+    pub(super) has_range_join: bool,
 }
 
 impl BatchStep {
@@ -161,6 +163,8 @@ impl JoinGraph {
                     let index = self.add_node(scan.slot, span, false, compiler);
                     self.nodes[index].tables =
                         scan.accesses.iter().map(|access| access.table).collect();
+                    self.has_range_join |= !scan.inputs.is_empty()
+                        && scan.accesses.iter().any(|access| !access.range.is_empty());
                     self.nodes[index].key_scan = uses_key.then(|| (scan.clone(), inputs));
                     scan.equalities.iter().for_each(|equality| self.add_filter(equality));
                 }
@@ -186,6 +190,17 @@ impl JoinGraph {
         node: usize,
     ) -> impl Iterator<Item = &Link> {
         self.links.iter().filter(move |link| link.get_nodes() & !bound == 1 << node)
+    }
+
+    /// Returns whether binding `node` after `bound` pairs each row with all rows of a scan: no
+    /// link, key or equality joins them.
+    pub(super) fn is_cross_join(&self, bound: NodeSet, node: usize) -> bool {
+        let slot = self.nodes[node].slot;
+        self.list_new_links(bound, node).all(Link::is_loop)
+            && self.nodes[node].find_key_scan(bound).is_none_or(|scan| scan.inputs.is_empty())
+            && !self
+                .list_new_filters(bound, node)
+                .any(|filter| filter.inputs != [slot] && filter.split_equality(slot).is_some())
     }
 
     pub(super) fn list_new_filters(

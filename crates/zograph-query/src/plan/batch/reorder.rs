@@ -104,7 +104,7 @@ impl Estimator<'_> {
 
     /// Returns the node in `bound` that is the only variable that anything later reads, if any.
     fn find_sole_node(&self, bound: NodeSet) -> Option<usize> {
-        let JoinGraph { nodes, links, filters } = self.graph;
+        let JoinGraph { nodes, links, filters, .. } = self.graph;
         let open_links = links.iter().filter(|link| link.get_nodes() & !bound != 0);
         let is_unbound = |slot: &Slot| {
             nodes
@@ -285,6 +285,16 @@ impl Compiler<'_> {
             has_duplicates: !is_first,
             cost: 0.0,
         })?;
+        // The selectivity of a range between variables is unknown, so its seek is not given up for
+        // a cross join, which is quadratic.
+        let mut earlier = bound;
+        for (index, &Binding { node, .. }) in order.iter().enumerate() {
+            let has_input = index > 0 || !is_first;
+            if graph.has_range_join && has_input && graph.is_cross_join(earlier, node) {
+                return None;
+            }
+            earlier |= 1 << node;
+        }
         let mut emitter = Emitter::new(&graph);
         for link in graph.links.iter().filter(|link| link.get_nodes() & !bound == 0) {
             emitter.add_link(link, link.ends[1], self);

@@ -125,6 +125,62 @@ async fn only_a_wide_range_of_an_index_is_replaced_by_cached_arrays() {
 }
 
 #[tokio::test]
+async fn batches_read_no_more_of_an_index_range_than_single_rows() {
+    let script =
+        "CREATE NODE TABLE N(id INT64 PRIMARY KEY, v INT64, w INT64); CREATE INDEX ON N(v);
+        CREATE REL TABLE E(FROM N TO N);
+        UNWIND range(0, 4999) AS i CREATE (:N {id: i, v: i, w: i % 7});
+        MATCH (a:N), (b:N) WHERE a.id < 300 AND b.id = a.id + 1 CREATE (a)-[:E]->(b);";
+    let options = TableOptions { block_rows: 128, ..TableOptions::default() };
+    let mut session = Session::with_options(options, script).await;
+    session.flush_tables().await;
+    let cases = [
+        ("MATCH (a:N)-[:E]->(b:N) MATCH (b)-[:E]->(c:N) WHERE a.v < c.v RETURN c.id", "Choose"),
+        (
+            "MATCH (a:N) WHERE a.id < 300 AND EXISTS { MATCH (c:N) WHERE c.v > a.w } RETURN a.id",
+            "Subquery",
+        ),
+    ];
+    for (text, operator) in cases {
+        let mut read_counts = Vec::new();
+        for mode in [ExecutionMode::Rows, ExecutionMode::Batches(2_048)] {
+            session.set_batch_mode(mode);
+            // This also builds the arrays.
+            assert_ne!(session.get_rows(text).await, json!([]));
+            let start_count = session.count_block_reads();
+            session.run_in_batches(text).await.unwrap();
+            read_counts.push(session.count_block_reads() - start_count);
+        }
+        assert!(session.list_batch_operators(text).await.contains(&operator.into()), "{text}");
+        assert!(read_counts[1] <= 2 * read_counts[0], "{text}: {read_counts:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_range_between_variables_is_not_replaced_by_a_cross_join() {
+    let script =
+        "CREATE NODE TABLE N(id INT64 PRIMARY KEY, v INT64, w INT64); CREATE INDEX ON N(v);
+        UNWIND range(0, 999) AS i CREATE (:N {id: i, v: i, w: i});";
+    let mut session = Session::create(script).await;
+    session.set_batch_mode(ExecutionMode::Batches(2_048));
+    for start in ["MATCH (a:N)", "MATCH (a:N) WITH a LIMIT 1000"] {
+        for (condition, expected) in [
+            ("c.v > a.w AND c.v <= a.w + 1", 999),
+            ("c.id > a.w AND c.id <= a.w + 1", 999),
+            ("c.v > a.w + 997", 3),
+        ] {
+            let text = format!("{start} MATCH (c:N) WHERE {condition} RETURN count(*)");
+            assert_eq!(session.get_rows(&text).await, json!([[expected]]));
+            let operators = session.list_batch_operators(&text).await;
+            assert!(
+                !operators.is_empty() && !operators.contains(&"CrossJoin".into()),
+                "{text}: {operators:?}"
+            );
+        }
+    }
+}
+
+#[tokio::test]
 async fn one_hop_from_a_key_builds_no_adjacency_lists() {
     let mut session = create_large_graph(ExecutionMode::Batches(64)).await;
     let text = "MATCH (:N {id: 7})<-[:E]-(a) RETURN a.v, count(*)";

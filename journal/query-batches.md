@@ -101,6 +101,25 @@ Costs elsewhere, against the start of this work, which other changes also separa
 - A hub's callers with one column waited for the adjacency lists of the whole edge table, though their edges are one range of keys.
 - A search for each row cannot answer `EXISTS` over a long path: every failing row visits the whole graph.
 
+## Ranges between variables
+
+A query that took 0.5 s on rows exceeded 20 s in batches. A `Choose` counted up to 4,096 index entries for each input row, where the
+executor of single rows counts in rounds and stops at the smaller alternative. Two more cases gave up a cheap seek: `EXISTS` read a full batch of
+index entries before it tested one, and reordering replaced a range between variables by a cross join.
+
+Seconds, as the range of three runs, on tables of 300 to 12,000 nodes and 13,000 edges, with 4 threads and a load average of about 50.
+The builds ran one after the other, and the last is a dev build. A figure without a range is one run.
+
+| Change | Query | Without batches | Before | After |
+|---|---|--:|--:|--:|
+| A choice counts in the same rounds | 2 hops with `a.g < c.g` | 0.54 to 0.60 | time limit | 0.10 to 0.12 |
+| `EXISTS` tests after 8, 16, 32... entries | `EXISTS` with `c.g > a.g` | 0.055 to 0.062 | 0.108 to 0.109 | 0.054 to 0.061 |
+| No cross join instead of a range | Count over 2 keys for each row | 0.12 to 0.13 | 1.22 to 1.29 | 0.037 to 0.041 |
+| | Count over half an index for each of 300 rows | 5.0 | 0.025 to 0.028 | 1.85 to 1.99 |
+
+The last row is the cost: a cross join is far faster for a wide range. But it is quadratic for a narrow one, and no statistic gives the
+selectivity of a range between variables. Counting the range for a sample of input rows could choose between them; it was not built.
+
 ## Not done
 
 Parallel grouping, sorting and breadth-first search. Joins on graphs whose arrays do not fit. A pattern with two unbounded paths over one

@@ -152,3 +152,5 @@ slowest write was 459 ms for a kill, 510 ms for a pause, 479 ms for isolation, 6
   its delay can date from an earlier stall, and a retry made an outage look like one slow put.
 - **A grace of 0.6 s after an outage.** The committer's retries had backed off further, so it now lasts as long as the stall did, up to 2.4 s.
 - **No huge pages** (`MIMALLOC_ALLOW_THP=0`). The first touches of memory cost as much as before, and one kill took 6.4 s.
+- **Trusting a slow probe until the deadline.** Two pauses of a sender made two probes take 5 s each. The second counted as fast under the timeout that the
+  first had lengthened, so the sender waited 25 s on a healthy store. The simulator found it once in about 20,000 seeds. A probe above 0.8 s is now repeated.

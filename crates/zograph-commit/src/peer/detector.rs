@@ -312,6 +312,12 @@ impl FailureDetector {
             None => Some(deadline - STALL_TIMEOUT / 2),
             Some(Probes { last_latency: None, last_end, .. }) => Some(last_end + STALL_TIMEOUT),
             Some(Probes { fast_count: 0, last_end, .. }) => Some(last_end),
+            // Its latency lengthens the timeout, and may stem from a pause of this process.
+            Some(Probes { last_latency: Some(latency), last_end, .. })
+                if latency > STALL_TIMEOUT =>
+            {
+                Some(last_end + STALL_TIMEOUT)
+            }
             Some(Probes { fast_count: 1, .. }) => Some(deadline - STALL_TIMEOUT / 8),
             Some(_) => None,
         }
@@ -525,6 +531,18 @@ mod tests {
             let head = create_head(5, 500, true);
             let events = [&[(0, head)], probes, &[(end_ms, head)]].concat();
             assert_eq!(replay_events(None, &events), expected, "{events:?}");
+        }
+    }
+
+    #[test]
+    fn a_probe_that_lengthens_the_timeout_is_soon_repeated() {
+        let mut detector = FailureDetector::new(Observer::Sender { stagger: Duration::ZERO });
+        let mut now = Instant::now();
+        detector.record_event(create_head(5, 500, true), now);
+        for _ in 0..3 {
+            now += Duration::from_secs(5);
+            detector.record_event(create_probe(5000), now);
+            assert!(detector.get_probe_time(now).is_some_and(|time| time <= now + STALL_TIMEOUT));
         }
     }
 

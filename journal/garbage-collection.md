@@ -58,7 +58,7 @@ In-memory store with 20 ms per request, in simulated time.
 ## Many branches on a real socket
 
 With 1,500 forks on the `s3` profile, a verification took 418 s, because it handled one branch at a time. A collection with
-nothing to do took 34 s: 32 branches at a time, and each helper read the head for itself, about 16 times in all.
+nothing to do took 34 s: 32 branches at a time, and each step read the head for itself, about 16 times in all.
 
 - A step now reads the roots once, and again only after it has changed the branch. No rule depends on a later read: a
   collector may pause after any of them. Files are not listed while the file bound is 0.

@@ -31,7 +31,7 @@ The missing principle is end-to-end congestion control: reads must yield to a qu
 ## Roofline
 
 A forwarded read is two exchanges, so at least 4 packets and their acknowledgements, each sent and received. These machines spent 1.7 ms of kernel and tunnel time
-on one at 10,000/s. Merely refusing 27,000 requests a second took 55% of all 64 cores. T18's queries take 7.5 more. So 30,000 reads/s do not fit on
+on one at 10,000/s. Merely refusing 27,000 requests a second took 55% of all 64 cores. The mix's queries take 7.5 more. So 30,000 reads/s do not fit on
 these machines with any admission, and their ceiling is near 12,000.
 
 ## Options
@@ -98,7 +98,7 @@ With 24 servers, caches of 32 MiB and 2,000 reads/s, the early start alone took 
 | | 24,000 | | 155 | 93 to 104 |
 | | 30,000 | None | 167 to 188 | 120 to 340 |
 
-So the ceiling grows with the cores. T18 asks for 1.25 times the commit p99 and 100 ms at 30,000/s. The larger machines are at the first bound, and miss the second.
+So the ceiling grows with the cores. The target is 1.25 times the commit p99 and 100 ms at 30,000/s. The larger machines are at the first bound, and miss the second.
 
 | Other load, 16 machines of 4 cores | Result |
 |---|---|
@@ -107,9 +107,9 @@ So the ceiling grows with the cores. T18 asks for 1.25 times the commit p99 and 
 | 12 forks and merges a second, beside 4,000 reads/s | Commit p99 150 ms |
 | 60 a second | Commit p99 302 to 436 ms, median fork 3 s |
 | 40 answers of 10 MB a second | 81% refused. Commit p99 353 ms, then 1,344 ms; cheap reads' p99 6 to 8 s |
-| T2: `day --scale 0.25 --no-faults --duration 120` | Commit p99 207 ms, 223 in the worst minute; 660 MiB a server; 22.8 gets a commit |
+| `day --scale 0.25 --no-faults --duration 120` | Commit p99 207 ms, 223 in the worst minute; 660 MiB a server; 22.8 gets a commit |
 
-Of T2's 22.8 gets, about 10 are blocks that followers miss, 4.7 validation, 3 heads, 2 loads for forks and 1.3 the standby's. By estimate about 13 are compulsory,
+Of the 22.8 gets, about 10 are blocks that followers miss, 4.7 validation, 3 heads, 2 loads for forks and 1.3 the standby's. By estimate about 13 are compulsory,
 so a better cache alone does not reach the target of 10.
 
 ### With the cut for a lasting backlog

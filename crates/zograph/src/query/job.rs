@@ -16,6 +16,8 @@ use crate::{Database, WriteResponse};
 
 /// The time from the start of a request after which it answers `write_in_progress`.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(15);
+/// The time after that for opening the job, which a failing store can delay like the write before it.
+const OPEN_TIMEOUT: Duration = Duration::from_secs(8);
 
 enum JobKind {
     Index(IndexDefinition, Option<u64>),
@@ -58,7 +60,12 @@ impl Database {
                 (outcome, _) => return Ok(outcome?),
             }
         };
-        Box::pin(self.run_statement_job(kind, options, payload, deadline)).await
+        let details = serde_json::json!({"branch": options.branch, "write_id": options.write_id});
+        let run = Box::pin(self.run_statement_job(kind, options, payload, deadline));
+        tokio::time::timeout_at(deadline + OPEN_TIMEOUT, run).await.unwrap_or_else(|_| {
+            let message = "the statement's job did not open in time; resend with the same write ID";
+            Err(Error::new(ErrorCode::OutcomeUnknown, message).with_details(details))
+        })
     }
 
     /// The job outlives the request, and holds the write ID.

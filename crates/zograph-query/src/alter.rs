@@ -5,7 +5,8 @@ use std::sync::Arc;
 use zograph_commit::{Error, ErrorCode, Result};
 pub use zograph_graph::limits::MAX_INLINE_INDEX_ROWS;
 use zograph_graph::{
-    Graph, IndexState, OWNER_INDEX_NAME, Schema, TableDefinition, TableKind, TableSchema,
+    Graph, IndexState, OWNER_INDEX_NAME, OwnerDefinition, Schema, TableDefinition, TableKind,
+    TableSchema,
 };
 
 use crate::catalog::{format_pair_name, get_label};
@@ -147,9 +148,35 @@ fn create_tables(table: &NewTable, graph: &mut Graph<'_>) -> Result<()> {
             ..definition.clone()
         })?;
     }
-    table.endpoints.iter().try_for_each(|(source, target)| {
+    let pairs: Vec<_> =
+        table.endpoints.iter().map(|(from, to)| [from.clone(), to.clone()]).collect();
+    pairs.iter().try_for_each(|pair @ [source, target]| {
+        let owner = select_owner(table.owner.as_ref(), pair, &pairs).cloned();
+        let definition = TableDefinition { owner, ..definition.clone() };
         add_endpoints(&table.name, &definition, source, target, false, graph)
     })
+}
+
+/// Returns the owner of `pair`, if `owner` is declared for a relationship type with `pairs`.
+///
+/// If the owner is the node at one end, a pair with another table at that end has none: its keys
+/// would make unrelated nodes the owners.
+fn select_owner<'o>(
+    owner: Option<&'o OwnerDefinition>,
+    pair: &[String; 2],
+    pairs: &[[String; 2]],
+) -> Option<&'o OwnerDefinition> {
+    owner.filter(|owner| {
+        let side = ["from", "to"].iter().position(|column| *column == owner.column);
+        let is_endpoint = |pair: &[String; 2]| side.is_some_and(|side| pair[side] == owner.table);
+        is_endpoint(pair) || !pairs.iter().any(is_endpoint)
+    })
+}
+
+/// Returns the names of the source and the target table of `table`; empty for a node table.
+fn get_pair(schema: &Schema, table: &TableSchema) -> [String; 2] {
+    let get_name = |id| schema.find_table_by_id(id).map(|it| it.name.clone()).unwrap_or_default();
+    table.endpoints.map(|ends| [ends.from, ends.to].map(get_name)).unwrap_or_default()
 }
 
 /// Creates the table of the relationship type `name` between two node tables.
@@ -180,7 +207,8 @@ async fn alter_tables(
     is_conditional: bool,
     graph: &mut Graph<'_>,
 ) -> Result<()> {
-    for table in tables {
+    let pairs: Vec<_> = tables.iter().map(|table| get_pair(graph.schema(), table)).collect();
+    for (table, pair) in tables.iter().zip(&pairs) {
         let has_column = |name: &str| table.find_column(name).is_some();
         match alteration {
             Alteration::AddColumn(column) if is_conditional && has_column(&column.name) => {}
@@ -192,7 +220,9 @@ async fn alter_tables(
             }
             Alteration::Rename(new_name) => graph
                 .rename_table(&table.name, &format!("{new_name}{}", &table.name[name.len()..]))?,
-            Alteration::SetOwner(owner) => graph.set_owner(&table.name, owner.as_ref()).await?,
+            Alteration::SetOwner(owner) => {
+                graph.set_owner(&table.name, select_owner(owner.as_ref(), pair, &pairs)).await?
+            }
             Alteration::AddEndpoints(..) if !table.is_edge() => {
                 return Err(Error::new(
                     ErrorCode::InvalidRequest,
@@ -200,7 +230,10 @@ async fn alter_tables(
                 ));
             }
             Alteration::AddEndpoints(source, target) => {
-                let template = graph.schema().describe_table(table)?;
+                let owner = tables.iter().find_map(|table| graph.schema().describe_owner(table));
+                let owner = select_owner(owner.as_ref(), &[source.clone(), target.clone()], &pairs)
+                    .cloned();
+                let template = TableDefinition { owner, ..graph.schema().describe_table(table)? };
                 return add_endpoints(name, &template, source, target, is_conditional, graph);
             }
         }

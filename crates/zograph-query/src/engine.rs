@@ -192,6 +192,13 @@ impl Engine {
         Ok(statement)
     }
 
+    /// Returns false if no run of `statement` reads the parameter `name`.
+    pub fn may_use_parameter(&self, statement: &Statement, name: &str) -> bool {
+        // A `CALL` without an argument list takes its arguments from the parameters.
+        let mut arguments = self.options.procedures.iter().flat_map(|it| &it.parameters);
+        statement.syntax.parameter_names.contains(name) || arguments.any(|(own, _)| own == name)
+    }
+
     async fn run_compilation<T: Send + 'static>(
         &self,
         text: &str,

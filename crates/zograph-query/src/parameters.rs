@@ -6,7 +6,7 @@ use zograph_graph::ScalarType;
 
 use crate::error::{Reason, Result, WithSpan};
 use crate::parse::ast::Span;
-use crate::value::{Domain, Value};
+use crate::value::{Domain, Value, check_json_size};
 
 /// The parameters of one execution.
 #[derive(Clone, Copy, Debug)]
@@ -47,7 +47,8 @@ impl Parameters<'_> {
                 .fail_at(*first_span, format!("the parameter ${name} has no value"));
         };
         let annotation = self.types.and_then(|types| types.get(name)).unwrap_or(&Json::Null);
-        let value = Value::from_annotated_json(json, annotation)
+        let value = check_json_size(json)
+            .and_then(|()| Value::from_annotated_json(json, annotation))
             .map_err(|error| error.with_prefix(&format!("the parameter ${name}")))
             .with_span(*first_span)?;
         // Without its type the value would be a string, which can match. An error is better than

@@ -10,9 +10,9 @@ use crate::types::{ColumnClass, Type};
 use crate::value::Domain;
 
 impl Binder<'_> {
-    /// Lists the scalar types of the column `name`, or of all columns, in the tables of `subject`.
-    fn list_column_types(&self, subject: &Type, name: Option<&str>) -> Vec<ScalarType> {
-        let tables: Vec<&Table> = match subject {
+    /// Lists the tables that a value of the type `subject` can belong to, if it is an entity.
+    pub(super) fn list_possible_tables(&self, subject: &Type) -> Vec<&Table> {
+        match subject {
             Type::Node(None) | Type::Relationship(None) => {
                 let is_edge = matches!(subject, Type::Relationship(_));
                 self.catalog
@@ -28,8 +28,13 @@ impl Binder<'_> {
                 .flatten()
                 .map(|&it| &*self.catalog.tables[it])
                 .collect(),
-        };
-        let columns = tables.into_iter().flat_map(|table| &table.columns);
+        }
+    }
+
+    /// Lists the scalar types of the column `name`, or of all columns, in the tables of `subject`.
+    fn list_column_types(&self, subject: &Type, name: Option<&str>) -> Vec<ScalarType> {
+        let columns =
+            self.list_possible_tables(subject).into_iter().flat_map(|table| &table.columns);
         let matches = columns.filter(|column| name.is_none_or(|name| column.name == name));
         let scalar_types = matches.map(|column| match column.column_type {
             ColumnType::Scalar(scalar) | ColumnType::List(scalar) => scalar,

@@ -229,18 +229,16 @@ impl Binder<'_> {
     ) -> Result<Expression> {
         check_type(&subject, Kinds::MAP_OR_ENTITY)?;
         let name = key.text.as_str();
-        if let Some(tables) = subject.value_type.get_tables() {
-            let tables: Vec<_> = tables.iter().map(|&table| &self.catalog.tables[table]).collect();
-            if !tables.is_empty() && tables.iter().all(|table| table.find_column(name).is_none()) {
-                let message = match tables.as_slice() {
-                    [table] => format!("table {:?} has no column {name:?}", table.name),
-                    _ => format!("no table that the variable can belong to has a column {name:?}"),
-                };
-                return Err(Reason::UnknownColumn
-                    .to_error(message)
-                    .with_details(json!({ "table": tables[0].name, "column_name": name }))
-                    .with_span(key.span));
-            }
+        let tables = self.list_possible_tables(&subject.value_type);
+        if !tables.is_empty() && tables.iter().all(|table| table.find_column(name).is_none()) {
+            let message = match tables.as_slice() {
+                [table] => format!("table {:?} has no column {name:?}", table.name),
+                _ => format!("no table that the variable can belong to has a column {name:?}"),
+            };
+            return Err(Reason::UnknownColumn
+                .to_error(message)
+                .with_details(json!({ "table": tables[0].name, "column_name": name }))
+                .with_span(key.span));
         }
         let value_type = self.infer_column_type(&subject.value_type, Some(name));
         Ok(Expression::from_operation(
@@ -372,6 +370,10 @@ fn infer_binary_type(operator: Operator, operands: &[Expression]) -> Result<Type
                 (Type::Integer, Type::Integer) => Type::Integer,
                 (Type::Integer | Type::Float, Type::Integer | Type::Float) => Type::Float,
                 (Type::String, Type::String) => Type::String,
+                (Type::List(left), Type::List(right)) => match left.clone().merge(*right.clone()) {
+                    entity @ (Type::Node(_) | Type::Relationship(_)) => entity.into_list(),
+                    _ => Type::Any,
+                },
                 _ => Type::Any,
             }
         }

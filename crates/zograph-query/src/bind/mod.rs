@@ -278,7 +278,7 @@ impl Binder<'_> {
         operators: &mut Vec<Operator>,
     ) -> Result<()> {
         let pattern = self.bind_pattern(&clause.paths, clause.predicate.as_ref())?;
-        let steps = plan_pattern(&pattern, self.catalog, &mut self.allocator, self.has_delete);
+        let steps = plan_pattern(&pattern, self.catalog, &mut self.allocator);
         if clause.is_optional {
             self.add_operator(operators, Step::Optional(steps), span);
         } else {

@@ -63,6 +63,9 @@ impl Binder<'_> {
         pattern: &mut Pattern,
         inline_conditions: &mut Vec<(Slot, &'p ElementPattern)>,
     ) -> Result<Vec<Slot>> {
+        if chain.shortest.is_some() && chain.relationships.len() > 1 {
+            return reject_unsupported(chain.span, "a shortest path of several relationships");
+        }
         let (mut elements, mut previous_node) = (Vec::new(), 0);
         for (position, node) in chain.nodes.iter().enumerate() {
             let node_position = self.bind_node(node, pattern)?;

@@ -50,8 +50,18 @@ impl Binder<'_> {
                     .for_each(|branch| ignore_duplicates(&mut branch.operators));
                 Type::Boolean
             }
+            SubqueryKind::Count if query.is_distinct && query.columns.is_empty() => {
+                let message = "UNION in COUNT { } compares columns; add RETURN, or use UNION ALL";
+                return Reason::InvalidClauseComposition.fail_at(span, message);
+            }
             SubqueryKind::Count => Type::Integer,
-            SubqueryKind::Collect if query.columns.len() == 1 => Type::Any.into_list(),
+            SubqueryKind::Collect if query.columns.len() == 1 => {
+                let get_type = |it: &Branch| self.allocator.slots[it.outputs[0]].value_type.clone();
+                match query.branches.iter().map(get_type).fold(Type::Null, Type::merge) {
+                    entity @ (Type::Node(_) | Type::Relationship(_)) => entity.into_list(),
+                    _ => Type::Any.into_list(),
+                }
+            }
             SubqueryKind::Collect => {
                 return Reason::InvalidClauseComposition
                     .fail_at(span, "COLLECT { } must return one column");
@@ -98,7 +108,9 @@ impl Binder<'_> {
         self.bind_nested_query(SubqueryKind::Collect, span, |binder| {
             let mut operators = binder.plan_nested_pattern(path, predicate.as_ref())?;
             let slot = binder.allocator.create_slot(None);
-            let step = Step::Project(vec![(slot, binder.bind_expression(projection)?)]);
+            let value = binder.bind_expression(projection)?;
+            binder.allocator.slots[slot].value_type = value.value_type.clone();
+            let step = Step::Project(vec![(slot, value)]);
             binder.add_operator(&mut operators, step, projection.span);
             Ok(Query {
                 columns: vec![String::new()],
@@ -115,6 +127,6 @@ impl Binder<'_> {
         predicate: Option<&ast::Expr>,
     ) -> Result<Vec<Operator>> {
         let pattern = self.bind_pattern(std::slice::from_ref(pattern), predicate)?;
-        Ok(plan_pattern(&pattern, self.catalog, &mut self.allocator, self.has_delete))
+        Ok(plan_pattern(&pattern, self.catalog, &mut self.allocator))
     }
 }

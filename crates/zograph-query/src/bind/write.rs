@@ -64,7 +64,7 @@ impl Binder<'_> {
             let found = self.scope.variables.get(&name).filter(|found| found.slot != created.slot);
             creation.copies.extend(found.map(|found| (created.slot, found.slot)));
         }
-        let search = plan_pattern(&pattern, self.catalog, &mut self.allocator, self.has_delete);
+        let search = plan_pattern(&pattern, self.catalog, &mut self.allocator);
         let [on_create, on_match] = actions.map(|sets| {
             sets.iter().map(|items| self.bind_assignments(items)).collect::<Result<Vec<_>>>()
         });

@@ -110,6 +110,13 @@ impl ColumnarGraph {
         self.find_value(self.find_table(node), node, 0)
     }
 
+    /// Returns whether `table` has rows, and the arrays have their keys.
+    pub(crate) fn has_keys(&self, table: usize) -> bool {
+        let mut positions = 0..self.catalog.tables[table].key_column_count;
+        let first_id = self.get_ids(table).next();
+        first_id.is_some_and(|id| positions.all(|it| self.find_value(table, id, it).is_some()))
+    }
+
     fn encode_key(&self, table: usize, id: u32) -> Vec<u8> {
         let mut key = Vec::with_capacity(32);
         for position in 0..self.catalog.tables[table].key_column_count {

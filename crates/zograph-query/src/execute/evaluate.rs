@@ -102,6 +102,13 @@ impl<'a> Execution<'a> {
         for operand in operands {
             values.push(self.evaluate(operand, row).await?);
         }
+        // A pattern tests the label of each bound node, so a deleted one matches no pattern.
+        if let Operation::InTables(_) = operation
+            && let Some(entity) = values[0].as_entity()
+            && self.is_deleted(entity).await?
+        {
+            return Ok(Value::Boolean(false));
+        }
         if let Some(entity) = self.find_unloaded_operand(operation, &values) {
             self.load_row(entity).await?;
         }

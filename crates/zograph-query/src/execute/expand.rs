@@ -33,6 +33,10 @@ impl<'a> Execution<'a> {
         row: &mut Row,
     ) -> Result<Items<'a, Edge>> {
         let catalog = &*self.plan.catalog;
+        // `DELETE` leaves the edges of a node in their tables, but no pattern matches them.
+        if self.is_deleted(&origin).await? {
+            return Ok(stream_items([]));
+        }
         let mut streams = Vec::new();
         for access in selection.accesses {
             let (table, KeyOrder::Table(direction)) = (&catalog.tables[access.table], access.order)
@@ -69,11 +73,15 @@ impl<'a> Execution<'a> {
                 });
                 Ok(Some((relationship, Entity::new(neighbor_table, key, None))))
             };
-            streams.push(
-                relationships
-                    .try_filter_map(move |relationship| std::future::ready(pair(relationship)))
-                    .boxed(),
-            );
+            let mut edges = relationships
+                .try_filter_map(move |relationship| std::future::ready(pair(relationship)))
+                .boxed();
+            if self.changes.has_deletions(neighbor_table.position) {
+                edges = self.map_items(edges, move |edge: Edge| async move {
+                    Ok((!self.is_deleted(&edge.1).await?).then_some(edge))
+                });
+            }
+            streams.push(edges);
         }
         if streams.len() == 1
             && let Some(edges) = streams.pop()
@@ -102,6 +110,20 @@ impl<'a> Execution<'a> {
             output
         };
         Ok(edges.map_ok(bind).boxed())
+    }
+
+    /// Returns whether this query has deleted one of `relationships`, or one of their nodes.
+    pub(super) async fn has_deleted_element(self, relationships: &Value) -> Result<bool> {
+        for relationship in relationships.as_elements() {
+            let Value::Relationship(relationship) = relationship else { continue };
+            let [source, target] = relationship.get_endpoints(&self.plan.catalog)?;
+            for entity in [relationship, &source, &target] {
+                if self.is_deleted(entity).await? {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
     }
 
     /// Returns a copy of `row` for each way in which the bound relationships match the link.

@@ -4,7 +4,10 @@
 //! before it run on a transaction without writes, while the write takes their rows in slices. Each
 //! further write, and the reads after the last, get the same rows from another pass.
 
+use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::atomic::Ordering::Relaxed;
+use std::task::Context;
 use std::time::Duration;
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
@@ -68,6 +71,20 @@ fn measure_loaded_bytes(value: &Value) -> usize {
     value.get_size() + columns.map(|(_, value)| value.get_size()).sum::<usize>()
 }
 
+/// Runs `read`, and calls `collect_reads` after each time slice, which bounds the recorded reads.
+async fn collect_while_polling<T>(
+    read: impl Future<Output = T>,
+    mut collect_reads: impl FnMut(),
+) -> T {
+    let mut read = pin!(read);
+    let poll_read = |context: &mut Context<'_>| {
+        let poll = read.as_mut().poll(context);
+        collect_reads();
+        poll
+    };
+    poll_fn(poll_read).await
+}
+
 /// A statement that runs as a job.
 pub(crate) struct JobRun<'a> {
     pub(crate) plan: &'a Plan,
@@ -96,41 +113,47 @@ impl JobRun<'_> {
             plan: self.plan,
             state: &self.reader_state,
             transaction: &base,
-            changes: &Changes::new(),
+            changes: &Changes::default(),
             row_counts: &row_counts,
             demand: usize::MAX,
+            is_prefetch: false,
         };
         // Rows that are independent of each other can go through all writes at once.
         let group_length =
             if self.parts.find_row_local_table().is_some() { writes.len() } else { 1 };
         let has_suffix = !suffix.is_empty() || !outputs.is_empty();
+        let check_repeatability = || {
+            let has_several_passes = has_suffix || group_length < writes.len();
+            if has_several_passes && self.reader_state.random_count.load(Relaxed) > 0 {
+                return Reason::LimitExceeded.fail(
+                    "the statement exceeds the limits of one commit, and as a job it cannot call \
+                     rand() before a write that another clause follows",
+                );
+            }
+            Ok(())
+        };
         let mut row_count = 0;
         for group in writes.chunks(group_length) {
             let mut pass = Pass::start(reader, prefix, self.limits);
-            while let (rows, _reservation) = pass.read_chunk().await?
+            while let (rows, _reservation) =
+                collect_while_polling(pass.read_chunk(), || writer.collect_reads(&base)).await?
                 && !rows.is_empty()
             {
-                if (has_suffix || group_length < writes.len())
-                    && self.reader_state.random_count.load(Relaxed) > 0
-                {
-                    return Reason::LimitExceeded.fail(
-                        "the statement exceeds the limits of one commit, and as a job it cannot \
-                         call rand() before a write that another clause follows",
-                    );
-                }
+                check_repeatability()?;
                 row_count += rows.len() as u64;
                 self.write_chunk(&mut writer, group, rows).await?;
                 writer.collect_reads(&base);
                 (self.report_progress)(row_count);
             }
-            writer.collect_reads(&base);
+            check_repeatability()?;
         }
-        let rows = match has_suffix {
-            true => self.read_result(&writer, Pass::start(reader, prefix, self.limits)).await?,
-            false => Vec::new(),
+        let Some(spill) = writer.spill.take().filter(|_| has_suffix) else { return Ok(Vec::new()) };
+        let result = self.read_result(&writer, Pass::start(reader, prefix, self.limits));
+        let collect_reads = || {
+            spill.collect_reads(&base);
+            spill.collect_reads(writer.get_execution().transaction);
         };
-        writer.collect_reads(&base);
-        Ok(rows)
+        collect_while_polling(result, collect_reads).await
     }
 
     async fn write_chunk<'a>(
@@ -150,10 +173,7 @@ impl JobRun<'_> {
         let timeout = if deletes { DELETION_TIMEOUT } else { self.limits.timeout };
         for slice in rows.chunks_mut(SLICE_ROW_COUNT) {
             let apply_group = async {
-                let mut rows: Vec<_> = slice
-                    .iter_mut()
-                    .map(|row| writer.refresh_row(std::mem::take(row)))
-                    .collect::<Result<_>>()?;
+                let mut rows: Vec<_> = slice.iter_mut().map(std::mem::take).collect();
                 for operator in group {
                     let Step::Write(write) = &operator.step else { continue };
                     rows = writer.apply_to_rows(write, rows).await.with_span(operator.span)?;
@@ -177,10 +197,6 @@ impl JobRun<'_> {
         let chunks = stream::try_unfold(pass, move |mut pass| async move {
             let (rows, _) = pass.read_chunk().await?;
             scheduler.restart_timeout(Duration::ZERO);
-            // The earlier passes have recorded the same reads.
-            pass.execution.transaction.take_read_ranges(1);
-            let rows =
-                rows.into_iter().map(|row| writer.refresh_row(row)).collect::<Result<Vec<_>>>()?;
             Result::<_>::Ok((!rows.is_empty()).then(|| (stream_items(rows), pass)))
         });
         let rows = execution.build_pipeline(self.parts.suffix, chunks.try_flatten().boxed(), None);

@@ -26,7 +26,7 @@ use crate::value::{CompactId, Entity, Value};
 type TableSender = oneshot::Sender<Arc<JoinTable<CompactId>>>;
 type PendingTable = Shared<oneshot::Receiver<Arc<JoinTable<CompactId>>>>;
 
-/// The hash tables of the running pipeline. They are absent while a clause writes.
+/// The hash tables of the pipeline that is being polled. They are absent while a clause writes.
 #[derive(Default)]
 pub(super) struct JoinTables(Mutex<Option<Registry>>);
 
@@ -50,20 +50,13 @@ impl JoinTables {
         let entry = tables.entry(Arc::as_ptr(join).addr());
         entry.and_modify(|table| _ = table.get_or_insert_with(start_build)).or_default().clone()
     }
-}
 
-/// Discards the tables with their pipeline, before a write can outdate them.
-struct RegistryGuard<'a>(&'a JoinTables);
-
-impl RegistryGuard<'_> {
     fn take_requests(&self) -> Vec<(Arc<Join>, TableSender)> {
-        self.0.0.lock().as_mut().map(|it| std::mem::take(&mut it.requests)).unwrap_or_default()
+        self.0.lock().as_mut().map(|it| std::mem::take(&mut it.requests)).unwrap_or_default()
     }
-}
 
-impl Drop for RegistryGuard<'_> {
-    fn drop(&mut self) {
-        self.0.0.lock().take();
+    fn swap_registry(&self, registry: &mut Option<Registry>) {
+        std::mem::swap(&mut *self.0.lock(), registry);
     }
 }
 
@@ -74,8 +67,9 @@ impl<'a> Execution<'a> {
         if !self.plan.allocator.has_join {
             return rows;
         }
-        let guard = RegistryGuard(&self.state.join_tables);
-        *guard.0.0.lock() = Some(Registry::default());
+        // A program can chain several such pipelines, so each has its own registry. That is dropped
+        // with the pipeline, before a write can outdate its tables.
+        let (join_tables, mut registry) = (&self.state.join_tables, Some(Registry::default()));
         let mut builds = FuturesUnordered::new();
         let build = move |(join, sender): (Arc<Join>, TableSender)| async move {
             // After a failure the input rows scan, and meet the error only if it concerns them.
@@ -84,17 +78,19 @@ impl<'a> Execution<'a> {
             }
         };
         let poll_row = stream::poll_fn(move |context| {
+            join_tables.swap_registry(&mut registry);
             let row = rows.poll_next_unpin(context);
             // The conditions of a build can have a subquery that requests another table.
             let mut has_polled = false;
             while row.is_pending() {
-                let requests = guard.take_requests();
+                let requests = join_tables.take_requests();
                 if std::mem::replace(&mut has_polled, true) && requests.is_empty() {
                     break;
                 }
                 builds.extend(requests.into_iter().map(build));
                 while let Poll::Ready(Some(())) = builds.poll_next_unpin(context) {}
             }
+            join_tables.swap_registry(&mut registry);
             row
         });
         poll_row.boxed()

@@ -2,6 +2,7 @@
 
 mod aggregate;
 mod batch;
+mod changes;
 mod concurrent;
 mod degree;
 mod evaluate;
@@ -29,12 +30,12 @@ mod subquery;
 mod traverse;
 mod write;
 
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
 use batch::BatchContext;
 pub use batch::ExecutionMode;
+use changes::{Changes, reject_deleted};
 use concurrent::{Items, stream_items};
 pub(crate) use job::JobRun;
 use join::JoinTables;
@@ -46,22 +47,18 @@ use scheduler::Scheduler;
 pub use sink::RowBatch;
 pub(crate) use sink::RowSink;
 use zograph_commit::Transaction;
-use zograph_graph::{Direction, Graph};
+use zograph_graph::Graph;
 
 use crate::error::{Reason, Result, WithSpan};
 use crate::limits::Limits;
 use crate::memory::Memory;
 use crate::plan::Plan;
 use crate::plan::explain::RunProfile;
-use crate::value::{Entity, EntityId, EntityRow, Value};
+use crate::value::Value;
 
 /// One value per slot of the plan.
 type Row = Vec<Value>;
 type Rows<'a> = Items<'a, Row>;
-
-/// The rows that a query has written; `None` is a deletion. They supersede the rows cached in
-/// entities that were read earlier.
-type Changes = HashMap<EntityId, Option<Arc<EntityRow>>>;
 
 /// What the operators of one run share.
 pub(crate) struct State {
@@ -93,6 +90,8 @@ struct Execution<'a> {
     row_counts: &'a [usize],
     /// The rows that later operators are expected to take. It sizes reads, never results.
     demand: usize,
+    /// The results are discarded, and errors ignored.
+    is_prefetch: bool,
 }
 
 impl State {
@@ -173,7 +172,7 @@ impl State {
             let rows = execution.build_outermost_pipeline(input.operators, input.rows, &outer);
             result.add_rows(execution, rows, &branch.outputs).await?;
         }
-        writer.check_required_columns()?;
+        writer.check_required_columns().await?;
         Ok(result.rows)
     }
 }
@@ -204,46 +203,4 @@ impl Execution<'_> {
         }
         Ok(row_counts)
     }
-
-    fn decode_row(self, entity: &Entity, value: &[u8]) -> Result<Arc<EntityRow>> {
-        self.state.scheduler.add_bytes(value.len());
-        EntityRow::from_stored(
-            entity.table.decode_row(Direction::Outgoing, &entity.key, value)?,
-            &self.state.memory,
-        )
-    }
-
-    /// Returns what this query has written to `entity`, if anything.
-    fn find_change(&self, entity: &Entity) -> Option<Option<&Arc<EntityRow>>> {
-        (!self.changes.is_empty()).then(|| self.changes.get(&entity.get_id()))?.map(Option::as_ref)
-    }
-
-    /// Returns the current row of `entity`, or `None` if this query has deleted it.
-    async fn find_row(self, entity: &Entity) -> Result<Option<Arc<EntityRow>>> {
-        if let Some(row) = self.find_change(entity).or_else(|| entity.row.get().map(Some)) {
-            return Ok(row.cloned());
-        }
-        if let Some(row) = entity.read_arrays(&self.state.memory)? {
-            return Ok(Some(Arc::clone(entity.row.get_or_init(|| row))));
-        }
-        let value = match &entity.encoded_row {
-            Some(row) => Some(row.value.clone()),
-            None => {
-                self.state.scheduler.add_work(8);
-                Box::pin(self.transaction.get(entity.table.get_primary_tree(), &entity.key)).await?
-            }
-        };
-        let row = value.map(|value| self.decode_row(entity, &value)).transpose()?;
-        Ok(row.map(|row| Arc::clone(entity.row.get_or_init(|| row))))
-    }
-
-    async fn load_row(self, entity: &Entity) -> Result<Arc<EntityRow>> {
-        self.find_row(entity).await?.map_or_else(|| reject_deleted(entity), Ok)
-    }
-}
-
-fn reject_deleted<T>(entity: &Entity) -> Result<T> {
-    let key = entity.table.describe_key(&entity.key)?;
-    Reason::DeletedEntityAccess
-        .fail(format!("this query has deleted row {key} of table {:?}", entity.table.name))
 }

@@ -1,5 +1,6 @@
 //! Operations on evaluated operands.
 
+use std::borrow::Cow;
 use std::collections::HashSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -20,8 +21,11 @@ use crate::value::{Entity, EntityRow, Entries, Path, Value};
 
 impl Execution<'_> {
     /// Returns the row of `entity` if it needs no read.
-    fn find_loaded_row<'e>(&'e self, entity: &'e Entity) -> Option<Result<&'e EntityRow>> {
-        match self.find_change(entity).or_else(|| entity.row.get().map(Some))? {
+    fn find_loaded_row<'e>(
+        &'e self,
+        entity: &'e Entity,
+    ) -> Option<Result<Cow<'e, Arc<EntityRow>>>> {
+        match self.changes.find_cached_row(entity)? {
             Some(row) => Some(Ok(row)),
             None => Some(reject_deleted(entity)),
         }
@@ -45,6 +49,7 @@ impl Execution<'_> {
                     position.map_or(Value::Null, |position| row.values[position].clone())
                 }))
             }
+            _ if self.changes.find_generation(entity).is_some() => None,
             (None, None) => Some(Ok(Value::Null)),
             (None, Some(position)) if let Some(value) = entity.find_column(position) => {
                 Some(Ok(value))
@@ -80,6 +85,9 @@ impl Execution<'_> {
                 }),
                 _,
             ) => self.find_loaded_row(entity).is_none(),
+            (Operation::Call(Function { implementation: Implementation::Labels, .. }), _) => {
+                self.changes.find_generation(entity).is_some()
+            }
             _ => false,
         };
         needs_read.then_some(entity)

@@ -97,10 +97,13 @@ impl<'a> Execution<'a> {
                 self.flat_map_items(input, move |row| self.open_traversal(traversal, row))
             }
             Step::Endpoints(endpoints) if endpoints.is_unused(self.plan) => input,
-            Step::Endpoints(endpoints) => self.flat_map_items(input, move |row| {
-                std::future::ready(
-                    self.resolve_endpoints(endpoints, &row).with_span(span).map(stream_items),
-                )
+            Step::Endpoints(endpoints) => self.flat_map_items(input, move |row: Row| async move {
+                if !self.changes.is_empty()
+                    && Box::pin(self.has_deleted_element(&row[endpoints.relationship])).await?
+                {
+                    return Ok(stream_items([]));
+                }
+                self.resolve_endpoints(endpoints, &row).with_span(span).map(stream_items)
             }),
             Step::Choose(alternatives) => {
                 self.flat_map_items(input, move |row| self.choose_alternative(alternatives, row))

@@ -19,7 +19,7 @@ impl<'a> Execution<'a> {
     /// results, even if the block cache has evicted the blocks. Errors are left to that pass.
     pub(super) async fn prefetch_write(self, write: &'a Write, rows: &'a [Row]) {
         let prefetch = move |row: &'a Row| async move {
-            let _ = self.prefetch_row(write, row.clone()).await;
+            let _ = Self { is_prefetch: true, ..self }.prefetch_row(write, row.clone()).await;
             Ok(None::<()>)
         };
         let prefetcher = self.transaction.create_prefetcher();

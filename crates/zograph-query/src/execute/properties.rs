@@ -73,10 +73,10 @@ impl<'a> Execution<'a> {
             .flatten()
             .map(|&slot| row[slot].to_node())
             .collect::<Result<Vec<_>>>()?;
-        if let Some(node) =
-            endpoints.iter().find(|node| matches!(self.find_change(node), Some(None)))
-        {
-            return reject_deleted(node);
+        for node in &endpoints {
+            if self.is_deleted(node).await? {
+                return reject_deleted(node);
+            }
         }
         let mut tables = element.tables.iter().map(|&table| &self.plan.catalog.tables[table]);
         let connects = |table: &&Arc<Table>| {

@@ -31,6 +31,8 @@ fn convert_bound(
         Cow::Borrowed(value)
     } else {
         coercion.check_domains(0, domain, Domain::from_value(value))?;
+        let is_equality = matches!(condition.operator, Operator::Equal | Operator::In);
+        let coercion = if is_equality { coercion } else { coercion.for_ordering() };
         coercion.convert_operand(1, value, domain)?
     };
     let bound = match (&*value, value.get_instant(), scalar_type) {

@@ -42,7 +42,8 @@ fn compile_pattern(pattern: &str) -> Result<Regex> {
     let compile =
         |source: &str| RegexBuilder::new(source).size_limit(1 << 20).nest_limit(64).build();
     // The pattern is checked alone first, since one such as `a)|(b` is valid only inside the group.
-    compile(pattern).and_then(|_| compile(&format!(r"\A(?:{pattern})\z"))).or_else(|error| {
+    // The line break ends a final comment of the verbose mode, and `(?x)` makes it match nothing.
+    compile(pattern).and_then(|_| compile(&format!("\\A(?:{pattern}(?x)\n)\\z"))).or_else(|error| {
         Reason::InvalidArgumentValue.fail(format!("invalid regular expression: {error}"))
     })
 }

@@ -1,5 +1,6 @@
 //! The rows of a result, in which every node and relationship has its current columns.
 
+use std::borrow::Cow;
 use std::mem::{replace, take};
 use std::sync::Arc;
 
@@ -129,17 +130,17 @@ impl Execution<'_> {
         Ok((values, byte_count))
     }
 
-    /// Replaces the entities in `value` that this query has written.
+    /// Replaces the entities in `value` by ones that have their current rows.
     fn apply_changes(&self, value: &Value) -> Result<Value> {
         replace_entities(value, &|entity| {
-            let row = self.find_change(entity)?;
-            Some(Entity::new(&entity.table, entity.key.clone(), row.cloned()))
+            let row = self.changes.find_cached_row(entity)?;
+            Some(Entity::new(&entity.table, entity.key.clone(), row.map(Cow::into_owned)))
         })
     }
 }
 
 /// Returns `value` with each entity for which `replace` returns another replaced.
-pub(super) fn replace_entities(
+fn replace_entities(
     value: &Value,
     replace: &impl Fn(&Entity) -> Option<Arc<Entity>>,
 ) -> Result<Value> {

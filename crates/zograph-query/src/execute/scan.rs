@@ -53,7 +53,7 @@ impl<'a> Execution<'a> {
             }
             let entity = Entity::new(table, key, None);
             if has_row {
-                let _ = entity.row.set(self.decode_row(&entity, &value)?);
+                self.changes.cache_row(&entity, Some(self.decode_row(&entity, &value)?));
             }
             Ok(Some(entity))
         })

@@ -1,17 +1,15 @@
 //! The clauses that write. Each applies to its rows one by one, in order.
 
-use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use zograph_commit::Transaction;
-use zograph_graph::{Deletion, Graph, Spill, Value as Stored};
+use zograph_graph::{Deletion, Direction, Graph, Spill, Value as Stored};
 
-use super::result::replace_entities;
-use super::{Changes, Execution, Row, State, reject_deleted, stream_items};
+use super::{Changes, Execution, Row, State, stream_items};
+use crate::catalog::Table;
 use crate::error::{Reason, Result, WithSpan};
 use crate::memory::Reservation;
 use crate::parse::ast::Span;
@@ -31,14 +29,10 @@ pub(super) struct Writer<'a, 'g> {
     pub(super) row_counts: Vec<usize>,
     /// Rows written with null in a column that is not nullable. A later `SET` can still fill it.
     incomplete_rows: Vec<(Arc<Entity>, Span)>,
-    /// A deletion has removed edges or owned rows that `changes` does not list.
-    has_cascaded: bool,
     generated_key_count: i64,
     reservation: Reservation,
     /// Present in a job.
     pub(super) spill: Option<&'a mut Spill>,
-    /// By table: the lowest and the highest key that a job has removed from `changes`.
-    released_keys: BTreeMap<usize, [Bytes; 2]>,
 }
 
 /// The operators of a branch after its last write, and their input.
@@ -54,14 +48,12 @@ impl<'a, 'g> Writer<'a, 'g> {
             plan,
             state,
             graph,
-            changes: Changes::new(),
+            changes: Changes::default(),
             row_counts: Vec::new(),
             incomplete_rows: Vec::new(),
-            has_cascaded: false,
             generated_key_count: 0,
             reservation: state.memory.create_reservation(),
             spill: None,
-            released_keys: BTreeMap::new(),
         }
     }
 
@@ -74,6 +66,7 @@ impl<'a, 'g> Writer<'a, 'g> {
             changes,
             row_counts,
             demand: usize::MAX,
+            is_prefetch: false,
         }
     }
 
@@ -139,37 +132,14 @@ impl<'a, 'g> Writer<'a, 'g> {
 
     /// In a job, forgets the rows written so far, which then exist only in the graph.
     pub(super) async fn release_changes(&mut self) -> Result<()> {
-        self.check_required_columns()?;
+        self.check_required_columns().await?;
         self.incomplete_rows.clear();
-        for ((table, key), _) in self.changes.drain() {
-            let [min, max] =
-                self.released_keys.entry(table).or_insert_with(|| [key.clone(), key.clone()]);
-            if key < *min {
-                *min = key;
-            } else if key > *max {
-                *max = key;
-            }
-        }
+        self.changes.release_rows();
         self.reservation = self.state.memory.create_reservation();
         match &mut self.spill {
             Some(spill) => Ok(spill.store_if_full(self.graph).await?),
             None => Ok(()),
         }
-    }
-
-    /// Makes the entities in `row`, which was read before the job's writes, read their columns
-    /// again if they may have been written.
-    pub(super) fn refresh_row(&self, mut row: Row) -> Result<Row> {
-        let refresh = |entity: &Entity| {
-            let [min, max] = self.released_keys.get(&entity.table.position)?;
-            (min..=max)
-                .contains(&&entity.key)
-                .then(|| Entity::new(&entity.table, entity.key.clone(), None))
-        };
-        for value in &mut row {
-            *value = replace_entities(value, &refresh)?;
-        }
-        Ok(row)
     }
 
     /// In a job, moves the reads of `base` and of the graph out of those transactions.
@@ -281,20 +251,15 @@ impl<'a, 'g> Writer<'a, 'g> {
         let byte_count = WRITE_BYTES + row.values.iter().map(Value::get_size).sum::<usize>();
         self.state.scheduler.add_bytes(byte_count);
         self.reservation.grow(byte_count)?;
-        self.changes.insert(entity.get_id(), Some(row));
+        self.changes.record_row(entity, Some(row));
         Ok(())
     }
 
     /// Fails if the query leaves null in a column that is not nullable.
-    pub(super) fn check_required_columns(&self) -> Result<()> {
+    pub(super) async fn check_required_columns(&self) -> Result<()> {
         for (entity, span) in &self.incomplete_rows {
-            let values = self
-                .changes
-                .get(&entity.get_id())
-                .into_iter()
-                .flatten()
-                .flat_map(|row| &row.values);
-            for (position, _) in values.enumerate().filter(|(_, value)| value.is_null()) {
+            let Some(row) = self.get_execution().find_row(entity).await? else { continue };
+            for (position, _) in row.values.iter().enumerate().filter(|(_, it)| it.is_null()) {
                 entity.table.convert_value(position, Stored::Null).with_span(*span)?;
             }
         }
@@ -351,12 +316,6 @@ impl<'a, 'g> Writer<'a, 'g> {
     ) -> Result<()> {
         let (execution, table) = (self.get_execution(), &*entity.table);
         let current = execution.load_row(entity).await?;
-        if self.has_cascaded
-            && (table.is_edge() || table.owner.is_some())
-            && !self.graph.contains_row(table, &entity.key).await?
-        {
-            return reject_deleted(entity);
-        }
         let previous = current.values.iter().map(Value::to_stored).collect::<Result<Vec<_>>>()?;
         let mut values = previous.clone();
         if matches!(assignment.kind, AssignmentKind::Replace) {
@@ -374,11 +333,8 @@ impl<'a, 'g> Writer<'a, 'g> {
                 values[position] = value;
             }
         }
-        if values != previous {
-            self.graph.overwrite_row(table, entity.key.clone(), &previous, &values).await?;
-            self.record_row(entity, values, assignment.span)?;
-        }
-        Ok(())
+        self.graph.overwrite_row(table, entity.key.clone(), &previous, &values).await?;
+        self.record_row(entity, values, assignment.span)
     }
 
     async fn delete_targets(
@@ -398,10 +354,7 @@ impl<'a, 'g> Writer<'a, 'g> {
                 let entity = element.to_entity().with_span(target.span)?;
                 let detaches = deletion.detach && !entity.table.is_edge();
                 let (table, key) = (&entity.table, &entity.key);
-                let may_be_cascaded =
-                    self.has_cascaded && (table.is_edge() || table.owner.is_some());
-                let is_changed = self.changes.insert(entity.get_id(), None).is_some();
-                let row_exists = entity.row.get().is_some() && !is_changed && !may_be_cascaded;
+                let row_exists = matches!(self.changes.find_cached_row(entity), Some(Some(_)));
                 let deletion = Deletion { detach: detaches, row_exists, ..deletion };
                 let existed = match &mut self.spill {
                     Some(spill) => spill.delete_row(self.graph, table, key, deletion).await?,
@@ -411,13 +364,31 @@ impl<'a, 'g> Writer<'a, 'g> {
                     // An earlier `DELETE` of the node has left its edges.
                     self.graph.detach_node(table, key).await?;
                 }
-                let cascades = detaches
-                    || self.graph.schema().list_owned_tables(entity.table.id).next().is_some();
-                self.has_cascaded |= cascades;
+                self.changes.record_row(entity, None);
+                let cascades = self.record_cascades(table, detaches);
                 self.state.scheduler.add_work_and_yield(if cascades { 256 } else { 16 }).await;
                 self.reservation.grow(WRITE_BYTES + entity.key.len())?;
             }
         }
         Ok(())
+    }
+
+    /// Records the tables whose rows the deletion of a node of `table` can have removed. Returns
+    /// whether there are any.
+    fn record_cascades(&mut self, table: &Table, detaches: bool) -> bool {
+        let tables = &self.plan.catalog.tables;
+        let is_owned = |other: &Table| other.owner.is_some_and(|owner| owner.table == table.id);
+        let is_deleted =
+            |position: usize| position == table.position || is_owned(&tables[position]);
+        let is_detached = |other: &Table| {
+            let mut ends = [Direction::Outgoing, Direction::Incoming].into_iter();
+            detaches && other.is_edge() && ends.any(|end| is_deleted(other.get_origin(end)))
+        };
+        let mut has_cascade = false;
+        for other in tables.iter().filter(|other| is_owned(other) || is_detached(other)) {
+            self.changes.record_cascade(other.position);
+            has_cascade = true;
+        }
+        has_cascade
     }
 }

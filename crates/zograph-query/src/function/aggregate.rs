@@ -195,10 +195,10 @@ impl Accumulator {
                 let rank = percentile * (count - 1.0);
                 let (lower, upper) =
                     (select(rank.floor()).to_float()?, select(rank.ceil()).to_float()?);
-                Value::Float(if lower == upper {
-                    lower
-                } else {
-                    lower + (upper - lower) * rank.fract()
+                Value::Float(match (upper - lower, rank.fract()) {
+                    _ if lower == upper => lower,
+                    (distance, weight) if distance.is_finite() => lower + distance * weight,
+                    (_, weight) => lower * (1.0 - weight) + upper * weight,
                 })
             }
         })

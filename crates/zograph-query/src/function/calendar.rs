@@ -175,20 +175,21 @@ pub(super) fn build_time(map: &Entries, now: i128, has_time: bool) -> Result<Dat
 /// Replaces a year, a month, a week date or an ordinal date at the start of `text` by a calendar date.
 pub(super) fn expand_date_text(text: &str) -> Option<String> {
     let (date, time) = text.split_at(text.find('T').unwrap_or(text.len()));
-    let (year, remainder) = date.split_at_checked(4)?;
-    let (year, remainder) = (year.parse().ok()?, remainder.replace('-', ""));
-    let date = match (remainder.strip_prefix('W'), remainder.len()) {
-        (Some(digits), 3 | 4) => {
-            let (week, day) = digits.split_at_checked(2)?;
+    let mask_digit = |character: char| if character.is_ascii_digit() { '0' } else { character };
+    let shape: String = date.chars().take(11).map(mask_digit).collect();
+    let digits: String = date.chars().take(11).filter(char::is_ascii_digit).collect();
+    let (year, remainder) = digits.split_at_checked(4)?;
+    let (year, shape) = (year.parse().ok()?, shape.strip_prefix("0000")?);
+    let date = match shape.strip_prefix('-').unwrap_or(shape) {
+        "W00" | "W000" | "W00-0" => {
+            let (week, day) = remainder.split_at(2);
             let day = if day.is_empty() { 1 } else { day.parse().ok()? };
             ISOWeekDate::new(year, week.parse().ok()?, Weekday::from_monday_one_offset(day).ok()?)
                 .map(Date::from)
         }
-        (None, 0) if date.len() == 4 => Date::new(year, 1, 1),
-        (None, 2) if date.len() <= 7 => Date::new(year, remainder.parse().ok()?, 1),
-        (None, 3) if !date.bytes().skip(5).any(|byte| byte == b'-') => {
-            Date::new(year, 1, 1).ok()?.with().day_of_year(remainder.parse().ok()?).build()
-        }
+        "" if shape.is_empty() => Date::new(year, 1, 1),
+        "00" => Date::new(year, remainder.parse().ok()?, 1),
+        "000" => Date::new(year, 1, 1).ok()?.with().day_of_year(remainder.parse().ok()?).build(),
         _ => return None,
     };
     Some(format!("{}{time}", date.ok()?))

@@ -7,7 +7,7 @@ use super::{Function, Implementation, Returns};
 use crate::error::{Reason, Result};
 use crate::types::Kinds;
 use crate::value::duration::{DAY, HOUR, MICROSECOND, MILLISECOND, MINUTE, SECOND};
-use crate::value::{DateTime, Duration, Value, Zone, create_range_error};
+use crate::value::{DateTime, Duration, Value, Zone, create_range_error, parse_instant};
 
 const ONE: &[Kinds] = &[Kinds::ANY];
 const TWO: &[Kinds] = &[Kinds::ANY; 2];
@@ -146,7 +146,9 @@ fn truncate_time(arguments: &[Value]) -> Result<DateTime> {
     let elapsed = time.local.time().duration_since(civil::Time::MIN).as_nanos();
     let clock =
         civil::Time::MIN.wrapping_add(Span::new().nanoseconds((elapsed / length * length) as i64));
-    time.with_local(start.map_err(|_| create_range_error())?.to_datetime(clock))
+    let start = start.map_err(|_| create_range_error())?.to_datetime(clock);
+    // A repeated hour is two hours, but a day with a repeated midnight is one day.
+    DateTime::from_period_start(start, time.zone, (length < DAY).then_some(time.offset))
 }
 
 /// Returns the time from the first argument to the second. The flags say whether the result has
@@ -155,12 +157,21 @@ fn measure_duration(
     arguments: &[Value],
     [has_months, has_days, has_time]: [bool; 3],
 ) -> Result<Value> {
+    let parse_text = |value: &Value| match value {
+        Value::String(text) => parse_instant(text),
+        other => Ok(other.clone()),
+    };
+    let arguments = [parse_text(&arguments[0])?, parse_text(&arguments[1])?];
     let (mut start, mut end) =
         (DateTime::from_value(&arguments[0])?, DateTime::from_value(&arguments[1])?);
     // A date has no time zone, so it takes that of the other argument.
     match arguments {
-        [Value::Date(_), _] => start = end.with_local(start.local)?,
-        [_, Value::Date(_)] => end = start.with_local(end.local)?,
+        [Value::Date(_), _] => {
+            start = DateTime::from_period_start(start.local, end.zone.clone(), None)?
+        }
+        [_, Value::Date(_)] => {
+            end = DateTime::from_period_start(end.local, start.zone.clone(), None)?
+        }
         _ => end = end.with_zone(start.zone.clone())?,
     }
     let mut duration = Duration::default();

@@ -20,6 +20,7 @@ pub(super) struct Parser<'a> {
     pub(super) projection_index: Option<usize>,
     /// The variables that the query has defined so far, in any scope.
     pub(super) variables: HashSet<String>,
+    pub(super) parameter_names: HashSet<String>,
     /// A schema statement has `IF EXISTS` or `IF NOT EXISTS`.
     pub(super) is_conditional: bool,
     /// The calls of [`Self::parse_nested`] that have not returned.
@@ -36,6 +37,7 @@ impl<'a> Parser<'a> {
             index: 0,
             projection_index: None,
             variables: HashSet::new(),
+            parameter_names: HashSet::new(),
             is_conditional: false,
             recursion_depth: 0,
             subtrees: Vec::new(),

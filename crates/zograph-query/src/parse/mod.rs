@@ -45,6 +45,7 @@ pub(crate) struct Syntax {
     pub(crate) body: Body,
     /// Without whitespace and comments.
     pub(crate) tokens: Vec<Token>,
+    pub(crate) parameter_names: std::collections::HashSet<String>,
 }
 
 impl Syntax {
@@ -90,5 +91,6 @@ pub(crate) fn parse_statement(text: &str) -> Result<Syntax> {
     if parser.index < tokens.len() {
         return parser.reject_token("the end of the statement");
     }
-    Ok(Syntax { mode, body, tokens })
+    let parameter_names = parser.parameter_names;
+    Ok(Syntax { mode, body, tokens, parameter_names })
 }

@@ -27,7 +27,10 @@ impl Parser<'_> {
         let start = self.index;
         let kind = match (self.get_kind(start), self.get_text(start)) {
             (Some(TokenKind::Word | TokenKind::QuotedName), _) => self.parse_named_operand(),
-            (Some(TokenKind::Parameter), _) => self.take_contents(1).map(ExprKind::Parameter),
+            (Some(TokenKind::Parameter), _) => self.take_contents(1).map(|name| {
+                self.parameter_names.insert(name.clone());
+                ExprKind::Parameter(name)
+            }),
             (Some(TokenKind::String), _) => {
                 self.take_contents(0).map(|text| ExprKind::Literal(text.as_str().into()))
             }

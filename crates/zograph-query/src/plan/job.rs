@@ -1,6 +1,6 @@
 //! The plans that a job can run: reads, then consecutive `SET` and `DELETE` clauses, then reads.
 
-use super::{AssignmentKind, Expression, KeyAccess, Operator, Plan, Slot, Step, Write};
+use super::{AssignmentKind, Expression, Operator, Plan, Slot, Step, Write};
 
 pub(crate) struct JobPlan<'a> {
     pub(crate) prefix: &'a [Operator],
@@ -9,14 +9,29 @@ pub(crate) struct JobPlan<'a> {
     pub(crate) outputs: &'a [Slot],
 }
 
+/// Returns whether `step` gives the same row in every run of the statement, and reads no table.
+fn is_constant(step: &Step) -> bool {
+    let is_repeatable = |value: &Expression| !value.has_subquery() && !value.is_random();
+    match step {
+        Step::Filter(predicate) => is_repeatable(predicate),
+        Step::Project(assignments) => assignments.iter().all(|(_, value)| is_repeatable(value)),
+        _ => false,
+    }
+}
+
 /// Returns whether `step` sees no row of a table but those in its input row, and changes at most
-/// the one in `slot`.
-fn is_row_local(step: &Step, slot: Slot) -> bool {
+/// the scanned one. `aliases` are the slots that hold that row, to which `step` may add.
+fn is_row_local(step: &Step, aliases: &mut Vec<Slot>) -> bool {
     let is_plain = |value: &Expression| !value.has_subquery();
-    let is_target = |target: &Expression| target.get_slot() == Some(slot);
+    let is_target = |target: &Expression| target.get_slot().is_some_and(|it| aliases.contains(&it));
     match step {
         Step::Filter(predicate) => is_plain(predicate),
-        Step::Project(assignments) => assignments.iter().all(|(_, value)| is_plain(value)),
+        Step::Project(assignments) => {
+            let copies = assignments.iter().filter(|(_, value)| is_target(value));
+            let slots: Vec<_> = copies.map(|(slot, _)| *slot).collect();
+            aliases.extend(slots);
+            assignments.iter().all(|(_, value)| is_plain(value))
+        }
         Step::Endpoints(endpoints) => endpoints.direction.is_some(),
         Step::Write(Write::Delete { targets, .. }) => targets.iter().all(is_target),
         Step::Write(Write::Set(assignments)) => assignments.iter().all(|it| {
@@ -47,13 +62,19 @@ impl JobPlan<'_> {
     /// Returns the index of the scanned table, if what happens to each of its rows depends on no
     /// other row of it.
     pub(crate) fn find_row_local_table(&self) -> Option<usize> {
-        let (Operator { step: Step::Scan { slot, accesses, .. }, .. }, others) =
-            self.prefix.split_first()?
-        else {
-            return None;
+        let mut steps = self.prefix.iter().map(|it| &it.step).skip_while(|step| is_constant(step));
+        let (slot, accesses) = match steps.next()? {
+            Step::Scan { slot, accesses, .. } => (*slot, accesses),
+            // With one input row it scans, and the next filter has its equalities.
+            Step::HashJoin(join) => (join.slot, &join.accesses),
+            _ => return None,
         };
         let [access] = accesses.as_slice() else { return None };
-        let is_local = others.iter().chain(self.writes).all(|it| is_row_local(&it.step, *slot));
-        (is_local && KeyAccess::is_constant(access)).then_some(access.table)
+        let (mut conditions, mut aliases) =
+            (access.equalities.iter().chain(&access.range), vec![slot]);
+        let mut steps = steps.chain(self.writes.iter().map(|it| &it.step));
+        let is_local = !conditions.any(|(_, condition)| condition.value.has_subquery())
+            && steps.all(|step| is_row_local(step, &mut aliases));
+        is_local.then_some(access.table)
     }
 }

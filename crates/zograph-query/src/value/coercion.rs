@@ -54,6 +54,16 @@ impl Domain {
         }
     }
 
+    /// Returns whether `text` is evidently meant as a value of the domain: for an instant, whether
+    /// it starts with three numbers that have separators between them, as `2024-13-01` does.
+    fn is_intended_by(self, text: &str) -> bool {
+        let is_number =
+            |it: &str| matches!(it.len(), 1..=4) && it.bytes().all(|it| it.is_ascii_digit());
+        let fields: Vec<_> =
+            text.split(['T', ' ']).take(1).flat_map(|it| it.splitn(3, ['-', '/'])).collect();
+        self == Self::Instant && fields.len() == 3 && fields.into_iter().all(is_number)
+    }
+
     pub(crate) fn parse_text(self, text: &str) -> Result<Value> {
         let scalar_type = match self {
             Self::Instant => return parse_instant(text),
@@ -76,6 +86,8 @@ pub(crate) struct Coercion {
     pub(crate) converts_strings: [bool; 2],
     /// False if an operand has other types in other rows, for which the comparison can be meant.
     is_strict: bool,
+    /// True for `<`, `<=`, `>` and `>=`, which have no answer for a string that does not parse.
+    is_ordering: bool,
 }
 
 impl Coercion {
@@ -86,7 +98,12 @@ impl Coercion {
             !matches!(classes[side], Some(String | Mixed))
                 || classes[1 - side] == Some(StringEncoded)
         });
-        Self { converts_strings, is_strict: !classes.contains(&Some(Mixed)) }
+        Self { converts_strings, is_strict: !classes.contains(&Some(Mixed)), is_ordering: false }
+    }
+
+    /// Returns the rules for `<`, `<=`, `>` and `>=` on the same operands.
+    pub(crate) fn for_ordering(self) -> Self {
+        Self { is_ordering: true, ..self }
     }
 
     /// Returns the rules for the same operands in the other order.
@@ -123,7 +140,9 @@ impl Coercion {
             && (other.is_string_encoded() || other == Domain::Number)
         {
             match other.parse_text(text) {
-                Err(_) if other == Domain::Number || !self.is_strict => {}
+                Err(_) if other == Domain::Number => {}
+                // The string can be meant for another type, and equals no value of this one.
+                Err(_) if !(self.is_strict || self.is_ordering || other.is_intended_by(text)) => {}
                 converted => return converted.map(Cow::Owned),
             }
         }

@@ -95,7 +95,7 @@ impl Coercion {
             let difference = orderings.find(|it| !matches!(it, Ok(Some(Some(Ordering::Equal)))));
             return difference.unwrap_or(Ok(Some(Some(left.len().cmp(&right.len())))));
         }
-        self.with_converted(left, right, |left, right| match (left, right) {
+        self.for_ordering().with_converted(left, right, |left, right| match (left, right) {
             (Value::Boolean(_), Value::Boolean(_))
             | (Value::String(_), Value::String(_))
             | (Value::Bytes(_), Value::Bytes(_)) => Ok(Some(Some(order_values(left, right)))),
@@ -205,7 +205,9 @@ pub fn hash_value<H: Hasher>(value: &Value, hasher: &mut H) {
             value.get_instant().hash(hasher)
         }
         Value::Duration(duration) => duration.hash(hasher),
-        Value::Node(entity) | Value::Relationship(entity) => entity.key.hash(hasher),
+        Value::Node(entity) | Value::Relationship(entity) => {
+            (entity.table.position, &entity.key).hash(hasher)
+        }
         Value::List(_) | Value::Map(_) | Value::Path(_) => {
             if let Value::Map(map) = value {
                 map.keys().for_each(|key| key.hash(hasher));

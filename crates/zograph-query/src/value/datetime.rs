@@ -8,7 +8,7 @@ use jiff::tz::{AmbiguousOffset, Offset, TimeZone, TimeZoneDatabase};
 use jiff::{SignedDuration, Span, Timestamp, civil};
 
 use super::Value;
-use super::duration::{DAY, Duration, MICROSECOND};
+use super::duration::{DAY, Duration, MICROSECOND, SECOND};
 use crate::error::{QueryError, Reason, Result};
 
 const EPOCH: civil::DateTime = civil::datetime(1970, 1, 1, 0, 0, 0, 0);
@@ -86,6 +86,23 @@ impl DateTime {
             },
         };
         Self::from_instant(compute_instant(local, offset), zone)
+    }
+
+    /// Like [`Self::from_local`], but a skipped time becomes the first instant after its gap.
+    pub(crate) fn from_period_start(
+        local: civil::DateTime,
+        zone: Zone,
+        preferred_offset: Option<Offset>,
+    ) -> Result<Self> {
+        let time = Self::from_local(local, zone, preferred_offset)?;
+        let transition = match (&time.zone, Timestamp::from_nanosecond(time.get_instant() + SECOND))
+        {
+            (Zone::Named(zone), Ok(later)) if time.local != local => {
+                zone.preceding(later).next().map(|it| it.timestamp().as_nanosecond())
+            }
+            _ => None,
+        };
+        Self::from_instant(transition.unwrap_or(time.get_instant()), time.zone)
     }
 
     /// Converts a date to its midnight in UTC, and parses a string.

@@ -4,6 +4,7 @@ use std::fmt;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use smallvec::SmallVec;
 use zograph_graph::{Direction, Row};
 
@@ -52,10 +53,19 @@ pub struct Entity {
     /// The primary key.
     pub(crate) key: Bytes,
     pub(crate) row: OnceLock<Arc<EntityRow>>,
+    /// Supersedes `row` once a write of the query may have changed it.
+    pub(crate) reread_row: Mutex<Option<Box<RereadRow>>>,
     /// The row as a scan found it, from which single columns are decoded until `row` is set.
     pub(crate) encoded_row: Option<Box<EncodedRow>>,
     /// The arrays that it comes from, which have some of its columns, and its ID in them.
     pub(crate) arrays: Option<(Arc<ColumnarGraph>, u32)>,
+}
+
+/// A row that was read from a transaction with writes; `None` if they have deleted it.
+pub(crate) struct RereadRow {
+    /// The generation of its table's changes, during which it is current.
+    pub(crate) generation: u64,
+    pub(crate) row: Option<Arc<EntityRow>>,
 }
 
 /// The stored value of an entity, counted against the memory of the query that read it.
@@ -99,7 +109,14 @@ impl EntityRow {
 impl Entity {
     pub(crate) fn new(table: &Arc<Table>, key: Bytes, row: Option<Arc<EntityRow>>) -> Arc<Self> {
         let row = row.map_or_else(OnceLock::new, OnceLock::from);
-        Arc::new(Self { table: Arc::clone(table), key, row, encoded_row: None, arrays: None })
+        Arc::new(Self {
+            table: Arc::clone(table),
+            key,
+            row,
+            reread_row: Mutex::default(),
+            encoded_row: None,
+            arrays: None,
+        })
     }
 
     pub(crate) fn with_arrays(
@@ -109,7 +126,14 @@ impl Entity {
         id: u32,
     ) -> Arc<Self> {
         let (table, arrays) = (Arc::clone(table), Some((graph, id)));
-        Arc::new(Self { table, key, row: OnceLock::new(), encoded_row: None, arrays })
+        Arc::new(Self {
+            table,
+            key,
+            row: OnceLock::new(),
+            reread_row: Mutex::default(),
+            encoded_row: None,
+            arrays,
+        })
     }
 
     /// Returns the row, if the arrays of the entity have all its columns.
@@ -138,6 +162,7 @@ impl Entity {
             table: Arc::clone(table),
             key,
             row: OnceLock::new(),
+            reread_row: Mutex::default(),
             encoded_row,
             arrays: None,
         }))

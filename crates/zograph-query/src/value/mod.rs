@@ -13,6 +13,8 @@ use std::collections::BTreeMap;
 use std::ops::Deref;
 use std::sync::Arc;
 
+use serde_json::Value as Json;
+
 pub use annotation::annotate_list;
 pub(crate) use coercion::{Coercion, Domain};
 pub use compare::hash_value;
@@ -20,7 +22,7 @@ pub(crate) use compare::{GroupKey, order_values};
 pub use datetime::DateTime;
 pub(crate) use datetime::{Zone, create_range_error, parse_instant};
 pub use duration::Duration;
-pub(crate) use entity::{CompactId, EntityId, EntityRow};
+pub(crate) use entity::{CompactId, EntityId, EntityRow, RereadRow};
 pub use entity::{Entity, Path};
 
 use crate::error::{QueryError, Reason, Result};
@@ -113,6 +115,21 @@ pub(crate) fn check_value_size(byte_count: usize) -> Result<()> {
         return Reason::LimitExceeded.fail(format!("a string, list or map exceeds {limit} MiB"));
     }
     Ok(())
+}
+
+/// Fails if the value for `json` would be too large, before any of it is allocated.
+pub(crate) fn check_json_size(json: &Json) -> Result<()> {
+    fn count_min_bytes(json: &Json) -> usize {
+        VALUE_BYTES
+            + match json {
+                Json::Array(elements) => elements.iter().map(count_min_bytes).sum(),
+                Json::Object(fields) => {
+                    MAP_NODE_BYTES + fields.values().map(count_min_bytes).sum::<usize>()
+                }
+                _ => 0,
+            }
+    }
+    check_value_size(count_min_bytes(json))
 }
 
 impl Value {

@@ -154,3 +154,22 @@ async fn errors_name_their_reason_and_position() {
         "the variable `x` is not defined (line 1, column 12)\nRETURN 1 + x\n           ^"
     );
 }
+
+#[tokio::test]
+async fn a_percentile_is_between_its_inputs() {
+    let mut session = Session::create("").await;
+    for (list, expected) in [
+        ("[-1e308, 1e308]", json!(0.0)),
+        ("[-Infinity, 1.0]", json!("-Infinity")),
+        ("[1.0, Infinity]", json!("Infinity")),
+    ] {
+        let query = format!("UNWIND {list} AS x RETURN percentileCont(x, 0.5)");
+        assert_eq!(session.get_rows(&query).await, json!([[expected]]), "{list}");
+    }
+}
+
+#[tokio::test]
+async fn a_regular_expression_can_end_in_a_comment() {
+    let query = "RETURN 'ab' =~ '(?x)a b #c', 'abc' =~ '(?x)a b #c', 'a #' =~ 'a #'";
+    assert_eq!(Session::create("").await.get_rows(query).await, json!([[true, false, true]]));
+}

@@ -4,13 +4,17 @@
 
 mod batches;
 mod comparisons;
+mod deletions;
 mod expressions;
+mod forms;
 mod harness;
 mod joins;
 mod limits;
 mod plans;
 mod reference;
+mod refusals;
 mod schema;
+mod shortest_paths;
 mod subqueries;
 mod syntax;
 mod temporal;

@@ -168,3 +168,27 @@ async fn differences_and_texts_of_random_instants_invert() {
         assert_eq!(rows, [[true; 5]], "{start} {end}");
     }
 }
+
+#[tokio::test]
+async fn truncation_and_differences_respect_changes_of_the_offset() {
+    let mut session = Session::create("").await;
+    for (expression, expected) in [
+        ("datetime.truncate('day', '2024-10-27T12:00[Atlantic/Azores]')", "2024-10-27T00:00:00Z"),
+        (
+            "datetime.truncate('month', '2020-11-15T12:00[America/Havana]')",
+            "2020-11-01T00:00:00-04:00",
+        ),
+        (
+            "datetime.truncate('hour', '2025-10-26T02:10+01:00[Europe/Rome]')",
+            "2025-10-26T02:00:00+01:00",
+        ),
+        (
+            "datetime.truncate('hour', '2024-09-29T03:50[Pacific/Chatham]')",
+            "2024-09-29T03:45:00+13:45",
+        ),
+        ("duration.inDays('2025-06-01', datetime('2025-06-03T08:00[Asia/Tokyo]'))", "P2D"),
+    ] {
+        let rows = session.get_rows(&format!("RETURN {expression}")).await;
+        assert_eq!(rows, serde_json::json!([[expected]]), "{expression}");
+    }
+}

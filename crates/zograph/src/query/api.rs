@@ -1,19 +1,13 @@
 //! The request and the response of a query.
 
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value as Json};
 use smart_default::SmartDefault;
 use utoipa::ToSchema;
 
 use super::Parameter;
+use super::json::{deserialize_column_types, deserialize_parameters, deserialize_rows};
 use crate::{Metadata, RowCounts, get_main_branch};
-
-/// Reads null as no parameters, as for every other optional field of a query.
-pub(crate) fn deserialize_parameters<'de, D: Deserializer<'de>>(
-    deserializer: D,
-) -> Result<Map<String, Json>, D::Error> {
-    Option::deserialize(deserializer).map(Option::unwrap_or_default)
-}
 
 /// One statement. A read runs on one snapshot; a write is one serializable commit.
 #[derive(Clone, Debug, SmartDefault, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -92,10 +86,12 @@ pub struct QueryResponse {
     /// The column names.
     pub columns: Vec<String>,
     /// One array per row, with one value per column.
+    #[serde(deserialize_with = "deserialize_rows")]
     pub rows: Vec<Vec<Json>>,
     /// With `typed_results`: for each column, the types of the list of its values, in the form of
     /// `parameter_types`.
     #[serde(skip_serializing_if = "Option::is_none")]
+    #[serde(default, deserialize_with = "deserialize_column_types")]
     pub column_types: Option<Vec<Json>>,
     /// Writes only: the given or generated write ID.
     #[serde(skip_serializing_if = "Option::is_none")]

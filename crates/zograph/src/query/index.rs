@@ -242,15 +242,25 @@ async fn write_run(job: &Job, mut changes: Vec<EntryChange>) -> Result<Option<Ru
     Ok(encoding.await?.finish().await?)
 }
 
-/// Builds and publishes an index.
+/// Builds and publishes the index of the statement whose payload is `statement_payload`.
 pub(super) async fn run_index_job(
     job: &WriteJob,
     definition: IndexDefinition,
     expected_version: Option<u64>,
     options: WriteOptions,
+    statement_payload: Bytes,
 ) -> Result<(WriteResponse, Bytes)> {
     let mut transaction = Transaction::read_only(job.base().clone());
     let mut graph = Graph::open(&mut transaction).await?;
+    if definition.is_present(graph.schema())? {
+        // Another statement has published it since the first try.
+        match job.publish_write(&options, statement_payload).await.map_err(Error::from) {
+            Err(error) if error.needs_new_plan() => {
+                return Err(create_conflict_error(&definition, "has lost that index again"));
+            }
+            outcome => return outcome,
+        }
+    }
     graph.add_index(&definition.table, &definition.name, &definition.columns)?;
     let table = TableSchema::clone(graph.schema().get_table(&definition.table)?);
     let mut index = BuiltIndex {

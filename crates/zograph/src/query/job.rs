@@ -85,7 +85,7 @@ impl Database {
         let run = async move {
             let outcome = match kind {
                 JobKind::Index(definition, expected_version) => {
-                    run_index_job(&job, definition, expected_version, options).await
+                    run_index_job(&job, definition, expected_version, options, payload).await
                 }
                 JobKind::Update => run_update_job(&job, options, payload, &node).await,
             };

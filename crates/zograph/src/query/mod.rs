@@ -7,14 +7,15 @@
 mod api;
 mod index;
 mod job;
+mod json;
 mod parameter;
 mod payload;
 mod update;
 
 use std::sync::{Arc, LazyLock};
 
-pub(crate) use api::deserialize_parameters;
 pub use api::{QueryRequest, QueryResponse};
+pub(crate) use json::{check_parameter_bytes, deserialize_parameters, measure_json};
 pub use parameter::Parameter;
 pub(crate) use payload::evaluate;
 use payload::{QueryPayload, encode_statement};
@@ -42,8 +43,10 @@ pub(crate) static ENGINE: LazyLock<Engine> =
 #[derive(Serialize, Deserialize)]
 struct StoredResult(
     Vec<String>,
-    Vec<Vec<Json>>,
-    #[serde(default, skip_serializing_if = "Option::is_none")] Option<Vec<Json>>,
+    #[serde(deserialize_with = "json::deserialize_rows")] Vec<Vec<Json>>,
+    #[serde(deserialize_with = "json::deserialize_column_types")]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    Option<Vec<Json>>,
 );
 
 fn reject_request<T>(message: impl Into<String>) -> Result<T> {

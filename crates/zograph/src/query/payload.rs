@@ -1,17 +1,20 @@
 //! The payload of a statement that writes, and its evaluation on the committer.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value as Json};
 use zograph_commit::{Result, Transaction};
 use zograph_graph::{Graph, check_expected_version};
-use zograph_query::{Limits, Parameters, QueryOutput};
+use zograph_query::{Limits, Parameters, QueryOutput, Statement};
 
+use super::json::decode_parameters;
 use super::update::PreparedUpdate;
 use super::{ENGINE, StoredResult, convert_output, index, reject_request};
-use crate::CommitKind;
 use crate::history::CommitDetails;
 use crate::payload::{PayloadKind, decode_payload};
+use crate::{CommitKind, Runtime};
 
 /// Stored digests depend on the order of the variants and fields.
 #[derive(Serialize, Deserialize)]
@@ -42,11 +45,6 @@ fn encode_map(map: Map<String, Json>) -> String {
     json.to_string()
 }
 
-fn decode_map(json: &str) -> Result<Map<String, Json>> {
-    serde_json::from_str(json)
-        .or_else(|error| reject_request(format!("invalid parameters: {error}")))
-}
-
 pub(super) fn encode_result(result: &StoredResult) -> Result<Bytes> {
     serde_json::to_vec(result)
         .map(Bytes::from)
@@ -73,43 +71,70 @@ pub(super) fn encode_statement(
     })
 }
 
-/// A decoded statement.
-pub(super) struct StatementRequest {
-    pub(super) text: String,
-    parameters: Map<String, Json>,
-    parameter_types: Option<Map<String, Json>>,
+/// A statement whose parameters are still JSON text, which takes up to a hundredth of their memory.
+pub(super) struct StatementRequest<'a> {
+    text: &'a str,
+    parameters_json: &'a str,
+    types_json: &'a str,
     pub(super) typed_results: bool,
     pub(super) expected_version: Option<u64>,
 }
 
-impl StatementRequest {
+/// A parsed statement, with the parameters that it uses.
+pub(super) struct BoundStatement<R> {
+    pub(super) statement: Arc<Statement>,
+    parameters: Map<String, Json>,
+    parameter_types: Map<String, Json>,
+    _reservations: Vec<R>,
+}
+
+impl<R> BoundStatement<R> {
     pub(super) fn get_parameters(&self) -> Parameters<'_> {
-        Parameters { values: &self.parameters, types: self.parameter_types.as_ref() }
+        Parameters { values: &self.parameters, types: Some(&self.parameter_types) }
+    }
+}
+
+impl StatementRequest<'_> {
+    /// Parses the statement, and decodes its parameters for a run within `limits`. Each call of
+    /// `reserve_bytes` returns the reservation of a part of them.
+    pub(super) async fn bind_parameters<R>(
+        &self,
+        runtime: &Runtime,
+        limits: Limits,
+        reserve_bytes: impl Fn(usize) -> Result<R>,
+    ) -> Result<BoundStatement<R>> {
+        let (statement, mut reservations) = (ENGINE.prepare(self.text, runtime).await?, Vec::new());
+        let is_used = |name: &str| ENGINE.may_use_parameter(&statement, name);
+        let mut reserve = |byte_count| reserve_bytes(byte_count).map(|it| reservations.push(it));
+        let parameters = decode_parameters(self.parameters_json, &is_used, limits, &mut reserve)?;
+        let parameter_types = decode_parameters(self.types_json, &is_used, limits, &mut reserve)?;
+        Ok(BoundStatement { statement, parameters, parameter_types, _reservations: reservations })
     }
 
     async fn execute_statement(&self, graph: &mut Graph<'_>) -> Result<QueryOutput> {
         let transaction = graph.transaction();
         check_expected_version(self.expected_version, transaction)?;
-        let runtime = transaction.snapshot().tables().store().runtime();
-        let (statement, seed) =
-            (ENGINE.prepare(&self.text, runtime).await?, transaction.get_seed());
-        ENGINE.execute(&statement, self.get_parameters(), graph, Limits::WRITE, seed).await
+        let (runtime, seed) =
+            (transaction.snapshot().tables().store().runtime(), transaction.get_seed());
+        let bound =
+            self.bind_parameters(runtime, Limits::WRITE, |it| transaction.hold_memory(it)).await?;
+        ENGINE.execute(&bound.statement, bound.get_parameters(), graph, Limits::WRITE, seed).await
     }
 }
 
 /// Decodes the result of [`encode_statement`], given without its first byte.
-pub(super) fn decode_statement(payload: &[u8]) -> Result<StatementRequest> {
+pub(super) fn decode_statement(payload: &[u8]) -> Result<StatementRequest<'_>> {
     let (statement, types_json, typed_results) = match decode_payload(payload)? {
-        QueryPayload::Statement(statement) => (statement, None, false),
+        QueryPayload::Statement(statement) => (statement, "{}", false),
         QueryPayload::TypedStatement { statement, types_json, typed_results } => {
-            (statement, Some(types_json), typed_results)
+            (statement, types_json, typed_results)
         }
         _ => return reject_request("the payload is not a statement"),
     };
     Ok(StatementRequest {
-        text: statement.text.to_owned(),
-        parameters: decode_map(statement.parameters_json)?,
-        parameter_types: types_json.map(decode_map).transpose()?,
+        text: statement.text,
+        parameters_json: statement.parameters_json,
+        types_json,
         typed_results,
         expected_version: statement.expected_version,
     })

@@ -97,12 +97,13 @@ impl PreparedUpdate {
         let (schema, start_time_ms) = (Arc::clone(graph.schema()), runtime.read_wall_clock_ms());
         let limits = Limits { result_bytes: Limits::WRITE.result_bytes, ..Limits::READ };
         let environment = Environment { limits, seed: runtime.generate_u64(), start_time_ms };
-        let parsed = ENGINE.prepare(&request.text, runtime).await?;
+        let reserve_bytes = |it| Ok(tables.memory().try_reserve(MemoryClass::Job, it)?);
+        let bound = request.bind_parameters(runtime, limits, reserve_bytes).await?;
         let report_progress = |row_count| job.set_progress("writing", row_count, None);
-        let parameters = request.get_parameters();
+        let parameters = bound.get_parameters();
         let (output, row_local_table) = ENGINE
             .execute_as_job(
-                &parsed,
+                &bound.statement,
                 parameters,
                 &mut graph,
                 &mut spill,
@@ -284,14 +285,16 @@ impl PreparedUpdate {
             write_row(table, &mut scratch, key, None, value.clone())?;
         }
         let request = decode_statement(&self.statement)?;
-        let statement =
-            ENGINE.prepare(&request.text, scratch.snapshot().tables().store().runtime()).await?;
+        let runtime = transaction.snapshot().tables().store().runtime();
+        let bound = request
+            .bind_parameters(runtime, Limits::READ, |it| transaction.hold_memory(it))
+            .await?;
         let (seed, start_time_ms) = (transaction.get_seed(), self.start_time_ms);
         let environment = Environment { limits: Limits::WRITE, seed, start_time_ms };
         let mut scratch_graph = Graph::open(&mut scratch).await?;
         let execution = ENGINE.execute_in(
-            &statement,
-            request.get_parameters(),
+            &bound.statement,
+            bound.get_parameters(),
             &mut scratch_graph,
             environment,
         );

@@ -9,18 +9,21 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::Shared;
 use serde::{Deserialize, Serialize};
-use serde_json::Value as Json;
+use serde_json::{Map, Value as Json};
 use tokio::sync::mpsc;
 use xxhash_rust::xxh3::Xxh3;
 use zograph_commit::{Branch, Error, ErrorCode, Result, Snapshot, Transaction};
 use zograph_graph::Graph;
 use zograph_query::{Limits, Parameters, ResultType, RowBatch, Statement, Value, hash_value};
 use zograph_store::Task;
+use zograph_table::{MemoryBudget, MemoryClass, Reservation};
 
 use super::QueryStreamRequest;
 use crate::Database;
 use crate::cursor::{CursorScope, decode_cursor, encode_cursor};
-use crate::query::{ENGINE, MAX_INLINE_RESULT_ROWS, check_parameter_types};
+use crate::query::{
+    ENGINE, MAX_INLINE_RESULT_ROWS, check_parameter_bytes, check_parameter_types, measure_json,
+};
 
 /// The rows of a result that have been delivered.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,22 +82,46 @@ impl Run {
     }
 }
 
+/// The parameters that a query uses. They outlive the memory reservation of its request.
+struct HeldParameters {
+    values: Map<String, Json>,
+    types: Map<String, Json>,
+    _reservation: Reservation,
+}
+
+impl HeldParameters {
+    fn copy_from(
+        request: &QueryStreamRequest,
+        statement: &Statement,
+        memory: &MemoryBudget,
+    ) -> Result<Self> {
+        let is_used = |(name, _): &(&String, &Json)| ENGINE.may_use_parameter(statement, name);
+        let maps = [&request.parameters, &request.parameter_types];
+        let [value_bytes, type_bytes] =
+            maps.map(|map| map.iter().filter(is_used).map(|(_, it)| measure_json(it)).sum());
+        check_parameter_bytes(value_bytes, Limits::READ)?;
+        let _reservation = memory.try_reserve(MemoryClass::Request, value_bytes + type_bytes)?;
+        let copy_entry = |(name, value): (&String, &Json)| (name.clone(), value.clone());
+        let [values, types] = maps.map(|map| map.iter().filter(is_used).map(copy_entry).collect());
+        Ok(Self { values, types, _reservation })
+    }
+}
+
 struct Source {
     branch: Branch,
     statement: Arc<Statement>,
-    request: Arc<QueryStreamRequest>,
+    parameters: Arc<HeldParameters>,
 }
 
 impl Source {
     fn start_run(&self, snapshot: Snapshot) -> Run {
         let (version, runtime) = (snapshot.version(), snapshot.tables().store().runtime().clone());
-        let (statement, request) = (Arc::clone(&self.statement), Arc::clone(&self.request));
+        let (statement, held) = (Arc::clone(&self.statement), Arc::clone(&self.parameters));
         let ((sender, batches), seed) = (mpsc::channel(1), runtime.generate_u64());
         let task = runtime.spawn(async move {
             let mut transaction = Transaction::read_only(snapshot);
             let mut graph = Graph::open(&mut transaction).await?;
-            let parameters =
-                Parameters { values: &request.parameters, types: Some(&request.parameter_types) };
+            let parameters = Parameters { values: &held.values, types: Some(&held.types) };
             ENGINE.stream_rows(&statement, parameters, &mut graph, Limits::READ, seed, sender).await
         });
         Run { version, batches, task: task.shared(), row_count: 0, hasher: Box::default() }
@@ -262,8 +289,9 @@ impl Database {
             None => self.select_version(branch, request.version, tag, time, None).await?,
         };
         let delivered = position.map(|(_, prefix)| prefix).unwrap_or_default();
-        let source =
-            Source { branch: self.get_branch(branch)?, statement, request: request.clone().into() };
+        let parameters =
+            HeldParameters::copy_from(request, &statement, self.node().tables().memory())?.into();
+        let source = Source { branch: self.get_branch(branch)?, statement, parameters };
         let (run, batch) = source.open_run(version, delivered).await?;
         let (database, columns, pending) = (self.clone(), Arc::clone(&batch.columns), Some(batch));
         Ok(QueryStream { database, source, scope, columns, run, pending, delivered, ending: None })

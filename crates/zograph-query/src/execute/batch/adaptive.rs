@@ -2,7 +2,8 @@
 //!
 //! A query starts one row at a time, which is fastest for the few rows that most read. Once it
 //! has done as much work as its arrays cost to build, it starts again in batches, and skips the rows
-//! that it has returned. The work of earlier queries on the same rows counts too.
+//! that it has returned, if their digest is the same. The work of earlier queries on the same rows
+//! counts too.
 
 use std::future::poll_fn;
 use std::sync::Arc;
@@ -12,8 +13,9 @@ use async_fn_stream::{TryStreamEmitter, try_fn_stream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use tokio::time::Instant;
-use zograph_commit::ErrorCode;
+use zograph_commit::{Error, ErrorCode};
 
+use super::prefix::{Prefix, Replay};
 use super::run::Run;
 use crate::columnar::{Loader, estimate_row_count};
 use crate::error::{QueryError, Result};
@@ -74,7 +76,9 @@ struct AdaptiveRun<'a> {
     branch_index: usize,
     output: TryStreamEmitter<Row, QueryError>,
     /// The rows that have been returned, in any form.
-    row_count: usize,
+    returned: Prefix,
+    /// The error that has ended the batches, if one has.
+    batch_error: Option<QueryError>,
 }
 
 impl<'a> Execution<'a> {
@@ -85,8 +89,14 @@ impl<'a> Execution<'a> {
         branch_index: usize,
     ) -> Rows<'a> {
         try_fn_stream(move |output| async move {
-            let mut run =
-                AdaptiveRun { execution: self, context, branch_index, output, row_count: 0 };
+            let mut run = AdaptiveRun {
+                execution: self,
+                context,
+                branch_index,
+                output,
+                returned: Prefix::default(),
+                batch_error: None,
+            };
             let candidate = match context.mode {
                 ExecutionMode::Batches(_) => run.create_candidate(),
                 _ if run.aggregates_index_range() && Box::pin(run.is_range_wide()).await => {
@@ -235,18 +245,25 @@ impl<'a> AdaptiveRun<'a> {
         if self.estimate_scan_work() >= cost { 0 } else { cost }
     }
 
-    /// Passes `row` on, unless it is one of the first `row_count`. `index` counts the rows of a form.
-    async fn emit_row(&mut self, row: Row, index: &mut usize) {
-        *index += 1;
-        if *index > self.row_count {
-            self.row_count = *index;
+    /// Passes `row` on, unless it has been returned. Returns false if `replay` has diverged.
+    async fn emit_row(&mut self, row: Row, replay: &mut Replay) -> bool {
+        let outputs = &self.execution.plan.query.branches[self.branch_index].outputs;
+        if replay.add_row(outputs.iter().map(|&slot| &row[slot])) {
+            self.returned = replay.get_prefix();
             self.output.emit(row).await;
         }
+        !replay.has_diverged()
+    }
+
+    /// Returns the error for single rows that cannot continue the rows that batches have returned.
+    fn take_batch_error(&mut self) -> QueryError {
+        let message = "the query has returned its rows in another order after a change of its form";
+        self.batch_error.take().unwrap_or_else(|| Error::new(ErrorCode::Internal, message).into())
     }
 
     /// Runs the plan to its end or, if it `can_change`, until it returns a program that is better.
     async fn run_rows(&mut self, can_change: bool) -> Result<Option<Box<Candidate>>> {
-        let (execution, mut index) = (self.execution, 0);
+        let (execution, mut replay) = (self.execution, Replay::new(self.returned));
         let outer = execution.create_row();
         let mut rows =
             execution.build_outermost_pipeline(self.get_operators(), vec![outer.clone()], &outer);
@@ -277,7 +294,10 @@ impl<'a> AdaptiveRun<'a> {
                 poll => poll.map(Some),
             });
             match poll_row.await {
-                Some(Some(Ok(row))) => self.emit_row(row, &mut index).await,
+                Some(Some(Ok(row))) => match self.emit_row(row, &mut replay).await {
+                    true => {}
+                    false => break,
+                },
                 // Arrays hold many more rows in the same memory.
                 Some(Some(Err(error)))
                     if error.get_code() == ErrorCode::LimitExceeded && candidate.is_some() =>
@@ -288,6 +308,9 @@ impl<'a> AdaptiveRun<'a> {
                 Some(None) => break,
                 None => {}
             }
+        }
+        if !replay.has_caught_up() {
+            return Err(self.take_batch_error());
         }
         if let Some(candidate) = candidate {
             candidate.loader.record_work(&candidate.program.requirements, get_work(large_since));
@@ -321,12 +344,16 @@ impl<'a> AdaptiveRun<'a> {
     async fn run_batches(&mut self, candidate: Candidate) -> Result<bool> {
         let mut has_exact_errors = false;
         match self.try_batches(candidate, &mut has_exact_errors).await {
-            Err(error) => match error.get_code() {
-                ErrorCode::InvalidRequest if !has_exact_errors => Ok(false),
-                // One row at a time can need less memory.
-                ErrorCode::LimitExceeded | ErrorCode::Throttled => Ok(false),
-                _ => Err(error),
-            },
+            Err(error) => {
+                match error.get_code() {
+                    ErrorCode::InvalidRequest if !has_exact_errors => {}
+                    // One row at a time can need less memory.
+                    ErrorCode::LimitExceeded | ErrorCode::Throttled => {}
+                    _ => return Err(error),
+                }
+                self.batch_error = Some(error);
+                Ok(false)
+            }
             is_complete => is_complete,
         }
     }
@@ -360,17 +387,19 @@ impl<'a> AdaptiveRun<'a> {
         let mut chunks = loader
             .get_workers()
             .spawn_stream(2, |sender| Arc::clone(&run).send_rows(graph, sender));
-        let mut index = 0;
+        let mut replay = Replay::new(self.returned);
         while let Some((rows, _reservation)) = chunks.try_next().await? {
             for row in rows {
                 self.execution.state.scheduler.add_work_and_yield(1).await;
-                self.emit_row(row, &mut index).await;
+                if !self.emit_row(row, &mut replay).await {
+                    return Ok(false);
+                }
             }
         }
         self.context
             .profiles
             .lock()
             .extend(run.profiles.as_ref().map(|it| (Arc::clone(&run.program), it.lock().clone())));
-        Ok(true)
+        Ok(replay.has_caught_up())
     }
 }

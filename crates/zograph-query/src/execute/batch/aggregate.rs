@@ -178,7 +178,7 @@ impl<'a> BatchExecution<'a> {
             let (mut partitions, mut hasher) =
                 (vec![Partition::default()], KeyHasher::new(&aggregation.keys));
             while let Some(partition) = partitions.pop() {
-                let select = |batch: Batch| hasher.select_rows(batch, partition);
+                let select = |batch: Batch| hasher.select_rows(batch, self.graph, partition);
                 let (batches, mut group_count) = (input().map_ok(select).boxed(), 0);
                 let (groups, _reservation) =
                     match self.compute_groups(batches, aggregation, &mut group_count).await {

@@ -11,6 +11,7 @@ mod kernels;
 mod nested;
 mod parallel;
 mod partition;
+mod prefix;
 mod rows;
 mod run;
 mod scan;

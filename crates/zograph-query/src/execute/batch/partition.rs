@@ -1,12 +1,13 @@
 //! Divides the groups of an aggregation by the hashes of their keys.
 
 use std::hash::{BuildHasher, Hasher};
+use std::sync::Arc;
 
 use foldhash::quality::RandomState;
 
 use super::Batch;
 use super::kernels::list_rows;
-use crate::columnar::{Codebook, Vector};
+use crate::columnar::{Codebook, ColumnarGraph, Vector};
 use crate::plan::Slot;
 use crate::value::hash_value;
 
@@ -43,13 +44,21 @@ struct Key {
 pub(super) struct KeyHasher(Vec<Key>);
 
 impl Key {
-    fn add_hashes(&mut self, vector: &Vector, sums: &mut [u8]) {
+    fn add_hashes(&mut self, vector: &Vector, graph: &Arc<ColumnarGraph>, sums: &mut [u8]) {
         let Self { hasher, texts, .. } = self;
         let compute_hash = |row: usize| {
             let mut hasher = hasher.build_hasher();
             match vector {
                 Vector::Coded(Codebook::Entities(_), ids) => hasher.write_u32(ids[row]),
-                other => hash_value(&other.get_value(row), &mut hasher),
+                other => {
+                    // Another batch can have the same entity as an ID.
+                    let value = other.get_value(row);
+                    let entity = value.as_entity().filter(|it| graph.has_keys(it.table.position));
+                    match entity.map(|entity| graph.find_id(entity)) {
+                        Some(id) => hasher.write_u32(id),
+                        None => hash_value(&value, &mut hasher),
+                    }
+                }
             }
             hasher.finish() as u8 | KNOWN_BIT
         };
@@ -86,13 +95,16 @@ impl KeyHasher {
     pub(super) fn select_rows(
         &mut self,
         batch: Batch,
+        graph: &Arc<ColumnarGraph>,
         Partition { bit_count, suffix }: Partition,
     ) -> Batch {
         if bit_count == 0 {
             return batch;
         }
         let mut hashes = vec![0; batch.length];
-        self.0.iter_mut().for_each(|key| key.add_hashes(batch.get_vector(key.slot), &mut hashes));
+        self.0
+            .iter_mut()
+            .for_each(|key| key.add_hashes(batch.get_vector(key.slot), graph, &mut hashes));
         let slots: Vec<_> = batch.vectors.iter().map(|(slot, _)| *slot).collect();
         batch.filter_rows(&list_rows(&hashes, |hash| hash % (1 << bit_count) == suffix), &slots)
     }

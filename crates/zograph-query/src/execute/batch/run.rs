@@ -58,7 +58,7 @@ impl Worker {
             run: Arc::clone(run),
             state: run.state.fork(),
             transaction: Transaction::read_only(run.loader.snapshot.clone()),
-            changes: Changes::new(),
+            changes: Changes::default(),
             profiler: run.profiles.as_ref().map(|_| Profiler::new(run.program.operator_count)),
         }
     }
@@ -72,6 +72,7 @@ impl Worker {
             changes,
             row_counts: &run.row_counts,
             demand: usize::MAX,
+            is_prefetch: false,
         };
         BatchExecution { execution, run, graph, satisfied: &[], profiler: profiler.as_ref() }
     }

@@ -19,6 +19,8 @@ use crate::value::Value;
 /// The edges that are followed between two checks of the time slice and the memory.
 const EDGES_PER_STEP: usize = 8_192;
 const PREFETCHED_PATH_COUNT: usize = 32;
+/// In `EXISTS`, the paths of one input row after which its first matches are tested.
+const FIRST_TESTED_PATH_COUNT: usize = 8;
 
 /// A path from the origin.
 #[derive(Clone, Copy)]
@@ -280,9 +282,11 @@ impl<'a> BatchExecution<'a> {
                     searcher.target = targets.as_ref().map(|ids| ids[row as usize]);
                     searcher.excluded = excluded.iter().map(|ids| ids[row as usize]).collect();
                     searcher.start_search(origin);
+                    let is_in_exists = !self.satisfied.is_empty();
+                    let mut demand = if is_in_exists { FIRST_TESTED_PATH_COUNT } else { max_count };
                     while is_open(row) && !(searcher.found.is_empty() && searcher.is_finished()) {
                         let mut edge_count = 0;
-                        while searcher.found.len() < max_count
+                        while searcher.found.len() < demand
                             && edge_count < EDGES_PER_STEP
                             && !searcher.is_finished()
                         {
@@ -313,6 +317,13 @@ impl<'a> BatchExecution<'a> {
                             }
                         }
                         searcher.found.clear();
+                        if is_in_exists && !searcher.is_finished() && !results.lengths.is_empty() {
+                            output
+                                .emit(self.take_results(&mut results, &batch, search, live))
+                                .await;
+                            list_reservation.resize(0)?;
+                            demand = max_count.min(2 * demand);
+                        }
                         state.scheduler.add_work_and_yield(edge_count / 16).await;
                     }
                     searcher.found.clear();

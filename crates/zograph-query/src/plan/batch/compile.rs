@@ -17,6 +17,9 @@ use crate::types::Type;
 /// Each conjunct and each projected value is an operator, and their streams nest. A larger query
 /// keeps its form, which has no limit on those.
 const MAX_OPERATOR_COUNT: usize = 400;
+/// Both alternatives of a choice compile the subqueries that they share, which doubles the work at
+/// each level of nesting. Past this many operators, the one being compiled keeps its form.
+const MAX_COMPILED_OPERATOR_COUNT: usize = 2 * MAX_OPERATOR_COUNT;
 
 /// What is known about the variables at one point of a program.
 #[derive(Clone, Default)]
@@ -43,6 +46,8 @@ pub(super) struct Compiler<'a> {
     pub(super) builds: Vec<Build>,
     pub(super) sampled_filters: Vec<(Slot, TableSet, VectorExpression)>,
     pub(super) operator_count: usize,
+    /// The operators compiled for the branch, without those of attempts that have failed.
+    compiled_count: usize,
     pub(super) is_reordered: bool,
     /// The operators that are being optimized are an alternative, and so cannot be serial.
     pub(super) is_in_choice: bool,
@@ -70,6 +75,7 @@ pub(crate) fn compile_program(
         builds: Vec::new(),
         sampled_filters: Vec::new(),
         operator_count: 0,
+        compiled_count: 0,
         is_reordered: false,
         is_in_choice: false,
         has_exact_errors: true,
@@ -137,12 +143,12 @@ impl Compiler<'_> {
     ) -> Option<BatchOperators> {
         let mut steps = Vec::new();
         for (index, operator) in operators.iter().enumerate() {
-            let (scope, step_count, build_count) =
-                (self.scope.clone(), steps.len(), self.builds.len());
+            let (scope, step_count, build_count, compiled_count) =
+                (self.scope.clone(), steps.len(), self.builds.len(), self.compiled_count);
             if index < row_operator_count
                 || self.compile_serial(operators, index, &mut steps).is_none()
             {
-                self.scope = scope;
+                (self.scope, self.compiled_count) = (scope, compiled_count);
                 steps.truncate(step_count);
                 self.builds.truncate(build_count);
                 self.add_row_operator(operator, index, &mut steps)?;
@@ -235,6 +241,10 @@ impl Compiler<'_> {
     }
 
     fn compile_operator(&mut self, operator: &Operator, steps: &mut BatchOperators) -> Option<()> {
+        self.compiled_count += 1;
+        if self.compiled_count > MAX_COMPILED_OPERATOR_COUNT {
+            return None;
+        }
         let span = operator.span;
         let step = match &operator.step {
             Step::Scan { slot, accesses, .. } => self.compile_scan(*slot, accesses)?,

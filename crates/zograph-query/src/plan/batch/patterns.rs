@@ -134,6 +134,8 @@ impl Compiler<'_> {
         if !hop.is_target_bound {
             self.declare_entity(hop.target, self.list_neighbors(hop));
         }
+        // The expansion follows every edge, so later filters get rows outside the key ranges.
+        self.has_exact_errors &= hop.accesses.iter().all(KeyAccess::is_full_scan);
         let Some(access) = hop.accesses.first() else { return Some(()) };
         let tables = &self.plan.catalog.tables;
         let target_key =

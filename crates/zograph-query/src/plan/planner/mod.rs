@@ -13,12 +13,11 @@ use crate::catalog::Catalog;
 use crate::parse::ast::Span;
 use crate::types::Type;
 
-/// Plans `pattern`. `has_dangling_edges` says that earlier writes of the query may have left some.
+/// Returns the operators that match `pattern`.
 pub(crate) fn plan_pattern(
     pattern: &Pattern,
     catalog: &Catalog,
     allocator: &mut Allocator,
-    has_dangling_edges: bool,
 ) -> Vec<Operator> {
     let nodes = pattern.nodes.iter().filter(|node| !node.is_bound).map(|node| node.slot);
     let links = pattern.links.iter().filter(|link| !link.is_bound).map(|link| link.slot);
@@ -29,7 +28,6 @@ pub(crate) fn plan_pattern(
         planned_links: Vec::new(),
         predicates: pattern.predicates.iter().cloned().map(Some).collect(),
         has_choice: false,
-        has_dangling_edges,
     };
     planner.plan_remainder(allocator, Vec::new())
 }
@@ -44,7 +42,6 @@ struct Planner<'a> {
     predicates: Vec<Option<Expression>>,
     /// Each choice doubles the plan, so a pattern gets one.
     has_choice: bool,
-    has_dangling_edges: bool,
 }
 
 enum Action {
@@ -200,6 +197,32 @@ impl Planner<'_> {
             .filter(|(position, _)| !self.planned_links.contains(position))
     }
 
+    /// Returns whether `slot` holds the relationships or the path of the shortest path `link`.
+    fn is_part_of_search(&self, link: &Link, slot: Slot) -> bool {
+        let mut paths = self.pattern.paths.iter();
+        slot == link.slot || paths.any(|it| it.slot == slot && it.elements.contains(&link.slot))
+    }
+
+    /// Returns whether `predicate` reads the shortest path `link`, and none that is written later.
+    fn constrains_search(&self, predicate: &Expression, link: &Link) -> bool {
+        let searches = self.pattern.links.iter().filter(|it| it.shortest.is_some());
+        let mut searches =
+            searches.filter(|it| predicate.reads_slot(|slot| self.is_part_of_search(it, slot)));
+        searches.next_back().is_some_and(|last| last.slot == link.slot)
+    }
+
+    /// Returns whether the search for the shortest path at `position` can evaluate its predicates.
+    fn can_start_search(&self, position: usize) -> bool {
+        let link = &self.pattern.links[position];
+        let is_missing = |slot| {
+            !self.is_bound(slot)
+                && !self.is_part_of_search(link, slot)
+                && !self.get_end_slots(link).contains(&slot)
+        };
+        let mut predicates = self.predicates.iter().flatten();
+        !predicates.any(|it| self.constrains_search(it, link) && it.reads_slot(is_missing))
+    }
+
     fn list_candidates(&self) -> Vec<Candidate> {
         let conditions = Conditions::new(&self.predicates, |value| self.is_known(value));
         let create_scan = |slot: Slot, span: Span, tables: &[usize], anchor: usize| {
@@ -234,6 +257,9 @@ impl Planner<'_> {
                         action,
                     });
                 }
+                continue;
+            }
+            if link.shortest.is_some() && !self.can_start_search(position) {
                 continue;
             }
             if link.length.is_none() && is_end_bound == [false; 2] {

@@ -48,15 +48,18 @@ impl Planner<'_> {
             Action::Follow(position, side) => (position, self.plan_link(position, side, allocator)),
         };
         let link = &self.pattern.links[position];
-        // An edge implies its endpoints, so a key that is only expanded needs no lookup.
+        // An edge implies its endpoints, so a key that is only expanded needs no lookup. A choice
+        // counts the rows of its first operator, which must exist in every form of the plan.
+        let follows_counted_operator = self.has_choice && operators.len() == 1;
         if let (
             Step::Expand(hop),
             Some(Operator { step: Step::Scan { slot, checks_existence, .. }, .. }),
         ) = (&step, operators.last_mut())
             && hop.origin == *slot
+            && !follows_counted_operator
             && !hop.accesses.iter().any(|access| access.reads_slot(hop.origin))
         {
-            *checks_existence = self.has_dangling_edges;
+            *checks_existence = false;
         }
         let is_expansion = matches!(step, Step::Expand(_));
         let is_traversal = matches!(step, Step::Traverse(_));
@@ -220,25 +223,8 @@ impl Planner<'_> {
             list.get_slot() == Some(link.slot) || is_path_call(list, "relationships")
         });
         let node_filters = self.take_element_filters(allocator, |list| is_path_call(list, "nodes"));
-        let is_own = |slot| slot == link.slot || Some(slot) == own_path;
-        let path_filters = self.take_predicates(|planner, predicate| {
-            link.shortest.is_some()
-                && predicate.reads_slot(is_own)
-                && !predicate.reads_slot(|slot| {
-                    let is_in_pattern = planner
-                        .pattern
-                        .nodes
-                        .iter()
-                        .any(|node| node.slot == slot && !node.is_bound)
-                        || planner
-                            .pattern
-                            .links
-                            .iter()
-                            .any(|other| other.slot == slot && !other.is_bound)
-                        || planner.pattern.paths.iter().any(|other| other.slot == slot);
-                    is_in_pattern && !is_own(slot) && slot != hop.origin && slot != hop.target
-                })
-        });
+        let path_filters =
+            self.take_predicates(|planner, predicate| planner.constrains_search(predicate, link));
         Traversal {
             hop,
             min_length,

@@ -3,10 +3,12 @@
 mod code_graph;
 mod contention;
 mod indexes;
+mod parameter_memory;
 mod parameters;
 mod queues;
 mod streams;
 mod transactions;
+mod update_jobs;
 mod updates;
 
 use serde_json::{Value as Json, json};

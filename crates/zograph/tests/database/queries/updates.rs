@@ -52,7 +52,7 @@ const OTHER_STATEMENTS: [&str; 14] = [
 ];
 
 /// Returns a database whose jobs store a run for every few rows, and another process.
-async fn create_graph(seed: u64) -> (Harness, Database) {
+pub(super) async fn create_graph(seed: u64) -> (Harness, Database) {
     let cluster = Cluster::new(seed);
     let writer = cluster.open_database().await;
     for statement in split_statements(SCRIPT).0 {
@@ -63,7 +63,7 @@ async fn create_graph(seed: u64) -> (Harness, Database) {
     (Harness { database }, writer)
 }
 
-async fn run_statement(
+pub(super) async fn run_statement(
     database: &Database,
     branch: &str,
     text: &str,
@@ -86,7 +86,7 @@ async fn run_statement(
 }
 
 /// Asserts that `outcome` and its version equal those of an ordinary commit on version `base`.
-async fn compare_with_commit(
+pub(super) async fn compare_with_commit(
     harness: &Harness,
     text: &str,
     base: u64,

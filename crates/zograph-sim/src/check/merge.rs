@@ -6,7 +6,8 @@ use zograph::ErrorCode::{self, Conflict};
 use zograph::branches::OnConflict;
 
 use super::tables::identity::{
-    group_tables, remove_abandoned_tables, remove_replaced_columns, unite_identities,
+    group_tables, list_replaced_rows, remove_abandoned_tables, remove_replaced_columns,
+    unite_identities,
 };
 use super::tables::{ColumnId, Key, Row, TableSchema, TableState, Tables};
 use crate::workload::{ADDED_COLUMN_DEFAULT, Table};
@@ -64,7 +65,9 @@ impl Merged {
             Self { unknown_rows: keys.collect(), ..Self::default() }
         });
         let right = &mut right.clone();
-        remove_replaced_columns([&mut base.tables, right, &mut left.tables]);
+        let mut replaced_values =
+            remove_replaced_columns([&mut base.tables, right, &mut left.tables]);
+        replaced_values.extend(list_replaced_rows([&base.tables, right, &left.tables], sides));
         if base.unknown_rows.is_empty() {
             for table in remove_abandoned_tables(&base.tables, [&mut left.tables, right], sides) {
                 left.ambiguous_rows.retain(|row, _| row.0 != table);
@@ -116,7 +119,53 @@ impl Merged {
             }
             merged.tables.0.insert(table, state);
         }
+        merged.mark_dangling_links([right, &left.tables]);
+        replaced_values
+            .into_iter()
+            .for_each(|(row, column)| merged.mark_replaced_value(row, column));
         merged
+    }
+
+    /// A link of one of `bases` whose account the merge may lack is ambiguous, and so is the account.
+    fn mark_dangling_links(&mut self, bases: [&Tables; 2]) {
+        let find_only_row =
+            |table, key| bases[0].find_row(table, key).xor(bases[1].find_row(table, key));
+        let links = self.tables.get(Table::Link).into_iter().flat_map(|state| state.rows.keys());
+        for link in Vec::from_iter(links.map(|key| (Table::Link, *key))) {
+            for account in [link.1.0, link.1.1].map(|id| (Table::Account, (id, 0))) {
+                let is_missing = self.tables.find_row(account.0, account.1).is_none()
+                    || self.get_ambiguity(account).contains(&None);
+                let is_unknown = [link, account].iter().any(|row| self.unknown_rows.contains(row));
+                if !is_missing || is_unknown || find_only_row(link.0, link.1).is_none() {
+                    continue;
+                }
+                for (table, key) in [link, account] {
+                    if let Some((row, state)) =
+                        find_only_row(table, key).zip(self.tables.0.get_mut(&table))
+                    {
+                        state.rows.entry(key).or_insert_with(|| state.schema.complete_row(row));
+                        self.ambiguous_rows.entry((table, key)).or_default().insert(None);
+                    }
+                }
+            }
+        }
+    }
+
+    /// The value of a replaced `column` is ambiguous. Without one, so is the row of a replaced table.
+    fn mark_replaced_value(&mut self, (table, key): (Table, Key), column: Option<ColumnId>) {
+        let Some(state) = self.tables.0.get_mut(&table) else { return };
+        let columns = state.schema.columns.keys().filter(|id| column.is_none_or(|it| it == **id));
+        let mut ambiguity = Ambiguity::from_iter(columns.copied().map(Some));
+        if !state.rows.contains_key(&key) {
+            if column.is_some() {
+                return;
+            }
+            state.rows.insert(key, state.schema.complete_row(&Row::new()));
+            ambiguity.insert(None);
+        }
+        if !ambiguity.is_empty() {
+            self.ambiguous_rows.entry((table, key)).or_default().extend(ambiguity);
+        }
     }
 
     /// Returns what either resolution of the conflicts keeps, and records the ambiguous drops.

@@ -128,7 +128,9 @@ async fn table_that_one_base_replaced_keeps_its_rows_and_index_once_unified() {
             harness.diff(json!({"from_branch": "changed", "to_branch": "unified"})).await.len(),
             2
         );
-        harness.merge(source, target, "source").await.unwrap();
+        assert_error(harness.merge(source, target, "fail").await, ErrorCode::Conflict, "2 merge");
+        let unified_side = if source == "unified" { "source" } else { "target" };
+        harness.merge(source, target, unified_side).await.unwrap();
         assert_eq!(harness.dump(target, None).await, expected);
         let request = json!({"from_branch": "main", "to_branch": target});
         let diff = harness.database.get_diff(parse(request)).await.unwrap();
@@ -159,7 +161,9 @@ async fn column_that_one_base_replaced_keeps_its_values_once_unified() {
         harness.merge("changed", "unified", "source").await.unwrap();
         harness.merge("main", "unified", "source").await.unwrap();
         harness.merge("main", "changed", "source").await.unwrap();
-        harness.merge(source, target, "fail").await.unwrap();
+        assert_error(harness.merge(source, target, "fail").await, ErrorCode::Conflict, "2 merge");
+        let unified_side = if source == "unified" { "source" } else { "target" };
+        harness.merge(source, target, unified_side).await.unwrap();
         let rows = harness.dump(target, None).await;
         assert_eq!(Json::from_iter(rows.values().map(|row| row["rank"].clone())), json!([1, 2, 3]));
     }

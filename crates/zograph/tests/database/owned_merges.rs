@@ -291,7 +291,10 @@ async fn a_merge_deletes_the_rows_of_an_owner_that_a_side_deleted_without_the_de
         let owner = json!({"table": "File", "column": "path"});
         harness.commit("pr", json!([{"op": "set_owner", "table": "Note", "owner": owner}])).await;
         harness.commit("main", json!([delete_file("a")])).await;
-        harness.merge(source, target, "fail").await.unwrap();
+        let refusal = harness.merge(source, target, "fail").await;
+        assert_error(refusal, ErrorCode::ConstraintViolation, "has no `path` node");
+        let deleting_side = if source == "main" { "source" } else { "target" };
+        harness.merge(source, target, deleting_side).await.unwrap();
         assert_eq!(harness.dump(target, None).await, Rows::new());
     }
 }

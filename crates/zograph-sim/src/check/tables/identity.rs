@@ -2,11 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{ColumnId, NEW_COLUMN, TableState, Tables};
-use crate::workload::Table;
+use super::{ColumnId, Key, NEW_COLUMN, TableState, Tables};
+use crate::workload::{ADDED_COLUMN_DEFAULT, Table};
 
 /// The ID that replaces each listed column ID.
 pub(in crate::check) type Renames = BTreeMap<ColumnId, ColumnId>;
+
+/// A row with a value in a replaced column, or without a column, a row of a replaced table.
+pub(in crate::check) type ReplacedValue = ((Table, Key), Option<ColumnId>);
 
 impl TableState {
     /// Lists `id` and the columns that merges have unified with it.
@@ -130,8 +133,10 @@ pub(in crate::check) fn unite_identities(
 }
 
 /// Removes from two merge bases and their base, which is the first of `sides`, each column that one
-/// of the two has replaced. Only a later merge has given the old and the new column one ID.
-pub(in crate::check) fn remove_replaced_columns(sides: [&mut Tables; 3]) {
+/// of the two has replaced. Only a later merge has given the old and the new column one ID. Returns
+/// the values other than the default that a merge base had in a removed column.
+pub(in crate::check) fn remove_replaced_columns(sides: [&mut Tables; 3]) -> Vec<ReplacedValue> {
+    let mut values = Vec::new();
     for table in Table::ALL {
         let states = sides.each_ref().map(|side| side.get(table).ok());
         let Some(states @ [Some(base), ..]) = group_tables(states, true).pop() else { continue };
@@ -154,9 +159,38 @@ pub(in crate::check) fn remove_replaced_columns(sides: [&mut Tables; 3]) {
             state.schema.columns.remove(&id);
             state.schema.indexes.remove(&id);
             state.base_identities.retain(|pair| pair.0 != id);
-            state.rows.values_mut().for_each(|row| _ = row.remove(&id));
+            for (key, row) in &mut state.rows {
+                if row.remove(&id).is_some_and(|value| index > 0 && value != ADDED_COLUMN_DEFAULT) {
+                    values.push(((table, *key), Some(id)));
+                }
+            }
         }
     }
+    values
+}
+
+/// Lists the rows that one merge base has in a table that the other has replaced, if one of `sides`
+/// has unified the two tables. `states` are the base of the merge bases, and those two.
+pub(in crate::check) fn list_replaced_rows(
+    states: [&Tables; 3],
+    sides: [&Tables; 2],
+) -> Vec<ReplacedValue> {
+    let mut rows = Vec::new();
+    for table in Table::ALL {
+        let [[Some(_), old_right, old_left], [None, new_right, new_left]] =
+            group_tables(states.map(|state| state.get(table).ok()), true)[..]
+        else {
+            continue;
+        };
+        let Some((old, new)) = old_right.or(old_left).zip(new_right.or(new_left)) else { continue };
+        let has_both = |side: &TableState| {
+            [old, new].iter().all(|it| !it.identities.is_disjoint(&side.identities))
+        };
+        if sides.iter().flat_map(|side| side.get(table)).any(has_both) {
+            rows.extend(old.rows.keys().map(|key| ((table, *key), None)));
+        }
+    }
+    rows
 }
 
 /// Two merge bases may each have added a table of one name. Those stay two tables, but the model has

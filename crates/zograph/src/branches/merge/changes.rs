@@ -108,7 +108,7 @@ pub(super) struct TablePlan {
 }
 
 impl TablePlan {
-    fn new(
+    pub(super) fn new(
         mut tables: Sides<Option<Arc<TableSchema>>>,
         result: &Arc<TableSchema>,
         kept_side: KeptSide,
@@ -293,7 +293,16 @@ impl SideChanges<'_> {
 
     /// Returns a superset of the keys at which the kept side differs from the base.
     pub(super) async fn scan_kept_keys(&self, plan: &TablePlan) -> Result<KeyScanner> {
-        Ok(KeyScanner::unite(scan_side(plan, self.kept, self.find_kept_paths().await?)))
+        let mut scanners = scan_side(plan, self.kept, self.find_kept_paths().await?);
+        // A restored column changes rows that no commit has written.
+        scanners.extend(
+            plan.is_rewrite.then(|| KeyScanner::scan_table(self.kept, plan.get_table().id)),
+        );
+        Ok(KeyScanner::unite(scanners))
+    }
+
+    pub(super) fn find_plan(&self, id: TableId) -> Option<&TablePlan> {
+        self.tables.iter().find(|plan| plan.get_table().id == id)
     }
 
     fn includes_deleted_rows(&self, plan: &TablePlan) -> bool {

@@ -179,7 +179,8 @@ impl Conflicts {
             Some(side) => side,
             None => {
                 let conflict = describe();
-                let side = self.policy.select_side(&[(&conflict.table, conflict.key.as_ref())]);
+                let table_rule = self.policy.find_table_rule(&conflict.table);
+                let (side, _) = self.policy.select_rule(self.find_row_rule(&conflict), table_rule);
                 if side == OnConflict::Fail {
                     self.report(|| conflict);
                 }
@@ -188,6 +189,27 @@ impl Conflicts {
         };
         self.resolved_count += u64::from(side != OnConflict::Fail);
         if side == OnConflict::Source { sides.source } else { sides.target }
+    }
+
+    /// Like [`Self::resolve`], for a difference whose merge base is unavailable. Only one side may
+    /// have changed it, so only a resolution with its key selects a side.
+    pub(super) fn resolve_without_base<T>(
+        &mut self,
+        sides: Sides<T>,
+        mut conflict: MergeConflict,
+    ) -> T {
+        if self.find_row_rule(&conflict).is_some_and(|take| take != OnConflict::Fail) {
+            return self.resolve(sides, || conflict);
+        }
+        conflict.message += ", or only one side changed it: its merge base is unavailable, so \
+                             `on_conflict` does not apply; send a resolution with its `key`, or \
+                             make it equal on both branches";
+        self.report(|| conflict);
+        sides.target
+    }
+
+    fn find_row_rule(&self, conflict: &MergeConflict) -> Option<OnConflict> {
+        self.policy.find_row_rule(&conflict.table, conflict.key.as_ref()?)
     }
 
     /// Records a conflict that the policy does not resolve.

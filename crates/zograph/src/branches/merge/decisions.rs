@@ -21,8 +21,11 @@ use crate::branches::{OnConflict, candidates::KeyScanner};
 const ROW_PAGE_KEY_COUNT: usize = 16_384;
 const MAX_PENDING_PAGE_COUNT: usize = 6;
 
+/// A table and a primary key.
+pub(super) type RowId = (TableId, Bytes);
+
 /// The side whose row the result has.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) enum Winner {
     Source,
     Target,
@@ -59,6 +62,11 @@ impl Winners {
 
     pub(super) fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+
+    /// Removes the entries of [`Winner::Neither`].
+    pub(super) fn remove_drops(&mut self) {
+        self.0.values_mut().for_each(|rows| rows.retain(|_, winner| *winner != Winner::Neither));
     }
 
     pub(super) fn list_entries(&self) -> impl Iterator<Item = (TableId, &Bytes, Winner)> {
@@ -111,24 +119,15 @@ impl SideChanges<'_> {
         }
         // The row can have a different owner on each side.
         let state = self.inspect_row(plan, key, change).await?;
-        let winners = state.owners.as_ref().map(find_unit);
-        if [winners.base, winners.source, winners.target] == [None; 3] {
-            return Ok(None);
-        }
-        let sides = [
-            (Winner::Source, state.exists.source, winners.source),
-            (Winner::Target, state.exists.target, winners.target),
-        ];
-        // A row whose unit has won ranks above one whose unit has no conflict.
-        let [source, target] = sides.map(|(side, exists, winner)| match winner {
-            _ if !exists => 0,
-            Some(winner) => 2 * u8::from(winner == side),
-            None => 1,
-        });
-        Ok(match source.cmp(&target) {
-            std::cmp::Ordering::Greater => Some(Winner::Source),
-            std::cmp::Ordering::Less => Some(Winner::Target),
-            std::cmp::Ordering::Equal => (source == 0).then_some(Winner::Neither),
+        let owners = [(Winner::Source, state.owners.source), (Winner::Target, state.owners.target)];
+        let has_won = owners.map(|(side, owner)| Some(find_unit(&owner)? == side));
+        // If one side's version has lost, the row is as on the other side, present or not. So the
+        // decision stays right if a concurrent commit writes the row outside the decided units.
+        Ok(match has_won {
+            [None, None] | [Some(true), Some(true)] => None,
+            [Some(true), _] | [None, Some(false)] => Some(Winner::Source),
+            [_, Some(true)] | [Some(false), None] => Some(Winner::Target),
+            [Some(false), Some(false)] => Some(Winner::Neither),
         })
     }
 

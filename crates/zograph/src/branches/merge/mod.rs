@@ -13,6 +13,7 @@ mod job;
 mod matching;
 mod planning;
 mod policy;
+mod references;
 mod relationship_types;
 mod rows;
 mod run_buffer;

@@ -269,11 +269,11 @@ impl Merge {
         let sides = Sides { base: &states.base, source: &source, target: &target };
         let modified_items = &find_modified_items(&self.database, sides).await?;
         let mut policy = Policy::for_tables(self.on_conflict, &self.resolutions, schemas)?;
-        plan.policy = Arc::new(policy.clone());
+        plan.policy = Arc::new(policy.extend_to_pairs(schemas));
         let conflicts = &mut self.create_conflicts(plan, None);
         let schema = SchemaMerger { schemas, modified_items, conflicts }.merge();
         conflicts.check()?;
-        policy.add_rows(&self.resolutions, &schema)?;
+        policy.add_rows(&self.resolutions, schemas, &schema)?;
         (plan.schema, plan.policy) = (Arc::new(schema), Arc::new(policy));
         plan.outcome.resolved_count = conflicts.resolved_count;
         Ok(())
@@ -290,14 +290,14 @@ async fn decide_conflicts(
 ) -> Result<()> {
     plan.units = side.decide_units(&mut conflicts).await?;
     let unit_count = conflicts.resolved_count;
-    if !(needs_survey || is_dry_run || conflicts.has_unresolved()) {
+    let may_override_rows = unit_count > 0 && plan.policy.has_owned_row_rules();
+    if !(needs_survey || is_dry_run || may_override_rows || conflicts.has_unresolved()) {
         plan.outcome.resolved_count += unit_count;
         return Ok(());
     }
     let survey = side.run_survey(&mut conflicts).await?;
     conflicts.check()?;
-    side.decisions.units.list_entries().for_each(|(table, key, _)| plan.units.insert(table, key));
-    survey.guarded_units.iter().for_each(|(table, key)| plan.units.insert(*table, key));
+    plan.units.extend(survey.guards);
     if is_dry_run {
         plan.outcome.tables.extend(survey.changed_tables);
         plan.outcome.resolved_count += conflicts.resolved_count;

@@ -2,18 +2,24 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zograph_commit::{Error, ErrorCode, Result};
-use zograph_graph::{Record, Schema};
+use zograph_graph::{Record, Schema, TableId};
 
-use super::conflicts::Sides;
+use super::{conflicts::Sides, decisions::Winner};
 use crate::branches::{OnConflict, Resolution};
 
 /// The most `resolutions` of one request.
 const MAX_RESOLUTION_COUNT: usize = 200_000;
 
-/// A table's name, and the key of one of its rows with the columns in key order.
-pub(super) type Subject<'a> = (&'a str, Option<&'a Record>);
+/// What a rule names, in ascending precedence.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum RuleScope {
+    Default,
+    Table,
+    Row,
+}
 
 /// `on_conflict` and `resolutions`.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -22,6 +28,9 @@ pub(super) struct Policy {
     tables: BTreeMap<String, OnConflict>,
     /// By table, and by key in JSON.
     rows: BTreeMap<String, BTreeMap<String, OnConflict>>,
+    /// Those of `rows` that select a side in an owned table, by encoded key. Only planning needs them.
+    #[serde(skip)]
+    owned_rows: BTreeMap<TableId, BTreeMap<Bytes, Winner>>,
 }
 
 fn reject_resolution(index: usize, mut error: Error) -> Error {
@@ -38,6 +47,15 @@ fn add_rule(
         return Err(Error::new(ErrorCode::InvalidRequest, "it contradicts an earlier resolution"));
     }
     Ok(())
+}
+
+/// Lists the tables that both sides have, and that one of them calls `name`.
+fn list_common_tables(schemas: Sides<&Schema>, name: &str) -> Vec<TableId> {
+    let sides = [schemas.source, schemas.target];
+    let mut ids = Vec::from_iter(sides.iter().filter_map(|side| Some(side.find_table(name)?.id)));
+    ids.retain(|id| sides.iter().all(|side| side.find_table_by_id(*id).is_some()));
+    ids.dedup();
+    ids
 }
 
 impl From<OnConflict> for Policy {
@@ -69,21 +87,89 @@ impl Policy {
             });
             result.map_err(|error| reject_resolution(index, error))?;
         }
+        // A renamed table has its rule under both names, unless one of them is ambiguous.
+        for (name, take) in policy.tables.clone() {
+            let [id] = list_common_tables(schemas, &name)[..] else { continue };
+            for table in [schemas.source, schemas.target].map(|side| side.get_table_by_id(id)) {
+                let other_name = &table?.name;
+                if list_common_tables(schemas, other_name) == [id] {
+                    policy.tables.entry(other_name.clone()).or_insert(take);
+                }
+            }
+        }
         Ok(policy)
     }
 
-    /// Adds the rules for single rows, whose names are those of the merged `schema`.
-    pub(super) fn add_rows(&mut self, resolutions: &[Resolution], schema: &Schema) -> Result<()> {
+    /// Returns the rules for the conflicts of `schemas`, in which the rule for one endpoint pair
+    /// covers the other pairs of its relationship type.
+    pub(super) fn extend_to_pairs(&self, schemas: Sides<&Schema>) -> Self {
+        let mut policy = self.clone();
+        for side in [schemas.source, schemas.target] {
+            let mut type_rules = BTreeMap::new();
+            for (name, take) in &self.tables {
+                if let Some(name) = side.find_table(name).and_then(|it| it.find_relationship_type())
+                {
+                    type_rules.entry(name).or_insert(*take);
+                }
+            }
+            for table in side.list_tables() {
+                if let Some(take) = table.find_relationship_type().and_then(|it| type_rules.get(it))
+                {
+                    policy.tables.entry(table.name.clone()).or_insert(*take);
+                }
+            }
+        }
+        policy
+    }
+
+    /// Adds the rules for single rows, whose names are those of `schema`, the merge of `schemas`.
+    /// Fails if the rule for a table would not apply to its rows.
+    pub(super) fn add_rows(
+        &mut self,
+        resolutions: &[Resolution],
+        schemas: Sides<&Schema>,
+        schema: &Schema,
+    ) -> Result<()> {
         for (index, Resolution { table, key, take }) in resolutions.iter().enumerate() {
-            let Some(key) = key else { continue };
-            let result = schema.get_table(table).and_then(|table| {
-                let key = table.describe_key(&table.convert_key(key.clone())?)?;
-                let rules = self.rows.entry(table.name.clone()).or_default();
-                add_rule(rules, key.to_json().to_string(), *take)
-            });
+            let result = match key {
+                Some(key) => self.add_row(schema, table, key, *take),
+                None => self.check_table_name(schemas, schema, table),
+            };
             result.map_err(|error| reject_resolution(index, error))?;
         }
         Ok(())
+    }
+
+    fn add_row(
+        &mut self,
+        schema: &Schema,
+        name: &str,
+        key: &Record,
+        take: OnConflict,
+    ) -> Result<()> {
+        let table = schema.get_table(name)?;
+        let key = table.convert_key(key.clone())?;
+        let rules = self.rows.entry(table.name.clone()).or_default();
+        add_rule(rules, table.describe_key(&key)?.to_json().to_string(), take)?;
+        if let Some(winner) = table.owner.and(Winner::from_resolution(take)) {
+            self.owned_rows.entry(table.id).or_default().insert(key, winner);
+        }
+        Ok(())
+    }
+
+    fn check_table_name(&self, schemas: Sides<&Schema>, schema: &Schema, name: &str) -> Result<()> {
+        let ids = list_common_tables(schemas, name);
+        let tables = Vec::from_iter(ids.iter().filter_map(|id| schema.find_table_by_id(*id)));
+        match tables.first() {
+            Some(table) if tables.iter().all(|it| !self.tables.contains_key(&it.name)) => {
+                let message = format!(
+                    "table {name:?} is named {:?} after the merge; use that name",
+                    table.name
+                );
+                Err(Error::new(ErrorCode::InvalidRequest, message))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Returns the side that wins every conflict, if no rule names a table or a row.
@@ -91,11 +177,37 @@ impl Policy {
         (self.tables.is_empty() && self.rows.is_empty()).then_some(self.default)
     }
 
-    /// Returns the first rule for a row of `subjects`, else the first for a table, else the default.
-    pub(super) fn select_side(&self, subjects: &[Subject<'_>]) -> OnConflict {
-        let find_row_rule =
-            |(table, key): &Subject<'_>| self.rows.get(*table)?.get(&(*key)?.to_json().to_string());
-        let find_table_rule = || subjects.iter().find_map(|(table, _)| self.tables.get(*table));
-        *subjects.iter().find_map(find_row_rule).or_else(find_table_rule).unwrap_or(&self.default)
+    pub(super) fn get_default(&self) -> OnConflict {
+        self.default
+    }
+
+    /// `key` has its columns in key order.
+    pub(super) fn find_row_rule(&self, table: &str, key: &Record) -> Option<OnConflict> {
+        self.rows.get(table)?.get(&key.to_json().to_string()).copied()
+    }
+
+    pub(super) fn find_table_rule(&self, table: &str) -> Option<OnConflict> {
+        self.tables.get(table).copied()
+    }
+
+    pub(super) fn find_owned_row_rules(&self, id: TableId) -> Option<&BTreeMap<Bytes, Winner>> {
+        self.owned_rows.get(&id)
+    }
+
+    pub(super) fn has_owned_row_rules(&self) -> bool {
+        !self.owned_rows.is_empty()
+    }
+
+    /// Returns `row_rule`, else `table_rule`, else the default.
+    pub(super) fn select_rule(
+        &self,
+        row_rule: Option<OnConflict>,
+        table_rule: Option<OnConflict>,
+    ) -> (OnConflict, RuleScope) {
+        match (row_rule, table_rule) {
+            (Some(take), _) => (take, RuleScope::Row),
+            (None, Some(take)) => (take, RuleScope::Table),
+            (None, None) => (self.default, RuleScope::Default),
+        }
     }
 }

@@ -1,4 +1,4 @@
-//! Conflicts between a new endpoint pair and a change to its relationship type.
+//! Conflicts that concern several endpoint pairs of a relationship type.
 //!
 //! Each pair is an edge table. `ALTER` and `DROP` of the type change all its tables, so they miss
 //! the one that the other side has added.
@@ -7,13 +7,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use zograph_graph::{ColumnDefinition, Schema, TableId, TableSchema};
 
-use super::conflicts::Sides;
+use super::{conflicts::Sides, drops::DroppedItem};
 
 /// An edge table that one side has added to a relationship type that has other tables.
 pub(super) struct AddedPair<'a> {
     pub(super) table: &'a TableSchema,
     /// The other tables of the type on that side, without those that only that side has added.
     siblings: Vec<&'a TableSchema>,
+    base: &'a Schema,
     side: &'a Schema,
     other_side: &'a Schema,
 }
@@ -34,11 +35,50 @@ pub(super) fn list_added_pairs(schemas: Sides<&Schema>) -> Vec<AddedPair<'_>> {
             };
             let siblings: Vec<_> = tables().filter(is_sibling).collect();
             if !siblings.is_empty() {
-                pairs.push(AddedPair { table, siblings, side, other_side });
+                pairs.push(AddedPair { table, siblings, base: schemas.base, side, other_side });
             }
         }
     }
     pairs
+}
+
+/// Adds to `items`, which are drops that conflict, the same drop in the other pairs of each type.
+pub(super) fn add_sibling_drops(schemas: Sides<&Schema>, items: &mut BTreeSet<DroppedItem>) {
+    let sides = [[schemas.source, schemas.target], [schemas.target, schemas.source]];
+    for ((id, column_id), [keeping, dropping]) in
+        items.clone().into_iter().flat_map(|it| sides.map(|sides| (it, sides)))
+    {
+        let Some(table) = keeping.find_table_by_id(id).filter(|it| it.is_edge()) else { continue };
+        let is_dropped = |(id, column_id): DroppedItem| {
+            let [in_base, in_dropping] = [schemas.base, dropping].map(|schema| {
+                let table = schema.find_table_by_id(id)?;
+                Some(column_id.is_none_or(|id| table.find_column_by_id(id).is_some()))
+            });
+            in_base == Some(true) && in_dropping == column_id.map(|_| false)
+        };
+        let column = column_id.and_then(|id| table.find_column_by_id(id));
+        let find_item = |sibling: &TableSchema| {
+            (sibling.find_relationship_type() == table.find_relationship_type()).then_some(())?;
+            let Some(position) = column else { return Some((sibling.id, None)) };
+            let position = sibling.find_column(&table.columns[position].name)?;
+            Some((sibling.id, Some(sibling.columns[position].id)))
+        };
+        if is_dropped((id, column_id)) && column.is_some() == column_id.is_some() {
+            let siblings = keeping.list_tables().iter().filter_map(|sibling| find_item(sibling));
+            items.extend(siblings.filter(|item| is_dropped(*item)));
+        }
+    }
+}
+
+/// Returns whether two columns that have one name in `tables` have different names in `merged`, or
+/// only one of them remains.
+fn has_separated_columns(tables: [&TableSchema; 2], merged: [&TableSchema; 2]) -> bool {
+    tables[0].columns.iter().skip(2).any(|column| {
+        let Some(position) = tables[1].find_column(&column.name) else { return false };
+        let [first, second] = [(merged[0], column.id), (merged[1], tables[1].columns[position].id)]
+            .map(|(table, id)| Some(&table.columns[table.find_column_by_id(id)?].name));
+        first != second
+    })
 }
 
 /// Lists the columns whose definitions differ between two edge tables of `schema`. `None` stands
@@ -74,10 +114,16 @@ impl AddedPair<'_> {
             let earlier_differences = list_differences(self.side, [self.table, sibling]);
             Some(
                 merged.find_relationship_type() != table.find_relationship_type()
-                    || !list_differences(result, [table, merged]).is_subset(&earlier_differences),
+                    || !list_differences(result, [table, merged]).is_subset(&earlier_differences)
+                    || has_separated_columns([self.table, sibling], [table, merged]),
             )
         };
-        self.siblings.iter().filter_map(has_diverged).reduce(|all, it| all && it) == Some(true)
+        // Another new pair has missed the same changes, so the pairs of the base take precedence.
+        let compare_siblings = |is_in_base: bool| {
+            let siblings = self.siblings.iter().filter(|it| has_table(self.base, it) == is_in_base);
+            siblings.filter_map(has_diverged).reduce(|all, it| all && it)
+        };
+        compare_siblings(true).or_else(|| compare_siblings(false)) == Some(true)
     }
 
     /// Returns whether `result` has the same pair of the same type in a table of the other side.

@@ -61,16 +61,10 @@ impl BaseValue {
         sides: Sides<T>,
         describe: impl FnOnce() -> MergeConflict,
     ) -> T {
-        if *self != Self::Unknown {
-            return conflicts.resolve(sides, describe);
+        match self {
+            Self::Unknown => conflicts.resolve_without_base(sides, describe()),
+            _ => conflicts.resolve(sides, describe),
         }
-        conflicts.report(|| {
-            let mut conflict = describe();
-            conflict.message += ", or only one side changed it: its merge base is unavailable, so \
-                                 `on_conflict` does not apply; make the row equal on both branches";
-            conflict
-        });
-        sides.target
     }
 }
 
@@ -112,6 +106,8 @@ pub(super) struct RowState {
     /// Whether the source differs from the target.
     pub(super) differs: bool,
     pub(super) has_conflict: bool,
+    /// The merge base is unavailable, so `is_changed` is a guess.
+    pub(super) is_base_unknown: bool,
 }
 
 impl RowMerger {
@@ -162,6 +158,30 @@ impl RowMerger {
         self.result.columns.iter().enumerate().filter_map(find_dispute).collect()
     }
 
+    /// Projects the source's and the target's row. In a row of the base, a side's own default is no
+    /// value that it has written. Also returns the positions at which that matters.
+    fn project_sides(
+        &self,
+        key: &[u8],
+        is_in_base: bool,
+        [source, target]: [Option<&[u8]>; 2],
+    ) -> Result<([Option<ProjectedRow>; 2], Vec<usize>)> {
+        let mut rows = [
+            self.project(self.tables.source.as_deref(), key, source)?,
+            self.project(self.tables.target.as_deref(), key, target)?,
+        ];
+        let mut unknown_positions = Vec::new();
+        if is_in_base {
+            for (position, defaults) in self.list_disputed_defaults() {
+                for (row, default) in rows.iter_mut().zip(defaults) {
+                    row.as_mut().and_then(|row| row[position].take_if(|value| value == default));
+                }
+                unknown_positions.push(position);
+            }
+        }
+        Ok((rows, unknown_positions))
+    }
+
     fn compare_rows(
         &self,
         key: &[u8],
@@ -170,16 +190,8 @@ impl RowMerger {
     ) -> Result<Comparison> {
         let tables = self.tables.as_ref().map(Option::as_deref);
         let base_row = self.convert_row(tables.base, key, base.get_value())?;
-        let mut source = self.project(tables.source, key, source)?;
-        let mut target = self.project(tables.target, key, target)?;
-        let mut unknown_positions = Vec::new();
-        // In a row of the base, a side's own default is no value that it has written.
-        for (position, defaults) in base_row.iter().flat_map(|_| self.list_disputed_defaults()) {
-            for (row, default) in [&mut source, &mut target].into_iter().zip(defaults) {
-                row.as_mut().and_then(|row| row[position].take_if(|value| value == default));
-            }
-            unknown_positions.push(position);
-        }
+        let ([source, target], unknown_positions) =
+            self.project_sides(key, base_row.is_some(), [source, target])?;
         Ok(match (source, target) {
             (None, None) => Comparison::Absent,
             (Some(source), Some(target)) => self.compare_properties(
@@ -251,17 +263,18 @@ impl RowMerger {
     ) -> Result<RowState> {
         let tables = self.tables.as_ref().map(Option::as_deref);
         let base_row = self.convert_row(tables.base, key, base.get_value())?;
-        let projected = [
-            self.project(tables.source, key, sides[0])?,
-            self.project(tables.target, key, sides[1])?,
-        ];
+        let (projected, unknown_positions) = self.project_sides(key, base_row.is_some(), sides)?;
         let is_changed = projected.each_ref().map(|row| match row {
-            Some(row) => !self.is_unchanged(row, base, base_row.as_deref()),
+            Some(row) => {
+                !self.is_unchanged(row, base, base_row.as_deref())
+                    || unknown_positions.iter().any(|position| row[*position].is_some())
+            }
             None => *base != BaseValue::Known(None),
         });
         let [source, target] = projected.map(|row| row.map(|row| self.complete(row)));
         let differs = source != target;
-        let is_changed = is_changed.map(|it| it && (differs || *base != BaseValue::Unknown));
+        let is_base_unknown = *base == BaseValue::Unknown;
+        let is_changed = is_changed.map(|it| it && (differs || !is_base_unknown));
         let has_conflict = is_changed == [true; 2]
             && match self.compare_rows(key, base, sides)? {
                 Comparison::Absent => false,
@@ -276,7 +289,7 @@ impl RowMerger {
         });
         let exists = rows.as_ref().map(Option::is_some);
         let rows = rows.map(|row| row.map(|row| self.truncate_row(row)));
-        Ok(RowState { rows, exists, owners, is_changed, differs, has_conflict })
+        Ok(RowState { rows, exists, owners, is_changed, differs, has_conflict, is_base_unknown })
     }
 
     /// A page of a merge has the states of many rows in memory.
@@ -309,18 +322,21 @@ impl RowMerger {
         Ok(Comparison::Present(self.complete(row), Vec::new()))
     }
 
-    /// Merges the rows of two merge bases, of which `target` may be a merge of bases itself.
+    /// Merges the rows of two merge bases, of which `target` may be a merge of bases itself. If the
+    /// row `is_disputed`, it comes whole from either, so that every difference is ambiguous.
     pub(super) fn merge_bases(
         &self,
         key: &[u8],
         base: &BaseValue,
         source: Option<&[u8]>,
         target: &BaseValue,
+        is_disputed: bool,
     ) -> Result<BaseValue> {
+        let compared_base = if is_disputed { &BaseValue::Unknown } else { base };
         let column_ids = self.result.columns.iter().map(|column| column.id);
         let mut columns: Vec<_> = column_ids.filter(|id| target.is_ambiguous(*id)).collect();
         let mut may_be_absent = target.may_be_absent();
-        let row = match self.compare_rows(key, base, [source, target.get_value()])? {
+        let row = match self.compare_rows(key, compared_base, [source, target.get_value()])? {
             _ if *target == BaseValue::Unknown => return Ok(BaseValue::Unknown),
             Comparison::Absent if columns.is_empty() && !may_be_absent => None,
             Comparison::Absent => {

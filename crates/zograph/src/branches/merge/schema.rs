@@ -15,7 +15,7 @@ use zograph_graph::{
 use super::{
     conflicts::{Conflicts, Sides},
     drops::DroppedItem,
-    relationship_types::{AddedPair, list_added_pairs},
+    relationship_types::{AddedPair, add_sibling_drops, list_added_pairs},
 };
 use crate::branches::{ConflictKind, MergeConflict};
 
@@ -94,14 +94,18 @@ const MISSED_CHANGE_CONFLICT: &str = "is a new endpoint pair of a relationship t
     columns the other side changed; make the same change on both branches";
 
 impl SchemaMerger<'_> {
-    pub(super) fn merge(mut self) -> Schema {
+    pub(super) fn merge(self) -> Schema {
         let schemas = self.schemas;
         let ids = schemas.map(|schema| schema.list_tables().iter().map(|table| table.id).collect());
         let pairs = list_added_pairs(schemas);
-        let extended_ids: BTreeSet<_> =
-            pairs.iter().flat_map(AddedPair::list_dropped_tables).collect();
-        let merge_table = |id| self.merge_table(id, extended_ids.contains(&id));
-        let mut tables: Vec<_> = list_ids(ids).into_iter().filter_map(merge_table).collect();
+        let mut conflicting_drops = self.list_conflicting_drops();
+        let extended_ids = pairs.iter().flat_map(AddedPair::list_dropped_tables);
+        conflicting_drops.extend(extended_ids.map(|id| (id, None)));
+        add_sibling_drops(schemas, &mut conflicting_drops);
+        let mut merger =
+            SchemaMerger { schemas, modified_items: &conflicting_drops, conflicts: self.conflicts };
+        let mut tables: Vec<_> =
+            list_ids(ids).into_iter().filter_map(|id| merger.merge_table(id)).collect();
         // If the drop of a relationship type prevails, it includes the new pairs.
         for pair in &pairs {
             let ids = pair.list_dropped_tables();
@@ -125,6 +129,8 @@ impl SchemaMerger<'_> {
                 "refers to a node table that the other side dropped"
             } else if schema.find_ownership_fault(table).is_some() {
                 "declares an owner that the other side's changes make invalid"
+            } else if self.has_lost_owner_index(table) {
+                "needs the index of its owners, which the other side dropped; create it there"
             } else if new_pairs.clone().any(|pair| pair.has_missed_change(&schema)) {
                 MISSED_CHANGE_CONFLICT
             } else if new_pairs.any(|pair| pair.is_duplicated(&schema)) {
@@ -143,18 +149,36 @@ impl SchemaMerger<'_> {
         schema
     }
 
-    /// `has_new_pair` says that one side dropped the table's type, and the other added a pair to it.
-    fn merge_table(&mut self, id: TableId, has_new_pair: bool) -> Option<Arc<TableSchema>> {
+    /// Adds to `modified_items` the tables that one side dropped and the other redefined.
+    fn list_conflicting_drops(&self) -> BTreeSet<DroppedItem> {
+        let mut items = self.modified_items.clone();
+        for base in self.schemas.base.list_tables() {
+            let tables = self.schemas.map(|schema| schema.find_table_by_id(base.id));
+            if tables.source.xor(tables.target).is_some_and(|it| !has_equal_definition(base, it)) {
+                items.insert((base.id, None));
+            }
+        }
+        items
+    }
+
+    /// Returns whether the merge has dropped the index that the owners of `table` have on a side.
+    fn has_lost_owner_index(&self, table: &TableSchema) -> bool {
+        let sides = [self.schemas.source, self.schemas.target];
+        let mut sides = sides.iter().filter_map(|side| side.find_table_by_id(table.id));
+        table.find_owner_order().is_none()
+            && sides.any(|side| side.owner == table.owner && side.find_owner_order().is_some())
+    }
+
+    fn merge_table(&mut self, id: TableId) -> Option<Arc<TableSchema>> {
         let schemas = self.schemas;
         let tables = schemas.map(|schema| schema.find_table_by_id(id));
         let table = tables.target.or(tables.source)?;
         let subject = Subject::from_table(&table.name);
         if tables.source.is_none() || tables.target.is_none() {
-            let is_modified = has_new_pair || self.modified_items.contains(&(id, None));
-            if !is_modified && tables.base.is_some_and(|base| has_equal_definition(base, table)) {
-                return None;
-            } else if tables.base.is_none() {
+            if tables.base.is_none() {
                 return Some(Arc::clone(table));
+            } else if !self.modified_items.contains(&(id, None)) {
+                return None;
             }
             let describe =
                 |schema: &Schema| schema.describe_table(schema.find_table_by_id(id)?).ok();

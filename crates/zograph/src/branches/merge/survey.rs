@@ -8,45 +8,23 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use futures::TryFutureExt;
 use zograph_commit::Result;
-use zograph_graph::{Direction, TableId, TableSchema, run_concurrently, run_sorted_lookups};
+use zograph_graph::{Direction, TableSchema, run_concurrently, run_sorted_lookups};
 use zograph_table::{KeyRange, ScanOptions};
 
 use super::{
     changes::{MergeInput, SideChanges, TablePlan},
-    conflicts::{Conflicts, Sides},
-    decisions::{Decisions, Winner},
-    rows::RowState,
+    conflicts::Conflicts,
+    references::{Reference, ReferenceResolver},
+    units::UnitHashes,
 };
-use crate::branches::{ConflictKind, OnConflict, PAGE_KEY_COUNT, candidates::split_keys};
-
-/// A row of the result that needs a node: an endpoint, or its owner.
-#[derive(Clone)]
-struct Reference<'a> {
-    plan: &'a TablePlan,
-    key: Bytes,
-    /// The position of the column that holds the node's key.
-    column: usize,
-    node_plan: &'a TablePlan,
-    node_key: Bytes,
-}
-
-impl Reference<'_> {
-    fn is_ownership(&self) -> bool {
-        let table = self.plan.get_table();
-        table.find_owner_column() == Some(self.column)
-            && table.owner.is_some_and(|owner| owner.table == self.node_plan.get_table().id)
-    }
-}
+use crate::branches::{PAGE_KEY_COUNT, candidates::split_keys};
 
 /// One pass over the changes, under the decisions of the earlier passes.
 struct Pass<'a> {
     side: &'a SideChanges<'a>,
-    /// The units that earlier passes have decided. None is decided twice, so the passes end.
-    fixed_units: &'a BTreeSet<(TableId, Bytes)>,
+    resolver: &'a mut ReferenceResolver,
     row_conflicts: Conflicts,
     reference_conflicts: Conflicts,
-    decisions: Decisions,
-    guarded_units: Vec<(TableId, Bytes)>,
     changed_tables: Vec<String>,
 }
 
@@ -55,50 +33,38 @@ impl SideChanges<'_> {
     /// Dangling references are examined only if no other conflict remains, because they depend on
     /// how those are resolved.
     pub(super) async fn run_survey(&mut self, conflicts: &mut Conflicts) -> Result<Survey> {
-        let (mut fixed_units, mut resolved_count) = (BTreeSet::new(), 0);
-        let mut guarded_units = Vec::new();
+        let mut resolver = ReferenceResolver::default();
+        resolver.claim_resolved_rows(self).await?;
         loop {
             let mut pass = Pass {
                 side: self,
-                fixed_units: &fixed_units,
+                resolver: &mut resolver,
                 row_conflicts: conflicts.clone(),
                 reference_conflicts: conflicts.create_empty(),
-                decisions: Decisions::default(),
-                guarded_units: Vec::new(),
                 changed_tables: Vec::new(),
             };
             for plan in &pass.side.tables {
                 pass.examine_table(plan).await?;
             }
-            guarded_units.append(&mut pass.guarded_units);
-            let Pass { row_conflicts, reference_conflicts, decisions, changed_tables, .. } = pass;
-            resolved_count += reference_conflicts.resolved_count;
-            if row_conflicts.has_unresolved() || decisions.is_empty() {
-                let row_resolved_count = row_conflicts.resolved_count;
-                *conflicts = if row_conflicts.has_unresolved() {
-                    row_conflicts
-                } else {
-                    reference_conflicts
-                };
-                conflicts.resolved_count = row_resolved_count + resolved_count;
-                return Ok(Survey {
-                    changed_tables,
-                    resolved_reference_count: resolved_count,
-                    guarded_units,
-                });
+            let Pass { row_conflicts, reference_conflicts, changed_tables, .. } = pass;
+            if !row_conflicts.has_unresolved() && resolver.finish_pass(&mut self.decisions) {
+                continue;
             }
-            for (table, key, winner) in decisions.units.list_entries() {
-                fixed_units.insert((table, key.clone()));
-                self.decisions.units.insert(table, key.clone(), winner);
+            let resolved_reference_count = resolver.count_resolved_references();
+            let resolved_count = row_conflicts.resolved_count + resolved_reference_count;
+            *conflicts =
+                if row_conflicts.has_unresolved() { row_conflicts } else { reference_conflicts };
+            conflicts.resolved_count = resolved_count;
+            if !conflicts.has_unresolved() {
+                self.report_overridden_rows(conflicts).await?;
+                resolver.guard_replaced_rows(self).await?;
             }
-            for (table, key, winner) in decisions.rows.list_entries() {
-                self.decisions.rows.insert(table, key.clone(), winner);
-            }
+            return Ok(Survey {
+                changed_tables,
+                resolved_reference_count,
+                guards: resolver.guards,
+            });
         }
-    }
-
-    fn find_plan(&self, id: TableId) -> Option<&TablePlan> {
-        self.tables.iter().find(|plan| plan.get_table().id == id)
     }
 
     /// Returns the row `key` of the result, and whether the merge writes it.
@@ -123,9 +89,8 @@ impl SideChanges<'_> {
 pub(super) struct Survey {
     pub(super) changed_tables: Vec<String>,
     pub(super) resolved_reference_count: u64,
-    /// Both ends of each dangling reference, or their owners. A commit that changes one of them may
-    /// make its resolution wrong.
-    pub(super) guarded_units: Vec<(TableId, Bytes)>,
+    /// A commit that changes one of these may make the resolution of a reference wrong.
+    pub(super) guards: UnitHashes,
 }
 
 impl<'a> Pass<'a> {
@@ -315,96 +280,10 @@ impl<'a> Pass<'a> {
             };
             let states = run_concurrently((0..references.len()).map(inspect_both)).await?;
             for (reference, (row, node)) in references.iter().zip(states) {
-                self.resolve_reference(reference, &row, &node)?;
+                let conflicts = &mut self.reference_conflicts;
+                self.resolver.resolve_reference(side, reference, [&row, &node], conflicts)?;
             }
         }
-        Ok(())
-    }
-
-    /// Returns the unit that the row `key` belongs to on the side `winner`, or else on the other.
-    fn find_unit(
-        &self,
-        plan: &TablePlan,
-        key: &Bytes,
-        row: &RowState,
-        winner: Winner,
-    ) -> Option<(TableId, Bytes)> {
-        let table = plan.get_table();
-        let Some(owner) = table.owner else {
-            let is_owner =
-                |other: &TablePlan| other.get_table().owner.is_some_and(|it| it.table == table.id);
-            return self.side.tables.iter().any(is_owner).then(|| (table.id, key.clone()));
-        };
-        let Sides { source, target, .. } = row.owners.clone();
-        let key = if winner == Winner::Source { source.or(target) } else { target.or(source) };
-        Some((owner.table, key.filter(|_| plan.is_on_both_sides())?))
-    }
-
-    /// Decides between restoring the node of `reference` and deleting its row.
-    fn resolve_reference(
-        &mut self,
-        reference: &Reference<'_>,
-        row: &RowState,
-        node: &RowState,
-    ) -> Result<()> {
-        let Reference { plan, key, column, node_plan, node_key } = reference;
-        let (table, node_table) = (plan.get_table(), node_plan.get_table());
-        for (plan, key, state) in [(node_plan, node_key, node), (plan, key, row)] {
-            let unit = self.find_unit(plan, key, state, Winner::Target);
-            self.guarded_units.push(unit.unwrap_or_else(|| (plan.get_table().id, key.clone())));
-        }
-        if reference.is_ownership() && node.exists.base {
-            // The owner was deleted on a side that did not declare the ownership.
-            self.decisions.rows.insert(table.id, key.clone(), Winner::Neither);
-            return Ok(());
-        }
-        let mut subjects = Vec::new();
-        for (plan, key, state) in [(node_plan, node_key, node), (plan, key, row)] {
-            subjects.push((plan.get_table(), plan.get_table().describe_key(key)?));
-            let unit = self.find_unit(plan, key, state, Winner::Source);
-            if let Some((owners, key)) =
-                unit.and_then(|(id, key)| Some((self.side.find_plan(id)?, key)))
-            {
-                subjects.push((owners.get_table(), owners.get_table().describe_key(&key)?));
-            }
-        }
-        let subjects =
-            Vec::from_iter(subjects.iter().map(|(table, key)| (&*table.name, Some(key))));
-        let resolution: OnConflict = self.side.policy.select_side(&subjects);
-        let Some(winner) = Winner::from_resolution(resolution) else {
-            let (role, name) = (&table.columns[*column].name, &node_table.name);
-            let reason = format!(
-                "has no `{role}` node {} in table {name:?}",
-                node_table.describe_key(node_key)?
-            );
-            let describe = || {
-                plan.merger.describe_rows(ConflictKind::Constraint, key, row.rows.clone(), &reason)
-            };
-            self.reference_conflicts.report(describe);
-            return Ok(());
-        };
-        self.reference_conflicts.resolved_count += 1;
-        let has_row = |state: &RowState| {
-            if winner == Winner::Source { state.exists.source } else { state.exists.target }
-        };
-        // The first of these that earlier passes have left open ends the dangling reference.
-        let options = [(has_row(node), node_plan, node_key, node), (!has_row(row), plan, key, row)];
-        for (_, plan, key, state) in options.into_iter().filter(|option| option.0) {
-            let (id, unit) = (plan.get_table().id, self.find_unit(plan, key, state, winner));
-            if self.side.decisions.rows.get(id, key).is_some() {
-                continue;
-            }
-            let (winners, id, key) = match unit {
-                Some(unit) if self.fixed_units.contains(&unit) => continue,
-                Some((id, key)) => (&mut self.decisions.units, id, key),
-                None => (&mut self.decisions.rows, id, key.clone()),
-            };
-            if winners.get(id, &key).is_none() {
-                winners.insert(id, key, winner);
-            }
-            return Ok(());
-        }
-        self.decisions.rows.insert(table.id, key.clone(), Winner::Neither);
         Ok(())
     }
 }

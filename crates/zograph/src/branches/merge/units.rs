@@ -13,7 +13,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 use zograph_commit::{Result, Snapshot, Transaction};
-use zograph_graph::{TableId, TableSchema, run_sorted_lookups};
+use zograph_graph::{Direction, TableId, TableSchema, run_sorted_lookups};
 
 use super::{
     apply::{MergePlan, create_changed_table_error},
@@ -35,15 +35,18 @@ const KEYS_PER_UNIT: usize = 64;
 
 /// What the sides have done to the rows of one owner. The arrays are `[source, target]`.
 #[derive(Clone, Copy, Default)]
-struct UnitChanges {
+pub(super) struct UnitChanges {
     /// In the tables that both sides have.
     has_changed: [bool; 2],
     has_differences: bool,
     /// In a table that the other side lacks.
     has_added: [bool; 2],
+    /// Both sides may have changed a row whose merge base is unavailable.
+    has_unknown_row: bool,
 }
 
-/// The hashes of the owners whose units a merge changes. A collision only costs a new plan.
+/// The hashes of the keys on which a plan depends, by table: owners with their units, single rows,
+/// and for an edge table also endpoints. A collision only costs a new plan.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct UnitHashes(BTreeMap<TableId, BTreeSet<u64>>);
 
@@ -55,10 +58,14 @@ impl UnitHashes {
     pub(super) fn insert(&mut self, table: TableId, key: &[u8]) {
         self.0.entry(table).or_default().insert(hash_owner(key));
     }
+
+    pub(super) fn extend(&mut self, other: Self) {
+        other.0.into_iter().for_each(|(id, hashes)| self.0.entry(id).or_default().extend(hashes));
+    }
 }
 
 impl UnitChanges {
-    fn add_row(&mut self, row: &RowState, owner: &Bytes, is_on_both_sides: bool) {
+    pub(super) fn add_row(&mut self, row: &RowState, owner: &Bytes, is_on_both_sides: bool) {
         let is_owned = row.owners.as_ref().map(|other| other.as_ref() == Some(owner));
         let flags = if is_on_both_sides { &mut self.has_changed } else { &mut self.has_added };
         for (side, is_owned_here) in [is_owned.source, is_owned.target].into_iter().enumerate() {
@@ -66,10 +73,18 @@ impl UnitChanges {
         }
         self.has_differences |=
             is_on_both_sides && row.differs && (is_owned.source || is_owned.target);
+        self.has_unknown_row |= row.is_base_unknown;
+    }
+
+    /// Returns the reason why the unit conflicts if both sides have changed its unknown rows.
+    fn find_possible_conflict(self, owner: &RowState) -> Option<&'static str> {
+        Self { has_changed: [true; 2], ..self }
+            .find_conflict(owner)
+            .filter(|_| self.has_unknown_row)
     }
 
     /// Returns the reason why the unit conflicts, if it does.
-    fn find_conflict(self, owner: &RowState) -> Option<&'static str> {
+    pub(super) fn find_conflict(self, owner: &RowState) -> Option<&'static str> {
         let is_extended =
             |side: usize| self.has_added[side] || self.has_changed[side] && self.has_differences;
         match owner.exists {
@@ -225,14 +240,23 @@ impl SideChanges<'_> {
         for plan in owned_tables.iter().copied().chain([owners]) {
             let mut keys = self.scan_keys(plan);
             while let Some(mut changes) = self.read_page(plan, &mut keys, PAGE_KEY_COUNT).await? {
-                changes.retain(|(_, change)| !change.is_unchanged());
-                if plan.get_table().id == id {
+                // In a rewritten table, equal bytes can hold different values.
+                changes.retain(|(_, change)| plan.is_rewrite || !change.is_unchanged());
+                if plan.get_table().id == id && !plan.is_rewrite {
                     changes.into_iter().for_each(|(key, _)| _ = units.entry(key).or_default());
                     continue;
                 }
                 let inspect_row =
                     |index: usize| self.inspect_row(plan, &changes[index].0, &changes[index].1);
-                for row in run_sorted_lookups(changes.len(), inspect_row).await? {
+                let rows = run_sorted_lookups(changes.len(), inspect_row).await?;
+                for ((key, _), row) in changes.iter().zip(rows) {
+                    let [is_changed, _] = plan.kept_side.arrange(row.is_changed);
+                    if !is_changed && !row.is_base_unknown {
+                        continue;
+                    } else if plan.get_table().id == id {
+                        units.entry(key.clone()).or_default();
+                        continue;
+                    }
                     let [applied, _] =
                         plan.kept_side.arrange([&row.owners.source, &row.owners.target]);
                     for owner in [&row.owners.base, applied].into_iter().flatten() {
@@ -276,7 +300,12 @@ impl SideChanges<'_> {
                 for ((key, unit), owner) in units.iter().zip(self.inspect_rows(plan, &keys).await?)
                 {
                     hashes.insert(id, key);
-                    let Some(reason) = unit.find_conflict(&owner) else { continue };
+                    let certain_reason = unit.find_conflict(&owner);
+                    let Some(reason) =
+                        certain_reason.or_else(|| unit.find_possible_conflict(&owner))
+                    else {
+                        continue;
+                    };
                     let winners = Sides {
                         base: Winner::Neither,
                         source: Winner::Source,
@@ -290,7 +319,11 @@ impl SideChanges<'_> {
                             reason,
                         )
                     };
-                    decided_units.push((id, key.clone(), conflicts.resolve(winners, describe)));
+                    let winner = match certain_reason {
+                        Some(_) => conflicts.resolve(winners, describe),
+                        None => conflicts.resolve_without_base(winners, describe()),
+                    };
+                    decided_units.push((id, key.clone(), winner));
                 }
             }
         }
@@ -302,8 +335,8 @@ impl SideChanges<'_> {
 }
 
 impl MergePlan {
-    /// Fails as a stale plan if a commit after `checked_version` has changed a unit that the merge
-    /// changes. `checked` is the snapshot of that version, if available.
+    /// Fails as a stale plan if a commit after `checked_version` has changed a unit or a row that
+    /// `units` lists. `checked` is the snapshot of that version, if available.
     pub(super) async fn check_units(
         &self,
         transaction: &Transaction,
@@ -311,9 +344,10 @@ impl MergePlan {
     ) -> Result<()> {
         let latest = transaction.snapshot();
         for table in self.schema.list_tables() {
-            let owner_table = table.owner.map_or(table.id, |owner| owner.table);
+            let row_hashes = self.units.0.get(&table.id);
+            let owner_hashes = table.owner.and_then(|owner| self.units.0.get(&owner.table));
             let stored = self.target_schema.find_table_by_id(table.id);
-            let (Some(hashes), Some(stored)) = (self.units.0.get(&owner_table), stored) else {
+            let Some(stored) = stored.filter(|_| row_hashes.or(owner_hashes).is_some()) else {
                 continue;
             };
             // The target's definition decodes its rows, whether or not it declares their owners.
@@ -323,11 +357,20 @@ impl MergePlan {
             let mut keys = self.scan_concurrent_keys(transaction, table)?;
             while let Some(page) = keys.read_page(PAGE_KEY_COUNT).await? {
                 let keys = &page.keys;
+                for (key, hashes) in keys.iter().filter_map(|key| Some((key, row_hashes?))) {
+                    let mut parts = [&key[..]; 3];
+                    if table.is_edge() {
+                        let [from, to, _] = table.split_edge_key(Direction::Outgoing, key)?;
+                        parts = [key, from, to];
+                    }
+                    if parts.iter().any(|part| hashes.contains(&hash_owner(part))) {
+                        return Err(create_error());
+                    }
+                }
+                let Some(hashes) = owner_hashes else { continue };
                 let list_owners = |index: usize| async move {
                     let key = &keys[index];
-                    if table.owner.is_none() {
-                        return Ok(vec![key.clone()]);
-                    } else if table.has_owner_in_key() {
+                    if table.has_owner_in_key() {
                         return Ok(Vec::from_iter(table.extract_owner_key(key, &[])?));
                     }
                     let mut owners = Vec::new();

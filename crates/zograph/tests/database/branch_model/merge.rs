@@ -204,6 +204,9 @@ impl Merger {
 
     pub(super) fn merge_states(&mut self, states: [&State; 3]) -> State {
         let result = self.merge_tables(states);
+        if self.resolution == Resolution::MarkAmbiguous {
+            return self.mark_dangling_edges(states, result);
+        }
         // Dangling edges are resolved only if no row lacks a required value.
         if !matches!(self.resolution, Resolution::Source | Resolution::Target)
             || result.tables.iter().any(has_missing_value)
@@ -229,6 +232,34 @@ impl Merger {
             table.rows.retain(|key, _| !restored.is_dangling(edges, key));
         }
         result
+    }
+
+    /// An edge of one merge base whose node `result` may lack is ambiguous, and so is that node.
+    fn mark_dangling_edges(&mut self, states: [&State; 3], result: State) -> State {
+        let mut ambiguous_edges = Vec::new();
+        for (position, table) in result.tables.iter().enumerate() {
+            let has_edge = |state: &&State, key: &Key| {
+                let mut tables = table.identities.iter().filter_map(|it| state.find_table(*it));
+                tables.any(|table| table.rows.contains_key(key))
+            };
+            for key in
+                table.rows.keys().filter(|key| !states[1..].iter().all(|it| has_edge(it, key)))
+            {
+                for (node, id) in table.endpoints.iter().flatten().zip(key) {
+                    let row = result.find_table(*node).unwrap().rows.get(&vec![*id]);
+                    if row.is_none_or(|row| row.may_be_absent) {
+                        self.missing_nodes.insert((*node, vec![*id]));
+                        ambiguous_edges.push((position, key));
+                    }
+                }
+            }
+        }
+        let mut restored = self.merge_tables(states);
+        for (position, key) in ambiguous_edges {
+            restored.tables[position].rows.get_mut(key).unwrap().may_be_absent = true;
+            self.findings.row_conflict_count += 1;
+        }
+        restored
     }
 
     fn merge_tables(&mut self, states: [&State; 3]) -> State {

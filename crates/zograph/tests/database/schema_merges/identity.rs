@@ -7,7 +7,7 @@ use crate::harness::*;
 
 impl Harness {
     /// Runs the statements of `script`, each as one commit, and returns the last version.
-    async fn run_script(&self, branch: &str, script: &str) -> u64 {
+    pub(super) async fn run_script(&self, branch: &str, script: &str) -> u64 {
         let mut version = 0;
         for text in script.split(';').filter(|text| !text.trim().is_empty()) {
             let request = QueryRequest { branch: branch.to_owned(), ..QueryRequest::new(text) };
@@ -18,7 +18,7 @@ impl Harness {
     }
 
     /// Returns the rows of every table that has any, by table name.
-    async fn dump_tables(&self, branch: &str) -> Json {
+    pub(super) async fn dump_tables(&self, branch: &str) -> Json {
         let mut tables = json!({});
         for ((table, _), row) in self.dump(branch, None).await {
             let rows = tables[&table].as_array().cloned().unwrap_or_default();
@@ -27,7 +27,7 @@ impl Harness {
         tables
     }
 
-    async fn revert(&self, version: u64, on_conflict: &str) -> Result<u64> {
+    pub(super) async fn revert(&self, version: u64, on_conflict: &str) -> Result<u64> {
         let request = parse(json!({"version": version, "on_conflict": on_conflict}));
         Ok(self.database.revert_commit(request).await?.write.version)
     }
@@ -44,13 +44,13 @@ impl Harness {
         [merge("left", "right").await, merge("right", "left").await]
     }
 
-    async fn assert_merged(&self, winner: Option<&str>, expected: Json) {
+    pub(super) async fn assert_merged(&self, winner: Option<&str>, expected: Json) {
         for result in self.merge_both_ways(winner).await {
             assert_eq!(result.unwrap(), expected, "winner {winner:?}");
         }
     }
 
-    async fn assert_refused(&self, winners: &[Option<&str>], message_part: &str) {
+    pub(super) async fn assert_refused(&self, winners: &[Option<&str>], message_part: &str) {
         for winner in winners {
             for result in self.merge_both_ways(*winner).await {
                 let error = assert_error(result, ErrorCode::Conflict, message_part);
@@ -60,13 +60,13 @@ impl Harness {
     }
 }
 
-const EVERY_WINNER: [Option<&str>; 3] = [None, Some("left"), Some("right")];
+pub(super) const EVERY_WINNER: [Option<&str>; 3] = [None, Some("left"), Some("right")];
 const PART: &str =
     "CREATE NODE TABLE Part(id INT64 PRIMARY KEY); CREATE (:Part {id: 1}), (:Part {id: 2})";
 const ADD_STOCK: &str = "ALTER TABLE Part ADD stock INT64";
 
 /// Runs `base` on `main`, and the other scripts on its forks `left` and `right`.
-async fn diverge(base: &str, left: &str, right: &str) -> Harness {
+pub(super) async fn diverge(base: &str, left: &str, right: &str) -> Harness {
     let harness = Harness::create(1).await;
     harness.run_script("main", base).await;
     for (branch, script) in [("left", left), ("right", right)] {

@@ -1,6 +1,9 @@
 //! Properties of merges after random schema changes.
 
 mod identity;
+mod owners;
+mod relationship_types;
+mod several_bases;
 mod tree_limit;
 
 use std::collections::BTreeSet;

@@ -2,19 +2,24 @@
 //! computed row by row on demand.
 //!
 //! That merge resolves no conflict. The property, row or definition on which the merge bases
-//! conflict is *ambiguous*: it counts as changed on both sides, and nothing else does.
+//! conflict is *ambiguous*: it counts as changed on both sides. So are their differences in a unit or
+//! a reference on which they conflict, and nothing else.
 
+mod disputes;
 mod replaced;
 mod resolved;
 mod schema;
 
 use std::{collections::BTreeSet, sync::Arc};
 
+use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
+use tokio::sync::OnceCell;
 use zograph_commit::{Error, ErrorCode, Result};
 use zograph_graph::{IdTranslator, Schema, TableId};
 
 use self::{
+    disputes::Disputes,
     replaced::{has_item, remove_replaced_items},
     schema::merge_base_schemas,
 };
@@ -47,6 +52,18 @@ pub(in crate::branches) struct MergedBase {
     schema: Arc<Schema>,
     /// The tables and columns of `schema` that one merge base has dropped and another has changed.
     ambiguous_drops: BTreeSet<DroppedItem>,
+    /// The tables and columns whose ID stands for an older object in `left` or `right`.
+    replaced_items: BTreeSet<DroppedItem>,
+    database: Database,
+    /// Found at the first row that needs them.
+    disputes: OnceCell<Disputes>,
+}
+
+/// One row in the inputs of a [`MergedBase`].
+struct BaseInputs {
+    base: BaseValue,
+    left: BaseValue,
+    right: Option<Bytes>,
 }
 
 impl Database {
@@ -124,7 +141,17 @@ impl Base {
         let is_in_left = |item: &DroppedItem| has_item(&input_schemas.target, *item);
         ambiguous_drops.extend(left.list_ambiguous_drops().into_iter().filter(is_in_left));
         let schema = Arc::new(schema);
-        let merged = MergedBase { base, left, right, input_schemas, schema, ambiguous_drops };
+        let merged = MergedBase {
+            base,
+            left,
+            right,
+            input_schemas,
+            schema,
+            ambiguous_drops,
+            replaced_items,
+            database: database.clone(),
+            disputes: OnceCell::new(),
+        };
         Ok(Self::Merged(Box::new(merged)))
     }
 
@@ -172,23 +199,39 @@ impl Base {
 }
 
 impl MergedBase {
+    fn create_merger(&self, id: TableId) -> Result<RowMerger> {
+        let tables = self.input_schemas.as_ref().map(|it| it.find_table_by_id(id).cloned());
+        Ok(RowMerger { tables, result: Arc::clone(self.schema.get_table_by_id(id)?) })
+    }
+
+    async fn read_inputs(&self, merger: &RowMerger, key: &[u8]) -> Result<BaseInputs> {
+        let (id, tables) = (merger.result.id, &merger.tables);
+        let (left, right) =
+            futures::try_join!(self.left.get_value(id, key), self.right.get_value(id, key))?;
+        // A replaced table has rows under `id`, but is not in `tables`.
+        let left = if tables.target.is_some() { left } else { BaseValue::Known(None) };
+        let right = right.filter(|_| tables.source.is_some());
+        let base = match &self.base {
+            // The drop of a table that this base keeps has deleted no rows.
+            _ if tables.source.is_none() || tables.target.is_none() => BaseValue::Known(None),
+            Some(_) if tables.base.is_none() => BaseValue::Known(None),
+            Some(base) => base.get_value(id, key).await?,
+            None => BaseValue::Unknown,
+        };
+        Ok(BaseInputs { base, left, right })
+    }
+
     fn get_value<'a>(&'a self, id: TableId, key: &'a [u8]) -> BoxFuture<'a, Result<BaseValue>> {
         let get = async move {
-            let tables = self.input_schemas.as_ref().map(|it| it.find_table_by_id(id).cloned());
-            let (left, right) =
-                futures::try_join!(self.left.get_value(id, key), self.right.get_value(id, key))?;
-            // A replaced table has rows under `id`, but is not in `tables`.
-            let left = if tables.target.is_some() { left } else { BaseValue::Known(None) };
-            let right = right.filter(|_| tables.source.is_some());
-            let base = match &self.base {
-                // The drop of a table that this base keeps has deleted no rows.
-                _ if tables.source.is_none() || tables.target.is_none() => BaseValue::Known(None),
-                Some(_) if tables.base.is_none() => BaseValue::Known(None),
-                Some(base) => base.get_value(id, key).await?,
-                None => BaseValue::Unknown,
-            };
-            let merger = RowMerger { tables, result: Arc::clone(self.schema.get_table_by_id(id)?) };
-            merger.merge_bases(key, &base, right.as_deref(), &left)
+            let (merger, mut disputes) = (self.create_merger(id)?, &Disputes::default());
+            let inputs = self.read_inputs(&merger, key).await?;
+            let may_differ = inputs.left.get_value() != inputs.right.as_deref()
+                || merger.tables.source != merger.tables.target;
+            if may_differ && self.may_have_disputes(&merger.result) {
+                disputes = self.disputes.get_or_try_init(|| self.find_disputes().boxed()).await?;
+            }
+            let value = disputes.merge_row(&merger, key, &inputs)?;
+            self.mark_replaced_values(&merger.result, key, value).await
         };
         get.boxed()
     }

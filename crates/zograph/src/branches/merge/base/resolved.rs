@@ -7,7 +7,10 @@ use bytes::Bytes;
 use zograph_commit::Result;
 use zograph_graph::{ColumnSchema, Schema, TableId, TableSchema};
 
-use super::{Base, schema::AMBIGUOUS_NAME};
+use super::{
+    Base,
+    schema::{AMBIGUOUS_NAME, AMBIGUOUS_OWNER},
+};
 use crate::branches::{
     diff::OldState,
     merge::{
@@ -43,6 +46,9 @@ impl Base {
             let id = table.id;
             if table.name == AMBIGUOUS_NAME {
                 table.name = sides[0].or(sides[1])?.name.clone();
+            }
+            if table.owner == AMBIGUOUS_OWNER {
+                table.owner = sides[0].or(sides[1]).and_then(|side| side.owner);
             }
             let resolve_column = |column: ColumnSchema| {
                 let [in_target, in_source] = sides

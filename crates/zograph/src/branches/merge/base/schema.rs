@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use zograph_graph::{Schema, TableId, TableSchema};
+use zograph_graph::{ColumnId, Ownership, Schema, TableId, TableSchema};
 
 use crate::branches::{
     OnConflict,
@@ -16,6 +16,9 @@ use crate::branches::{
 /// The name of a table or column that the merge bases define differently. No definition has it, so
 /// both sides count as having changed the definition, and any difference between them conflicts.
 pub(super) const AMBIGUOUS_NAME: &str = "";
+/// Likewise for the owner of a table. No table has this ID, and no column.
+pub(super) const AMBIGUOUS_OWNER: Option<Ownership> =
+    Some(Ownership { table: TableId(0), column: ColumnId(u32::MAX) });
 
 /// Returns every table and column that some resolution of the conflicts keeps, and the items among
 /// them that another resolution drops.
@@ -54,6 +57,9 @@ fn unite_tables(
     let mut table = first.clone();
     if first.name != second.name {
         table.name = AMBIGUOUS_NAME.into();
+    }
+    if first.owner != second.owner {
+        table.owner = AMBIGUOUS_OWNER;
     }
     for column in &second.columns {
         match table.find_column_by_id(column.id) {

@@ -1,0 +1,240 @@
+//! The units and references on which two merge bases conflict.
+//!
+//! Their resolution takes rows whole from one base, so every difference of the bases in those rows
+//! is ambiguous, even if only one base has changed the row.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use zograph_commit::Result;
+use zograph_graph::{Direction, TableId, TableSchema, run_sorted_lookups};
+
+use super::{BaseInputs, MergedBase};
+use crate::branches::{
+    PAGE_KEY_COUNT,
+    candidates::{ChangePath, KeyScanner},
+    merge::{
+        changes::{KeptSide, TablePlan, find_change_paths},
+        conflicts::Sides,
+        decisions::RowId,
+        rows::{BaseValue, RowMerger, RowState},
+        units::UnitChanges,
+    },
+    state::State,
+};
+
+#[derive(Default)]
+pub(super) struct Disputes {
+    /// Owners, each with all its rows.
+    units: BTreeSet<RowId>,
+    rows: BTreeSet<RowId>,
+}
+
+/// Lists the owners of `row` in the two bases.
+fn list_owners<'a>(table: &'a TableSchema, row: &'a RowState) -> impl Iterator<Item = RowId> {
+    let keys = [&row.owners.source, &row.owners.target].into_iter().flatten();
+    keys.filter_map(|key| Some((table.owner?.table, key.clone())))
+}
+
+impl BaseInputs {
+    fn inspect_row(&self, merger: &RowMerger, key: &[u8]) -> Result<RowState> {
+        let sides = [self.right.as_deref(), self.left.get_value()];
+        let mut row = merger.inspect_row(key, &self.base, sides)?;
+        if !matches!(self.left, BaseValue::Known(_)) {
+            (row.is_changed[1], row.differs) = (true, true);
+        }
+        Ok(row)
+    }
+}
+
+impl Disputes {
+    /// Returns the row `key` of the merge of the bases.
+    pub(super) fn merge_row(
+        &self,
+        merger: &RowMerger,
+        key: &[u8],
+        inputs: &BaseInputs,
+    ) -> Result<BaseValue> {
+        let id = (merger.result.id, Bytes::copy_from_slice(key));
+        let mut is_disputed = self.rows.contains(&id) || self.units.contains(&id);
+        if !is_disputed && !self.units.is_empty() && merger.result.owner.is_some() {
+            let row = inputs.inspect_row(merger, key)?;
+            is_disputed = list_owners(&merger.result, &row).any(|it| self.units.contains(&it));
+        }
+        merger.merge_bases(key, &inputs.base, inputs.right.as_deref(), &inputs.left, is_disputed)
+    }
+
+    fn count_entries(&self) -> usize {
+        self.units.len() + self.rows.len()
+    }
+}
+
+/// A row in the two bases, and in their merge.
+struct ComparedRow {
+    key: Bytes,
+    state: RowState,
+    merged: BaseValue,
+}
+
+impl MergedBase {
+    /// Returns whether a row of `table` can be part of a unit or a reference.
+    pub(super) fn may_have_disputes(&self, table: &TableSchema) -> bool {
+        table.is_edge()
+            || table.owner.is_some()
+            || self.schema.list_owned_tables(table.id).next().is_some()
+            || !self.schema.list_incident_tables(table.id).is_empty()
+    }
+
+    /// Reads the changes of both bases since their own base.
+    pub(super) async fn find_disputes(&self) -> Result<Disputes> {
+        let (mut disputes, mut paths) = (Disputes::default(), Vec::new());
+        let Some(base) = &self.base else { return Ok(disputes) };
+        for state in self.list_sides() {
+            paths.extend(find_change_paths(&self.database, base, state).await?);
+        }
+        disputes.units = self.find_conflicting_units(&paths).await?;
+        // A unit that comes whole from one base can leave further references dangling.
+        loop {
+            let entry_count = disputes.count_entries();
+            for table in self.schema.list_tables() {
+                if table.is_edge() || table.find_owner_column().is_some() {
+                    self.add_dangling_references(table, &paths, &mut disputes).await?;
+                }
+            }
+            if disputes.count_entries() == entry_count || disputes.units.is_empty() {
+                return Ok(disputes);
+            }
+        }
+    }
+
+    fn list_sides(&self) -> Vec<&State> {
+        [self.left.list_states(), vec![&self.right]].concat()
+    }
+
+    /// Returns a superset of the keys of the table `id` at which either base has changed.
+    fn scan_changed_keys(&self, id: TableId, paths: &[ChangePath]) -> Result<KeyScanner> {
+        let RowMerger { tables, result } = self.create_merger(id)?;
+        let plans = [KeptSide::Source, KeptSide::Target]
+            .map(|kept_side| TablePlan::new(tables.clone(), &result, kept_side));
+        let mut scanners = Vec::from_iter(paths.iter().map(|path| path.scan_candidates(id, None)));
+        if plans.iter().any(|plan| plan.is_rewrite || plan.merger.tables.base.is_none()) {
+            scanners.extend(self.list_sides().into_iter().map(|it| KeyScanner::scan_table(it, id)));
+        }
+        Ok(KeyScanner::unite(scanners))
+    }
+
+    /// Compares the next rows of `keys`. Returns `None` at the end.
+    async fn compare_page(
+        &self,
+        id: TableId,
+        keys: &mut KeyScanner,
+        disputes: &Disputes,
+    ) -> Result<Option<Vec<ComparedRow>>> {
+        let tables = Vec::from_iter(self.list_sides().into_iter().map(|state| (state, id)));
+        let Some(page) = keys.read_batch(PAGE_KEY_COUNT, &tables).await? else { return Ok(None) };
+        let merger = &self.create_merger(id)?;
+        let compare_row = |index: usize| {
+            let key = page.keys[index].clone();
+            async move {
+                let inputs = self.read_inputs(merger, &key).await?;
+                let (state, merged) =
+                    (inputs.inspect_row(merger, &key)?, disputes.merge_row(merger, &key, &inputs)?);
+                Ok(ComparedRow { key, state, merged })
+            }
+        };
+        let rows = run_sorted_lookups(page.keys.len(), compare_row).await?;
+        tokio::task::yield_now().await;
+        Ok(Some(rows))
+    }
+
+    async fn find_conflicting_units(&self, paths: &[ChangePath]) -> Result<BTreeSet<RowId>> {
+        let (no_disputes, mut conflicting_units) = (&Disputes::default(), BTreeSet::new());
+        let is_in_both = |id| {
+            let Sides { source, target, .. } = &self.input_schemas;
+            source.find_table_by_id(id).and(target.find_table_by_id(id)).is_some()
+        };
+        for owner_id in
+            self.schema.list_tables().iter().map(|it| it.id).filter(|id| is_in_both(*id))
+        {
+            let mut units = BTreeMap::<Bytes, UnitChanges>::new();
+            for table in self.schema.list_owned_tables(owner_id) {
+                let mut keys = self.scan_changed_keys(table.id, paths)?;
+                while let Some(rows) = self.compare_page(table.id, &mut keys, no_disputes).await? {
+                    for ComparedRow { state, .. } in rows {
+                        let Sides { base, source, target } = &state.owners;
+                        for owner in [base, source, target].into_iter().flatten() {
+                            let unit = units.entry(owner.clone()).or_default();
+                            unit.add_row(&state, owner, is_in_both(table.id));
+                        }
+                    }
+                }
+            }
+            let mut keys = KeyScanner::from_keys(units.keys().cloned());
+            while let Some(owners) = self.compare_page(owner_id, &mut keys, no_disputes).await? {
+                for ComparedRow { key, state, .. } in owners {
+                    if units[&key].find_conflict(&state).is_some() {
+                        conflicting_units.insert((owner_id, key));
+                    }
+                }
+            }
+        }
+        Ok(conflicting_units)
+    }
+
+    /// Disputes both ends of each reference that one base has in `table` and whose node the merge
+    /// of the bases may lack.
+    async fn add_dangling_references(
+        &self,
+        table: &TableSchema,
+        paths: &[ChangePath],
+        disputes: &mut Disputes,
+    ) -> Result<()> {
+        let mut keys = self.scan_changed_keys(table.id, paths)?;
+        while let Some(rows) = self.compare_page(table.id, &mut keys, disputes).await? {
+            let mut references = BTreeMap::<TableId, BTreeMap<Bytes, Vec<&ComparedRow>>>::new();
+            for row in rows.iter().filter(|row| row.merged.get_value().is_some()) {
+                let RowState { exists, owners, .. } = &row.state;
+                let mut nodes = Vec::new();
+                if owners.source != owners.target {
+                    nodes.extend(list_owners(table, &row.state));
+                }
+                if let Some(ends) = table.endpoints.filter(|_| exists.source != exists.target) {
+                    let [from, to, _] = table.split_edge_key(Direction::Outgoing, &row.key)?;
+                    nodes.extend(
+                        [(ends.from, from), (ends.to, to)]
+                            .map(|(id, key)| (id, row.key.slice_ref(key))),
+                    );
+                }
+                for (id, key) in nodes {
+                    references.entry(id).or_default().entry(key).or_default().push(row);
+                }
+            }
+            for (id, references) in references {
+                let Some(node_table) = self.schema.find_table_by_id(id) else { continue };
+                let mut keys = KeyScanner::from_keys(references.keys().cloned());
+                while let Some(nodes) = self.compare_page(id, &mut keys, disputes).await? {
+                    let is_missing = |node: &&ComparedRow| {
+                        node.merged == BaseValue::Known(None) || node.merged.may_be_absent()
+                    };
+                    for node in nodes.iter().filter(is_missing) {
+                        self.add_dispute(node_table, node, disputes);
+                        references[&node.key]
+                            .iter()
+                            .for_each(|row| self.add_dispute(table, row, disputes));
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn add_dispute(&self, table: &TableSchema, row: &ComparedRow, disputes: &mut Disputes) {
+        let id = (table.id, Bytes::copy_from_slice(&row.key));
+        disputes.units.extend(list_owners(table, &row.state));
+        if self.schema.list_owned_tables(table.id).next().is_some() {
+            disputes.units.insert(id);
+        } else if row.state.exists.source != row.state.exists.target {
+            disputes.rows.insert(id);
+        }
+    }
+}

@@ -1,13 +1,15 @@
 //! JSON Lines: one object per line, converted exactly as the rows of a commit are.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::io::{self, Write};
 use std::sync::Arc;
 
 use serde::de::{IgnoredAny, MapAccess, Visitor};
 use serde::{Deserializer, Serialize, Serializer};
+use serde_json::value::RawValue;
 use zograph_commit::Result;
-use zograph_graph::{Name, Record, Row, TableSchema};
+use zograph_graph::{Name, Record, Row, TableSchema, check_json_integers};
 
 use crate::columns::{Target, reject_repeated_column};
 use crate::input::{Chunk, ChunkReader, RowSink};
@@ -72,6 +74,16 @@ impl JsonLinesChunk {
         deserializer.end().map(|()| record)
     }
 
+    /// Fails if `line`, a valid record, gives a column an integer that the parser has rounded.
+    fn check_integers(&self, line: &str) -> serde_json::Result<()> {
+        check_json_integers(line.as_bytes()).or_else(|_| {
+            let fields: BTreeMap<String, &RawValue> = serde_json::from_str(line)?;
+            let mut fields =
+                fields.iter().filter(|(name, _)| self.target.find_column(name).is_some());
+            fields.try_for_each(|(_, value)| check_json_integers(value.get().as_bytes()))
+        })
+    }
+
     /// Returns the row, and appends the columns that it omits to `omitted_positions`.
     fn parse_row(&self, line: &str, omitted_positions: &mut Vec<usize>) -> Result<Row> {
         let record = self.parse_record(line).map_err(|error| {
@@ -88,6 +100,8 @@ impl JsonLinesChunk {
             };
             create_invalid_request_error(format!("{reason} (at byte {}){advice}", error.column()))
         })?;
+        self.check_integers(line)
+            .map_err(|error| create_invalid_request_error(error.to_string()))?;
         let table = &self.target.table;
         let mut given_values = vec![None; table.columns.len()];
         for (name, mut value) in record.0 {

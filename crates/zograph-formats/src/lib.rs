@@ -16,6 +16,7 @@ mod output;
 mod rows;
 pub mod scip;
 mod text;
+mod transcoding;
 
 pub use columnar::{
     ARROW_MESSAGE_MARKER, ArrowMessage, ArrowStreamEncoder, build_batch, build_scalar_array,

@@ -4,13 +4,13 @@ use std::io::Read;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 
 use encoding_rs::{Encoding, UTF_8};
-use encoding_rs_io::DecodeReaderBytesBuilder;
 use zograph_commit::{Error, ErrorCode, Result};
 
 use crate::columns::Target;
 use crate::input::ByteStream;
 use crate::location::{Locator, create_invalid_request_error, quote_excerpt};
 use crate::memory::MAX_RECORD_BYTES;
+use crate::transcoding::transcode_stream;
 
 const MIN_READ_BYTES: usize = 8 << 10;
 /// The buffers of parsed chunks that a reader keeps, to save the page faults of new ones.
@@ -21,6 +21,8 @@ pub(crate) struct TextChunk {
     bytes: Vec<u8>,
     pub(crate) first_line_number: u64,
     pub(crate) terminator: u8,
+    /// The encoding of the input, from which `bytes` were converted.
+    encoding: &'static Encoding,
     spare_sender: SyncSender<Vec<u8>>,
 }
 
@@ -36,11 +38,14 @@ impl TextChunk {
         str::from_utf8(&self.bytes).map_err(|error| {
             let offset = error.valid_up_to();
             let line_count = memchr::memchr_iter(self.terminator, &self.bytes[..offset]).count();
-            let message = format!(
-                "byte 0x{:02x} is not valid UTF-8; name the file's encoding, as in \
-                 --encoding windows-1252",
-                self.bytes[offset]
-            );
+            let message = match self.encoding == UTF_8 {
+                true => format!(
+                    "byte 0x{:02x} is not valid UTF-8; name the file's encoding, as in \
+                     --encoding windows-1252",
+                    self.bytes[offset]
+                ),
+                false => format!("the line has bytes that are not valid {}", self.encoding.name()),
+            };
             let line_number = self.first_line_number + line_count as u64;
             locator.locate_error(line_number, create_invalid_request_error(message))
         })
@@ -49,6 +54,7 @@ impl TextChunk {
 
 pub(crate) struct TextReader {
     stream: ByteStream,
+    encoding: &'static Encoding,
     locator: Locator,
     buffer: Vec<u8>,
     /// The start of the unread bytes in `buffer`.
@@ -70,14 +76,11 @@ impl TextReader {
                 locator.reject_input(format!("unknown encoding {}", quote_excerpt(label)))
             })
         });
-        // UTF-8 passes through, because the decoder would replace invalid bytes silently.
-        let stream = DecodeReaderBytesBuilder::new()
-            .encoding(encoding.transpose()?.filter(|&encoding| encoding != UTF_8))
-            .utf8_passthru(true)
-            .strip_bom(true)
-            .build(stream);
+        let (stream, encoding) = transcode_stream(stream, encoding.transpose()?.unwrap_or(UTF_8))
+            .map_err(|error| locator.reject_input(error))?;
         let mut reader = Self {
-            stream: Box::new(stream),
+            stream,
+            encoding,
             locator: locator.clone(),
             buffer: Vec::new(),
             offset: 0,
@@ -136,7 +139,8 @@ impl TextReader {
         let first_line_number = self.line_number;
         self.line_number += memchr::memchr_iter(self.terminator, &bytes).count() as u64;
         let (terminator, spare_sender) = (self.terminator, self.spare_buffers.0.clone());
-        Ok(Some(TextChunk { bytes, first_line_number, terminator, spare_sender }))
+        let encoding = self.encoding;
+        Ok(Some(TextChunk { bytes, first_line_number, terminator, encoding, spare_sender }))
     }
 
     /// Returns a length of the unread bytes that `find_boundary` accepts, or all at the end.

@@ -8,9 +8,9 @@ use serde::{Deserialize, Serialize};
 use zograph_commit::{Error, Result};
 
 use crate::{
-    Value,
+    Value, check_json_integers,
     errors::{create_invalid_request_error, truncate_text},
-    value::{SECONDS_PER_DAY, convert_exactly},
+    value::{SECONDS_PER_DAY, convert_exactly, parse_exact_integer},
 };
 
 /// 0000-01-01 to 9999-12-31, in days since 1970-01-01.
@@ -126,17 +126,14 @@ fn parse_non_finite(text: &str) -> Option<Value> {
 }
 
 fn parse_float(text: &str) -> Option<Value> {
-    match text.parse::<i128>() {
-        // Zero takes the float parser, which keeps the sign of "-0".
-        Ok(integer) if integer != 0 => convert_exactly(integer).map(Value::Float),
-        _ => {
-            // The parser also reads `inf` and `nan`, as Python and DuckDB write them. Digits that
-            // overflow to an infinity are refused, and a NaN loses its sign.
-            let float = text.parse::<f64>().ok()?;
-            let has_overflowed = float.is_infinite() && text.contains(|c: char| c.is_ascii_digit());
-            (!has_overflowed).then_some(Value::Float(if float.is_nan() { f64::NAN } else { float }))
-        }
+    if text.trim_start_matches(['+', '-']).bytes().all(|byte| byte.is_ascii_digit()) {
+        return parse_exact_integer(text).map(Value::Float);
     }
+    // The parser also reads `inf` and `nan`, as Python and DuckDB write them. Digits that overflow
+    // to an infinity are refused, and a NaN loses its sign.
+    let float = text.parse::<f64>().ok()?;
+    let has_overflowed = float.is_infinite() && text.contains(|c: char| c.is_ascii_digit());
+    (!has_overflowed).then_some(Value::Float(if float.is_nan() { f64::NAN } else { float }))
 }
 
 fn parse_date(text: &str) -> Option<Value> {
@@ -209,7 +206,11 @@ impl ColumnType {
                 scalar.parse(text).ok_or_else(|| scalar.create_mismatch_error(&text.into()))
             }
             Self::List(_) => match serde_json::from_str(text) {
-                Ok(list @ Value::List(_)) => self.convert(list),
+                Ok(list @ Value::List(_)) => {
+                    check_json_integers(text.as_bytes())
+                        .map_err(|error| create_invalid_request_error(error.to_string()))?;
+                    self.convert(list)
+                }
                 _ => self.convert(text.into()),
             },
         }

@@ -109,6 +109,14 @@ pub(crate) fn convert_exactly(integer: i128) -> Option<f64> {
     (float as i128 == integer).then_some(float)
 }
 
+/// Returns the float that equals the decimal integer `text` of any length, if there is one.
+pub(crate) fn parse_exact_integer(text: &str) -> Option<f64> {
+    let float: f64 = text.parse().ok()?;
+    let digits = text.trim_start_matches(['+', '-', '0']);
+    // Every integer of up to 15 digits is below 2^53.
+    (digits.len() <= 15 || format!("{:.0}", float.abs()) == digits).then_some(float)
+}
+
 impl PartialEq for Value {
     fn eq(&self, other: &Self) -> bool {
         match (self, other) {

@@ -164,8 +164,8 @@ fn read_request<T: DeserializeOwned, Item: DeserializeOwned>(
 ) -> Result<T> {
     let (name, text) = read_text(path)?;
     let request = match text.trim_start().starts_with('[') {
-        true => serde_json::from_str(&text).map(wrap_items),
-        false => serde_json::from_str(&text),
+        true => zograph::parse_exact_json(text.as_bytes()).map(wrap_items),
+        false => zograph::parse_exact_json(text.as_bytes()),
     };
     Ok(request
         .map_err(|error| Error::new(ErrorCode::InvalidRequest, format!("{name}: {error}")))?)

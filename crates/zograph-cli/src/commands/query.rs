@@ -73,7 +73,10 @@ fn parse_parameter(text: &str) -> Result<(String, Parameter)> {
     {
         return Ok((name.to_owned(), column_type.parse_text(value)?.into()));
     }
-    let value = serde_json::from_str::<Json>(value).unwrap_or_else(|_| value.into());
+    let value = match serde_json::from_str::<Json>(value) {
+        Ok(json) => zograph::check_json_integers(value.as_bytes()).map(|()| json)?,
+        Err(_) => value.into(),
+    };
     Ok((name.to_owned(), value.into()))
 }
 

@@ -70,6 +70,51 @@ async fn an_export_in_any_format_loads_into_an_empty_database() {
 }
 
 #[tokio::test]
+async fn a_truncated_file_of_an_export_is_refused() {
+    let directory = tempfile::tempdir().unwrap();
+    let run = async |arguments: &str, input: &str| {
+        run_in(directory.path(), ["--store", "store"], arguments, input).await
+    };
+    run("query", "CREATE NODE TABLE Item(id STRING PRIMARY KEY, size INT64)").await.into_text();
+    run("load Item=-", "id,size\n\"a\n\n\",11\nb,22\n").await.into_text();
+    for format in ["csv", "jsonl"] {
+        run(&format!("export {format} --format {format}"), "").await.into_text();
+        let (command, name) = (format!("load --mode replace {format}"), format!("Item.{format}"));
+        run(&command, "").await.into_text();
+        let path = directory.path().join(format).join(&name);
+        let text = fs::read_to_string(&path).unwrap();
+        for length in [text.len() - 2, text.trim_end().rfind('\n').unwrap() + 1] {
+            fs::write(&path, &text[..length]).unwrap();
+            run(&command, "").await.assert_failure(2, &format!("{name} has 1 complete row"));
+        }
+    }
+}
+
+#[tokio::test]
+async fn an_integer_beyond_64_bits_is_stored_exactly_or_refused() {
+    let directory = tempfile::tempdir().unwrap();
+    let run = async |arguments: &str, input: &str| {
+        run_in(directory.path(), ["--store", "store"], arguments, input).await
+    };
+    run("query", "CREATE NODE TABLE Item(id INT64 PRIMARY KEY, size DOUBLE)").await.into_text();
+    for (integer, is_exact) in [("18446744073709551616", true), ("18446744073709551617", false)] {
+        let row = format!(r#"{{"id": 1, "size": {integer}}}"#);
+        let commit = format!(r#"[{{"op": "upsert", "table": "Item", "row": {row}}}]"#);
+        let statement = "MATCH (i:Item) SET i.size = $size";
+        for outcome in [
+            run("commit", &commit).await,
+            run("load Item=-", &row).await,
+            run(&format!("query --parameter size={integer}"), statement).await,
+        ] {
+            match is_exact {
+                true => _ = outcome.into_text(),
+                false => outcome.assert_failure(2, integer),
+            }
+        }
+    }
+}
+
+#[tokio::test]
 async fn export_and_load_restore_indexes_with_their_entries() {
     let directory = tempfile::tempdir().unwrap();
     let run = async |store: &str, arguments: &str, input: &str| {

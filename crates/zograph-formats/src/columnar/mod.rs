@@ -4,6 +4,7 @@ mod arrays;
 mod arrow_stream;
 mod batches;
 mod cells;
+mod concatenation;
 mod footer;
 mod int96;
 mod page_codec;

@@ -16,6 +16,7 @@ use parquet::file::reader::ChunkReader as _;
 use zograph_commit::{Error, ErrorCode, Result};
 
 use super::batches::decode_batch;
+use super::concatenation::check_single_file;
 use super::footer::decode_footer;
 use super::int96::expose_int96;
 use super::pages::{Account, Interruption, RowGroupPages};
@@ -148,6 +149,8 @@ impl ParquetReader {
         let footer = read_footer(&file, file_length, max_footer_bytes, &target)?;
         let (metadata, fields) =
             call_decoder(&target, || decode_footer(&footer, max_footer_bytes))?;
+        let footer_offset = file_length - (footer.len() + FOOTER_SIZE) as u64;
+        call_decoder(&target, || check_single_file(&file, &metadata, footer_offset))?;
         let names = fields.iter().map(|field| field.name().as_str());
         let positions =
             target.match_fields(names).map_err(|error| target.locator.reject_input(error))?;

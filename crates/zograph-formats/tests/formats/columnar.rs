@@ -18,7 +18,7 @@ pub(crate) fn create_batch(values: ArrayRef) -> RecordBatch {
     RecordBatch::try_from_iter([("value", values), ("key", Arc::new(keys))]).unwrap()
 }
 
-fn encode_parquet(batch: &RecordBatch) -> Vec<u8> {
+pub(crate) fn encode_parquet(batch: &RecordBatch) -> Vec<u8> {
     let properties = WriterProperties::builder().set_max_row_group_row_count(Some(7)).build();
     let mut writer = ArrowWriter::try_new(Vec::new(), batch.schema(), Some(properties)).unwrap();
     writer.write(batch).unwrap();

@@ -4,6 +4,7 @@
 
 mod columnar;
 mod csv_input;
+mod exact_values;
 mod json_lines;
 mod memory;
 mod round_trip;

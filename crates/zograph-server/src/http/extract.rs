@@ -102,7 +102,7 @@ fn parse_json<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
     if !bytes.trim_ascii_start().starts_with(b"{") {
         return Err(build_invalid_request("the request body must be a JSON object"));
     }
-    serde_json::from_slice(bytes).map_err(|error| {
+    zograph::parse_exact_json(bytes).map_err(|error| {
         // Tracking the path slows the parser, so only a failed body is parsed that way.
         let deserializer = &mut serde_json::Deserializer::from_slice(bytes);
         match serde_path_to_error::deserialize::<_, T>(deserializer) {

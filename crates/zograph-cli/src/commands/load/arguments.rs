@@ -11,7 +11,7 @@ use zograph::load::{
     DuplicatePolicy, Format, Input, LoadContent, LoadMode, LoadOptions, LoadRequest, LoadResources,
     ReadOptions, ScipOptions, Source, WriteOptions,
 };
-use zograph::{Error, ErrorCode, Precondition, Value};
+use zograph::{Error, ErrorCode, Precondition, Value, parse_exact_json};
 
 use super::export::list_exported_files;
 use crate::commands::{BranchArgument, WriteArguments};
@@ -47,7 +47,7 @@ pub(in crate::commands) struct LoadArguments {
     #[arg(long, value_name = "VERSION")]
     expected_version: Option<u64>,
     /// A guard as in a commit, such as '{"table":"File","key":{"path":"a"},"less_than":{"generation":7}}'
-    #[arg(long = "precondition", value_name = "JSON", value_parser = |text: &str| serde_json::from_str::<Precondition>(text))]
+    #[arg(long = "precondition", value_name = "JSON", value_parser = |text: &str| parse_exact_json::<Precondition>(text.as_bytes()))]
     preconditions: Vec<Precondition>,
     /// Show no progress
     #[arg(long, short)]
@@ -116,7 +116,7 @@ struct ScipArguments {
     prune: bool,
     /// Values for columns that you have added to File, such as '{"generation":7}'
     #[arg(long, value_name = "JSON", conflicts_with = "inputs",
-        value_parser = |text: &str| serde_json::from_str::<BTreeMap<String, Value>>(text))]
+        value_parser = |text: &str| parse_exact_json::<BTreeMap<String, Value>>(text.as_bytes()))]
     file_values: Option<BTreeMap<String, Value>>,
 }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io::{self, BufRead, BufReader, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -83,6 +83,41 @@ fn reject_request(message: String) -> anyhow::Error {
     Error::new(ErrorCode::InvalidRequest, message).into()
 }
 
+/// Returns the number of rows in the file `path` that end with a line feed, as exported rows do.
+fn count_complete_rows(path: &Path, is_csv: bool) -> io::Result<u64> {
+    let mut reader = BufReader::with_capacity(1 << 20, File::open(path)?);
+    let (mut line_count, mut is_quoted) = (0_u64, false);
+    while let bytes @ [_, ..] = reader.fill_buf()? {
+        for index in memchr::memchr2_iter(b'\n', b'"', bytes) {
+            is_quoted ^= is_csv && bytes[index] == b'"';
+            line_count += u64::from(!is_quoted && bytes[index] == b'\n');
+        }
+        let byte_count = bytes.len();
+        reader.consume(byte_count);
+    }
+    // The first line of a CSV file is its header.
+    Ok(line_count.saturating_sub(is_csv.into()))
+}
+
+/// Fails if the exported file `path` has fewer than `expected_count` rows.
+fn check_row_count(path: &Path, format: Format, expected_count: u64) -> Result<()> {
+    // A truncated Parquet file has no footer, which its reader reports.
+    if format == Format::Parquet {
+        return Ok(());
+    }
+    let row_count = count_complete_rows(path, format == Format::Csv)
+        .map_err(|error| reject_request(format!("{}: {error}", path.display())))?;
+    if row_count >= expected_count {
+        return Ok(());
+    }
+    Err(reject_request(format!(
+        "{} has {row_count} complete row{}, but {MANIFEST_NAME} has the row_count \
+         {expected_count}; copy the file again, or give an edited file as TABLE=FILE",
+        path.display(),
+        if row_count == 1 { "" } else { "s" }
+    )))
+}
+
 /// Returns the tables and files of an export, and the options that it was written with.
 pub(super) fn list_exported_files(
     directory: &Path,
@@ -96,11 +131,13 @@ pub(super) fn list_exported_files(
         ))
     })?;
     let mut files = Vec::new();
-    for ExportedFile { table, file, .. } in manifest.files {
+    for ExportedFile { table, file, row_count } in manifest.files {
         if Path::new(&file).file_name() != Some(file.as_ref()) {
             return Err(reject_request(format!("{}: {file:?} is not a file name", path.display())));
         }
-        files.push((table, directory.join(file)));
+        let path = directory.join(file);
+        check_row_count(&path, manifest.format, row_count)?;
+        files.push((table, path));
     }
     let Manifest { format, escape_formulas, exact_text, .. } = manifest;
     Ok((files, WriteOptions { format, escape_formulas, exact_text }))

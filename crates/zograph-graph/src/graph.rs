@@ -180,7 +180,7 @@ impl<'a> Graph<'a> {
         let mut edge_count = 0;
         for ((edge_table, direction), _) in orders.iter().zip(has_edges).filter(|(_, has)| *has) {
             let (order, range) = (SortOrder::Key(*direction), KeyRange::with_prefix(key));
-            for (edge_key, value) in self.list_rows(edge_table, order, range).await? {
+            for (edge_key, value) in self.list_rows(edge_table, order, range, 0).await? {
                 self.replace_read_entry(edge_table, edge_key, Some(&value), None)?;
                 edge_count += 1;
             }

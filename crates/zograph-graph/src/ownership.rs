@@ -228,14 +228,16 @@ impl Graph<'_> {
         let Some(order) = table.find_owner_order().filter(|_| table.needs_owner_check()) else {
             return Ok(());
         };
-        // One row of each owner joins the constraint check; the scan skips most of the others.
+        let owners = Arc::clone(self.schema.get_table(&owner.table)?);
+        // Each owner is checked like a deleted node: unless it exists at the end of the commit, it
+        // must have no rows. The scan skips most rows after the first of an owner.
         let (mut range, mut last_owner) = (KeyRange::all(), None);
         loop {
             let entries = self.transaction.scan(order.get_tree(&table), range, PAGE_LENGTH).await?;
             for (entry_key, _) in &entries {
                 let owner = order.extract_first_value(&table, entry_key)?;
                 if last_owner.as_ref() != Some(&owner) {
-                    self.recheck_change(&table, &order.to_primary_key(&table, entry_key)?, true);
+                    self.recheck_change(&owners, &owner, false);
                     last_owner = Some(owner);
                 }
             }

@@ -49,10 +49,11 @@ impl Graph<'_> {
         &mut self,
         table: &TableSchema,
         (order, range): (SortOrder<'_>, KeyRange),
-        rows: impl IntoIterator<Item = (Bytes, Bytes)>,
+        rows: impl IntoIterator<Item = (Bytes, Bytes), IntoIter: ExactSizeIterator>,
         is_selected_by_key: bool,
     ) -> Result<ReplacedRows> {
-        let mut old_rows = self.list_rows(table, order, range).await?;
+        let rows = rows.into_iter();
+        let mut old_rows = self.list_rows(table, order, range, rows.len()).await?;
         if !matches!(order, SortOrder::Key(Direction::Outgoing)) {
             old_rows.sort_by(|left, right| left.0.cmp(&right.0));
         }
@@ -86,16 +87,17 @@ impl Graph<'_> {
     }
 
     /// Lists the primary keys and values of the rows in `range` of `order`, in preparation for
-    /// changing them all.
+    /// changing all but at most `max_unchanged_count` of them.
     pub(crate) async fn list_rows(
         &self,
         table: &TableSchema,
         order: SortOrder<'_>,
         range: KeyRange,
+        max_unchanged_count: usize,
     ) -> Result<Vec<(Bytes, Bytes)>> {
-        let limit = self.count_allowed_changes() + 1;
+        let limit = self.count_allowed_changes() + max_unchanged_count + 1;
         let rows = table.list_rows(self.transaction, order, range, limit).await?;
-        self.check_change_count(table, rows.len())?;
+        self.check_change_count(table, rows.len().saturating_sub(max_unchanged_count))?;
         Ok(rows)
     }
 }

@@ -321,3 +321,32 @@ fn a_request_that_format_1_could_express_keeps_its_encoding() {
     let expected = b"\0\x01\x01T\0\0\0\x01\x01\x01\x06\x01T\0\x01\x01k\0\0\0\0";
     assert_eq!(encode_batch(guards, table), expected);
 }
+
+#[tokio::test]
+async fn set_owner_checks_every_row_of_a_missing_owner() {
+    let set_owner = |owner| json!({"op": "set_owner", "table": "Symbol", "owner": owner});
+    let declaration = set_owner(json!({"table": "File", "column": "file"}));
+    let delete_symbol = |id| json!({"op": "delete", "table": "Symbol", "key": {"id": id}});
+    let mut database = Database::create().await;
+    let orphans = [1, 2].map(|id| upsert("Symbol", json!({"id": id, "file": 9})));
+    database.commit(json!([set_owner(Json::Null), orphans[0], orphans[1]])).await.unwrap();
+    for repair in [upsert("Symbol", json!({"id": 1})), delete_symbol(1)] {
+        let mutations = json!([declaration, repair]);
+        database.assert_refusal(mutations, ErrorCode::ConstraintViolation, "has no owner").await;
+    }
+    database.commit(json!([declaration, delete_symbol(1), delete_symbol(2)])).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_replacement_counts_only_the_rows_that_it_changes() {
+    let mut database = Database::create().await;
+    let list_symbols = |ids: std::ops::Range<usize>| ids.map(|id| json!({"id": id})).collect();
+    let replace_symbols = |ids| replace_rows("Symbol", json!({"file": 1}), list_symbols(ids));
+    let limit = zograph_graph::limits::MAX_CHANGED_ROW_COUNT;
+    database.commit(json!([upsert("File", json!({"id": 1}))])).await.unwrap();
+    database.commit(json!([replace_symbols(0..limit)])).await.unwrap();
+    database.commit(json!([upsert("Symbol", json!({"id": limit, "file": 1}))])).await.unwrap();
+    database.assert_refusal(json!([replace_symbols(0..0)]), ErrorCode::LimitExceeded, "rows").await;
+    database.commit(json!([replace_symbols(1..limit + 1)])).await.unwrap();
+    assert_eq!(database.list_rows("Symbol").await[0], [Some(1), Some(1)]);
+}

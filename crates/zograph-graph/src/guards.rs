@@ -55,18 +55,7 @@ impl Graph<'_> {
                 let latest = self.transaction.read_version();
                 Some(format!("cannot be compared with version {limit}: the latest is {latest}"))
             }
-            (Some(limit), None, None, None) => {
-                let tree = table.get_primary_tree();
-                let version = self.transaction.get_change_version(tree, &key).await?;
-                if version > limit {
-                    Some(format!("has changed since version {limit}"))
-                } else {
-                    let name = table.find_reused_name(self.transaction.snapshot(), limit).await?;
-                    name.map(|name| {
-                        format!("has changed since version {limit}: {name} was replaced")
-                    })
-                }
-            }
+            (Some(limit), None, None, None) => self.describe_change(table, &key, limit).await?,
             (None, Some(expected), None, None) => self.compare_row(table, &key, expected).await?,
             (None, None, Some(expected), None) => (self.contains_row(table, &key).await?
                 != expected)
@@ -85,6 +74,31 @@ impl Graph<'_> {
             Some(reason) => Err(create_row_error(ErrorCode::Conflict, table, &key, &reason)),
             None => Ok(()),
         }
+    }
+
+    /// Describes a change of the row `key` after `version`, if there may be one.
+    async fn describe_change(
+        &self,
+        table: &TableSchema,
+        key: &[u8],
+        version: u64,
+    ) -> Result<Option<String>> {
+        let snapshot = self.transaction.snapshot();
+        if self.transaction.get_change_version(table.get_primary_tree(), key).await? > version {
+            return Ok(Some(format!("has changed since version {version}")));
+        } else if let Some(name) = table.find_reused_name(snapshot, version).await? {
+            return Ok(Some(format!("has changed since version {version}: {name} was replaced")));
+        }
+        for position in table.list_restored_columns(snapshot, version).await? {
+            let column = &table.columns[position];
+            if self.get_row(table, key).await?.is_some_and(|row| row[position] != column.default) {
+                let name = &column.name;
+                return Ok(Some(format!(
+                    "has changed since version {version}: column {name:?} was restored"
+                )));
+            }
+        }
+        Ok(None)
     }
 
     /// Describes the first difference between the row `key` and `expected`.

@@ -1,14 +1,15 @@
-//! Records when a name stopped denoting a table or column, for the guard `unchanged_since`.
+//! Records when a name stopped denoting a table or column, for `unchanged_since` and for loads.
 //!
 //! A row that no commit wrote still changes for a reader if another table takes the name of its
 //! table, or another column the name of one of its columns. Each name that a drop or a rename has
-//! released has an empty row in the catalog tree, whose version is that of the last release.
+//! released has an empty row in the catalog tree, whose version is that of the last release. A
+//! dropped column that returns brings back the values that rows still store, and has such a row too.
 
 use bytes::Bytes;
 use zograph_commit::{CATALOG_TREE, Result, Snapshot, Transaction};
 use zograph_table::{KeyRange, ScanOptions};
 
-use crate::{Schema, TableId, TableSchema, catalog::encode_definition_key};
+use crate::{ColumnId, Schema, TableId, TableSchema, catalog::encode_definition_key};
 
 fn encode_table_key(name: &str) -> Bytes {
     [b"released-table/", name.as_bytes()].concat().into()
@@ -18,8 +19,14 @@ fn encode_column_key(table: TableId, name: &str) -> Bytes {
     [b"released-column/".as_slice(), &table.0.to_be_bytes(), name.as_bytes()].concat().into()
 }
 
+/// The ID of a column that has returned follows this prefix.
+fn encode_restored_prefix(table: TableId) -> Bytes {
+    [b"restored-column/".as_slice(), &table.0.to_be_bytes()].concat().into()
+}
+
 impl Schema {
-    /// Records the names that denote another object, or none, than in `previous`.
+    /// Records the names that denote another object, or none, than in `previous`, and the columns
+    /// that `previous` has dropped.
     pub(crate) fn write_released_names(&self, previous: &Self, transaction: &mut Transaction) {
         for old in previous.list_tables() {
             if self.find_table(&old.name).is_none_or(|new| new.id != old.id) {
@@ -34,6 +41,11 @@ impl Schema {
                     transaction.put(CATALOG_TREE, key, Bytes::new());
                 }
             }
+            for column in new.columns.iter().filter(|it| old.dropped_column_ids.contains(&it.id)) {
+                let key =
+                    [&encode_restored_prefix(old.id)[..], &column.id.0.to_be_bytes()].concat();
+                transaction.put(CATALOG_TREE, key.into(), Bytes::new());
+            }
         }
     }
 }
@@ -45,9 +57,25 @@ impl TableSchema {
         Ok(release.map_or(0, |cell| cell.version))
     }
 
+    /// Lists the positions of the columns that returned after `version`, from having been dropped.
+    pub async fn list_restored_columns(
+        &self,
+        snapshot: &Snapshot,
+        version: u64,
+    ) -> Result<Vec<usize>> {
+        if snapshot.get_tree_version(CATALOG_TREE) <= version {
+            return Ok(Vec::new());
+        }
+        let range = KeyRange::with_prefix(&encode_restored_prefix(self.id));
+        let options = ScanOptions { changed_after: Some(version), ..ScanOptions::default() };
+        let entries = snapshot.scan(CATALOG_TREE, range, options).next_page(usize::MAX).await?;
+        let ids = entries.iter().filter_map(|entry| entry.key.last_chunk().copied());
+        Ok(ids.filter_map(|id| self.find_column_by_id(ColumnId(u32::from_be_bytes(id)))).collect())
+    }
+
     /// Describes a name of this table or its columns that was released after `version`, and so
     /// may have denoted another object then. These rows change only together with the schema.
-    pub(crate) async fn find_reused_name(
+    pub async fn find_reused_name(
         &self,
         snapshot: &Snapshot,
         version: u64,

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use zograph_commit::{Result, Transaction, WriteVisibility, format::encode_row};
+use zograph_commit::{ErrorCode, Result, Transaction, WriteVisibility, format::encode_row};
 use zograph_graph::{Schema, TableSchema, check_existence};
 use zograph_table::{KeyRange, Layer, ScanOptions, TreeId};
 
@@ -47,14 +47,16 @@ pub(crate) async fn attach_counts_excluding(
     let schema = Schema::read(transaction).await?;
     let mut counts = RowCounts::default();
     let edited_trees: BTreeSet<_> = transaction.list_bulk_edits().map(|edit| edit.tree).collect();
-    // A restore must succeed although the files that it replaces are damaged.
-    if !edited_trees.is_empty()
-        && !matches!(
-            Box::pin(count_bulk_changes(transaction, &schema, &mut counts)).await,
-            Ok(true)
-        )
-    {
-        return Ok(result);
+    if !edited_trees.is_empty() {
+        match Box::pin(count_bulk_changes(transaction, &schema, &mut counts)).await {
+            Ok(true) => {}
+            Ok(false) => return Ok(result),
+            // A restore must succeed although the files that it replaces are damaged.
+            Err(error) if matches!(error.code, ErrorCode::Damaged | ErrorCode::LimitExceeded) => {
+                return Ok(result);
+            }
+            Err(error) => return Err(error),
+        }
     }
     let is_counted = |&tree: &TreeId| {
         !edited_trees.contains(&tree)

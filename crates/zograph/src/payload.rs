@@ -80,8 +80,7 @@ impl Evaluator for PayloadEvaluator {
                 attach_counts(result, transaction).await?
             }
             Some(PayloadKind::Load) => {
-                let result = Box::pin(load::evaluate(payload.slice(1..), transaction)).await?;
-                attach_counts(result, transaction).await?
+                Box::pin(load::evaluate(payload.slice(1..), transaction)).await?
             }
             Some(PayloadKind::Branches) => {
                 Box::pin(branches::evaluate(payload.slice(1..), transaction)).await?

@@ -137,11 +137,12 @@ pub struct TableSummary {
     pub row_count: u64,
     /// The rows that a SCIP import deleted.
     pub deleted_row_count: u64,
-    /// The endpoints that were missing when the load began.
+    /// The missing endpoints and owners that the load created.
     pub created_node_count: u64,
 }
 
-/// The files that a SCIP import did not write, because other commits changed them while it ran.
+/// The files that a SCIP import did not write, because other commits imported or deleted them
+/// while it ran.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(default)]
 pub struct KeptFiles {

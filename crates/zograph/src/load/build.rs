@@ -68,7 +68,7 @@ impl TableOutput {
                 .context
                 .schema
                 .list_owned_tables(self.table.id)
-                .map(|it| it.id)
+                .map(|it| (it.id, it.owner))
                 .collect(),
             summary: self.summary.lock().clone(),
             omissions: self.omissions.clone(),
@@ -108,6 +108,7 @@ pub(super) async fn build_plan(
     }
     let mut plan = LoadPlan {
         checked_version: context.base.version(),
+        base_version: context.base.version(),
         create_missing_endpoints: options.create_missing_endpoints,
         tables: outputs.iter().map(|(id, output)| (*id, output.to_plan())).collect(),
         ..LoadPlan::default()

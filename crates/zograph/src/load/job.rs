@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::time::sleep;
-use zograph_commit::{Error, Job, JobProgress, JobRequest, Result, Transaction};
+use zograph_commit::{Error, ErrorCode, Job, JobProgress, JobRequest, Result, Transaction};
 use zograph_formats::Input;
 use zograph_graph::{Graph, MutationBatch, Schema};
 
@@ -28,6 +28,8 @@ use crate::{Database, WriteResponse};
 const CAUGHT_UP_CHANGE_COUNT: usize = 10_000;
 const MAX_CATCH_UP_ROUND_COUNT: usize = 8;
 const MAX_PUBLISH_ATTEMPT_COUNT: usize = 10;
+/// The most plans of an import that must overwrite files which other commits keep changing.
+const MAX_IMPORT_PLAN_COUNT: usize = 10;
 /// A job that has sent no heartbeat for this long may be aborted, so that a retry can start.
 const JOB_TIMEOUT: Duration = Duration::from_secs(10);
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
@@ -99,6 +101,26 @@ impl Database {
     }
 }
 
+/// Runs `work` unless `job` is aborted first, and meanwhile copies `progress` to the job.
+async fn prepare_with_progress<T>(
+    job: &WriteJob,
+    progress: &LoadProgress,
+    work: impl Future<Output = Result<T>>,
+) -> Result<T> {
+    let report_progress = async {
+        loop {
+            let JobProgress { phase, completed, total } = progress.get_state();
+            job.set_progress(&phase, completed, total);
+            sleep(PROGRESS_INTERVAL).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        outcome = job.prepare_write(work) => outcome,
+        never = report_progress => never,
+    }
+}
+
 impl LoadWrite {
     /// Returns `None` if the write ID is committed.
     pub(super) async fn open_job(&self) -> Result<Option<WriteJob>> {
@@ -115,27 +137,33 @@ impl LoadWrite {
         resources: LoadResources,
         progress: Arc<LoadProgress>,
     ) -> Result<LoadResponse> {
-        let build =
-            async { self.build_load(&job, content.await?, resources, progress.clone()).await };
-        let report_progress = async {
+        let outcome = async {
+            let mut content = prepare_with_progress(&job, &progress, content).await?;
+            let mut plan_count = 0;
             loop {
-                let JobProgress { phase, completed, total } = progress.get_state();
-                job.set_progress(&phase, completed, total);
-                sleep(PROGRESS_INTERVAL).await;
+                let import = match &content {
+                    OpenContent::Tables(..) => None,
+                    OpenContent::Scip(import) => Some(import.clone()),
+                };
+                let build = self.build_load(&job, content, resources.clone(), progress.clone());
+                let (context, plan, digest) = prepare_with_progress(&job, &progress, build).await?;
+                plan_count += 1;
+                let is_small = plan.import.as_ref().is_some_and(|scope| scope.is_small);
+                progress.start_phase("publishing", None);
+                job.set_progress("publishing", 0, None);
+                match (self.publish_plan(&job, &context, plan, digest).await, import) {
+                    (Err(error), Some(import))
+                        if plan_count < MAX_IMPORT_PLAN_COUNT
+                            && (error.needs_new_plan()
+                                || (is_small && error.code == ErrorCode::Conflict)) =>
+                    {
+                        content = OpenContent::Scip(import);
+                    }
+                    (result, _) => return result,
+                }
             }
         };
-        let built = tokio::select! {
-            biased;
-            built = job.prepare_write(build) => built,
-            never = report_progress => never,
-        };
-        let published = async {
-            let (context, plan, digest) = built?;
-            progress.start_phase("publishing", None);
-            job.set_progress("publishing", 0, None);
-            self.publish_plan(&job, &context, plan, digest).await
-        };
-        decode_response(match published.await {
+        decode_response(match outcome.await {
             Ok(receipt) => receipt,
             Err(error) => job.settle_failure(error).await?,
         })
@@ -171,7 +199,7 @@ impl LoadWrite {
             }
             OpenContent::Scip(import) => {
                 let digests = vec![import.index.digest];
-                (build_import_plan(&context, import).await?, digests)
+                (build_import_plan(&context, import, &self.guards.preconditions).await?, digests)
             }
         };
         let site = Site::Loader { checked: &context.base, namer: &context.namer };

@@ -1,7 +1,7 @@
-//! Keeps the files that other commits change while an import runs.
+//! Corrects an import for the files that other commits change while it runs.
 //!
-//! Such a commit is newer than the index, so the import withdraws its own rows of that file: it
-//! writes the current rows above them.
+//! A commit that imports or deletes a file is newer than the index, so the import withdraws its own
+//! rows of that file: it writes the current rows above them.
 
 use std::collections::BTreeSet;
 
@@ -10,11 +10,12 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 use zograph_commit::{Error, ErrorCode, Result};
 use zograph_graph::{Direction, SortOrder, TableId, TableSchema, run_concurrently};
-use zograph_table::{Entry, KeyRange, ScanOptions};
+use zograph_table::{KeyRange, ScanOptions};
 
 use super::KeptFiles;
 use super::plan::TablePlan;
 use super::reconcile::Reconciler;
+use super::scip::is_prunable;
 use super::view::TreeView;
 
 /// The most bytes of paths that a receipt lists.
@@ -25,37 +26,55 @@ const FILE_GROUP_LENGTH: usize = 64;
 /// The files that an import writes or deletes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct ImportScope {
-    files: TableId,
-    /// The hashes of their keys. A collision only reports a file that the index does not have.
+    pub(super) files: TableId,
+    /// The hashes of their keys. A collision only adds a file that the index does not have.
     key_hashes: BTreeSet<u64>,
-    /// Those that another commit has changed since the import began.
-    kept_keys: BTreeSet<Bytes>,
+    /// Those that another commit has imported or deleted since the import began.
+    pub(super) kept_keys: BTreeSet<Bytes>,
+    /// The repository whose other files the import deletes.
+    pruned_repository: Option<String>,
+    /// The files that the guards of the import name.
+    pub(super) guarded_keys: BTreeSet<Bytes>,
+    /// Whether the index is as small as those that are ordinary commits.
+    pub(super) is_small: bool,
 }
 
 impl ImportScope {
-    pub(super) fn new<'a>(files: TableId, keys: impl Iterator<Item = &'a Bytes>) -> Self {
+    pub(super) fn new<'a>(
+        files: TableId,
+        keys: impl Iterator<Item = &'a Bytes>,
+        pruned_repository: Option<String>,
+    ) -> Self {
         Self {
             files,
             key_hashes: keys.map(|key| xxh3_64(key)).collect(),
             kept_keys: BTreeSet::new(),
+            pruned_repository,
+            guarded_keys: BTreeSet::new(),
+            is_small: false,
         }
     }
 
-    /// Adds the files that the concurrent `changes` of `table` belong to, to `changed_files`.
-    pub(super) fn collect_files(
+    pub(super) fn contains_file(&self, key: &Bytes) -> bool {
+        self.key_hashes.contains(&xxh3_64(key)) || self.kept_keys.contains(key)
+    }
+
+    /// Returns whether the import would delete this row of `files`, which its index lacks.
+    pub(super) fn prunes_file(
         &self,
-        table: &TableSchema,
-        changes: &[Entry],
-        changed_files: &mut BTreeSet<Bytes>,
-    ) -> Result<()> {
-        for Entry { key, .. } in changes {
-            // Every table of the code graph has its file in its key.
-            let file = table.extract_owner_key(key, &[])?.unwrap_or_else(|| key.clone());
-            if self.key_hashes.contains(&xxh3_64(&file)) {
-                changed_files.insert(file);
-            }
+        files: &TableSchema,
+        key: &[u8],
+        value: &[u8],
+    ) -> Result<bool> {
+        match &self.pruned_repository {
+            Some(repository) => is_prunable(files, key, value, repository),
+            None => Ok(false),
         }
-        Ok(())
+    }
+
+    /// Returns whether the import must be ordered after every other change of the file `key`.
+    pub(super) fn must_overwrite(&self, key: &Bytes) -> bool {
+        self.is_small || self.guarded_keys.contains(key)
     }
 
     pub(super) fn describe_kept_files(&self, schema: &zograph_graph::Schema) -> Result<KeptFiles> {
@@ -102,6 +121,10 @@ impl Reconciler<'_> {
                 for ImportedRow { file_index, key, loaded, planned, current } in rows {
                     withdrawn_counts[usize::from(loaded.is_none())] +=
                         u64::from(is_new[file_index]);
+                    let was_identical = !is_new[file_index] && planned.is_some();
+                    self.add_identical_rows(
+                        i64::from(current.is_some()) - i64::from(was_identical),
+                    );
                     if planned == current {
                         continue;
                     }
@@ -122,6 +145,26 @@ impl Reconciler<'_> {
                 summary.row_count -= withdrawn_counts[0];
                 summary.deleted_row_count -= withdrawn_counts[1];
             }
+        }
+        Ok(())
+    }
+
+    /// Makes the import's rows of the files `keys` take the current values of the columns that
+    /// users have added to `files`.
+    pub(super) async fn keep_added_columns(
+        &mut self,
+        files: &TablePlan,
+        keys: Vec<Bytes>,
+    ) -> Result<()> {
+        for keys in keys.chunks(FILE_GROUP_LENGTH) {
+            for row in self.read_imported_rows(&files.schema, keys).await? {
+                let ImportedRow { key, loaded, planned, current, .. } = row;
+                let Some(loaded) = loaded else { return Err(self.create_file_conflict(&key)) };
+                let value = self.complete_row(files, &key, &loaded, None, current.as_deref())?;
+                self.patch_indexes(&files.schema, &key, current.as_deref(), Some(&value))?;
+                self.patch_node(&files.schema, key, planned.as_deref(), value)?;
+            }
+            self.upload_large_patch().await?;
         }
         Ok(())
     }

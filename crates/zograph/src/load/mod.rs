@@ -9,7 +9,7 @@
 //! | `build` | Writes the runs and checks them against the base snapshot |
 //! | `partial` | Takes the columns that a row omits from the existing row |
 //! | `cascade` | Adds the deletion of the rows whose owners the load removes |
-//! | `reconcile`, `kept_files` | Check them against later commits |
+//! | `reconcile`, `file_changes`, `kept_files` | Check them against later commits |
 //! | `publish` | Applies them in the committer |
 //! | `job` | Runs those steps |
 //! | `write` | The identity, the guards and the submission of the write |
@@ -23,6 +23,7 @@ mod build;
 mod cascade;
 mod context;
 mod export;
+mod file_changes;
 mod ingest;
 mod inline;
 mod job;

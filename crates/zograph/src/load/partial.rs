@@ -87,6 +87,11 @@ impl Omissions {
         self.omission_counts.iter().all(|&count| count == 0 || count == self.row_count)
     }
 
+    /// Returns whether every row omits the column at `position`.
+    pub(super) fn is_always_omitted(&self, position: usize) -> bool {
+        self.omission_counts.get(position) == Some(&self.row_count)
+    }
+
     /// Returns whether the loaded `row` omits the column at `position`, unless it is an exception.
     /// Among rows that differ, as JSON objects do, those with the column's default omit it.
     pub(super) fn infer_omission(&self, table: &TableSchema, row: &Row, position: usize) -> bool {

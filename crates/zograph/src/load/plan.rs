@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zograph_commit::{Error, ErrorCode, Result, Snapshot, Transaction};
-use zograph_graph::{ColumnSchema, Direction, Schema, TableId, TableSchema};
+use zograph_graph::{ColumnSchema, Direction, Ownership, Schema, TableId, TableSchema};
 use zograph_table::{Run, TreeId};
 
 use super::kept_files::ImportScope;
@@ -18,11 +18,12 @@ use super::{LoadMode, LoadOptions, TableSummary};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum TableMode {
     Load(LoadMode),
-    /// Upserts and deletes the rows of files, except those that another commit changes meanwhile.
+    /// Upserts and deletes the rows of files, except those of a file that another commit imports or
+    /// deletes meanwhile.
     Imported,
     /// Deletes rows with their owners; refused if another commit writes one of them meanwhile.
     Cascaded,
-    /// Writes only the rows whose keys the base snapshot lacks.
+    /// Writes only the rows whose keys are absent.
     AddMissing,
     /// The table only holds endpoints of loaded edges.
     Referenced,
@@ -44,8 +45,8 @@ pub(super) struct TablePlan {
     /// The definition that the rows were encoded with.
     pub(super) schema: Arc<TableSchema>,
     pub(super) mode: TableMode,
-    /// The tables whose rows this table's nodes owned when the load began.
-    pub(super) owned_tables: Vec<TableId>,
+    /// The tables whose rows this table's nodes owned when the load began, with their declarations.
+    pub(super) owned_tables: Vec<(TableId, Option<Ownership>)>,
     pub(super) summary: TableSummary,
     pub(super) omissions: Omissions,
 }
@@ -94,6 +95,10 @@ pub(super) struct LoadPlan {
     pub(super) patch_runs: BTreeMap<TreeId, Vec<Run>>,
     /// `Some` for a SCIP import.
     pub(super) import: Option<ImportScope>,
+    /// The version in which the names of the request were resolved.
+    pub(super) base_version: u64,
+    /// The rows that the runs write again as a concurrent commit left them.
+    pub(super) identical_row_count: u64,
 }
 
 impl LoadPlan {
@@ -126,23 +131,43 @@ impl LoadPlan {
         self.patch_runs.get(&tree).into_iter().flatten().chain(self.loaded_runs.get(&tree))
     }
 
-    /// Fails if a change to `schema` since the load began invalidates its runs.
-    pub(super) fn check_schema(&self, schema: &Schema) -> Result<()> {
-        let is_valid = |table: &&TablePlan| {
-            let is_written = table.mode != TableMode::Referenced || self.create_missing_endpoints;
-            let current = schema.find_table_by_id(table.schema.id);
-            let mut owned_tables = schema.list_owned_tables(table.schema.id);
-            let has_same_owned_tables = owned_tables.all(|it| table.owned_tables.contains(&it.id));
-            current.is_some_and(|current| !is_written || table.is_compatible(current))
-                && (has_same_owned_tables || !table.can_remove_rows())
-        };
-        self.tables.values().find(|table| !is_valid(table)).map_or(Ok(()), |table| {
-            let name = &table.schema.name;
-            let message =
-                format!("the definition of table {name:?} changed during the load; run it again");
-            Err(Error::new(ErrorCode::Conflict, message)
-                .with_details(serde_json::json!({"table": name})))
-        })
+    /// Fails if a change between the base version and `snapshot`, which has `schema`, invalidates
+    /// the runs.
+    pub(super) async fn check_schema(&self, snapshot: &Snapshot, schema: &Schema) -> Result<()> {
+        for table in self.tables.values() {
+            if !self.is_table_valid(table, snapshot, schema).await? {
+                let name = &table.schema.name;
+                let message = format!(
+                    "the definition of table {name:?} changed during the load; run it again"
+                );
+                return Err(Error::new(ErrorCode::Conflict, message)
+                    .with_details(serde_json::json!({"table": name})));
+            }
+        }
+        Ok(())
+    }
+
+    async fn is_table_valid(
+        &self,
+        table: &TablePlan,
+        snapshot: &Snapshot,
+        schema: &Schema,
+    ) -> Result<bool> {
+        let Some(current) = schema.find_table_by_id(table.schema.id) else { return Ok(false) };
+        let has_new_owned_table = schema
+            .list_owned_tables(current.id)
+            .any(|owned| !table.owned_tables.contains(&(owned.id, owned.owner)));
+        if has_new_owned_table && table.can_remove_rows() {
+            return Ok(false);
+        } else if table.mode == TableMode::Referenced && !self.create_missing_endpoints {
+            return Ok(true);
+        }
+        // A name that passes to another table or column changes rows without writing their keys,
+        // and so does a dropped column that returns.
+        Ok(table.is_compatible(current)
+            && schema.find_table(&table.schema.name).is_none_or(|named| named.id == current.id)
+            && current.find_reused_name(snapshot, self.base_version).await?.is_none()
+            && current.list_restored_columns(snapshot, self.base_version).await?.is_empty())
     }
 
     pub(super) fn apply_runs(&self, transaction: &mut Transaction) {

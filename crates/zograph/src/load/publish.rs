@@ -10,6 +10,7 @@ use super::reconcile::{Reconciler, Site};
 use super::scip::FileCommit;
 use super::{KeptFiles, TableSummary};
 use crate::CommitKind;
+use crate::counts::attach_counts_excluding;
 use crate::history::CommitDetails;
 use crate::payload::decode_payload;
 
@@ -22,6 +23,14 @@ pub(super) enum LoadPayload {
     Files(FileCommit),
 }
 
+/// How a SCIP index was imported.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum ImportKind {
+    Commit,
+    Job,
+}
+
 /// The result that the write-ID index keeps for replays, and the job for its status. It is JSON.
 #[derive(Serialize, Deserialize)]
 pub(super) struct LoadResult {
@@ -32,6 +41,9 @@ pub(super) struct LoadResult {
     /// be computed from the part IDs, and the parts are deleted.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) upload_digest: Option<String>,
+    /// Tells a concurrent import that this commit has imported the files whose rows it changed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) scip_import: Option<ImportKind>,
 }
 
 /// Evaluates a payload of this module, given without its first byte.
@@ -39,7 +51,7 @@ pub(crate) async fn evaluate(payload: Bytes, transaction: &mut Transaction) -> R
     let (guards, payload): (Bytes, LoadPayload) = decode_payload(&payload)?;
     let MutationBatch { expected_version, preconditions, .. } = MutationBatch::decode(&guards)?;
     let mut graph = Graph::open(transaction).await?;
-    let mut result = match payload {
+    let (mut result, identical_count) = match payload {
         LoadPayload::Replay => {
             return Err(Error::new(ErrorCode::InvalidRequest, "the load has no runs to publish"));
         }
@@ -52,16 +64,21 @@ pub(crate) async fn evaluate(payload: Bytes, transaction: &mut Transaction) -> R
             graph.check_guards(expected_version, preconditions).await?;
             let result = files.apply_files(&mut graph).await?;
             graph.finish().await?;
-            result
+            (result, 0)
         }
     };
     result.tables.sort_by(|left, right| left.table.cmp(&right.table));
     let names = result.tables.iter().map(|summary| summary.table.clone()).collect();
     CommitDetails::new(CommitKind::Load, names).attach(transaction);
-    Ok(serde_json::json!(result).to_string().into())
+    let result = serde_json::json!(result).to_string().into();
+    attach_counts_excluding(result, transaction, identical_count).await
 }
 
-async fn publish_runs(mut plan: LoadPlan, transaction: &mut Transaction) -> Result<LoadResult> {
+/// Also returns the number of rows that the runs write without changing them.
+async fn publish_runs(
+    mut plan: LoadPlan,
+    transaction: &mut Transaction,
+) -> Result<(LoadResult, u64)> {
     let schema = Schema::read(transaction).await?;
     let site = Site::Committer(transaction);
     let (_, patch) =
@@ -84,6 +101,8 @@ async fn publish_runs(mut plan: LoadPlan, transaction: &mut Transaction) -> Resu
             }
         }
     }
+    let scip_import = plan.import.as_ref().map(|_| ImportKind::Job);
     let kept = plan.import.map(|scope| scope.describe_kept_files(&schema)).transpose()?;
-    Ok(LoadResult { tables, kept: kept.unwrap_or_default(), upload_digest: plan.upload_digest })
+    let (kept, upload_digest) = (kept.unwrap_or_default(), plan.upload_digest);
+    Ok((LoadResult { tables, kept, upload_digest, scip_import }, plan.identical_row_count))
 }

@@ -10,9 +10,9 @@
 //! | An endpoint or the owner of a loaded row is deleted | A violation, or the node is created |
 //! | A node that the load creates is written | The written row is kept |
 //! | An edge or an owned row is added to a node that the load removes | A violation |
-//! | A file of an import changes | The file is kept |
+//! | A file of an import changes | See [`super::file_changes`] |
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use zograph_commit::{Error, ErrorCode, Result, Snapshot, Transaction};
@@ -22,6 +22,7 @@ use zograph_graph::{
 use zograph_table::{Entry, FileNamer, KeyRange, ScanOptions, Scanner, TreeId};
 
 use super::LoadMode;
+use super::file_changes::FileChanges;
 use super::partial::{ColumnMask, check_new_row, fill_omitted_columns};
 use super::plan::{LoadPlan, TableMode, TablePlan, encode_default_node, visit_index_changes};
 use super::view::TreeView;
@@ -34,7 +35,7 @@ const MAX_PATCH_BYTES: usize = 16 << 20;
 /// More runs of corrections in one tree are merged.
 const MAX_PATCH_RUN_COUNT: usize = 4;
 
-fn request_catch_up() -> Error {
+pub(super) fn request_catch_up() -> Error {
     let message =
         "the tables change faster than the load can be checked against them; run it again";
     Error::new(ErrorCode::Conflict, message).with_new_plan_request()
@@ -54,16 +55,25 @@ pub(super) type Patch = BTreeMap<TreeId, BTreeMap<Bytes, Option<Bytes>>>;
 
 type ReferringTree<'a> = (&'a TableSchema, Option<SortOrder<'a>>, TreeView);
 
+/// A node that the load writes only if it is missing, and that a concurrent commit has changed.
+struct CreatedNode {
+    key: Bytes,
+    /// The value with which the load creates it.
+    initial: Bytes,
+    /// What the runs hold with their corrections.
+    planned: Bytes,
+    current: Option<Bytes>,
+}
+
 pub(super) struct Reconciler<'a> {
     pub(super) plan: &'a mut LoadPlan,
     pub(super) snapshot: &'a Snapshot,
-    schema: &'a Schema,
+    pub(super) schema: &'a Schema,
     site: Site<'a>,
     patch: Patch,
     patch_bytes: usize,
     change_count: usize,
-    /// The files of an import that other commits have changed.
-    changed_files: BTreeSet<Bytes>,
+    pub(super) file_changes: FileChanges,
 }
 
 impl<'a> Reconciler<'a> {
@@ -73,22 +83,24 @@ impl<'a> Reconciler<'a> {
         schema: &'a Schema,
         site: Site<'a>,
     ) -> Self {
-        let (patch, patch_bytes, change_count, changed_files) = Default::default();
-        Self { plan, snapshot, schema, site, patch, patch_bytes, change_count, changed_files }
+        let (patch, patch_bytes, change_count, file_changes) = Default::default();
+        Self { plan, snapshot, schema, site, patch, patch_bytes, change_count, file_changes }
     }
 
     /// Advances the plan to the snapshot. Returns the number of changed rows that it read, and the
     /// corrections that it did not add to the plan: all in the committer, and none elsewhere.
     pub(super) async fn apply_changes(mut self) -> Result<(usize, Patch)> {
-        self.plan.check_schema(self.schema)?;
+        self.plan.check_schema(self.snapshot, self.schema).await?;
         let checked_version = self.plan.checked_version;
-        for table in self.plan.tables.clone().into_values() {
+        let mut tables = Vec::from_iter(self.plan.tables.values().cloned());
+        // The row of a file often decides on the changes of its edges.
+        tables.sort_by_key(|table| table.schema.is_edge());
+        for table in tables {
             if self.depends_on_rows(&table) {
                 self.check_changed_rows(&table).await?;
             }
         }
-        let changed_files = std::mem::take(&mut self.changed_files);
-        self.keep_files(changed_files).await?;
+        self.apply_file_changes().await?;
         for table in self.plan.tables.clone().into_values().filter(TablePlan::can_remove_rows) {
             self.check_incident_edges(&table, checked_version).await?;
             let schema = self.schema;
@@ -130,10 +142,11 @@ impl<'a> Reconciler<'a> {
     fn depends_on_loaded_keys(&self, table: &TablePlan) -> bool {
         match table.mode {
             TableMode::Update => self.keeps_columns(table) || !table.schema.indexes.is_empty(),
-            TableMode::Load(LoadMode::Insert) | TableMode::Imported | TableMode::Cascaded => true,
-            TableMode::Load(LoadMode::Upsert) | TableMode::AddMissing => {
-                !table.schema.indexes.is_empty()
-            }
+            TableMode::Load(LoadMode::Insert)
+            | TableMode::Imported
+            | TableMode::Cascaded
+            | TableMode::AddMissing => true,
+            TableMode::Load(LoadMode::Upsert) => !table.schema.indexes.is_empty(),
             TableMode::Load(LoadMode::Replace) | TableMode::Referenced => false,
         }
     }
@@ -150,6 +163,15 @@ impl<'a> Reconciler<'a> {
     fn depends_on_rows(&self, table: &TablePlan) -> bool {
         !table.is_replaced()
             && (self.depends_on_loaded_keys(table) || !self.list_referring_trees(table).is_empty())
+    }
+
+    /// Returns `tree` at the checked version, unless the committer cannot read that version.
+    pub(super) fn view_checked_rows(&self, tree: TreeId) -> Option<TreeView> {
+        let checked = match self.site {
+            Site::Loader { checked, .. } => checked,
+            Site::Committer(_) => &self.snapshot.rewind(self.plan.checked_version)?,
+        };
+        Some(TreeView::from_snapshot(checked, tree))
     }
 
     /// Returns a scan of the keys of `tree` that changed after `version`, if any did.
@@ -197,6 +219,7 @@ impl<'a> Reconciler<'a> {
             self.check_page(table, changes).await?;
         }
         // A replacement or a compaction removed rows without a trace, so only a diff finds them.
+        // The version of those deletions is unknown, and given as 0.
         if let Site::Loader { checked, .. } = self.site
             && has_lost_tombstones
         {
@@ -205,11 +228,9 @@ impl<'a> Reconciler<'a> {
             let current = TreeView::from_snapshot(self.snapshot, tree);
             while let Some(rows) = self.read_page(&mut scanner).await? {
                 let entries = current.probe_entries(&list_keys(&rows)).await?;
-                let removed = rows
-                    .into_iter()
-                    .zip(entries)
-                    .filter(|(_, entry)| entry.as_ref().is_none_or(Option::is_none));
-                let deletions = removed.map(|(row, _)| Entry { value: None, ..row }).collect();
+                let removed = rows.into_iter().zip(entries).filter(|(_, entry)| entry.is_none());
+                let deletions =
+                    removed.map(|(row, _)| Entry { value: None, version: 0, ..row }).collect();
                 self.check_page(table, deletions).await?;
             }
         }
@@ -227,9 +248,8 @@ impl<'a> Reconciler<'a> {
 
     async fn check_batch(&mut self, table: &TablePlan, mut changes: Vec<Entry>) -> Result<()> {
         let (schema, tree) = (&*table.schema, table.schema.get_primary_tree());
-        if let Some(scope) = self.plan.import.as_ref().filter(|_| table.mode == TableMode::Imported)
-        {
-            return scope.collect_files(schema, &changes, &mut self.changed_files);
+        if table.mode == TableMode::Imported {
+            return self.classify_file_changes(table, changes).await;
         }
         let created = self.plan.view_patches(self.snapshot, tree);
         if created.is_empty() && !self.depends_on_loaded_keys(table) {
@@ -244,6 +264,7 @@ impl<'a> Reconciler<'a> {
             exceptions.get_entries(&keys)
         )?;
         let (mut deleted_keys, keeps_columns) = (Vec::new(), self.keeps_columns(table));
+        let mut created_nodes = Vec::new();
         let planned_rows = loaded_rows.into_iter().zip(created_rows);
         for ((change, rows), mask) in changes.into_iter().zip(planned_rows).zip(masks) {
             let Entry { key, value, .. } = change;
@@ -262,6 +283,15 @@ impl<'a> Reconciler<'a> {
                     }
                     self.patch_row(tree, key, Some(completed));
                 }
+                (Some(Some(loaded_value)), patch) if table.mode == TableMode::AddMissing => {
+                    let planned = patch.flatten().unwrap_or_else(|| loaded_value.clone());
+                    created_nodes.push(CreatedNode {
+                        key,
+                        initial: loaded_value,
+                        planned,
+                        current: value,
+                    });
+                }
                 (Some(loaded_value), patch) => {
                     let is_exclusive = matches!(
                         table.mode,
@@ -274,13 +304,15 @@ impl<'a> Reconciler<'a> {
                     }
                     self.patch_indexes(schema, &key, value.as_deref(), loaded_value.as_deref())?;
                 }
-                (None, Some(created_value)) => {
-                    self.patch_node(schema, key, created_value, value)?
+                (None, Some(Some(planned))) => {
+                    let initial = encode_default_node(schema, &key)?;
+                    created_nodes.push(CreatedNode { key, initial, planned, current: value });
                 }
-                (None, None) if value.is_none() => deleted_keys.push(key),
-                (None, None) => {}
+                (None, _) if value.is_none() => deleted_keys.push(key),
+                (None, _) => {}
             }
         }
+        self.patch_created_nodes(table, created_nodes).await?;
         self.check_deleted_nodes(table, &deleted_keys).await?;
         self.upload_large_patch().await
     }
@@ -296,7 +328,7 @@ impl<'a> Reconciler<'a> {
     }
 
     /// Returns `loaded_value` with the columns that its row omits taken from the `current` value.
-    fn complete_row(
+    pub(super) fn complete_row(
         &self,
         table: &TablePlan,
         key: &[u8],
@@ -334,7 +366,7 @@ impl<'a> Reconciler<'a> {
             let (key, (_, order, view)) = (&keys[index / trees.len()], &trees[index % trees.len()]);
             view.find_first_key(order.map_or_else(KeyRange::all, |order| order.get_range(key)))
         });
-        let rows = run_concurrently(probes).await?;
+        let (rows, mut last_created_key) = (run_concurrently(probes).await?, None);
         for (index, _) in rows.iter().enumerate().filter(|(_, row)| row.is_some()) {
             let (key, (referring, order, _)) =
                 (&keys[index / trees.len()], &trees[index % trees.len()]);
@@ -350,29 +382,75 @@ impl<'a> Reconciler<'a> {
                     "was deleted during the load, but {role} of table {:?}",
                     referring.name
                 );
-                return Err(create_row_error(
-                    ErrorCode::ConstraintViolation,
-                    &table.schema,
-                    key,
-                    &reason,
-                ));
+                // A repeated import creates the node again.
+                let code = match self.plan.import {
+                    Some(_) => ErrorCode::Conflict,
+                    None => ErrorCode::ConstraintViolation,
+                };
+                return Err(create_row_error(code, &table.schema, key, &reason));
             }
-            self.patch_node(&table.schema, key.clone(), None, None)?;
+            if last_created_key.replace(key) != Some(key) {
+                let value = encode_default_node(&table.schema, key)?;
+                self.patch_node(&table.schema, key.clone(), None, value)?;
+                self.add_created_nodes(table, 1);
+            }
         }
         Ok(())
     }
 
-    /// Makes the load write an endpoint as it is now, or with default values if it is missing.
-    /// `planned` is what the load would have written.
-    fn patch_node(
+    /// Makes the load write each of `nodes` as it is now, or create it if it is missing.
+    async fn patch_created_nodes(
+        &mut self,
+        table: &TablePlan,
+        nodes: Vec<CreatedNode>,
+    ) -> Result<()> {
+        let keys = Vec::from_iter(nodes.iter().map(|node| &*node.key));
+        let existed: Vec<_> = match self.view_checked_rows(table.schema.get_primary_tree()) {
+            Some(checked) => {
+                let entries = checked.probe_entries(&keys).await?;
+                entries.into_iter().map(|entry| entry.flatten().is_some()).collect()
+            }
+            // Only the counts depend on this, and only an equal row is taken for a missing one.
+            None => nodes.iter().map(|node| node.planned != node.initial).collect(),
+        };
+        for (CreatedNode { key, initial, planned, current }, existed) in
+            nodes.into_iter().zip(existed)
+        {
+            let difference = i64::from(current.is_some()) - i64::from(existed);
+            self.add_identical_rows(difference);
+            self.add_created_nodes(table, -difference);
+            let value = current.unwrap_or(initial);
+            if value != planned {
+                self.patch_node(&table.schema, key, Some(&planned), value)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn add_created_nodes(&mut self, table: &TablePlan, node_count: i64) {
+        if let Some(TablePlan { summary, mode, .. }) = self.plan.tables.get_mut(&table.schema.id) {
+            let count = match mode {
+                TableMode::AddMissing => &mut summary.row_count,
+                _ => &mut summary.created_node_count,
+            };
+            *count = count.saturating_add_signed(node_count);
+        }
+    }
+
+    pub(super) fn add_identical_rows(&mut self, row_count: i64) {
+        let count = &mut self.plan.identical_row_count;
+        *count = count.saturating_add_signed(row_count);
+    }
+
+    /// Makes the load write `value` as the node `key`, in place of the `planned` value.
+    pub(super) fn patch_node(
         &mut self,
         table: &TableSchema,
         key: Bytes,
-        planned: Option<Bytes>,
-        current: Option<Bytes>,
+        planned: Option<&[u8]>,
+        value: Bytes,
     ) -> Result<()> {
-        let value = current.map_or_else(|| encode_default_node(table, &key), Ok)?;
-        self.patch_indexes(table, &key, planned.as_deref(), Some(&value))?;
+        self.patch_indexes(table, &key, planned, Some(&value))?;
         self.patch_row(table.get_primary_tree(), key, Some(value));
         Ok(())
     }

@@ -36,6 +36,8 @@ const UPLOAD_RETENTION_MS: u64 = 7 * 24 * 3_600_000;
 /// Each input is a temporary file while the load runs.
 const MAX_UPLOADED_INPUT_COUNT: usize = 1_000;
 const MAX_NAME_BYTES: usize = 4_096;
+/// The inputs in a request are stored before its reply, and may be as many small parts.
+const UPLOAD_CONCURRENCY: usize = 64;
 const DOWNLOAD_CONCURRENCY: usize = 16;
 
 /// Names the parts of one load.
@@ -268,15 +270,17 @@ impl Database {
         request: UploadedLoadRequest,
     ) -> Result<UploadedLoadStart> {
         let (mut write, mut inputs) = (request.create_write(self)?, request.inputs);
+        let mut parts = Vec::new();
         for input in &mut inputs {
             let content = input.decode_content()?.unwrap_or_default();
-            for part in content.chunks(PART_BYTES) {
-                let part =
-                    self.upload_part(&write.get_upload_id(), content.slice_ref(part)).await?;
-                input.part_ids.push(part.part_id);
-            }
+            input.part_ids.extend(content.chunks(PART_BYTES).map(PartId::from_content));
+            parts.extend(content.chunks(PART_BYTES).map(|part| content.slice_ref(part)));
             input.content = None;
         }
+        let upload = &write.get_upload_id();
+        let upload_part = |part| async move { self.upload_part(upload, part).await.map(drop) };
+        let uploads = stream::iter(parts).map(upload_part).buffer_unordered(UPLOAD_CONCURRENCY);
+        uploads.boxed().try_collect::<()>().await?;
         let digests: Vec<_> =
             inputs.iter().map(|input| InputDigest::from_parts(&input.part_ids)).collect();
         let upload_digest = write.compute_digest(&digests);

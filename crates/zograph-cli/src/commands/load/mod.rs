@@ -50,6 +50,12 @@ async fn run_load(arguments: LoadArguments, client: &Client, output: Output) -> 
         }
     };
     let response = if is_quiet { load.await } else { show_progress(&progress, load).await }?;
+    if response.kept.kept_file_count > 0 {
+        eprintln!(
+            "note: skipped {} of the files, which other commits imported or deleted during the import",
+            response.kept.kept_file_count
+        );
+    }
     if output.is_json {
         return output.print_value(&response, |_| String::new());
     }

@@ -12,8 +12,8 @@ use zograph_graph::{Direction, Graph, run_concurrently, run_sorted_lookups};
 
 use super::rows::{PackedFile, PackedRows, Tables, ValueTranslator, create_templates};
 use super::tables::find_preparation;
-use super::{ScipImport, encode_changed_file, is_in_repository};
-use crate::load::publish::{LoadPayload, LoadResult};
+use super::{ScipImport, encode_changed_file, is_prunable};
+use crate::load::publish::{ImportKind, LoadPayload, LoadResult};
 use crate::load::write::LoadWrite;
 use crate::load::{LoadResponse, TableSummary};
 
@@ -33,6 +33,16 @@ pub(in crate::load) struct FileCommit {
     files: Vec<PackedFile>,
 }
 
+impl ScipImport {
+    /// Returns whether an import that prunes `pruned_count` files is serialized like a commit.
+    pub(super) fn is_small(&self, pruned_count: usize) -> bool {
+        let documents = &self.index.documents;
+        let byte_count: u64 = documents.iter().map(|document| document.get_byte_count()).sum();
+        documents.len().max(pruned_count) <= MAX_FILE_COUNT
+            && byte_count <= MAX_SMALL_INDEX_BYTES as u64
+    }
+}
+
 impl LoadWrite {
     /// Commits `import` if it is small. Returns `None` if it needs a job; nothing is committed then.
     pub(in crate::load) async fn commit_small_import(
@@ -40,9 +50,7 @@ impl LoadWrite {
         import: &Arc<ScipImport>,
     ) -> Result<Option<LoadResponse>> {
         let ScipImport { index, options } = &**import;
-        let byte_count: u64 =
-            index.documents.iter().map(|document| document.get_byte_count()).sum();
-        if index.documents.len() > MAX_FILE_COUNT || byte_count > MAX_SMALL_INDEX_BYTES as u64 {
+        if !import.is_small(0) {
             return Ok(None);
         }
         let task_import = Arc::clone(import);
@@ -140,7 +148,12 @@ impl FileCommit {
             deleted_row_count,
             created_node_count: 0,
         });
-        Ok(LoadResult { tables: tables.collect(), kept: Default::default(), upload_digest: None })
+        Ok(LoadResult {
+            tables: tables.collect(),
+            kept: Default::default(),
+            upload_digest: None,
+            scip_import: Some(ImportKind::Commit),
+        })
     }
 }
 
@@ -224,7 +237,7 @@ impl FileWriter<'_, '_> {
             transaction.scan(files.get_primary_tree(), range, MAX_EXAMINED_FILE_COUNT + 1).await?;
         let mut keys = Vec::new();
         for (key, value) in &rows {
-            if !kept_keys.contains(key) && is_in_repository(&files, key, value, repository)? {
+            if !kept_keys.contains(key) && is_prunable(&files, key, value, repository)? {
                 keys.push(key.clone());
             }
         }

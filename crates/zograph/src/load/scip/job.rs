@@ -3,7 +3,7 @@
 //! Every owned row is compared. An equal `content_hash` proves nothing, because commits and the
 //! merges of earlier releases may have changed a file's edges without it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -11,10 +11,10 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use zograph_commit::{Result, Transaction};
 use zograph_formats::scip::{FileGraph, ScipTable};
-use zograph_graph::{TableSchema, run_concurrently};
+use zograph_graph::{Precondition, TableSchema, run_concurrently};
 use zograph_table::{Entry, ScanOptions};
 
-use super::{ScipImport, encode_changed_file, is_in_repository};
+use super::{ScipImport, encode_changed_file, is_prunable};
 use crate::load::build::build_plan;
 use crate::load::cascade::Cascade;
 use crate::load::context::{LoadContext, encode_origin};
@@ -50,6 +50,7 @@ struct ImportJob {
 pub(in crate::load) async fn build_import_plan(
     context: &Arc<LoadContext>,
     import: Arc<ScipImport>,
+    preconditions: &[Precondition],
 ) -> Result<LoadPlan> {
     let ScipImport { index, options } = &*import;
     let mut inputs = BTreeMap::new();
@@ -89,7 +90,15 @@ pub(in crate::load) async fn build_import_plan(
     cascade.extend_plan(&mut plan).await?;
     let covered_keys = (0..index.documents.len()).map(|position| job.encode_file_key(position));
     let covered_keys = covered_keys.collect::<Result<Vec<_>>>()?;
-    plan.import = Some(ImportScope::new(files.id, covered_keys.iter().chain(&removed_keys)));
+    let pruned_repository = options.prune.then(|| index.repository.clone());
+    let mut scope =
+        ImportScope::new(files.id, covered_keys.iter().chain(&removed_keys), pruned_repository);
+    scope.guarded_keys = job.list_guarded_files(preconditions)?;
+    scope.is_small = import.is_small(removed_keys.len());
+    plan.import = Some(scope);
+    if let Some(table) = plan.tables.get_mut(&files.id) {
+        table.omissions.add_row(&job.list_omitted_positions());
+    }
     Ok(plan)
 }
 
@@ -102,6 +111,32 @@ impl ImportJob {
         let path = self.import.index.documents[position].path.as_str();
         let key = self.get_table(ScipTable::File).encode_key(&[path.into()]);
         key.map_err(|error| self.context.locate_error(encode_document_origin(position), error))
+    }
+
+    /// Lists the positions of the columns that users have added to `File`, except `file_values`.
+    fn list_omitted_positions(&self) -> Vec<usize> {
+        let own_columns = ScipTable::File.define_table("").columns;
+        let is_written = |name: &str| {
+            own_columns.iter().any(|column| column.name == name)
+                || self.import.options.file_values.contains_key(name)
+        };
+        let columns = &self.get_table(ScipTable::File).columns;
+        (0..columns.len()).filter(|&position| !is_written(&columns[position].name)).collect()
+    }
+
+    /// Returns the keys of the files whose rows or edges `preconditions` name.
+    fn list_guarded_files(&self, preconditions: &[Precondition]) -> Result<BTreeSet<Bytes>> {
+        let (files, mut keys) = (self.get_table(ScipTable::File).id, BTreeSet::new());
+        for precondition in preconditions {
+            let table = self.context.schema.get_table(&precondition.table)?;
+            let key = table.convert_key(precondition.key.clone())?;
+            if table.id == files {
+                keys.insert(key);
+            } else if table.owner.is_some_and(|it| it.table == files) && table.has_owner_in_key() {
+                keys.extend(table.extract_owner_key(&key, &[])?);
+            }
+        }
+        Ok(keys)
     }
 
     /// Divides the documents into groups that one thread holds in memory.
@@ -168,7 +203,7 @@ impl ImportJob {
                 .documents
                 .binary_search_by_key(&path.as_str(), |document| Some(&document.path));
             let value = value.unwrap_or_default();
-            if position.is_err() && is_in_repository(files, &key, &value, &index.repository)? {
+            if position.is_err() && is_prunable(files, &key, &value, &index.repository)? {
                 keys.push(key);
             }
         }

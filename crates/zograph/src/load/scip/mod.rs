@@ -26,6 +26,9 @@ pub(super) use self::job::build_import_plan;
 use super::{LoadResources, ScipOptions};
 use crate::Database;
 
+/// The `content_hash` of a `File` row that stands for a deleted file.
+const DELETED_CONTENT_HASH: &str = "deleted";
+
 /// An open index, and the rules of its import.
 pub(super) struct ScipImport {
     pub(super) index: ScipIndex,
@@ -80,14 +83,22 @@ fn encode_changed_file(
     (Some(&row) != stored.as_ref()).then(|| files.encode_value(&row)).transpose()
 }
 
-/// Returns whether the `File` row `key` belongs to `repository`, whose name and a slash start the
-/// key. The name of another repository may start the same way.
-fn is_in_repository(
+/// Returns whether the `File` row `key` only keeps the generation of the file's deletion.
+pub(super) fn is_deletion_marker(files: &TableSchema, key: &[u8], value: &[u8]) -> Result<bool> {
+    let position = files.get_column_position("content_hash")?;
+    Ok(files.decode_column(position, key, value)?.as_str() == Some(DELETED_CONTENT_HASH))
+}
+
+/// Returns whether an import of `repository` that lacks the `File` row `key` prunes it. The path of
+/// another repository's file may start with the same name and a slash.
+pub(super) fn is_prunable(
     files: &TableSchema,
     key: &[u8],
     value: &[u8],
     repository: &str,
 ) -> Result<bool> {
     let position = files.get_column_position("repository")?;
-    Ok(files.decode_column(position, key, value)?.as_str() == Some(repository))
+    Ok(files.decode_column(position, key, value)?.as_str() == Some(repository)
+        && files.get_key_prefix_range(&format!("{repository}/")).contains(key)
+        && !is_deletion_marker(files, key, value)?)
 }

@@ -199,7 +199,7 @@ async fn every_version_equals_a_serial_execution() {
 }
 
 /// Returns the load once it has taken its base snapshot.
-async fn start_load(
+pub(super) async fn start_load(
     database: &Database,
     request: LoadRequest,
 ) -> impl Future<Output = Result<LoadResponse>> {

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::Cursor;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -26,9 +27,16 @@ struct DelayedBackend {
     objects: Arc<MemoryBackend>,
     runtime: Runtime,
     is_paused: watch::Receiver<bool>,
+    denies_fragment_reads: Arc<AtomicBool>,
 }
 
 impl DelayedBackend {
+    fn check_read(&self, key: &str) -> Result<(), StoreError> {
+        let is_denied =
+            key.ends_with(".parquet") && self.denies_fragment_reads.load(Ordering::Relaxed);
+        if is_denied { Err(StoreError::denied(key)) } else { Ok(()) }
+    }
+
     async fn delay_request<T>(&self, request: impl Future<Output = T>) -> T {
         let wait = || async {
             tokio::time::sleep(Duration::from_millis(1 + self.runtime.generate_u64() % 20)).await;
@@ -44,10 +52,12 @@ impl DelayedBackend {
 #[async_trait]
 impl Backend for DelayedBackend {
     async fn get(&self, key: &str) -> Result<Object, StoreError> {
+        self.check_read(key)?;
         self.delay_request(self.objects.get(key)).await
     }
 
     async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Bytes, StoreError> {
+        self.check_read(key)?;
         self.delay_request(self.objects.get_range(key, range)).await
     }
 
@@ -76,13 +86,15 @@ impl Backend for DelayedBackend {
 pub(crate) struct Cluster {
     pub(crate) runtime: Runtime,
     objects: Arc<MemoryBackend>,
+    pub(super) denies_fragment_reads: Arc<AtomicBool>,
 }
 
 impl Cluster {
     pub(crate) fn new(seed: u64) -> Self {
         let runtime = Runtime::seeded(seed);
         let clock = runtime.clone();
-        Self { runtime, objects: Arc::new(MemoryBackend::new(move || clock.read_wall_clock_ms())) }
+        let objects = Arc::new(MemoryBackend::new(move || clock.read_wall_clock_ms()));
+        Self { runtime, objects, denies_fragment_reads: Arc::default() }
     }
 
     /// Creates the nodes `File(path, size)` and the edges `Imports(from, to, size)`.
@@ -110,6 +122,7 @@ impl Cluster {
             objects: self.objects.clone(),
             runtime: self.runtime.clone(),
             is_paused,
+            denies_fragment_reads: self.denies_fragment_reads.clone(),
         };
         (Store::new(Arc::new(backend), self.runtime.clone()), switch)
     }

@@ -7,4 +7,5 @@ mod modes;
 mod owners;
 pub(crate) mod scip;
 mod scip_history;
+mod serial_orders;
 mod uploads;

@@ -126,10 +126,7 @@ async fn a_large_import_keeps_and_reports_the_files_that_change_meanwhile() {
                     }
                 }
             };
-        let initial = files.clone();
         apply_writes(earlier, &mut files, &mut notes);
-        let stored_files =
-            read_checked_tables(&get_snapshot(&database, Some(response.version)).await).await;
         for path in (0..FILE_COUNT).map(|index| format!("{index}.py")) {
             let full_path = format!("repo/{path}");
             let was_written = earlier.iter().any(|write| write.1 == path);
@@ -139,10 +136,7 @@ async fn a_large_import_keeps_and_reports_the_files_that_change_meanwhile() {
             } else if let Some(document) = indexed.get(&path) {
                 overwritten_count += usize::from(was_written);
                 files.insert(path, document.clone());
-            // A file that appears after the import has begun is neither pruned nor reported.
-            } else if initial.contains_key(&path)
-                || !stored_files["File"].iter().any(|row| row[0].as_str() == Some(&full_path))
-            {
+            } else {
                 drop((files.remove(&path), notes.remove(&path)));
             }
         }
@@ -154,4 +148,88 @@ async fn a_large_import_keeps_and_reports_the_files_that_change_meanwhile() {
         );
     }
     assert!(kept_count > 10 && overwritten_count > 0, "{kept_count} {overwritten_count}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn racing_imports_with_prune_end_as_one_fresh_import_would() {
+    let cluster = Cluster::new(3);
+    let database = cluster.open_database().await;
+    let import_files = |files: &Files, is_job: bool| {
+        let documents = files.values().cloned().collect();
+        import_documents(&database, if is_job { enlarge_index(documents) } else { documents }, true)
+    };
+    import_files(&Files::new(), true).await.unwrap();
+    let mut kept_count = 0;
+    for round in 0..12 {
+        let indexes = [draw_files(&cluster), draw_files(&cluster)];
+        let racing = [import_files(&indexes[0], true), import_files(&indexes[1], round % 3 != 0)];
+        let responses = join_all(racing).await.into_iter().map(Result::unwrap);
+        let mut responses: Vec<_> = responses.zip(indexes).collect();
+        responses.sort_by_key(|(response, _)| response.version);
+        let [(_, mut first_files), (last, mut files)] = responses.try_into().unwrap();
+        for path in last.kept.kept_files.iter().map(|path| &path["repo/".len()..]) {
+            files.remove(path);
+            files.extend(first_files.remove_entry(path));
+            kept_count += usize::from(!path.starts_with("empty/"));
+        }
+        assert_equal_to_fresh_import(&database, &files).await;
+
+        let files = draw_files(&cluster);
+        import_files(&files, round % 2 == 0).await.unwrap();
+        assert_equal_to_fresh_import(&database, &files).await;
+    }
+    assert!(kept_count > 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_import_keeps_the_added_columns_that_are_set_at_any_time() {
+    for seed in 0..12 {
+        let cluster = Cluster::new(seed);
+        let (database, writer) = (cluster.open_database().await, cluster.open_database().await);
+        let draw_index = || -> Files {
+            let paths = (0..FILE_COUNT).map(|index| format!("{index}.py"));
+            paths.map(|path| (path.clone(), draw_document(&cluster, &path))).collect()
+        };
+        let empty_files = draw_index().keys().map(|path| create_document(path, vec![])).collect();
+        import_documents(&writer, empty_files, false).await.unwrap();
+        let column = json!({"name": "team", "type": "int64", "nullable": true});
+        for table in ["File", "Symbol"] {
+            let mutations = json!([
+                {"op": "add_column", "table": table, "column": column},
+                {"op": "create_index", "table": table, "name": "team", "columns": ["team"]},
+            ]);
+            commit_json(&writer, mutations).await.unwrap();
+        }
+        let files = draw_index();
+        let import = async {
+            let documents = enlarge_index(files.values().cloned().collect());
+            import_documents(&database, documents, false).await.unwrap()
+        };
+        let set_teams = async {
+            let mut teams = BTreeMap::new();
+            for team in 0..40 {
+                let path = format!("repo/{}", draw_path(&cluster));
+                let id = format!("s m p T{}#f{}().", cluster.draw_below(2), cluster.draw_below(3));
+                let mutations = json!([
+                    {"op": "update", "table": "File", "key": {"path": path}, "set": {"team": team}},
+                    {"op": "upsert", "table": "Symbol", "row": {"id": id, "team": team}},
+                ]);
+                commit_json(&writer, mutations).await.unwrap();
+                teams.extend([(path, team), (id, team)]);
+            }
+            teams
+        };
+        let (response, expected_teams) = futures::join!(import, set_teams);
+
+        assert_eq!(response.kept.kept_file_count, 0);
+        let tables = read_checked_tables(&get_snapshot(&database, None).await).await;
+        let rows = tables["File"].iter().chain(&tables["Symbol"]);
+        let teams = rows.filter_map(|row| Some((row[0].to_string(), row[4].as_i64()?)));
+        assert_eq!(BTreeMap::from_iter(teams), expected_teams);
+        let statement = "DROP INDEX team ON File";
+        database.query(zograph::query::QueryRequest::new(statement)).await.unwrap();
+        let drop_team = json!({"op": "drop_column", "table": "File", "column": "team"});
+        commit_json(&database, json!([drop_team])).await.unwrap();
+        assert_equal_to_fresh_import(&database, &files).await;
+    }
 }

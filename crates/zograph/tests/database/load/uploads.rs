@@ -1,10 +1,12 @@
 //! Loads from parts that different processes received.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use serde_json::json;
 use zograph::load::{
-    LoadOptions, LoadRequest, LoadResponse, PART_BYTES, PartId, UploadId, UploadedLoadStart,
+    LoadOptions, LoadRequest, LoadResponse, PART_BYTES, PartId, UploadId, UploadedInput,
+    UploadedLoadStart,
 };
 use zograph::{Database, ErrorCode, Result};
 
@@ -119,4 +121,38 @@ async fn a_replay_does_not_depend_on_the_sizes_of_parts() {
         let error = load_parts(&database, write_id, &part_ids).await.unwrap_err();
         assert_eq!(error.code, ErrorCode::WriteIdReused);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_inputs_of_a_request_are_stored_concurrently() {
+    let database = Cluster::with_tables(1, false).await.open_database().await;
+    let create_input = |index| UploadedInput {
+        table: Some("File".into()),
+        ..UploadedInput::from_content("f".into(), format!("path\n{index}\n").as_bytes())
+    };
+    let request = json!({"write_id": "w", "inputs": Vec::from_iter((0..300).map(create_input))});
+    let start_time = tokio::time::Instant::now();
+    let start = database.start_uploaded_load(serde_json::from_value(request).unwrap()).await;
+    // Each put takes 21 ms on average.
+    assert!(start_time.elapsed() < Duration::from_secs(2), "{:?}", start_time.elapsed());
+    let Ok(UploadedLoadStart::Started(load)) = start else { panic!("expected a job") };
+    load.run_load(limit_resources()).await.unwrap();
+    assert_eq!(list_rows(&database, "File").await.len(), 300);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_load_has_counts_although_the_store_denies_reads_for_a_while() {
+    let cluster = Cluster::new(1);
+    let (committer, loader) = (cluster.open_database().await, cluster.open_database().await);
+    let columns = json!([{"name": "id", "type": "int64"}]);
+    let table = json!({"op": "create_table", "table": "Item", "kind": "node", "primary_key": "id", "columns": columns});
+    commit_json(&committer, json!([table])).await.unwrap();
+    cluster.denies_fragment_reads.store(true, Ordering::Relaxed);
+    let allow_reads = async {
+        tokio::time::sleep(Duration::from_secs(60)).await;
+        cluster.denies_fragment_reads.store(false, Ordering::Relaxed);
+    };
+    let load = loader.load(create_request(&[("Item", "id\n1\n")], LoadOptions::default()));
+    let (response, ()) = futures::join!(load, allow_reads);
+    assert_eq!(response.unwrap().counts.map(|counts| counts.inserted), Some(1));
 }

@@ -1,0 +1,198 @@
+//! Decides what a concurrent change of one of its files means for a large import.
+//!
+//! | Concurrent change | Outcome |
+//! |---|---|
+//! | A row is written again with equal values, as by a restore | None |
+//! | Another import writes the file, or a commit deletes it | The file is kept, and reported |
+//! | Only columns of `File` change that the import does not write | They keep their new values |
+//! | Any other | A conflict |
+//!
+//! A small index, and a file that a guard names, are never kept: the import is planned again.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use zograph_commit::format::{WRITE_ID_TREE, WriteRecord, decode_row};
+use zograph_commit::{Error, ErrorCode, Result, Snapshot};
+use zograph_graph::{Direction, TableSchema, create_row_error, run_concurrently};
+use zograph_table::Entry;
+
+use super::plan::TablePlan;
+use super::publish::{ImportKind, LoadResult};
+use super::reconcile::{Reconciler, request_catch_up};
+use super::scip::is_deletion_marker;
+use crate::CommitKind;
+use crate::counts::split_result;
+use crate::history::describe_commit;
+
+/// The kind of commit that last wrote a row.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Writer {
+    Import(ImportKind),
+    /// Mutations or a statement.
+    Commit,
+    TableLoad,
+    /// A restore, a revert or a merge, whose result depends on the rows that precede it.
+    BranchOperation,
+    /// The row was removed without a tombstone.
+    Unknown,
+}
+
+async fn read_writer(snapshot: &Snapshot, version: u64) -> Result<Writer> {
+    let entry = snapshot.read_log(Some(version + 1), 1).await?.pop();
+    let Some(entry) = entry.filter(|entry| entry.version == version) else {
+        return Ok(Writer::Unknown);
+    };
+    let commit = describe_commit("", entry)?;
+    match commit.kind {
+        CommitKind::Commit => return Ok(Writer::Commit),
+        CommitKind::Load => {}
+        _ => return Ok(Writer::BranchOperation),
+    }
+    let record = snapshot.get(WRITE_ID_TREE, commit.write_id.as_bytes()).await?;
+    let record = record.and_then(|cell| cell.value).map(|row| decode_row("write record", &row));
+    let Some(WriteRecord::Committed { result, .. }) = record.transpose()? else {
+        return Ok(Writer::Unknown);
+    };
+    let result = serde_json::from_slice::<LoadResult>(&split_result(&result).1).ok();
+    Ok(result.and_then(|result| result.scip_import).map_or(Writer::TableLoad, Writer::Import))
+}
+
+/// The files of an import that the commits since the checked version have changed, by their keys.
+#[derive(Default)]
+pub(super) struct FileChanges {
+    /// Imported or deleted, or changed after that.
+    kept: BTreeSet<Bytes>,
+    /// Changed in columns that the import does not write.
+    annotated: BTreeSet<Bytes>,
+    /// Changed in any other way.
+    edited: BTreeSet<Bytes>,
+    writers: BTreeMap<u64, Writer>,
+}
+
+impl FileChanges {
+    /// Adds the writers of `versions` to `self.writers`.
+    async fn read_writers(&mut self, snapshot: &Snapshot, versions: BTreeSet<u64>) -> Result<()> {
+        let versions =
+            Vec::from_iter(versions.into_iter().filter(|it| !self.writers.contains_key(it)));
+        let reads = (0..versions.len()).map(|index| read_writer(snapshot, versions[index]));
+        let writers = run_concurrently(reads).await?;
+        self.writers.extend(versions.into_iter().zip(writers));
+        Ok(())
+    }
+}
+
+/// Returns whether the rows `old` and `new` of `current` differ only in columns that the import,
+/// whose plan for that table is `files`, does not write.
+fn is_annotation(
+    files: &TablePlan,
+    current: &TableSchema,
+    key: &[u8],
+    [old, new]: [&[u8]; 2],
+) -> Result<bool> {
+    let decode = |value| current.decode_row(Direction::Outgoing, key, value);
+    let values = decode(old)?.into_iter().zip(decode(new)?);
+    Ok(current.columns.iter().zip(values).all(|(column, (old, new))| {
+        let position = files.schema.find_column_by_id(column.id);
+        old == new || position.is_none_or(|position| files.omissions.is_always_omitted(position))
+    }))
+}
+
+impl Reconciler<'_> {
+    /// Records the files of the import that the concurrent `changes` of `table` belong to.
+    pub(super) async fn classify_file_changes(
+        &mut self,
+        table: &TablePlan,
+        changes: Vec<Entry>,
+    ) -> Result<()> {
+        let Some(scope) = &self.plan.import else { return Ok(()) };
+        let (schema, is_file) = (&*table.schema, table.schema.id == scope.files);
+        let mut rows = Vec::new();
+        for change in changes {
+            // Every table of the code graph has its file in its key.
+            let file = schema.extract_owner_key(&change.key, &[])?.unwrap_or(change.key.clone());
+            let is_pruned = |value| scope.prunes_file(schema, &file, value);
+            let file_value = change.value.as_deref().filter(|_| is_file);
+            if scope.contains_file(&file) || file_value.map_or(Ok(false), is_pruned)? {
+                rows.push((file, change));
+            }
+        }
+        let versions = rows.iter().map(|(_, change)| change.version).collect();
+        self.file_changes.read_writers(self.snapshot, versions).await?;
+
+        let mut compared_rows = Vec::new();
+        for (file, change) in rows {
+            let writer = self.file_changes.writers[&change.version];
+            let is_marker = |value| is_deletion_marker(schema, &file, value);
+            let is_deletion = is_file
+                && writer == Writer::Commit
+                && change.value.as_deref().map_or(Ok(true), is_marker)?;
+            // A small import writes only the rows that differ, and a deletion only existing ones.
+            let is_kept = writer == Writer::Import(ImportKind::Commit)
+                || (is_deletion && change.value.is_none())
+                || scope.kept_keys.contains(&file)
+                || self.file_changes.kept.contains(&file);
+            if is_kept {
+                self.file_changes.kept.insert(file.clone());
+            }
+            // The removal of a file without a tombstone may be a restore.
+            let is_branch_operation =
+                writer == Writer::BranchOperation || (writer == Writer::Unknown && is_file);
+            let replaces_file = is_deletion || writer == Writer::Import(ImportKind::Job);
+            if !is_kept || is_branch_operation {
+                compared_rows.push((file, change, replaces_file, is_branch_operation));
+            }
+        }
+        if compared_rows.is_empty() {
+            return Ok(());
+        }
+
+        let checked = self.view_checked_rows(schema.get_primary_tree());
+        let keys = Vec::from_iter(compared_rows.iter().map(|(_, change, ..)| &*change.key));
+        let old_values = checked.ok_or_else(request_catch_up)?.get_entries(&keys).await?;
+        let current = self.schema.get_table_by_id(schema.id)?;
+        for (row, old_value) in compared_rows.into_iter().zip(old_values) {
+            let (file, Entry { key, value, .. }, replaces_file, is_branch_operation) = row;
+            let files = match (&old_value.flatten(), &value) {
+                (None, None) => continue,
+                (Some(old), Some(new)) if current.are_values_equal(&key, old, new)? => continue,
+                (Some(old), Some(new))
+                    if is_file
+                        && !replaces_file
+                        && is_annotation(table, current, &key, [old, new])? =>
+                {
+                    &mut self.file_changes.annotated
+                }
+                _ if replaces_file => &mut self.file_changes.kept,
+                _ if is_branch_operation => return Err(self.create_file_conflict(&file)),
+                _ => &mut self.file_changes.edited,
+            };
+            files.insert(file);
+        }
+        Ok(())
+    }
+
+    /// Corrects the plan for the changes that [`Self::classify_file_changes`] has recorded.
+    pub(super) async fn apply_file_changes(&mut self) -> Result<()> {
+        let Some(scope) = &self.plan.import else { return Ok(()) };
+        let FileChanges { kept, annotated, edited, .. } = std::mem::take(&mut self.file_changes);
+        let guarded_key = kept.iter().find(|key| scope.must_overwrite(key));
+        if let Some(key) = guarded_key.or(edited.difference(&kept).next()) {
+            return Err(self.create_file_conflict(key));
+        }
+        let files = self.plan.tables[&scope.files].clone();
+        self.keep_added_columns(&files, annotated.difference(&kept).cloned().collect()).await?;
+        self.keep_files(kept).await
+    }
+
+    /// Returns the conflict for the file `key`. It asks for a new plan if the import must overwrite
+    /// the file.
+    pub(super) fn create_file_conflict(&self, key: &Bytes) -> Error {
+        let reason =
+            "or one of its edges was changed by another commit during the import; run it again";
+        let Some(scope) = &self.plan.import else { return Error::new(ErrorCode::Conflict, reason) };
+        let files = &self.plan.tables[&scope.files].schema;
+        let error = create_row_error(ErrorCode::Conflict, files, key, reason);
+        if scope.must_overwrite(key) { error.with_new_plan_request() } else { error }
+    }
+}

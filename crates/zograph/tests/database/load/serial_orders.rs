@@ -1,0 +1,436 @@
+//! Each kind of load beside each kind of commit. The reference is a serial execution of the two.
+
+use serde_json::{Value as Json, json};
+use zograph::load::{LoadMode, LoadOptions, LoadRequest, LoadResponse};
+use zograph::query::QueryRequest;
+use zograph::{ErrorCode, Result, RowCounts};
+
+use super::concurrency::start_load;
+use super::fixture::{Cluster, create_request};
+use super::scip::*;
+use crate::harness::*;
+
+/// A merge into `main` never adopts the files of its source.
+const BRANCH: &str = "work";
+
+/// What a load must equal, if a commit lands while it runs.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Outcome {
+    /// The commit, then the load.
+    LoadLast,
+    /// The load, then the commit. The load reports this file as kept.
+    Keeps(&'static str),
+    /// The commit alone, and the load fails with this code.
+    Fails(ErrorCode),
+}
+use Outcome::{Fails, Keeps, LoadLast};
+
+const CONFLICT: Outcome = Fails(ErrorCode::Conflict);
+
+enum Step {
+    Mutations(Json),
+    Statement(&'static str),
+    Load(Box<dyn Fn() -> LoadRequest>),
+    /// Restores the state before this many of the latest commits.
+    Restore(u64),
+    /// Reverts the latest commit.
+    Revert,
+    /// Runs the step on a fork that also gets so many rows that the merge adopts its files.
+    AdoptingMerge(Box<Step>),
+}
+
+fn create_load_step(create: impl Fn() -> LoadRequest + 'static) -> Step {
+    Step::Load(Box::new(create))
+}
+
+async fn run_step(harness: &Harness, branch: &str, step: &Step) {
+    let database = &harness.database;
+    let snapshot = database.node().get_branch(branch).unwrap().get_snapshot(None).await.unwrap();
+    let version = snapshot.version();
+    match step {
+        Step::Mutations(mutations) => _ = harness.commit(branch, mutations.clone()).await,
+        Step::Statement(text) => {
+            let request = QueryRequest { branch: branch.into(), ..QueryRequest::new(*text) };
+            database.query(request).await.unwrap();
+        }
+        Step::Load(create) => {
+            database.load(LoadRequest { branch: branch.into(), ..create() }).await.unwrap();
+        }
+        Step::Restore(commit_count) => {
+            let request = json!({"branch": branch, "version": version - commit_count});
+            database.restore_version(parse(request)).await.unwrap();
+        }
+        Step::Revert => {
+            let request = json!({"branch": branch, "version": version});
+            database.revert_commit(parse(request)).await.unwrap();
+        }
+        Step::AdoptingMerge(step) => {
+            harness.fork("side", branch).await;
+            Box::pin(run_step(harness, "side", step)).await;
+            let rows = (0..1_100).map(|id| upsert("Padding", json!({"id": id})));
+            harness.commit("side", rows.collect()).await;
+            harness.merge("side", branch, "fail").await.unwrap();
+            let merged = database.node().get_branch(branch).unwrap().get_snapshot(None).await;
+            let merged = merged.unwrap();
+            let is_adopted = |tree| merged.get_purged_version(tree) == merged.version();
+            assert!(is_adopted(zograph_commit::CATALOG_TREE));
+        }
+    }
+}
+
+async fn run_steps(harness: &Harness, steps: &[Step]) {
+    for step in steps {
+        run_step(harness, BRANCH, step).await;
+    }
+}
+
+async fn create_harness(setup: &[Step]) -> Harness {
+    let harness = Harness { database: Cluster::new(1).open_database().await };
+    harness.commit("main", json!([define_table("Padding", json!([]))])).await;
+    harness.fork(BRANCH, "main").await;
+    run_steps(&harness, setup).await;
+    harness
+}
+
+fn define_table(name: &str, columns: Json) -> Json {
+    let key = json!({"name": "id", "type": "int64"});
+    let columns: Vec<_> = [key].into_iter().chain(parse::<Vec<Json>>(columns)).collect();
+    json!({"op": "create_table", "table": name, "kind": "node", "primary_key": "id", "columns": columns})
+}
+
+async fn run_load_beside(
+    harness: &Harness,
+    request: LoadRequest,
+    steps: &[Step],
+) -> Result<LoadResponse> {
+    let load =
+        start_load(&harness.database, LoadRequest { branch: BRANCH.into(), ..request }).await;
+    run_steps(harness, steps).await;
+    load.await
+}
+
+async fn assert_outcome(
+    name: &str,
+    setup: &[Step],
+    create_load: impl Fn() -> LoadRequest,
+    steps: &[Step],
+    expected: Outcome,
+) {
+    let (concurrent, serial) = (create_harness(setup).await, create_harness(setup).await);
+    let result = run_load_beside(&concurrent, create_load(), steps).await;
+    let load_serially = async || {
+        serial.database.load(LoadRequest { branch: BRANCH.into(), ..create_load() }).await.unwrap()
+    };
+    if let Keeps(_) = expected {
+        load_serially().await;
+    }
+    run_steps(&serial, steps).await;
+    if expected == LoadLast {
+        load_serially().await;
+    }
+    let actual = result.as_ref().map(|it| it.kept.kept_files.join(" ")).map_err(|it| it.code);
+    let expected = match expected {
+        LoadLast => Ok(String::new()),
+        Keeps(path) => Ok(path.to_owned()),
+        Fails(code) => Err(code),
+    };
+    assert_eq!(actual, expected, "{name}: {result:?}");
+    let (actual, expected) = (concurrent.dump(BRANCH, None).await, serial.dump(BRANCH, None).await);
+    let differences: Vec<_> = (actual.keys().chain(expected.keys()))
+        .filter(|key| actual.get(key) != expected.get(key))
+        .map(|key| (key, actual.get(key), expected.get(key)))
+        .collect();
+    assert!(differences.is_empty(), "{name}: (key, actual, expected) {differences:?}");
+}
+
+fn define_item_table() -> Json {
+    let column = |name| json!({"name": name, "type": "int64", "nullable": true});
+    define_table("Item", json!([column("score"), column("rank")]))
+}
+
+/// The latest commit writes row 9, or else drops the column `rank`.
+fn list_item_setup(is_rank_dropped: bool) -> Vec<Step> {
+    let rows = (1..3).map(|id| upsert("Item", json!({"id": id, "score": 1, "rank": id})));
+    vec![
+        Step::Mutations([define_item_table()].into_iter().chain(rows).collect()),
+        Step::Statement(match is_rank_dropped {
+            true => "ALTER TABLE Item DROP rank",
+            false => "CREATE (:Item {id: 9, rank: 9})",
+        }),
+    ]
+}
+
+fn create_item_load(text: &str, mode: LoadMode, reset_omitted_columns: bool) -> LoadRequest {
+    let options = LoadOptions { mode, reset_omitted_columns, ..LoadOptions::default() };
+    create_request(&[("Item", text)], options)
+}
+
+/// `expected` is for an upsert, an upsert that resets omitted columns, an insert and a replacement.
+async fn assert_item_outcomes(name: &str, setup: &[Step], steps: &[Step], expected: [Outcome; 4]) {
+    let loads = [
+        ("id,score\n1,7\n9,7\n", LoadMode::Upsert, false),
+        ("id,score\n1,7\n9,7\n", LoadMode::Upsert, true),
+        ("id,score\n3,7\n", LoadMode::Insert, false),
+        ("id,score\n1,7\n", LoadMode::Replace, false),
+    ];
+    for ((text, mode, is_reset), expected) in loads.into_iter().zip(expected) {
+        let create_load = || create_item_load(text, mode, is_reset);
+        let name = format!("{mode:?} (reset: {is_reset}) beside {name}");
+        assert_outcome(&name, setup, create_load, steps, expected).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_load_follows_commits_that_write_or_reinstall_rows() {
+    let set_ranks = || Step::Statement("MATCH (i:Item) SET i.rank = 5");
+    let replace_rows = || create_item_load("id,rank\n1,8\n", LoadMode::Replace, false);
+    for (name, step) in [
+        ("a statement", set_ranks()),
+        ("a restore", Step::Restore(1)),
+        ("a revert", Step::Revert),
+        ("an adopting merge", Step::AdoptingMerge(set_ranks().into())),
+        ("a replacing load", create_load_step(replace_rows)),
+    ] {
+        assert_item_outcomes(name, &list_item_setup(false), &[step], [LoadLast; 4]).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_load_fails_if_a_dropped_column_returns() {
+    for (name, step) in [("a restore", Step::Restore(1)), ("a revert", Step::Revert)] {
+        assert_item_outcomes(name, &list_item_setup(true), &[step], [CONFLICT; 4]).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_load_fails_if_a_name_passes_to_another_column_or_table() {
+    let replace_column = || {
+        let column = json!({"name": "score", "type": "int64", "nullable": true});
+        Step::Mutations(json!([
+            {"op": "drop_column", "table": "Item", "column": "score"},
+            {"op": "add_column", "table": "Item", "column": column},
+        ]))
+    };
+    let rename = |column, new_name| json!({"op": "rename_column", "table": "Item", "column": column, "new_name": new_name});
+    let swap_columns = json!([rename("score", "x"), rename("rank", "score"), rename("x", "rank")]);
+    let rename_table = json!({"op": "rename_table", "table": "Item", "new_name": "Old"});
+    for (name, step) in [
+        ("a replaced column", replace_column()),
+        ("a merge of a replaced column", Step::AdoptingMerge(replace_column().into())),
+        ("swapped columns", Step::Mutations(swap_columns)),
+        ("a replaced table", Step::Mutations(json!([rename_table, define_item_table()]))),
+    ] {
+        assert_item_outcomes(name, &list_item_setup(false), &[step], [CONFLICT; 4]).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn unchanged_since_fails_after_a_dropped_column_returns() {
+    for step in [Step::Restore(1), Step::Revert] {
+        let harness = create_harness(&list_item_setup(true)).await;
+        let branch = harness.database.node().get_branch(BRANCH).unwrap();
+        let version = branch.get_snapshot(None).await.unwrap().version();
+        run_steps(&harness, &[step]).await;
+        let guard = json!({"table": "Item", "key": {"id": 1}, "unchanged_since": version});
+        let mutation = upsert("Item", json!({"id": 1, "score": 2}));
+        let request = json!({"branch": BRANCH, "preconditions": [guard], "mutations": [mutation]});
+        assert_error(harness.database.commit(parse(request)).await, ErrorCode::Conflict, "changed");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_load_does_not_count_an_endpoint_that_a_commit_creates() {
+    let edges = json!({"op": "create_table", "table": "Link", "kind": "edge", "from": "Item", "to": "Item"});
+    let mut setup = list_item_setup(false);
+    setup.push(Step::Mutations(json!([edges])));
+    for (statement, created_node_count) in [
+        ("CREATE (:Item {id: 4, rank: 4})", 1),
+        ("CREATE (:Item {id: 4})", 1),
+        ("MATCH (i:Item {id: 1}) DELETE i", 3),
+    ] {
+        let options = LoadOptions { create_missing_endpoints: true, ..LoadOptions::default() };
+        let request = create_request(&[("Link", "from,to\n1,4\n1,5\n")], options);
+        let harness = create_harness(&setup).await;
+        let response = run_load_beside(&harness, request, &[Step::Statement(statement)]).await;
+        let LoadResponse { counts, tables, .. } = response.unwrap();
+        let expected = RowCounts { inserted: 2 + created_node_count, updated: 0, deleted: 0 };
+        assert_eq!((counts, tables[0].created_node_count), (Some(expected), created_node_count));
+    }
+}
+
+/// Returns an import in which each of `paths` refers to the symbol `f{generation}`.
+fn create_generation(paths: &[&str], generation: i32, options: Json, is_job: bool) -> LoadRequest {
+    let references = vec![create_reference(&format!("f{generation}()."), generation)];
+    let documents = paths.iter().map(|path| create_document(path, references.clone())).collect();
+    create_import(if is_job { enlarge_index(documents) } else { documents }, parse(options))
+}
+
+fn create_import_step(path: &'static str, generation: i32, options: Json) -> Step {
+    create_load_step(move || create_generation(&[path], generation, options.clone(), false))
+}
+
+/// The latest commit imports a file of another repository.
+fn list_code_setup() -> Vec<Step> {
+    vec![
+        create_load_step(|| create_generation(&["a.py", "b.py"], 1, json!({}), true)),
+        Step::Statement("ALTER TABLE File ADD generation INT64"),
+        Step::Statement("ALTER TABLE File ADD team STRING"),
+        Step::Statement("ALTER TABLE Symbol ADD team STRING"),
+        Step::Statement("CREATE INDEX ON File(team)"),
+        Step::Statement("CREATE INDEX ON Symbol(team)"),
+        Step::Statement("MATCH (f:File) SET f.team = 'old'"),
+        create_import_step("c.py", 1, json!({"repository": "other"})),
+    ]
+}
+
+/// Changes `a.py`, and deletes `b.py`.
+fn create_large_import() -> LoadRequest {
+    let options = json!({"prune": true, "file_values": {"generation": 5}});
+    create_generation(&["a.py"], 5, options, true)
+}
+
+async fn assert_import_outcomes(cases: Vec<(&str, Vec<Step>, Outcome)>) {
+    for (name, steps, expected) in cases {
+        assert_outcome(name, &list_code_setup(), create_large_import, &steps, expected).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_import_keeps_the_values_of_added_columns() {
+    let set_team = || Step::Statement("MATCH (f:File {path: 'repo/a.py'}) SET f.team = 'new'");
+    let load_team = || create_request(&[("File", "path,team\nrepo/a.py,new\n")], <_>::default());
+    let create_symbol = create_import_step("d.py", 5, json!({"repository": "other"}));
+    let annotate_symbol = Step::Statement("MATCH (s:Symbol {name: 'f5'}) SET s.team = 'new'");
+    assert_import_outcomes(vec![
+        ("a new symbol", vec![create_symbol, annotate_symbol], LoadLast),
+        ("a statement", vec![set_team()], LoadLast),
+        ("a load", vec![create_load_step(load_team)], LoadLast),
+        ("an adopting merge", vec![Step::AdoptingMerge(set_team().into())], LoadLast),
+    ])
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_import_writes_the_files_that_a_commit_reinstalls_unchanged() {
+    let import_other = create_import_step("c.py", 2, json!({"repository": "other"}));
+    assert_import_outcomes(vec![
+        ("a restore", vec![Step::Restore(1)], LoadLast),
+        ("a revert", vec![Step::Revert], LoadLast),
+        ("an adopting merge", vec![Step::AdoptingMerge(import_other.into())], LoadLast),
+    ])
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_import_keeps_the_files_that_are_imported_or_deleted() {
+    let import_file = |path, generation| {
+        create_import_step(path, generation, json!({"file_values": {"generation": 6}}))
+    };
+    let set_team = Step::Statement("MATCH (f:File {path: 'repo/a.py'}) SET f.team = 'new'");
+    let delete_file = Step::Statement("MATCH (f:File {path: 'repo/a.py'}) DELETE f");
+    let row = json!({"path": "repo/a.py", "repository": "repo", "content_hash": "deleted", "generation": 6});
+    let mark_deleted = Step::Mutations(json!([
+        {"op": "delete", "table": "File", "key": {"path": "repo/a.py"}},
+        {"op": "insert", "table": "File", "row": row},
+    ]));
+    assert_import_outcomes(vec![
+        ("a created file", vec![import_file("new.py", 6)], Keeps("repo/new.py")),
+        ("an import", vec![import_file("a.py", 6)], Keeps("repo/a.py")),
+        ("an import of equal content", vec![import_file("a.py", 1)], Keeps("repo/a.py")),
+        ("an import and a statement", vec![import_file("a.py", 6), set_team], Keeps("repo/a.py")),
+        ("a deletion", vec![delete_file], Keeps("repo/a.py")),
+        ("a deletion marker", vec![mark_deleted], Keeps("repo/a.py")),
+    ])
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_import_fails_after_any_other_change_of_its_files() {
+    let import_file = || create_import_step("a.py", 6, json!({}));
+    let load_language =
+        || create_request(&[("File", "path,language\nrepo/a.py,x\n")], <_>::default());
+    let replace_edges = || {
+        let options = LoadOptions { mode: LoadMode::Replace, ..LoadOptions::default() };
+        let header = "from,to,ordinal,line,column,end_line,end_column,roles\n";
+        create_request(&[("References", header)], options)
+    };
+    let statements = [
+        "MATCH (:File {path: 'repo/a.py'})-[r:References]->() SET r.line = 99",
+        "MATCH (:File {path: 'repo/a.py'})-[r:References]->() DELETE r",
+        "MATCH (f:File {path: 'repo/a.py'}) SET f.generation = 99",
+        "MATCH (f:File {path: 'repo/a.py'}) SET f.content_hash = ''",
+        "MATCH (f:File {path: 'repo/b.py'}) SET f.team = 'new'",
+        "CREATE (:File {path: 'repo/new.py', repository: 'repo', content_hash: ''})",
+    ];
+    let mut cases = vec![
+        ("a load", vec![create_load_step(load_language)], CONFLICT),
+        ("a replacing load", vec![create_load_step(replace_edges)], CONFLICT),
+        ("a merge of an import", vec![Step::AdoptingMerge(import_file().into())], CONFLICT),
+    ];
+    cases.extend(statements.map(|text| (text, vec![Step::Statement(text)], CONFLICT)));
+    assert_import_outcomes(cases).await;
+    for (name, step) in [("a restore", Step::Restore(1)), ("a revert", Step::Revert)] {
+        let mut setup = list_code_setup();
+        setup.push(import_file());
+        assert_outcome(name, &setup, create_large_import, &[step], CONFLICT).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_import_fails_if_a_column_returns_or_is_replaced() {
+    let mut setup = list_code_setup();
+    setup.push(Step::Statement("ALTER TABLE File ADD note STRING"));
+    setup.push(Step::Statement("MATCH (f:File) SET f.note = 'kept'"));
+    setup.push(Step::Statement("ALTER TABLE File DROP note"));
+    let replacement = ["ALTER TABLE File DROP generation", "ALTER TABLE File ADD generation INT64"];
+    for (name, steps) in [
+        ("a restore", vec![Step::Restore(1)]),
+        ("a replaced column", replacement.map(Step::Statement).into()),
+    ] {
+        assert_outcome(name, &setup, create_large_import, &steps, CONFLICT).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_guard_of_a_file_decides_between_two_imports() {
+    let guard =
+        json!({"table": "File", "key": {"path": "repo/a.py"}, "less_than": {"generation": 5}});
+    let create_load =
+        || LoadRequest { preconditions: vec![parse(guard.clone())], ..create_large_import() };
+    for (generation, expected) in [(4, LoadLast), (6, CONFLICT)] {
+        let options = json!({"file_values": {"generation": generation}});
+        let steps = [create_import_step("a.py", generation, options)];
+        assert_outcome("a guard", &list_code_setup(), create_load, &steps, expected).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_small_import_that_needs_a_job_is_serialized() {
+    // An import that has to declare the owners of a table runs as a job.
+    let mut setup = list_code_setup();
+    setup.push(Step::Mutations(json!([{"op": "set_owner", "table": "Calls", "owner": null}])));
+    setup.push(Step::Statement("DROP INDEX _owner ON Calls"));
+    let create_load = || create_generation(&["a.py"], 5, json!({}), false);
+    let steps = [create_import_step("a.py", 4, json!({"file_values": {"generation": 4}}))];
+    assert_outcome("a small import", &setup, create_load, &steps, LoadLast).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deletion_marker_refuses_a_late_import_after_a_prune() {
+    for is_job in [false, true] {
+        let harness = create_harness(&list_code_setup()).await;
+        let row = json!({"path": "repo/b.py", "repository": "repo", "content_hash": "deleted", "generation": 8});
+        let deletion = json!({"op": "delete", "table": "File", "key": {"path": "repo/b.py"}});
+        harness.commit(BRANCH, json!([deletion, upsert("File", row)])).await;
+        let prune = move || create_generation(&["a.py"], 2, json!({"prune": true}), is_job);
+        run_steps(&harness, &[create_load_step(prune)]).await;
+        let guard =
+            json!({"table": "File", "key": {"path": "repo/b.py"}, "less_than": {"generation": 6}});
+        let late_import = LoadRequest {
+            branch: BRANCH.into(),
+            preconditions: vec![parse(guard)],
+            ..create_generation(&["b.py"], 6, json!({"file_values": {"generation": 6}}), false)
+        };
+        assert_error(harness.database.load(late_import).await, ErrorCode::Conflict, "not less");
+    }
+}

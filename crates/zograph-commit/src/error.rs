@@ -28,7 +28,7 @@ pub enum ErrorCode {
     Conflict,
     /// The result would violate a graph constraint. Read again and decide.
     ConstraintViolation,
-    /// A status call reported the write ID as not committed. Use a new ID.
+    /// A status call reported the write ID as not committed, or its job was cancelled. Use a new ID.
     WriteIdFenced,
     /// The version is no longer retained. Read a later version.
     VersionExpired,

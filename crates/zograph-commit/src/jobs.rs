@@ -228,10 +228,9 @@ impl Branch {
         }
     }
 
-    /// Aborts a job unless it has ended.
+    /// Aborts a job unless it has ended, and then fences its write ID.
     pub async fn abort_job(&self, id: JobId) -> Result<()> {
-        let error = Error::new(ErrorCode::Conflict, "the job was aborted because it was cancelled");
-        self.close_job(id, JobState::Failed(error)).await
+        self.submit(Request::Job(JobOperation::Cancel(id))).await.map(drop)
     }
 
     async fn close_job(&self, id: JobId, state: JobState) -> Result<()> {

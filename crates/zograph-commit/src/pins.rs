@@ -2,29 +2,46 @@
 
 use std::time::Duration;
 
-use crate::format::{Pin, PinHolder, decode_row};
-use crate::operations::{PinOperation, Request, check_length};
-use crate::{Branch, ErrorCode, Result, Snapshot};
+use futures::FutureExt;
+
+use crate::format::{ChangeRecord, Pin, PinHolder, SETTING_TREE, decode_row};
+use crate::operations::{Change, PinOperation, Request, check_length, create_missing_pin_error};
+use crate::{Branch, ChangeId, Error, ErrorCode, Result, Snapshot};
 
 const MAX_PIN_ID_BYTES: usize = 1024;
 
+fn decode_pin(change_id: &ChangeId, result: &[u8]) -> Result<Pin> {
+    decode_row("reply", result).map_err(|error| change_id.create_unknown_outcome(&error.into()))
+}
+
 impl Branch {
-    /// Pins `version`, or the latest, and returns the exact snapshot whose files the pin protects.
+    /// Pins `version`, or the latest, for a client.
     ///
     /// `retention` counts from now on the store's clock; without it the pin never expires. An `id`
-    /// that is in use is a `Conflict`.
+    /// that is in use is a `Conflict`, unless that pin has `version`.
     pub async fn create_pin(
         &self,
+        change_id: &ChangeId,
         id: &str,
         version: Option<u64>,
         retention: Option<Duration>,
         holder: PinHolder,
-    ) -> Result<(Pin, Snapshot)> {
-        self.create_pin_during(id, version, retention, holder, std::future::ready).await
+    ) -> Result<Pin> {
+        let create = |pin, _| {
+            let change = Change::CreatePin { pin, is_version_named: version.is_some() };
+            self.submit_pin_change(change_id, change)
+        };
+        match self.send_pin(id, version, retention, holder, create).await {
+            // The version or the branch may be gone since an earlier copy took effect.
+            Err(error) if matches!(error.code, ErrorCode::NotFound | ErrorCode::VersionExpired) => {
+                self.replay_or_refuse(change_id, error).await
+            }
+            result => result,
+        }
     }
 
-    /// Like [`create_pin`](Self::create_pin), but runs `work` on the snapshot while the pin is
-    /// being committed, and returns its output.
+    /// Pins `version`, or the latest, for another branch. While the pin is being committed, runs
+    /// `work` on the exact snapshot whose files it protects, and returns its output.
     pub async fn create_pin_during<F: Future>(
         &self,
         id: &str,
@@ -33,6 +50,23 @@ impl Branch {
         holder: PinHolder,
         work: impl Fn(Snapshot) -> F,
     ) -> Result<(Pin, F::Output)> {
+        let create = |pin: Pin, snapshot| {
+            let creation = self.submit(Request::Pin(PinOperation::Create(pin.clone())));
+            let steps = futures::future::join(creation, work(snapshot));
+            steps.map(|(result, output)| result.map(|_| (pin, output)))
+        };
+        self.send_pin(id, version, retention, holder, create).await
+    }
+
+    /// Passes a pin of `version` and its exact snapshot to `create`.
+    async fn send_pin<T, F: Future<Output = Result<T>>>(
+        &self,
+        id: &str,
+        version: Option<u64>,
+        retention: Option<Duration>,
+        holder: PinHolder,
+        create: impl Fn(Pin, Snapshot) -> F,
+    ) -> Result<T> {
         check_length("the pin's ID", id.len(), MAX_PIN_ID_BYTES)?;
         let mut previous_position = None;
         loop {
@@ -40,32 +74,76 @@ impl Branch {
                 self.get_exact_snapshot(version),
                 self.compute_expiry(retention)
             )?;
+            let position = snapshot.position();
             let pin = Pin {
                 id: id.to_owned(),
                 nonce: self.runtime().generate_u64(),
                 version: snapshot.version(),
-                position: snapshot.position(),
+                position,
                 created_at_ms: self.store().estimate_clock_ms(),
                 expires_at_ms,
                 holder: holder.clone(),
             };
-            let creation = self.submit(Request::Pin(PinOperation::Create(pin.clone())));
-            let (result, output) = futures::join!(creation, work(snapshot));
-            match result {
+            match create(pin, snapshot).await {
                 // The bounds passed the position, but a later one may still have the version.
                 Err(error)
                     if error.code == ErrorCode::VersionExpired
-                        && previous_position.replace(pin.position) != Some(pin.position) => {}
-                result => return result.map(|_| (pin, output)),
+                        && previous_position.replace(position) != Some(position) => {}
+                result => return result,
             }
         }
     }
 
-    /// Makes `pin` last at least `retention` from now.
-    pub async fn renew_pin(&self, pin: &Pin, retention: Duration) -> Result<Pin> {
-        let pin = Pin { expires_at_ms: self.compute_expiry(Some(retention)).await?, ..pin.clone() };
-        let receipt = self.submit(Request::Pin(PinOperation::Renew(pin))).await?;
-        Ok(decode_row("reply", &receipt.result)?)
+    /// Makes the pin `id` last at least `retention` from now.
+    pub async fn renew_pin(
+        &self,
+        change_id: &ChangeId,
+        id: &str,
+        retention: Duration,
+    ) -> Result<Pin> {
+        let expires_at_ms = self.compute_expiry(Some(retention)).await?;
+        let change = Change::RenewPin { id: id.to_owned(), expires_at_ms };
+        self.change_existing_pin(change_id, id, change).await
+    }
+
+    /// Removes the pin `id` for a client, and returns it. A version other than `expected_version`
+    /// is a `Conflict`.
+    pub async fn delete_pin(
+        &self,
+        change_id: &ChangeId,
+        id: &str,
+        expected_version: Option<u64>,
+    ) -> Result<Pin> {
+        let change = Change::ReleasePin { id: id.to_owned(), expected_version };
+        self.change_existing_pin(change_id, id, change).await
+    }
+
+    /// Writes nothing to the store if the pin `id` does not exist.
+    async fn change_existing_pin(
+        &self,
+        change_id: &ChangeId,
+        id: &str,
+        change: Change,
+    ) -> Result<Pin> {
+        match self.read_system_trees(|snapshot| async move { snapshot.get_pin(id).await }).await? {
+            Some(_) => self.submit_pin_change(change_id, change).await,
+            None => {
+                self.replay_or_refuse(change_id, create_missing_pin_error(self.name(), id)).await
+            }
+        }
+    }
+
+    /// Returns the pin of an earlier copy of the change, or `error` if none has taken effect.
+    async fn replay_or_refuse(&self, change_id: &ChangeId, error: Error) -> Result<Pin> {
+        let key = &ChangeRecord::encode_key(&change_id.write_id);
+        let read = |snapshot: Snapshot| async move { snapshot.get_row(SETTING_TREE, key).await };
+        let record = self.read_system_trees(read).await?.ok_or(error)?;
+        decode_pin(change_id, &change_id.replay_change(record)?)
+    }
+
+    async fn submit_pin_change(&self, change_id: &ChangeId, change: Change) -> Result<Pin> {
+        let receipt = self.submit(Request::Change(change_id.clone(), change)).await?;
+        decode_pin(change_id, &receipt.result)
     }
 
     /// Removes `pin` unless it has been renewed since it was read. Returns whether it is gone.

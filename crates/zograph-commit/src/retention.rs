@@ -12,8 +12,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use zograph_store::StoreError;
 
 use crate::format::{Bounds, LOG_TREE, LogEntry, SETTING_TREE, decode_row};
-use crate::operations::{ExpiryOperation, MaintenanceOperation, RETENTION_KEY, Request};
-use crate::{Branch, Error, ErrorCode, MAIN_BRANCH, Node, Result, Snapshot};
+use crate::operations::{Change, ExpiryOperation, MaintenanceOperation, RETENTION_KEY, Request};
+use crate::{Branch, ChangeId, Error, ErrorCode, MAIN_BRANCH, Node, Result, Snapshot};
 
 /// The retention of a database whose `main` has no setting.
 pub const DEFAULT_RETENTION: Duration = Duration::from_secs(7 * 24 * 3600);
@@ -92,8 +92,23 @@ impl Snapshot {
 impl Node {
     /// Stores the retention of a branch name; `None` removes the setting. The setting of `main` is
     /// also the default of every other branch. Once this returns, no collector applies an earlier one.
-    pub async fn set_retention(&self, branch: &Branch, period: Option<Duration>) -> Result<()> {
-        branch.submit(Request::Maintenance(MaintenanceOperation::SetRetention(period))).await?;
+    pub async fn set_retention(
+        &self,
+        change_id: &ChangeId,
+        branch: &Branch,
+        period: Option<Duration>,
+    ) -> Result<Retention> {
+        branch.submit(Request::Change(change_id.clone(), Change::SetRetention(period))).await?;
+        // A replay repeats these steps, since the first request may have stopped before them.
+        let steps = futures::try_join!(
+            self.cancel_inherited_expiries(branch),
+            self.resolve_retention(period)
+        );
+        Ok(steps.map_err(|error| change_id.create_unknown_outcome(&error))?.1)
+    }
+
+    /// Cancels the expiries of the branches that may inherit the retention of `branch`.
+    async fn cancel_inherited_expiries(&self, branch: &Branch) -> Result<()> {
         if branch.name().as_str() != MAIN_BRANCH {
             return Ok(());
         }

@@ -3,9 +3,9 @@
 mod job;
 
 use bytes::Bytes;
-use serde::de::DeserializeOwned;
+use serde::{Serialize, de::DeserializeOwned};
 use zograph_commit::{
-    BranchName, Error, ErrorCode, JobId, Result, Write, WriteError, compute_digest,
+    BranchName, ChangeId, Error, ErrorCode, JobId, Result, Write, WriteError, compute_digest,
     format::WriteRecord, generate_write_id, validate_write_id,
 };
 use zograph_graph::{Mutation, MutationBatch};
@@ -146,6 +146,15 @@ impl Database {
     /// Returns a random write ID of 128 bits.
     pub fn generate_write_id(&self) -> String {
         generate_write_id(self.store().runtime())
+    }
+
+    /// Identifies a change of a tag, a pin or the retention. `write_id` is generated if absent.
+    pub(crate) fn create_change_id(
+        &self,
+        write_id: Option<String>,
+        request: &impl Serialize,
+    ) -> Result<ChangeId> {
+        ChangeId::new(write_id.unwrap_or_else(|| self.generate_write_id()), request)
     }
 
     /// Commits `payload`, and returns the receipt and the evaluator's result.

@@ -197,7 +197,12 @@ async fn run_tag_command(command: TagCommand, client: &Client, output: Output) -
             print_tag("created", client.send_change(Method::POST, PATH, &request).await?)
         }
         TagCommand::Delete { tag, branch } => {
-            let request = DeleteTagRequest { branch: branch.branch, tag, expected_version: None };
+            let request = DeleteTagRequest {
+                branch: branch.branch,
+                tag,
+                expected_version: None,
+                write_id: None,
+            };
             print_tag("deleted", client.send_change(Method::DELETE, PATH, &request).await?)
         }
         TagCommand::List { branch } => {

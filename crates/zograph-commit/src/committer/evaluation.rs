@@ -15,8 +15,7 @@ use super::reservations::Ticket;
 use super::{Committer, spill};
 use crate::format::AttemptId;
 use crate::format::{Control, LogState, Record};
-use crate::operations::Request;
-use crate::operations::decide_request;
+use crate::operations::{Request, decide_request, find_replay};
 use crate::state::{Meter, PreparedRows, ReadSet, Validity};
 use crate::{
     Error, ErrorCode, MAX_COMMIT_BYTES, Receipt, Result, Snapshot, Transaction, compute_digest,
@@ -123,6 +122,10 @@ impl Evaluation {
     }
 }
 
+fn create_timeout_error() -> Error {
+    Error::new(ErrorCode::Unavailable, "the request was not evaluated in time")
+}
+
 /// Evaluates `request` on `snapshot`. Once `meter` is heavy, the future is pending until its driver
 /// starts a slice.
 pub(super) async fn evaluate_request(
@@ -158,16 +161,25 @@ pub(super) async fn evaluate_request(
         transaction.check_size()?;
         Ok(receipt)
     };
-    let outcome = match timeout_at(deadline, AssertUnwindSafe(decision).catch_unwind()).await {
+    let mut outcome = match timeout_at(deadline, AssertUnwindSafe(decision).catch_unwind()).await {
         Ok(Ok(outcome)) => outcome,
         Ok(Err(_)) => {
             Err(Error::new(ErrorCode::Internal, "the evaluation of the request panicked"))
         }
-        Err(_) => Err(Error::new(ErrorCode::Unavailable, "the request was not evaluated in time")),
+        Err(_) => Err(create_timeout_error()),
     };
-    if outcome.is_err() {
+    if let Err(Error { code, .. }) = outcome {
         transaction.discard_effects();
         meter.release_memory();
+        // These errors can end an evaluation before it has read the write-ID index.
+        if code == ErrorCode::LimitExceeded || code.is_fault() {
+            let lookup = Box::pin(timeout_at(deadline, find_replay(&request, &transaction))).await;
+            match lookup.unwrap_or_else(|_| Err(create_timeout_error())) {
+                Ok(Some(replay)) => outcome = replay,
+                Err(error) if !code.is_fault() => outcome = Err(error),
+                _ => {}
+            }
+        }
     }
     meter.subtract_memory(request.get_payload_bytes() * PAYLOAD_EXPANSION);
     let is_spilled =

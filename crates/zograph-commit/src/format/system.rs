@@ -18,7 +18,8 @@ pub const SEGMENT_TREE: TreeId = TreeId(3);
 pub const PIN_TREE: TreeId = TreeId(4);
 /// Holds the final status of each job, until the collector deletes it.
 pub const JOB_TREE: TreeId = TreeId(5);
-/// Holds the retention period, if the branch name has its own, and the deletion fence.
+/// Holds the retention period, if the branch name has its own, the deletion fence, a
+/// [`ChangeRecord`] for each change, and the write ID of each open job.
 pub const SETTING_TREE: TreeId = TreeId(6);
 /// The first user tree, reserved for the schema.
 pub const CATALOG_TREE: TreeId = TreeId(16);
@@ -42,6 +43,15 @@ pub enum WriteRecord {
     },
     /// A status call reported the ID as not committed.
     Fenced,
+}
+
+/// A change of a tag, a pin or the retention that has taken effect. It never expires.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ChangeRecord {
+    /// The latest version of the branch when the change was evaluated.
+    pub version: u64,
+    pub digest: [u8; 16],
+    pub result: Bytes,
 }
 
 /// The description of one commit. It outlives the retention of the commit's data.
@@ -96,6 +106,12 @@ pub struct Pin {
     /// Unix time on the store's clock.
     pub expires_at_ms: Option<u64>,
     pub holder: PinHolder,
+}
+
+impl ChangeRecord {
+    pub(crate) fn encode_key(write_id: &str) -> Bytes {
+        [b"change/", write_id.as_bytes()].concat().into()
+    }
 }
 
 impl LogEntry {

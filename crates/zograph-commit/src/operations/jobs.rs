@@ -6,7 +6,8 @@ use serde::{Deserialize, Serialize};
 use super::{JobRequest, JobState, JobStatus};
 use crate::context::BranchScope;
 use crate::format::{
-    Edit, JOB_TREE, JobId, JobProgress, OpenJob, WRITE_ID_TREE, WriteRecord, encode_row,
+    Edit, JOB_TREE, JobId, JobProgress, OpenJob, SETTING_TREE, WRITE_ID_TREE, WriteRecord,
+    encode_row,
 };
 use crate::{Counter, Error, ErrorCode, Result, Transaction, compute_digest};
 
@@ -34,6 +35,8 @@ pub(crate) enum JobOperation {
     AbortIfOverdue(JobId),
     /// Deletes rows of [`JOB_TREE`] by key. A job is never opened again once its `Open` is answered.
     DeleteStatuses(Vec<Bytes>),
+    /// Aborts the job and fences its write ID, so that no copy of its request starts it again.
+    Cancel(JobId),
 }
 
 impl JobOperation {
@@ -59,6 +62,15 @@ impl JobOperation {
                 transaction.edits.push(Edit::RenewJob { id: *id, deadline_ms, progress });
             }
             Self::Close { id, state } => close_job(transaction, *id, state.clone()),
+            Self::Cancel(id) => {
+                if transaction.snapshot().get_control().find_job(*id).is_some()
+                    && let Some(write_id) =
+                        transaction.get(SETTING_TREE, &encode_write_id_key(*id)).await?
+                {
+                    transaction.put(WRITE_ID_TREE, write_id, encode_row(&WriteRecord::Fenced));
+                }
+                abort_job(transaction, *id, ErrorCode::Conflict, "it was cancelled");
+            }
             Self::DeleteStatuses(keys) => {
                 keys.iter().for_each(|key| transaction.delete(JOB_TREE, key.clone()));
             }
@@ -72,6 +84,11 @@ impl JobOperation {
         }
         Ok(Bytes::new())
     }
+}
+
+/// The key of an open job's write ID, of which the head has only the hash.
+fn encode_write_id_key(id: JobId) -> Bytes {
+    [b"job/", &id.encode_key()[..]].concat().into()
 }
 
 async fn open_job(
@@ -117,6 +134,9 @@ async fn open_job(
             format!("the branch has {} running jobs, and room for no more", control.jobs.len());
         return Err(Error::new(ErrorCode::Throttled, message));
     }
+    if let Some(write_id) = &request.write_id {
+        transaction.put(SETTING_TREE, encode_write_id_key(id), write_id.clone().into());
+    }
     transaction.edits.push(Edit::OpenJob(job));
     Ok(None)
 }
@@ -141,6 +161,9 @@ pub(crate) fn close_job(transaction: &mut Transaction, id: JobId, state: JobStat
         transaction.edits.iter().any(|edit| matches!(edit, Edit::CloseJob(other) if *other == id));
     if let Some(job) = transaction.snapshot().get_control().find_job(id).filter(|_| !is_closing) {
         let status = JobStatus { kind: job.kind.clone(), state, progress: job.progress.clone() };
+        if job.write_id_hash.is_some() {
+            transaction.delete(SETTING_TREE, encode_write_id_key(id));
+        }
         transaction.put(JOB_TREE, id.encode_key(), encode_row(&status));
         transaction.edits.push(Edit::CloseJob(id));
     }
@@ -175,7 +198,8 @@ pub(crate) fn free_write_id(
 }
 
 pub(crate) fn create_fenced_error(write_id: &str) -> Error {
-    let message = format!("write_id {write_id:?} was reported as not committed; use a new ID");
+    let message =
+        format!("write_id {write_id:?} was cancelled or reported as not committed; use a new ID");
     Error::new(ErrorCode::WriteIdFenced, message)
         .with_details(serde_json::json!({ "write_id": write_id }))
 }
@@ -194,7 +218,7 @@ fn displace_job(
     }
     let job_id = job.id.to_text(scope.name());
     Err(Error::new(ErrorCode::WriteInProgress, format!("{} job {job_id} {obstruction}", job.kind))
-        .with_details(serde_json::json!({ "job_id": job_id })))
+        .with_details(serde_json::json!({ "job_id": job_id, "started_by_other_request": true })))
 }
 
 fn abort_overdue_job(scope: &BranchScope, transaction: &mut Transaction, id: JobId) {

@@ -1,5 +1,6 @@
 //! The kinds of request, and how each is decided against one snapshot.
 
+mod changes;
 mod expiry;
 mod job_status;
 mod jobs;
@@ -8,6 +9,8 @@ mod pins;
 mod request;
 mod writes;
 
+pub use changes::ChangeId;
+pub(crate) use changes::{Change, create_missing_pin_error};
 pub(crate) use expiry::{EXPIRY_JOB_KIND, ExpiryOperation, RETENTION_KEY};
 pub use job_status::{COLLECTION_JOB_KIND, JobRequest, JobState, JobStatus};
 pub(crate) use jobs::JobOperation;
@@ -17,4 +20,4 @@ pub(crate) use request::{Attempt, Request, check_length};
 pub use request::{
     MAX_RESULT_BYTES, MAX_WRITE_ID_BYTES, Write, generate_write_id, validate_write_id,
 };
-pub(crate) use writes::decide_request;
+pub(crate) use writes::{decide_request, find_replay};

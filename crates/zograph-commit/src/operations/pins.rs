@@ -18,7 +18,7 @@ pub(crate) enum PinOperation {
     Release(Pin),
 }
 
-fn encode_id_key(id: &str) -> Bytes {
+pub(super) fn encode_id_key(id: &str) -> Bytes {
     [b"i", id.as_bytes()].concat().into()
 }
 

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zograph_store::Runtime;
 
-use super::{JobOperation, MaintenanceOperation, PinOperation};
+use super::{Change, ChangeId, JobOperation, MaintenanceOperation, PinOperation};
 use crate::flow::{Cost, SenderId};
 use crate::format::{AttemptId, Epoch, JobId};
 use crate::{Error, ErrorCode, Result};
@@ -53,6 +53,7 @@ pub(crate) enum Request {
     Job(JobOperation),
     Pin(PinOperation),
     Maintenance(MaintenanceOperation),
+    Change(ChangeId, Change),
 }
 
 /// One try of a request. However many copies arrive, by whichever routes, the committer of
@@ -82,6 +83,15 @@ impl Request {
         }
     }
 
+    /// The ID under which the request takes effect at most once.
+    pub(crate) fn get_write_id(&self) -> Option<&str> {
+        match self {
+            Self::Change(id, _) => Some(&id.write_id),
+            Self::Job(JobOperation::Open { request, .. }) => request.write_id.as_deref(),
+            _ => self.get_write().map(|write| write.write_id.as_str()),
+        }
+    }
+
     pub(crate) fn get_payload_bytes(&self) -> usize {
         self.get_write().map_or(0, |write| write.payload.len())
     }
@@ -107,8 +117,10 @@ impl Request {
             self,
             Self::Pin(_)
                 | Self::Maintenance(_)
+                | Self::Change(..)
                 | Self::Job(
                     JobOperation::Close { .. }
+                        | JobOperation::Cancel(_)
                         | JobOperation::AbortIfOverdue(_)
                         | JobOperation::DeleteStatuses(_)
                 )
@@ -121,7 +133,7 @@ impl Request {
             Self::Write { write, .. } => write.creates_branch,
             Self::Status { .. } => true,
             Self::Job(operation) => operation.creates_head(),
-            Self::Pin(_) | Self::Maintenance(_) => false,
+            Self::Pin(_) | Self::Maintenance(_) | Self::Change(..) => false,
         }
     }
 }

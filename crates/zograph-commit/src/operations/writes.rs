@@ -4,11 +4,14 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use futures::FutureExt;
+use zograph_table::KeyRange;
 
+use super::changes::decide_change;
 use super::{JobState, MAX_RESULT_BYTES, Request, check_length, jobs};
 use crate::context::BranchScope;
 use crate::format::{
-    CommitInfo, Edit, MAX_TREE_COUNT, WRITE_ID_TREE, WriteRecord, encode_row, is_system_tree,
+    ChangeRecord, CommitInfo, Edit, MAX_TREE_COUNT, SETTING_TREE, WRITE_ID_TREE, WriteRecord,
+    encode_row, is_system_tree,
 };
 use crate::{Error, ErrorCode, Receipt, Result, Transaction, Write};
 
@@ -29,6 +32,9 @@ pub(crate) async fn decide_request(
         Request::Job(operation) => Box::pin(operation.decide(scope, transaction, now_ms)).await?,
         Request::Pin(operation) => Box::pin(operation.decide(transaction)).await?,
         Request::Maintenance(operation) => operation.decide(transaction)?,
+        Request::Change(id, change) => {
+            Box::pin(decide_change(scope, id, change, transaction)).await?
+        }
     };
     Ok(Receipt { result, ..Receipt::default() })
 }
@@ -66,6 +72,20 @@ async fn decide_write(
         result: result.clone(),
     });
     Ok(Receipt { version: 0, replayed: false, result })
+}
+
+/// Returns the decision that the write-ID index has on `request`. Unlike a read of `transaction`,
+/// this works after the evaluation has exceeded a limit.
+pub(crate) async fn find_replay(
+    request: &Request,
+    transaction: &Transaction,
+) -> Result<Option<Result<Receipt>>> {
+    let Request::Write { write, nonce } = request else { return Ok(None) };
+    let key = write.write_id.as_bytes();
+    let end = Some(KeyRange::all().after(key).start);
+    transaction.watch_range(WRITE_ID_TREE, KeyRange { start: Bytes::copy_from_slice(key), end });
+    let record = transaction.snapshot().get_row(WRITE_ID_TREE, key).await?;
+    Ok(record.map(|record| replay_write(write, *nonce, record)))
 }
 
 fn replay_write(write: &Write, nonce: u64, record: WriteRecord) -> Result<Receipt> {
@@ -160,16 +180,22 @@ async fn decide_status(
     transaction: &mut Transaction,
     now_ms: u64,
 ) -> Result<Receipt> {
-    match transaction.get_row(WRITE_ID_TREE, write_id.as_bytes()).await? {
+    let change_key = ChangeRecord::encode_key(write_id);
+    let (decision, change) = futures::try_join!(
+        transaction.get_row(WRITE_ID_TREE, write_id.as_bytes()),
+        transaction.get_row::<ChangeRecord>(SETTING_TREE, &change_key)
+    )?;
+    match decision {
         Some(WriteRecord::Committed { version, .. }) => {
             return Ok(Receipt { version, ..Receipt::default() });
         }
         Some(WriteRecord::Fenced) => {}
+        // The collector relies on this fence even if a change has the same ID.
         None => {
             jobs::free_write_id(scope, transaction, write_id, cancel, now_ms)?;
             let key = Bytes::copy_from_slice(write_id.as_bytes());
             transaction.put(WRITE_ID_TREE, key, encode_row(&WriteRecord::Fenced));
         }
     }
-    Ok(Receipt::default())
+    Ok(Receipt { version: change.map_or(0, |change| change.version), ..Receipt::default() })
 }

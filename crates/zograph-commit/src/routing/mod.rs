@@ -30,7 +30,7 @@ use crate::heads::POLL_INTERVAL;
 use crate::log::{LogReader, View};
 use crate::operations::{Attempt, Request};
 use crate::peer::{BASE_TIMEOUT, FailureDetector, PeerClient};
-use crate::{Counter, Error, ErrorCode, Receipt, Result, Write, WriteError};
+use crate::{Counter, Error, ErrorCode, Receipt, Result, WriteError};
 
 const BASE_BACKOFF: Duration = Duration::from_millis(20);
 const MAX_BACKOFF: Duration = Duration::from_millis(500);
@@ -104,7 +104,7 @@ impl Router {
     }
 
     /// A new attempt starts only when no earlier one can still be decided: its epoch has ended, or
-    /// its committer has said so. The new one then finds any earlier commit in the write-ID index.
+    /// its committer has said so. The new one then finds any earlier effect by its write ID.
     async fn repeat_attempts(
         self: &Arc<Self>,
         request: &Arc<Request>,
@@ -258,10 +258,10 @@ impl Router {
 }
 
 fn create_unanswered_error(request: &Request, may_have_effect: bool, error: Error) -> WriteError {
-    match request.get_write() {
+    match request.get_write_id() {
         _ if !may_have_effect => WriteError::Refused(error),
         None => WriteError::Undecided(error),
-        Some(Write { write_id, .. }) => {
+        Some(write_id) => {
             let message = format!("{error}; write {write_id:?} may have committed");
             let details = serde_json::json!({ "write_id": write_id });
             WriteError::Undecided(Error::new(error.code, message).with_details(details))

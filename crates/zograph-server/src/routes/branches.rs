@@ -89,8 +89,11 @@ async fn delete_branch(
 /// Name a version, which then never expires.
 #[utoipa::path(post, path = "/v1/tags", request_body = CreateTagRequest,
     responses((status = 200, description = "The tag exists", body = TagInfo)))]
-async fn create_tag(caller: Caller, Json(request): Json<CreateTagRequest>) -> JsonResult<TagInfo> {
-    let database = caller.authorize_branch(Right::Write, &request.branch)?;
+async fn create_tag(
+    caller: Caller,
+    Json(mut request): Json<CreateTagRequest>,
+) -> JsonResult<TagInfo> {
+    let database = caller.authorize_write(&request.branch, &mut request.write_id)?;
     Ok(Json(database.create_tag(request).await?))
 }
 
@@ -112,8 +115,9 @@ async fn delete_tag(
     caller: Caller,
     parameters: QueryOrJson<DeleteTagRequest>,
 ) -> JsonResult<TagInfo> {
-    let database = caller.authorize_branch(Right::Write, &parameters.0.branch)?;
-    Ok(Json(database.delete_tag(parameters.0).await?))
+    let mut request = parameters.0;
+    let database = caller.authorize_write(&request.branch, &mut request.write_id)?;
+    Ok(Json(database.delete_tag(request).await?))
 }
 
 fn authorize_merge(

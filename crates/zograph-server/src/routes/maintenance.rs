@@ -134,7 +134,7 @@ async fn get_job(caller: Caller, Path(job_id): Path<String>) -> JsonResult<JobIn
     Ok(Json(authorize_job(&caller, Right::Read, &job_id).await?.1))
 }
 
-/// Cancel a job unless it has ended. Afterwards it can publish nothing.
+/// Cancel a job unless it has ended. Afterwards it can publish nothing, and its write ID is fenced.
 #[utoipa::path(delete, path = "/v1/jobs/{job_id}", params(("job_id" = String, Path)),
     responses((status = 200, description = "The job's final status", body = JobInfo)))]
 async fn cancel_job(caller: Caller, Path(job_id): Path<String>) -> JsonResult<JobInfo> {
@@ -145,8 +145,11 @@ async fn cancel_job(caller: Caller, Path(job_id): Path<String>) -> JsonResult<Jo
 /// Keep a version readable for a stated time.
 #[utoipa::path(post, path = "/v1/pins", request_body = CreatePinRequest,
     responses((status = 200, description = "The pin is durable", body = PinInfo)))]
-async fn create_pin(caller: Caller, Json(request): Json<CreatePinRequest>) -> JsonResult<PinInfo> {
-    let database = caller.authorize_branch(Right::Write, &request.branch)?;
+async fn create_pin(
+    caller: Caller,
+    Json(mut request): Json<CreatePinRequest>,
+) -> JsonResult<PinInfo> {
+    let database = caller.authorize_write(&request.branch, &mut request.write_id)?;
     Ok(Json(database.create_pin(request).await?))
 }
 
@@ -166,17 +169,20 @@ async fn list_pins(
     responses((status = 200, description = "The removed pin", body = PinInfo)))]
 async fn release_pin(
     caller: Caller,
-    Query(request): Query<ReleasePinRequest>,
+    Query(mut request): Query<ReleasePinRequest>,
 ) -> JsonResult<PinInfo> {
-    let database = caller.authorize_branch(Right::Write, &request.branch)?;
+    let database = caller.authorize_write(&request.branch, &mut request.write_id)?;
     Ok(Json(database.release_pin(request).await?))
 }
 
 /// Extend a pin.
 #[utoipa::path(post, path = "/v1/pins/renew", request_body = RenewPinRequest,
     responses((status = 200, description = "The pin with its new expiry", body = PinInfo)))]
-async fn renew_pin(caller: Caller, Json(request): Json<RenewPinRequest>) -> JsonResult<PinInfo> {
-    let database = caller.authorize_branch(Right::Write, &request.branch)?;
+async fn renew_pin(
+    caller: Caller,
+    Json(mut request): Json<RenewPinRequest>,
+) -> JsonResult<PinInfo> {
+    let database = caller.authorize_write(&request.branch, &mut request.write_id)?;
     Ok(Json(database.renew_pin(request).await?))
 }
 
@@ -198,10 +204,11 @@ async fn get_retention(
     responses((status = 200, description = "The new retention", body = RetentionInfo)))]
 async fn set_retention(
     caller: Caller,
-    Json(request): Json<SetRetentionRequest>,
+    Json(mut request): Json<SetRetentionRequest>,
 ) -> JsonResult<RetentionInfo> {
     let is_default = request.branch == zograph::MAIN_BRANCH;
-    let database = authorize_admin(&caller, &request.branch, is_default)?;
+    authorize_admin(&caller, &request.branch, is_default)?;
+    let database = caller.authorize_write(&request.branch, &mut request.write_id)?;
     Ok(Json(database.set_retention(request).await?))
 }
 

@@ -47,7 +47,8 @@ impl Session {
 
     /// Returns whether `retention_s` is stored.
     pub(super) async fn set_retention(&self, server: &Server, retention_s: Option<u64>) -> bool {
-        let request = SetRetentionRequest { branch: MAIN_BRANCH.into(), retention_s };
+        let request =
+            SetRetentionRequest { branch: MAIN_BRANCH.into(), retention_s, write_id: None };
         let call = server.call(|database| async move { database.set_retention(request).await });
         matches!(call.await, Ok(Ok(_)))
     }
@@ -82,6 +83,7 @@ impl Session {
             branch: branch.into(),
             version: Some(version),
             retention_s: Some(retention_s),
+            write_id: None,
         };
         let call = self
             .cluster

@@ -1,6 +1,6 @@
 //! Tags: named pins that do not expire.
 
-use zograph_commit::{Error, ErrorCode, Pin, PinHolder, Result, validate_write_id};
+use zograph_commit::{Error, ErrorCode, Pin, PinHolder, Result};
 
 use super::{CreateTagRequest, DeleteTagRequest, ListTagsRequest, ListTagsResponse, TagInfo};
 use crate::Database;
@@ -20,38 +20,18 @@ impl Database {
     /// Names a version. Repeating the request is harmless; moving a tag is a conflict.
     pub async fn create_tag(&self, request: CreateTagRequest) -> Result<TagInfo> {
         let CreateTagRequest { branch, tag, version, write_id } = request;
-        let write_id = write_id.unwrap_or_else(|| self.generate_write_id());
-        validate_write_id(&write_id)?;
-
-        let holder = PinHolder::Tag { write_id };
-        let handle = self.get_branch(&branch)?;
-        match handle.create_pin(&format_pin_id(&tag)?, version, None, holder.clone()).await {
-            Ok((pin, _)) => Ok(describe_tag(&pin)),
-            Err(error) if error.code == ErrorCode::Conflict => {
-                let pin = self.get_tag_pin(&branch, &tag).await?;
-                if version.map_or(pin.holder == holder, |version| version == pin.version) {
-                    return Ok(describe_tag(&pin));
-                }
-                let message = format!("tag {tag:?} already names version {}", pin.version);
-                Err(Error::new(ErrorCode::Conflict, message))
-            }
-            Err(error) => Err(error),
-        }
+        let id = self.create_change_id(write_id, &("create tag", &tag, version))?;
+        let holder = PinHolder::Tag { write_id: id.write_id.clone() };
+        let (branch, pin_id) = (self.get_branch(&branch)?, format_pin_id(&tag)?);
+        Ok(describe_tag(&branch.create_pin(&id, &pin_id, version, None, holder).await?))
     }
 
     /// Deletes a tag, after which its version expires like any other.
     pub async fn delete_tag(&self, request: DeleteTagRequest) -> Result<TagInfo> {
-        let DeleteTagRequest { branch, tag, expected_version } = request;
-        let pin = self.get_tag_pin(&branch, &tag).await?;
-        if let Some(expected) = expected_version.filter(|expected| *expected != pin.version) {
-            let message = format!(
-                "tag {tag:?} names version {}, not expected_version {expected}",
-                pin.version
-            );
-            return Err(Error::new(ErrorCode::Conflict, message));
-        }
-        self.get_branch(&branch)?.release_pin(&pin).await?;
-        Ok(describe_tag(&pin))
+        let DeleteTagRequest { branch, tag, expected_version, write_id } = request;
+        let id = self.create_change_id(write_id, &("delete tag", &tag, expected_version))?;
+        let (branch, pin_id) = (self.get_branch(&branch)?, format_pin_id(&tag)?);
+        Ok(describe_tag(&branch.delete_pin(&id, &pin_id, expected_version).await?))
     }
 
     /// Returns a page of a branch's tags. A deleted branch keeps its tags.

@@ -194,6 +194,9 @@ pub struct CreatePinRequest {
     pub version: Option<u64>,
     /// Seconds from now; 7 days by default.
     pub retention_s: Option<u64>,
+    /// Makes the change take effect at most once. Generated if absent.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub write_id: Option<String>,
 }
 
 /// Extends a pin. Its expiry never moves earlier.
@@ -206,6 +209,9 @@ pub struct RenewPinRequest {
     pub pin_id: String,
     /// Seconds from now; 7 days by default.
     pub retention_s: Option<u64>,
+    /// Makes the change take effect at most once. Generated if absent.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub write_id: Option<String>,
 }
 
 /// Removes a pin before it expires.
@@ -217,6 +223,9 @@ pub struct ReleasePinRequest {
     #[serde(default = "get_main_branch")]
     pub branch: String,
     pub pin_id: String,
+    /// Makes the change take effect at most once. Generated if absent.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub write_id: Option<String>,
 }
 
 /// Selects a page of pins.
@@ -261,6 +270,9 @@ pub struct SetRetentionRequest {
     #[serde(deserialize_with = "Option::deserialize")]
     #[schema(required)]
     pub retention_s: Option<u64>,
+    /// Makes the change take effect at most once. Generated if absent.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub write_id: Option<String>,
 }
 
 /// The retention of a branch.

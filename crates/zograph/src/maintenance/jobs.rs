@@ -109,11 +109,19 @@ impl Database {
         describe_job(&branch, id, status).await
     }
 
-    /// Aborts a job unless it has ended, and returns its final status.
+    /// Aborts a job unless it has ended, and returns its final status. The write ID of an aborted
+    /// job is fenced.
     pub async fn cancel_job(&self, job_id: &str) -> Result<JobInfo> {
         let (name, id) = JobId::parse_text(job_id)?;
         self.get_branch(name.as_str())?.abort_job(id).await?;
-        self.get_job(job_id).await
+        self.get_job(job_id).await.map_err(|error| match error.code {
+            ErrorCode::NotFound => error,
+            _ => {
+                let message = format!("{error}; job {job_id} may have been cancelled");
+                Error::new(ErrorCode::OutcomeUnknown, message)
+                    .with_details(serde_json::json!({ "job_id": job_id }))
+            }
+        })
     }
 
     /// Lists the running jobs of a branch.

@@ -1,6 +1,6 @@
 //! Pins that clients hold. Tags and the pins of forks have other ID prefixes.
 
-use zograph_commit::{DEFAULT_RETENTION, Error, ErrorCode, Pin, PinHolder, Result, Snapshot};
+use zograph_commit::{DEFAULT_RETENTION, Pin, PinHolder, Result, Snapshot};
 
 use super::retention::parse_retention;
 use super::{
@@ -14,6 +14,10 @@ use crate::limits::{DEFAULT_LIST_PAGE_LENGTH, resolve_page_length};
 
 const PIN_ID_PREFIX: &str = "pin/";
 
+fn format_pin_id(pin_id: &str) -> String {
+    format!("{PIN_ID_PREFIX}{pin_id}")
+}
+
 fn describe_pin(pin: &Pin) -> PinInfo {
     PinInfo {
         pin_id: pin.id[PIN_ID_PREFIX.len()..].to_owned(),
@@ -25,30 +29,30 @@ fn describe_pin(pin: &Pin) -> PinInfo {
 impl Database {
     /// Keeps a version readable until the returned time, even if its branch is deleted.
     pub async fn create_pin(&self, request: CreatePinRequest) -> Result<PinInfo> {
-        let retention = parse_retention(request.retention_s)?.unwrap_or(DEFAULT_RETENTION);
-        let branch = self.get_branch(&request.branch)?;
-        let id = format!("{PIN_ID_PREFIX}{}", self.generate_write_id());
-        let pinned = branch.create_pin(&id, request.version, Some(retention), PinHolder::User);
-        Ok(describe_pin(&pinned.await?.0))
+        let CreatePinRequest { branch, version, retention_s, write_id } = request;
+        let retention = parse_retention(retention_s)?.unwrap_or(DEFAULT_RETENTION);
+        let id = self.create_change_id(write_id, &("create pin", version, retention))?;
+        let (branch, pin_id) =
+            (self.get_branch(&branch)?, format_pin_id(&self.generate_write_id()));
+        let pinned = branch.create_pin(&id, &pin_id, version, Some(retention), PinHolder::User);
+        Ok(describe_pin(&pinned.await?))
     }
 
     /// Extends a pin that has not been collected.
     pub async fn renew_pin(&self, request: RenewPinRequest) -> Result<PinInfo> {
-        let retention = parse_retention(request.retention_s)?.unwrap_or(DEFAULT_RETENTION);
-        let branch = self.get_branch(&request.branch)?;
-        let pin = self.get_user_pin(&request.branch, &request.pin_id).await?;
-        Ok(describe_pin(&branch.renew_pin(&pin, retention).await?))
+        let RenewPinRequest { branch, pin_id, retention_s, write_id } = request;
+        let retention = parse_retention(retention_s)?.unwrap_or(DEFAULT_RETENTION);
+        let id = self.create_change_id(write_id, &("renew pin", &pin_id, retention))?;
+        let branch = self.get_branch(&branch)?;
+        Ok(describe_pin(&branch.renew_pin(&id, &format_pin_id(&pin_id), retention).await?))
     }
 
     /// Removes a pin and returns it. Its version then expires like any other.
     pub async fn release_pin(&self, request: ReleasePinRequest) -> Result<PinInfo> {
-        let branch = self.get_branch(&request.branch)?;
-        let pin = self.get_user_pin(&request.branch, &request.pin_id).await?;
-        if branch.release_pin(&pin).await? {
-            return Ok(describe_pin(&pin));
-        }
-        let message = format!("pin {} was renewed while it was being released", request.pin_id);
-        Err(Error::new(ErrorCode::Conflict, message))
+        let ReleasePinRequest { branch, pin_id, write_id } = request;
+        let id = self.create_change_id(write_id, &("release pin", &pin_id))?;
+        let branch = self.get_branch(&branch)?;
+        Ok(describe_pin(&branch.delete_pin(&id, &format_pin_id(&pin_id), None).await?))
     }
 
     /// Returns a page of the pins of a branch, which may be deleted.
@@ -86,11 +90,5 @@ impl Database {
     pub(crate) async fn find_pin(&self, branch: &str, id: &str) -> Result<Option<Pin>> {
         let get_pin = |snapshot: Snapshot| async move { snapshot.get_pin(id).await };
         self.get_branch(branch)?.read_system_trees(get_pin).await
-    }
-
-    async fn get_user_pin(&self, branch: &str, pin_id: &str) -> Result<Pin> {
-        self.find_pin(branch, &format!("{PIN_ID_PREFIX}{pin_id}")).await?.ok_or_else(|| {
-            Error::new(ErrorCode::NotFound, format!("branch {branch:?} has no pin {pin_id:.64}"))
-        })
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use zograph_commit::{Error, ErrorCode, Result};
+use zograph_commit::{Error, ErrorCode, Result, Retention, Snapshot};
 use zograph_graph::ScalarType;
 
 use super::{BranchRequest, RetentionInfo, SetRetentionRequest};
@@ -19,26 +19,32 @@ pub(super) fn parse_retention(retention_s: Option<u64>) -> Result<Option<Duratio
     Ok(retention_s.map(Duration::from_secs))
 }
 
+fn describe_retention(retention: Retention, snapshot: &Snapshot) -> RetentionInfo {
+    RetentionInfo {
+        retention_s: retention.period.as_secs(),
+        inherited: retention.is_inherited,
+        min_retained_version: snapshot.get_control().bounds.min_version.max(1),
+    }
+}
+
 impl Database {
     /// Returns the retention of a branch, which may be deleted.
     pub async fn get_retention(&self, request: BranchRequest) -> Result<RetentionInfo> {
         let branch = self.get_branch(&request.branch)?;
         let (retention, (_, snapshot)) =
             futures::try_join!(self.node().get_retention(&branch), branch.read_state())?;
-        Ok(RetentionInfo {
-            retention_s: retention.period.as_secs(),
-            inherited: retention.is_inherited,
-            min_retained_version: snapshot.get_control().bounds.min_version.max(1),
-        })
+        Ok(describe_retention(retention, &snapshot))
     }
 
     /// Stores the retention of a branch. The next collection applies it to existing versions too.
     pub async fn set_retention(&self, request: SetRetentionRequest) -> Result<RetentionInfo> {
-        let SetRetentionRequest { branch, retention_s } = request;
-        self.node()
-            .set_retention(&self.get_branch(&branch)?, parse_retention(retention_s)?)
-            .await?;
-        self.get_retention(BranchRequest { branch }).await
+        let SetRetentionRequest { branch, retention_s, write_id } = request;
+        let (branch, period) = (self.get_branch(&branch)?, parse_retention(retention_s)?);
+        let id = self.create_change_id(write_id, &("set retention", retention_s))?;
+        let retention = self.node().set_retention(&id, &branch, period).await?;
+        let (_, snapshot) =
+            branch.read_state().await.map_err(|error| id.create_unknown_outcome(&error))?;
+        Ok(describe_retention(retention, &snapshot))
     }
 
     /// Returns the last version of `branch` whose time in the log is not after `time`, which is in

@@ -16,6 +16,7 @@ mod load;
 mod maintenance;
 mod merge_conflicts;
 mod merges;
+mod outcomes;
 mod owned_merges;
 mod queries;
 mod reads;

@@ -130,7 +130,7 @@ pub(super) async fn run_command(command: Command, client: &Client, output: Outpu
         }
         Command::Retention { retention_s, reset, branch: BranchArgument { branch } } => {
             let retention = if reset || retention_s.is_some() {
-                let request = SetRetentionRequest { branch, retention_s };
+                let request = SetRetentionRequest { branch, retention_s, write_id: None };
                 client.send_change(Method::POST, "/v1/retention", &request).await?
             } else {
                 client.get_json("/v1/retention", &BranchRequest { branch }).await?

@@ -151,7 +151,7 @@ pub struct CreateTagRequest {
     pub tag: String,
     /// The version; the latest by default.
     pub version: Option<u64>,
-    /// While the tag exists, a request with the same ID returns it, even without `version`.
+    /// Makes the change take effect at most once. Generated if absent.
     pub write_id: Option<String>,
 }
 
@@ -170,6 +170,9 @@ pub struct DeleteTagRequest {
     pub tag: String,
     /// Refuses the deletion unless the tag names this version.
     pub expected_version: Option<u64>,
+    /// Makes the change take effect at most once. Generated if absent.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub write_id: Option<String>,
 }
 
 /// A page of a branch's tags.

@@ -1,0 +1,157 @@
+//! Changes: the requests of clients that take no version, namely those of tags, pins and the
+//! retention. Like a write, a change takes effect at most once under its write ID.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::jobs::create_fenced_error;
+use super::{MaintenanceOperation, PinOperation, pins::encode_id_key};
+use crate::context::BranchScope;
+use crate::format::{
+    ChangeRecord, PIN_TREE, Pin, SETTING_TREE, WRITE_ID_TREE, WriteRecord, compute_digest,
+    encode_row,
+};
+use crate::{BranchName, Error, ErrorCode, Result, Transaction};
+
+/// Identifies one change across all copies of its request.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ChangeId {
+    pub write_id: String,
+    /// Two requests with one write ID are the same change if their digests are equal.
+    pub digest: [u8; 16],
+}
+
+/// Each change of a pin answers with that pin.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Change {
+    /// An existing pin with the same ID is no conflict if it has the same holder, or the version
+    /// that the request named.
+    CreatePin {
+        pin: Pin,
+        is_version_named: bool,
+    },
+    RenewPin {
+        id: String,
+        expires_at_ms: Option<u64>,
+    },
+    ReleasePin {
+        id: String,
+        expected_version: Option<u64>,
+    },
+    SetRetention(Option<Duration>),
+}
+
+impl ChangeId {
+    /// `request` is the name of the operation and every field of it but the branch and `write_id`.
+    pub fn new(write_id: String, request: &impl Serialize) -> Result<Self> {
+        super::validate_write_id(&write_id)?;
+        Ok(Self { write_id, digest: compute_digest(encode_row(request)) })
+    }
+
+    /// Returns the result in `record`, which is stored under this write ID.
+    pub(crate) fn replay_change(&self, record: ChangeRecord) -> Result<Bytes> {
+        if record.digest == self.digest {
+            return Ok(record.result);
+        }
+        let write_id = &self.write_id;
+        let message = format!("write_id {write_id:?} has taken effect with another request");
+        Err(Error::new(ErrorCode::WriteIdReused, message)
+            .with_details(serde_json::json!({ "write_id": write_id, "version": record.version })))
+    }
+
+    /// Converts the failure of a step that follows the change.
+    pub fn create_unknown_outcome(&self, cause: &Error) -> Error {
+        let write_id = &self.write_id;
+        let message = format!("{cause}; the change may be stored, so resend write {write_id:?}");
+        Error::new(ErrorCode::OutcomeUnknown, message)
+            .with_details(serde_json::json!({ "write_id": write_id }))
+    }
+}
+
+/// Also records a change that finds nothing to do, because a late copy of it might.
+pub(super) async fn decide_change(
+    scope: &BranchScope,
+    id: &ChangeId,
+    change: &Change,
+    transaction: &mut Transaction,
+) -> Result<Bytes> {
+    let key = ChangeRecord::encode_key(&id.write_id);
+    let (record, decision) = futures::try_join!(
+        transaction.get_row(SETTING_TREE, &key),
+        transaction.get_row(WRITE_ID_TREE, id.write_id.as_bytes())
+    )?;
+    let version = transaction.snapshot().version();
+    match (record, decision) {
+        (Some(record), _) => return id.replay_change(record),
+        (None, Some(WriteRecord::Fenced)) => return Err(create_fenced_error(&id.write_id)),
+        _ if version == 0 => return Err(scope.create_not_found_error()),
+        _ => {}
+    }
+    let result = apply_change(scope, change, transaction).await?;
+    let record = ChangeRecord { version, digest: id.digest, result: result.clone() };
+    transaction.put(SETTING_TREE, key, encode_row(&record));
+    Ok(result)
+}
+
+async fn apply_change(
+    scope: &BranchScope,
+    change: &Change,
+    transaction: &mut Transaction,
+) -> Result<Bytes> {
+    let create_conflict = |pin: &Pin, reason: String| {
+        Error::new(ErrorCode::Conflict, format!("{} {reason}", describe_pin(&pin.id)))
+    };
+    match change {
+        Change::CreatePin { pin, is_version_named } => {
+            let Some(existing) = find_pin(&pin.id, transaction).await? else {
+                PinOperation::Create(pin.clone()).decide(transaction).await?;
+                return Ok(encode_row(pin));
+            };
+            let is_same = match is_version_named {
+                true => existing.version == pin.version,
+                false => existing.holder == pin.holder,
+            };
+            let reason = format!("already names version {}", existing.version);
+            if is_same { Ok(encode_row(&existing)) } else { Err(create_conflict(pin, reason)) }
+        }
+        Change::RenewPin { id, expires_at_ms } => {
+            let pin = require_pin(scope, id, transaction).await?;
+            let operation = PinOperation::Renew(Pin { expires_at_ms: *expires_at_ms, ..pin });
+            operation.decide(transaction).await
+        }
+        Change::ReleasePin { id, expected_version } => {
+            let pin = require_pin(scope, id, transaction).await?;
+            if let Some(expected) = expected_version.filter(|expected| *expected != pin.version) {
+                let reason =
+                    format!("names version {}, not expected_version {expected}", pin.version);
+                return Err(create_conflict(&pin, reason));
+            }
+            let result = encode_row(&pin);
+            PinOperation::Release(pin).decide(transaction).await.map(|_| result)
+        }
+        Change::SetRetention(period) => {
+            MaintenanceOperation::SetRetention(*period).decide(transaction)
+        }
+    }
+}
+
+/// The ID of a client's pin is its kind, a slash and its name, such as `tag/v1`.
+fn describe_pin(id: &str) -> String {
+    let (kind, name) = id.split_once('/').unwrap_or(("pin", id));
+    format!("{kind} {name:?}")
+}
+
+async fn find_pin(id: &str, transaction: &Transaction) -> Result<Option<Pin>> {
+    transaction.get_row(PIN_TREE, &encode_id_key(id)).await
+}
+
+async fn require_pin(scope: &BranchScope, id: &str, transaction: &Transaction) -> Result<Pin> {
+    find_pin(id, transaction).await?.ok_or_else(|| create_missing_pin_error(scope.name(), id))
+}
+
+pub(crate) fn create_missing_pin_error(branch: &BranchName, id: &str) -> Error {
+    let message = format!("branch {:?} has no {:.300}", branch.as_str(), describe_pin(id));
+    Error::new(ErrorCode::NotFound, message)
+}

@@ -180,7 +180,7 @@ impl Reconciler<'_> {
         if let Some(key) = guarded_key.or(edited.difference(&kept).next()) {
             return Err(self.create_file_conflict(key));
         }
-        let files = self.plan.tables[&scope.files].clone();
+        let files = self.plan.get_table(scope.files)?.clone();
         self.keep_added_columns(&files, annotated.difference(&kept).cloned().collect()).await?;
         self.keep_files(kept).await
     }
@@ -190,9 +190,12 @@ impl Reconciler<'_> {
     pub(super) fn create_file_conflict(&self, key: &Bytes) -> Error {
         let reason =
             "or one of its edges was changed by another commit during the import; run it again";
-        let Some(scope) = &self.plan.import else { return Error::new(ErrorCode::Conflict, reason) };
-        let files = &self.plan.tables[&scope.files].schema;
-        let error = create_row_error(ErrorCode::Conflict, files, key, reason);
+        let Some((scope, Ok(files))) =
+            self.plan.import.as_ref().map(|scope| (scope, self.plan.get_table(scope.files)))
+        else {
+            return Error::new(ErrorCode::Conflict, format!("a file {reason}"));
+        };
+        let error = create_row_error(ErrorCode::Conflict, &files.schema, key, reason);
         if scope.must_overwrite(key) { error.with_new_plan_request() } else { error }
     }
 }

@@ -102,6 +102,12 @@ pub(super) struct LoadPlan {
 }
 
 impl LoadPlan {
+    pub(super) fn get_table(&self, id: TableId) -> Result<&TablePlan> {
+        self.tables.get(&id).ok_or_else(|| {
+            Error::new(ErrorCode::InvalidRequest, format!("the load's plan has no table {}", id.0))
+        })
+    }
+
     pub(super) fn is_replaced(&self, table: TableId) -> bool {
         self.tables.get(&table).is_some_and(TablePlan::is_replaced)
     }

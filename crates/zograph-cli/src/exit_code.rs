@@ -33,11 +33,8 @@ fn get_exit_code(code: ErrorCode) -> u8 {
 
 /// Prints `error`, in the API's JSON if `is_json` and it is a database error.
 pub(crate) fn report_error(error: &anyhow::Error, is_json: bool) -> ExitCode {
-    // The reader of stdout has all that it wants, as with `zograph log | head`.
-    if error
-        .downcast_ref::<io::Error>()
-        .is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe)
-    {
+    // Only a command that streams a read stops for this reason.
+    if crate::output::is_closed_stdout(error) {
         return ExitCode::SUCCESS;
     }
     let database_error = error.downcast_ref::<Error>();

@@ -1,13 +1,16 @@
 //! A client of the HTTP API that works against a server or, with no server, in this process.
 
 mod backend;
+mod jobs;
 mod local;
+mod outcome;
 mod race;
 mod retry;
 mod servers;
 mod stream;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::Context;
@@ -17,14 +20,13 @@ use bytes::Bytes;
 use futures::FutureExt;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use zograph::{
-    Database, Error, ErrorCode, Result, Runtime, WriteStatus, WriteStatusRequest, generate_write_id,
-};
-use zograph_server::{Service, is_timeout_error};
+use zograph::{Database, Error, ErrorCode, Result};
+use zograph_server::Service;
 
 use self::backend::Backend;
 pub use self::local::IfMissing;
 use self::local::LocalService;
+pub(crate) use self::outcome::build_unknown_outcome;
 use self::servers::ServerPool;
 pub use self::stream::{Record, ResultStream};
 
@@ -42,21 +44,29 @@ pub struct Client {
     timeout: Option<Duration>,
 }
 
-/// A request that can be sent more than once.
+/// When a request may be sent again.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum RequestKind {
+    /// At any time.
+    Idempotent,
+    /// At any time, since it has a write ID, but not while a job holds that ID.
+    Write,
+    /// Only after a refusal, since the server cannot recognize a second copy.
+    Unrepeatable,
+}
+
+/// A request, and what is known of its copies.
 struct EncodedRequest {
     method: Method,
     path_and_query: String,
     body: Bytes,
+    kind: RequestKind,
+    /// The copies that were sent and have no definite answer, and so may take effect at any time.
+    undecided_count: AtomicUsize,
 }
 
 fn build_invalid_request(error: impl std::fmt::Display) -> Error {
     Error::new(ErrorCode::InvalidRequest, format!("cannot encode the request: {error}"))
-}
-
-fn build_unknown_outcome(branch: &str, write_id: &str, cause: &Error) -> Error {
-    let message = format!("the outcome of write {write_id} on branch {branch} is unknown: {cause}");
-    let details = serde_json::json!({"branch": branch, "write_id": write_id});
-    Error::new(ErrorCode::OutcomeUnknown, message).with_details(details)
 }
 
 /// Returns `path` with the non-null fields of `parameters` as its query string.
@@ -76,7 +86,28 @@ impl EncodedRequest {
             Method::GET | Method::DELETE => (append_query(path, parameters)?, Vec::new()),
             _ => (path.to_owned(), serde_json::to_vec(parameters).map_err(build_invalid_request)?),
         };
-        Ok(Self { method, path_and_query, body: body.into() })
+        Ok(Self::new(method, path_and_query, body.into()))
+    }
+
+    fn new(method: Method, path_and_query: String, body: Bytes) -> Self {
+        let (kind, undecided_count) = (RequestKind::Idempotent, AtomicUsize::new(0));
+        Self { method, path_and_query, body, kind, undecided_count }
+    }
+
+    fn with_kind(self, kind: RequestKind) -> Self {
+        Self { kind, ..self }
+    }
+
+    fn add_undecided_copy(&self) {
+        self.undecided_count.fetch_add(1, Relaxed);
+    }
+
+    fn remove_undecided_copy(&self) {
+        self.undecided_count.fetch_sub(1, Relaxed);
+    }
+
+    fn has_undecided_copy(&self) -> bool {
+        self.undecided_count.load(Relaxed) > 0
     }
 }
 
@@ -171,7 +202,7 @@ impl Client {
         parameters: &impl Serialize,
     ) -> Result<T> {
         let request = EncodedRequest::encode(method, path, parameters)?;
-        self.send_with_retries(&request).await.map_err(|failure| failure.error)
+        self.send_with_retries(&request).await
     }
 
     /// `call_endpoint` with GET. Pass `&()` for no parameters.
@@ -218,94 +249,8 @@ impl Client {
         path_and_query: &str,
         body: Bytes,
     ) -> Result<T> {
-        let request = EncodedRequest {
-            method: Method::POST,
-            path_and_query: path_and_query.to_owned(),
-            body,
-        };
-        self.send_with_retries(&request).await.map_err(|failure| failure.error)
-    }
-
-    /// Sends a change that has no write status: one of a tag, a pin, a token or the retention. Any
-    /// error but `outcome_unknown` means that no attempt took effect.
-    pub async fn send_change<T: DeserializeOwned>(
-        &self,
-        method: Method,
-        path: &str,
-        parameters: &impl Serialize,
-    ) -> Result<T> {
-        let request = EncodedRequest::encode(method, path, parameters)?;
-        self.send_with_retries(&request).await.map_err(|failure| {
-            if !failure.is_uncertain {
-                return failure.error;
-            }
-            let message = format!("the request may have taken effect: {}", failure.error);
-            Error::new(ErrorCode::OutcomeUnknown, message)
-        })
-    }
-
-    /// Sends a write whose `parameters` have the fields `branch` and `write_id`, and generates the
-    /// ID if it is absent. Any error but `outcome_unknown` means that no attempt took effect.
-    pub async fn send_write<T: DeserializeOwned>(
-        &self,
-        method: Method,
-        path: &str,
-        parameters: &impl Serialize,
-    ) -> Result<T> {
-        let mut fields = serde_json::to_value(parameters).map_err(build_invalid_request)?;
-        let object =
-            fields.as_object_mut().ok_or_else(|| build_invalid_request("not an object"))?;
-        let get_text = |name| object.get(name).and_then(|value| value.as_str()).map(str::to_owned);
-        let branch = get_text("branch").unwrap_or_else(zograph::get_main_branch);
-        let write_id =
-            get_text("write_id").unwrap_or_else(|| generate_write_id(&Runtime::system()));
-        if object.get("write_id").is_none_or(|value| value.is_null()) {
-            object.insert("write_id".to_owned(), write_id.clone().into());
-        }
-        let request = EncodedRequest::encode(method, path, &fields)?;
-        match self.send_with_retries(&request).await {
-            Ok(response) => Ok(response),
-            // Asking the status would fence the ID, and take as long as the write.
-            Err(failure) if is_timeout_error(&failure.error) => {
-                Err(build_unknown_outcome(&branch, &write_id, &failure.error))
-            }
-            // A refusal says nothing of an earlier attempt, which may still be on its way.
-            Err(failure)
-                if failure.is_uncertain && failure.error.code != ErrorCode::WriteIdReused =>
-            {
-                let status_request = WriteStatusRequest { branch, write_id, cancel: false };
-                self.settle_write(&request, &status_request, failure.error).await
-            }
-            Err(failure) => Err(failure.error),
-        }
-    }
-
-    /// Decides a write whose last attempt failed with `last_error`.
-    async fn settle_write<T: DeserializeOwned>(
-        &self,
-        request: &EncodedRequest,
-        status_request: &WriteStatusRequest,
-        last_error: Error,
-    ) -> Result<T> {
-        let WriteStatusRequest { branch, write_id, .. } = status_request;
-        let cause = match self.post_json("/v1/write-status", status_request).await {
-            // Only a replay shows that the commit has this payload, and returns its whole answer.
-            Ok(WriteStatus::Committed { .. }) => match self.send_with_retries(request).await {
-                Ok(response) => return Ok(response),
-                Err(failure) if failure.error.code == ErrorCode::WriteIdReused => {
-                    return Err(failure.error);
-                }
-                Err(failure) => failure.error,
-            },
-            Ok(WriteStatus::NotCommitted) if retry::is_transient(last_error.code) => {
-                let message =
-                    format!("write {write_id} is not committed and needs a new ID: {last_error}");
-                return Err(Error::new(ErrorCode::WriteIdFenced, message));
-            }
-            Ok(WriteStatus::NotCommitted) => return Err(last_error),
-            Err(error) => error,
-        };
-        Err(build_unknown_outcome(branch, write_id, &cause))
+        let request = EncodedRequest::new(Method::POST, path_and_query.to_owned(), body);
+        self.send_with_retries(&request).await
     }
 
     /// Sends one request once, for bodies that are not JSON or are streamed. Any status but 2xx is

@@ -11,7 +11,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::retry::{Failure, build_lost_reply, is_transient};
 use super::servers::PROBE_INTERVAL;
-use super::{Client, EncodedRequest};
+use super::{Client, EncodedRequest, RequestKind};
 
 const MAX_COPY_COUNT: usize = 4;
 const MAX_HEDGED_BYTES: usize = 1 << 20;
@@ -101,8 +101,27 @@ impl Race<'_> {
 }
 
 impl Client {
-    /// Returns the body of the first success. A failure is certain only if every copy has failed.
+    /// Returns the body of the first success.
     pub(super) async fn race_copies(&self, request: &EncodedRequest) -> Result<Bytes, Failure> {
+        let servers = &self.pool.servers;
+        let mut silent_servers = Vec::new();
+        // A request that cannot be copied must not go to a frozen server.
+        if request.kind == RequestKind::Unrepeatable && servers.len() > 1 {
+            let probe = EncodedRequest::new(Method::GET, "/readyz".to_owned(), Bytes::new());
+            let start_time = Some(Instant::now());
+            _ = self.run_race(&probe, self.pool.choose_server(&[])).await;
+            let is_silent =
+                |index: &usize| servers[*index].health.lock().response_time < start_time;
+            silent_servers.extend((0..servers.len()).filter(is_silent));
+        }
+        self.run_race(request, self.pool.choose_server(&silent_servers)).await
+    }
+
+    async fn run_race(
+        &self,
+        request: &EncodedRequest,
+        first_server: usize,
+    ) -> Result<Bytes, Failure> {
         let (path, wait) = (request.get_base_path(), request.get_wait());
         let endpoint = format!("{} {path}", request.method);
         let is_hedged = (request.method == Method::GET || HEDGED_PATHS.contains(&path))
@@ -115,7 +134,7 @@ impl Client {
             Race { client: self, endpoint, hedge_delay, used_servers, pending, paid_count };
         let mut deadline = Instant::now() + self.request_timeout + wait;
         let (mut copies, mut failure) = (FuturesUnordered::new(), None::<Failure>);
-        let mut next_server = Some(self.pool.choose_server(&[]));
+        let mut next_server = Some(first_server);
         while Instant::now() < deadline {
             if let Some(server_index) = next_server.take() {
                 let (copy_index, server) =
@@ -140,16 +159,15 @@ impl Client {
             match (race.check_servers(), &failure) {
                 (true, Some(_)) => break,
                 (false, Some(_)) => {}
+                (_, None) if request.kind == RequestKind::Unrepeatable => {}
                 (is_stalled, None) => next_server = race.choose_next_server(is_stalled),
             }
         }
-        let mut failure = failure.unwrap_or_else(|| {
+        Err(failure.unwrap_or_else(|| {
             for &index in &race.used_servers {
                 self.pool.servers[index].health.lock().failure_time = Some(Instant::now());
             }
             build_lost_reply(anyhow::anyhow!("no response within {:?}", self.request_timeout))
-        });
-        failure.is_uncertain |= !race.pending.is_empty();
-        Err(failure)
+        }))
     }
 }

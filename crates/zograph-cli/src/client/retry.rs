@@ -8,13 +8,14 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep};
 use zograph::{Error, ErrorCode};
-use zograph_server::{ErrorResponse, TIMEOUT_HEADER, is_timeout_error};
+use zograph_server::{ErrorResponse, TIMEOUT_HEADER, get_status_code, is_timeout_error};
 use zograph_store::{Runtime, compute_backoff};
 
+use super::outcome::{find_job_id, is_refusal};
 use super::servers::Server;
-use super::{Client, EncodedRequest, build_invalid_request};
+use super::{Client, EncodedRequest, RequestKind, build_invalid_request};
 
-/// A server that no attempt has reached is more likely a wrong URL than a restart.
+/// A server that this client has never reached is more likely a wrong URL than a restart.
 const UNREACHABLE_TIMEOUT: Duration = Duration::from_secs(2);
 const MIN_BACKOFF: Duration = Duration::from_millis(50);
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
@@ -25,17 +26,20 @@ const UNTIMED_PATHS: [&str; 2] = ["/v1/jobs/", "/v1/write-status"];
 /// The last failed attempt of a request.
 pub(super) struct Failure {
     pub(super) error: Error,
-    /// Whether any attempt may have taken effect.
-    pub(super) is_uncertain: bool,
+    /// Whether this copy of the request has had no effect, and never will.
+    is_refusal: bool,
     is_connected: bool,
     retry_after: Duration,
 }
 
 impl From<Error> for Failure {
     fn from(error: Error) -> Self {
-        let is_uncertain =
-            matches!(error.code, ErrorCode::OutcomeUnknown | ErrorCode::WriteInProgress);
-        Self { error, is_uncertain, is_connected: true, retry_after: Duration::ZERO }
+        Self {
+            is_refusal: is_refusal(&error),
+            error,
+            is_connected: true,
+            retry_after: Duration::ZERO,
+        }
     }
 }
 
@@ -43,10 +47,9 @@ impl Failure {
     /// Combines the failures of two concurrent copies. A refusal outranks a transient error.
     pub(super) fn follow_failure(self, earlier: Option<Self>) -> Self {
         let Some(earlier) = earlier else { return self };
-        let is_uncertain = self.is_uncertain || earlier.is_uncertain;
         let is_connected = self.is_connected || earlier.is_connected;
         let kept = if is_transient(earlier.error.code) { self } else { earlier };
-        Self { is_uncertain, is_connected, ..kept }
+        Self { is_connected, ..kept }
     }
 }
 
@@ -64,21 +67,31 @@ async fn read_failure(response: Response<Body>) -> Failure {
     let status = response.status();
     let header = response.headers().get(header::RETRY_AFTER);
     let retry_after_s: Option<u32> = header.and_then(|value| value.to_str().ok()?.parse().ok());
-    let body = to_bytes(response.into_body(), MAX_ERROR_BYTES).await.unwrap_or_default();
-    let error =
-        serde_json::from_slice::<ErrorResponse>(&body).map(Error::from).unwrap_or_else(|_| {
-            // The response is a proxy's own, and a 5xx does not say whether it delivered the request.
-            let code = match status {
-                StatusCode::TOO_MANY_REQUESTS => ErrorCode::Throttled,
-                _ if status.is_server_error() => ErrorCode::OutcomeUnknown,
-                _ => ErrorCode::InvalidRequest,
-            };
-            Error::new(
-                code,
-                format!("the server answered {status}: {:.200}", String::from_utf8_lossy(&body)),
-            )
-        });
-    Failure { retry_after: Duration::from_secs(retry_after_s.unwrap_or(0).into()), ..error.into() }
+    let retry_after = Duration::from_secs(retry_after_s.unwrap_or(0).into());
+    let body = match to_bytes(response.into_body(), MAX_ERROR_BYTES).await {
+        Ok(body) => body,
+        Err(error) => return build_lost_reply(error),
+    };
+    if let Some(error) = parse_error(status, &body) {
+        return Failure { retry_after, ..error.into() };
+    }
+    // The response is a proxy's own, and does not say whether the proxy delivered the request.
+    let code = match status {
+        StatusCode::TOO_MANY_REQUESTS => ErrorCode::Throttled,
+        StatusCode::REQUEST_TIMEOUT => ErrorCode::OutcomeUnknown,
+        _ if status.is_server_error() => ErrorCode::OutcomeUnknown,
+        _ => ErrorCode::InvalidRequest,
+    };
+    let message = format!("the server answered {status}: {:.200}", String::from_utf8_lossy(&body));
+    Failure { retry_after, is_refusal: false, ..Error::new(code, message).into() }
+}
+
+/// Returns `None` unless the response is one that a zograph server gives.
+fn parse_error(status: StatusCode, body: &[u8]) -> Option<Error> {
+    let response: ErrorResponse = serde_json::from_slice(body).ok()?;
+    let has_own_status =
+        [get_status_code(response.error.code), StatusCode::METHOD_NOT_ALLOWED].contains(&status);
+    (has_own_status && response.error.details.is_object()).then(|| response.into())
 }
 
 impl Server {
@@ -121,7 +134,7 @@ impl Client {
         }
         match delivered.map_err(|error| Failure {
             is_connected: false,
-            is_uncertain: false,
+            is_refusal: true,
             ..error.into()
         })? {
             Ok(response) if response.status().is_success() => Ok(response),
@@ -143,13 +156,19 @@ impl Client {
         server: &Server,
         request: &EncodedRequest,
     ) -> Result<Bytes, Failure> {
-        let EncodedRequest { method, path_and_query, body } = request;
+        let EncodedRequest { method, path_and_query, body, .. } = request;
         let exchange = async {
             let body = Body::from(body.clone());
             let response = self.send_once(server, method.clone(), path_and_query, body).await?;
             to_bytes(response.into_body(), usize::MAX).await.map_err(build_lost_reply)
         };
-        exchange.await.inspect_err(|failure| server.record_failure(&failure.error))
+        // If this future is dropped, the copy stays undecided.
+        request.add_undecided_copy();
+        let result = exchange.await.inspect_err(|failure| server.record_failure(&failure.error));
+        if result.as_ref().err().is_none_or(|failure| failure.is_refusal) {
+            request.remove_undecided_copy();
+        }
+        result
     }
 
     async fn send_attempt<T: DeserializeOwned>(
@@ -158,30 +177,37 @@ impl Client {
     ) -> Result<T, Failure> {
         let body = self.race_copies(request).await?;
         serde_json::from_slice(&body).map_err(|error| {
-            let message = format!("the reply is not the expected JSON: {error}");
-            Failure { is_uncertain: true, ..Error::new(ErrorCode::Damaged, message).into() }
+            request.add_undecided_copy();
+            Error::new(ErrorCode::Damaged, format!("the reply is not the expected JSON: {error}"))
+                .into()
         })
     }
 
     pub(super) async fn send_with_retries<T: DeserializeOwned>(
         &self,
         request: &EncodedRequest,
-    ) -> Result<T, Failure> {
-        self.retry_attempts(|| self.send_attempt(request)).await
+    ) -> zograph::Result<T> {
+        let may_resend = |error: &Error| match request.kind {
+            RequestKind::Idempotent => true,
+            RequestKind::Write => find_job_id(error).is_none(),
+            RequestKind::Unrepeatable => !request.has_undecided_copy(),
+        };
+        self.retry_attempts(|| self.send_attempt(request), may_resend).await
     }
 
+    /// Repeats `run_attempt` after each transient error that `may_resend` accepts.
     pub(super) async fn retry_attempts<T, F: Future<Output = Result<T, Failure>>>(
         &self,
         run_attempt: impl Fn() -> F,
-    ) -> Result<T, Failure> {
+        may_resend: impl Fn(&Error) -> bool,
+    ) -> zograph::Result<T> {
         let mut first_failure_time = None;
-        let (mut is_uncertain, mut is_connected, mut retry_index) = (false, false, 0);
+        let (mut is_connected, mut retry_index) = (self.pool.has_any_response(), 0);
         loop {
             let failure = match run_attempt().await {
                 Ok(response) => return Ok(response),
                 Err(failure) => failure,
             };
-            is_uncertain |= failure.is_uncertain;
             is_connected |= failure.is_connected;
             // Another server may have valid credentials, but waiting rarely corrects them.
             let has_untried_server = (retry_index as usize) + 1 < self.pool.servers.len();
@@ -196,9 +222,10 @@ impl Client {
             let failure_time = first_failure_time.get_or_insert_with(Instant::now);
             if !(is_transient(failure.error.code) || (is_denied && has_untried_server))
                 || is_timeout_error(&failure.error)
+                || !may_resend(&failure.error)
                 || failure_time.elapsed() + delay >= limit.min(self.retry_timeout)
             {
-                return Err(Failure { is_uncertain, ..failure });
+                return Err(failure.error);
             }
             sleep(delay).await;
             retry_index += 1;

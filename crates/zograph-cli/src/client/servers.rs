@@ -73,6 +73,11 @@ impl ServerPool {
         }
     }
 
+    /// Returns whether any server has ever answered this client.
+    pub(super) fn has_any_response(&self) -> bool {
+        self.servers.iter().any(|server| server.health.lock().response_time.is_some())
+    }
+
     /// Returns the index of the healthy server with the fewest pending requests, if possible one
     /// that is not `used`.
     pub(super) fn choose_server(&self, used: &[usize]) -> usize {

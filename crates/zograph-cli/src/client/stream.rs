@@ -154,7 +154,7 @@ impl Client {
             let server = &self.pool.servers[self.pool.choose_server(&[])];
             open(server).await.inspect_err(|failure| server.record_failure(&failure.error))
         };
-        self.retry_attempts(attempt).await.map_err(|Failure { mut error, .. }| {
+        self.retry_attempts(attempt, |_| true).await.map_err(|mut error| {
             // A read has no outcome that could be unknown.
             if error.code == ErrorCode::OutcomeUnknown {
                 error.code = ErrorCode::Unavailable;

@@ -192,9 +192,8 @@ async fn run_tag_command(command: TagCommand, client: &Client, output: Output) -
     };
     match command {
         TagCommand::Create { tag, branch, version } => {
-            let write_id = Some(zograph::generate_write_id(&zograph::Runtime::system()));
-            let request = CreateTagRequest { branch: branch.branch, tag, version, write_id };
-            print_tag("created", client.send_change(Method::POST, PATH, &request).await?)
+            let request = CreateTagRequest { branch: branch.branch, tag, version, write_id: None };
+            print_tag("created", client.send_write(Method::POST, PATH, &request).await?)
         }
         TagCommand::Delete { tag, branch } => {
             let request = DeleteTagRequest {
@@ -203,7 +202,7 @@ async fn run_tag_command(command: TagCommand, client: &Client, output: Output) -
                 expected_version: None,
                 write_id: None,
             };
-            print_tag("deleted", client.send_change(Method::DELETE, PATH, &request).await?)
+            print_tag("deleted", client.send_write(Method::DELETE, PATH, &request).await?)
         }
         TagCommand::List { branch } => {
             let build_query = |cursor| ListTagsRequest {

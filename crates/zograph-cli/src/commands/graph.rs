@@ -95,9 +95,9 @@ pub(super) enum Command {
 pub(super) async fn run_command(command: Command, client: &Client, output: Output) -> Result<()> {
     match command {
         Command::Commit { file, branch, write, expected_version } => {
-            let mut request =
+            let (mut request, named_branch) =
                 read_request(&file, |mutations| CommitRequest { mutations, ..Default::default() })?;
-            request.branch = choose_branch(request.branch, branch)?;
+            request.branch = choose_branch(named_branch, branch)?;
             let (write_id, message, metadata) = write.into_fields();
             request.write_id = write_id.or(request.write_id);
             request.message = message.or(request.message);
@@ -131,9 +131,9 @@ pub(super) async fn run_command(command: Command, client: &Client, output: Outpu
             })
         }
         Command::Read { file, branch, snapshot: SnapshotArguments { version, tag, time } } => {
-            let mut request =
+            let (mut request, named_branch) =
                 read_request(&file, |requests| ReadRequest { requests, ..Default::default() })?;
-            request.branch = choose_branch(request.branch, branch)?;
+            request.branch = choose_branch(named_branch, branch)?;
             request.version = version.or(request.version);
             request.tag = tag.or(request.tag);
             request.time = time.or(request.time);
@@ -157,28 +157,35 @@ pub(super) async fn run_command(command: Command, client: &Client, output: Outpu
     }
 }
 
-/// Reads a request body from `path`, or an array that `wrap_items` turns into one.
+#[derive(serde::Deserialize)]
+struct BranchField {
+    branch: Option<String>,
+}
+
+/// Reads a request body from `path`, or an array that `wrap_items` turns into one. Also returns the
+/// branch that the body names.
 fn read_request<T: DeserializeOwned, Item: DeserializeOwned>(
     path: &Path,
     wrap_items: impl FnOnce(Vec<Item>) -> T,
-) -> Result<T> {
+) -> Result<(T, Option<String>)> {
     let (name, text) = read_text(path)?;
     let request = match text.trim_start().starts_with('[') {
-        true => zograph::parse_exact_json(text.as_bytes()).map(wrap_items),
-        false => zograph::parse_exact_json(text.as_bytes()),
+        true => zograph::parse_exact_json(text.as_bytes()).map(|items| (wrap_items(items), None)),
+        false => zograph::parse_exact_json(text.as_bytes())
+            .and_then(|body| Ok((body, serde_json::from_str::<BranchField>(&text)?.branch))),
     };
     Ok(request
         .map_err(|error| Error::new(ErrorCode::InvalidRequest, format!("{name}: {error}")))?)
 }
 
 /// Returns the branch that the file or the command line names, which must not disagree.
-fn choose_branch(in_body: String, argument: Option<String>) -> Result<String> {
-    match argument {
-        Some(branch) if branch != in_body && in_body != zograph::MAIN_BRANCH => {
+fn choose_branch(in_body: Option<String>, argument: Option<String>) -> Result<String> {
+    match (in_body, argument) {
+        (Some(in_body), Some(branch)) if branch != in_body => {
             let message = format!("the body names branch {in_body}, but --branch is {branch}");
             Err(Error::new(ErrorCode::InvalidRequest, message).into())
         }
-        _ => Ok(argument.unwrap_or(in_body)),
+        (in_body, argument) => Ok(argument.or(in_body).unwrap_or_else(zograph::get_main_branch)),
     }
 }
 

@@ -13,16 +13,16 @@ use zograph::query::{
     Parameter, QueryRequest, QueryResponse, is_node_table_creation, is_write_statement,
     split_statements,
 };
-use zograph::{ColumnType, ErrorCode, Runtime};
+use zograph::{ColumnType, Runtime};
 
 use self::stream::{ResultFormat, print_stream};
-use super::maintenance::jobs::{print_progress, require_success, wait_for_job};
+use super::maintenance::jobs::print_progress;
 use super::{
     BranchArgument, Client, Output, Result, SnapshotArguments, Subcommand, WriteArguments,
 };
 use crate::client::IfMissing;
 use crate::input::read_text;
-use crate::output::{escape_controls, format_table};
+use crate::output::{escape_controls, format_table, ignore_closed_stdout};
 
 #[derive(Subcommand)]
 pub(super) enum Command {
@@ -160,7 +160,7 @@ async fn run_statement(
         Ok(false) | Err(_) => match client.post_json("/v1/query", &request).await {
             Err(error) if error.get_details()["reason"] == "ResultTooLarge" => {
                 let format = if output.is_json { ResultFormat::Json } else { ResultFormat::Table };
-                return print_stream(request, format, client).await;
+                return ignore_closed_stdout(print_stream(request, format, client).await);
             }
             response => response?,
         },
@@ -168,7 +168,6 @@ async fn run_statement(
     output.print_value(&response, format_response)
 }
 
-/// Sends a write. If it runs as a job, waits for the job and then fetches the result.
 async fn send_write_query(request: &QueryRequest, client: &Client) -> Result<QueryResponse> {
     if request.branch == zograph::MAIN_BRANCH
         && !request.read_only
@@ -176,15 +175,9 @@ async fn send_write_query(request: &QueryRequest, client: &Client) -> Result<Que
     {
         client.open_local_database(IfMissing::Create).await?;
     }
-    let send_request = || client.send_write(Method::POST, "/v1/query", request);
-    let error = match send_request().await {
-        Err(error) if error.code == ErrorCode::WriteInProgress => error,
-        response => return Ok(response?),
-    };
-    let details = error.get_details();
-    let job_id = details["job_id"].as_str().ok_or(error)?;
-    require_success(wait_for_job(client, job_id, print_progress()).await?)?;
-    Ok(send_request().await?)
+    Ok(client
+        .send_write_with_progress(Method::POST, "/v1/query", request, print_progress())
+        .await?)
 }
 
 fn format_rows(columns: &[String], rows: &[Vec<Json>]) -> String {

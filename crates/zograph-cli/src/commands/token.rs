@@ -1,5 +1,6 @@
 //! `zograph token`.
 
+use anyhow::anyhow;
 use axum::http::Method;
 use zograph_server::{
     CreateTokenRequest, CreatedToken, Grants, RevokeTokenRequest, Token, TokenList,
@@ -8,7 +9,7 @@ use zograph_server::{
 use super::maintenance::parse_seconds;
 use super::{Client, Output, Result, Subcommand};
 use crate::client::IfMissing;
-use crate::output::format_table;
+use crate::output::{format_table, print_streamed_line};
 
 const PATH: &str = "/v1/tokens";
 
@@ -49,7 +50,10 @@ pub(super) async fn run_command(command: Command, client: &Client, output: Outpu
             // The first token must exist before the first server starts.
             client.open_local_database(IfMissing::Create).await?;
             let token: CreatedToken = client.send_change(Method::POST, PATH, &request).await?;
-            output.print_value(&token, |token| token.secret.clone())
+            let text = if output.is_json { serde_json::to_string(&token)? } else { token.secret };
+            print_streamed_line(&text).map_err(|error| {
+                anyhow!("token {} was created, but its secret was not printed: {error}", token.name)
+            })
         }
         Command::List => {
             let list: TokenList = client.get_json(PATH, &()).await?;

@@ -54,7 +54,7 @@ define_tools! {
     "commit" POST "/v1/commit" is_write: true
         "Apply row and schema mutations in order, as one commit.",
     "load" POST "/v1/loads" is_write: true
-        "Import a SCIP index or rows, given as base64 `content`, as one commit. If the answer is a `job_id`, repeat the call with the same `write_id` for the receipt.",
+        "Import a SCIP index or rows, given as base64 `content`, as one commit.",
     "log" GET "/v1/log" is_write: false
         "List a branch's commits, newest first.",
     "get_write" GET "/v1/writes" is_write: false

@@ -17,6 +17,7 @@ mod manual;
 mod mcp;
 #[cfg(target_os = "linux")]
 mod memory;
+mod outcomes;
 mod queries;
 mod restarts;
 mod schemas;

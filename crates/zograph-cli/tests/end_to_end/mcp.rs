@@ -106,6 +106,20 @@ async fn agent_works_on_its_own_branches_and_cannot_change_main() {
 }
 
 #[tokio::test]
+async fn load_returns_the_outcome_of_its_job() {
+    let cluster = start_cluster(1).await;
+    let session = start_session(&cluster, json!({"write": ["main"]}), &[]).await;
+    let load = async |content: &[u8]| {
+        let input = zograph::load::UploadedInput::from_content("counters.csv".to_owned(), content);
+        let input = zograph::load::UploadedInput { table: Some("Counter".to_owned()), ..input };
+        call_tool(&session, "load", json!({"write_id": "load", "inputs": [input]})).await
+    };
+    assert_eq!(load(b"name,value\nb,two\n").await, Err("invalid_request".into()));
+    let receipt = load(b"name,value\nb,2\n").await.unwrap();
+    assert_eq!((&receipt["version"], &receipt["replayed"]), (&json!(3), &json!(false)));
+}
+
+#[tokio::test]
 async fn read_only_server_cannot_write_and_bounds_its_output() {
     let cluster = start_cluster(1).await;
     let arguments = ["--read-only", "--max-output-bytes", "2000"];

@@ -107,7 +107,7 @@ async fn client_settles_lost_replies() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_refused_resend_of_a_change_without_write_id_is_an_unknown_outcome() {
+async fn a_tag_deletion_whose_reply_is_lost_is_replayed() {
     let cluster = start_cluster(1).await;
     let direct_client = Client::connect(cluster.get_servers()[0].get_url(), None).unwrap();
     let _: Value = direct_client.post_json("/v1/tags", &json!({"tag": "v1"})).await.unwrap();
@@ -125,6 +125,6 @@ async fn a_refused_resend_of_a_change_without_write_id_is_an_unknown_outcome() {
 
     let (outcome, ()) = tokio::join!(run_command(&mut command, ""), restore_replies_after_deletion);
 
-    outcome.assert_failure(7, "may have taken effect");
+    assert_eq!(outcome.into_text(), "deleted tag v1 of version 1\n");
     run_command(&mut command, "").await.assert_failure(4, "v1");
 }

@@ -55,7 +55,8 @@ impl ApiError {
     }
 }
 
-fn get_status_code(code: ErrorCode) -> StatusCode {
+/// Returns the HTTP status of an error with `code`.
+pub fn get_status_code(code: ErrorCode) -> StatusCode {
     match code {
         ErrorCode::InvalidRequest => StatusCode::BAD_REQUEST,
         ErrorCode::LimitExceeded => StatusCode::PAYLOAD_TOO_LARGE,

@@ -9,7 +9,7 @@ use zograph::{CommitInfo, Error, ErrorCode, MAIN_BRANCH, Record};
 
 use super::{BranchArgument, Client, Output, Result, Subcommand};
 use crate::commands::graph::list_annotations;
-use crate::output::{escape_controls, format_table, print_line};
+use crate::output::{escape_controls, format_table, print_line, print_streamed_line};
 
 /// The wait of each long poll with `--follow`.
 const WAIT_S: u64 = 20;
@@ -208,9 +208,9 @@ fn print_page(
     lines: impl Iterator<Item = String>,
 ) -> Result<()> {
     if output.is_json {
-        return print_line(&serde_json::to_string(page)?);
+        return print_streamed_line(&serde_json::to_string(page)?);
     }
-    lines.into_iter().try_for_each(|line| print_line(&escape_controls(&line)))
+    lines.into_iter().try_for_each(|line| print_streamed_line(&escape_controls(&line)))
 }
 
 fn format_commit(commit: &CommitInfo) -> String {

@@ -1,19 +1,17 @@
 //! `zograph merge`, `revert` and `restore`.
 
 use std::path::PathBuf;
-use std::time::Duration;
 
 use anyhow::Context;
 use axum::http::Method;
 use clap::Args;
 use serde_json::{Value as Json, from_value, json};
 use zograph::branches::{MergeConflict, MergeResponse, OnConflict, Resolution, RestoreRequest};
-use zograph::{Error, ErrorCode, WriteStatus};
+use zograph::{Error, ErrorCode};
 
 use super::{BranchArgument, Client, Output, Result, Subcommand, WriteArguments};
-use crate::commands::maintenance::{require_success, wait_for_job};
 use crate::input::read_text;
-use crate::output::{escape_controls, format_table, print_line};
+use crate::output::{escape_controls, format_table, print_line, print_streamed_line};
 
 #[derive(Subcommand)]
 pub(in crate::commands) enum Command {
@@ -123,8 +121,6 @@ pub(super) async fn run_command(command: Command, client: &Client, output: Outpu
             .map_err(|error| Error::new(ErrorCode::InvalidRequest, format!("{name}: {error}")))?;
         take.extend(given);
     }
-    let write_id =
-        write_id.unwrap_or_else(|| zograph::generate_write_id(&zograph::Runtime::system()));
     request["branch"] = branch.branch.into();
     request["on_conflict"] = json!(on_conflict);
     request["resolutions"] = json!(take);
@@ -135,7 +131,7 @@ pub(super) async fn run_command(command: Command, client: &Client, output: Outpu
     if list_conflicts {
         return print_all_conflicts(client, path, request).await;
     }
-    match send_merge(client, path, request).await {
+    match client.send_write::<MergeResponse>(Method::POST, path, &request).await {
         Ok(response) if output.is_json || response.dry_run => {
             output.print_value(&response, |response| {
                 let tables = escape_controls(&response.tables.join(", "));
@@ -159,60 +155,18 @@ pub(super) async fn run_command(command: Command, client: &Client, output: Outpu
 
 async fn print_all_conflicts(client: &Client, path: &str, mut request: Json) -> Result<()> {
     request["conflict_limit"] = LISTED_CONFLICT_COUNT.into();
-    while let Err(error) = send_merge(client, path, request.clone()).await {
+    while let Err(error) = client.send_write::<MergeResponse>(Method::POST, path, &request).await {
         let mut details = error.get_details();
         let Some(conflicts) = details["conflicts"].as_array().filter(|it| !it.is_empty()) else {
             return Err(error.into());
         };
-        conflicts.iter().try_for_each(|conflict| print_line(&conflict.to_string()))?;
+        conflicts.iter().try_for_each(|conflict| print_streamed_line(&conflict.to_string()))?;
         request["conflict_cursor"] = details["next_cursor"].take();
         if request["conflict_cursor"].is_null() {
             break;
         }
     }
     Ok(())
-}
-
-/// Sends a merge, and waits for its job if it becomes one that outlasts the request. Resending
-/// alone would start a failed job again and again.
-async fn send_merge(client: &Client, path: &str, request: Json) -> Result<MergeResponse, Error> {
-    let first_attempt =
-        client.clone().with_retry_timeout(Duration::ZERO).post_json(path, &request).await;
-    let error = match first_attempt {
-        Ok(response) => return Ok(response),
-        Err(error) => error,
-    };
-    match (error.code, error.get_details()["job_id"].as_str()) {
-        (ErrorCode::WriteInProgress, Some(job_id)) => {
-            // The result of a dry run is the whole response. A commit's receipt comes from a replay.
-            let job = require_success(wait_for_job(client, job_id, |_| {}).await?)?;
-            if let Ok(response) = from_value(job.result.unwrap_or_default()) {
-                return Ok(response);
-            }
-        }
-        (ErrorCode::OutcomeUnknown | ErrorCode::Unavailable | ErrorCode::Throttled, _) => {}
-        _ => return Err(error),
-    }
-    if request["dry_run"] == true {
-        return client.post_json(path, &request).await;
-    }
-    let result = client.send_write(Method::POST, path, &request).await;
-    match &result {
-        // This refusal says nothing of the first attempt; the status call decides both.
-        Err(refusal)
-            if error.code == ErrorCode::OutcomeUnknown
-                && refusal.code != ErrorCode::OutcomeUnknown =>
-        {
-            let status = json!({"branch": request["branch"], "write_id": request["write_id"]});
-            match client.post_json("/v1/write-status", &status).await.map_err(|_| error)? {
-                WriteStatus::Committed { .. } => {
-                    client.send_write(Method::POST, path, &request).await
-                }
-                WriteStatus::NotCommitted => result,
-            }
-        }
-        _ => result,
-    }
 }
 
 fn format_conflicts(conflicts: &[MergeConflict], is_base_hidden: bool) -> String {

@@ -5,9 +5,9 @@ use std::fs::File;
 use std::io::Read;
 
 use anyhow::{Context, Result, bail};
+use axum::http::Method;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use serde::Deserialize;
 use zograph::load::{
     Input, LoadContent, LoadOptions, LoadProgress, LoadRequest, LoadResponse,
     MAX_SMALL_INDEX_BYTES, PART_BYTES, PartId, Source, UploadId, UploadedInput,
@@ -17,19 +17,9 @@ use zograph::maintenance::JobProgress;
 use zograph::{Error, ErrorCode};
 use zograph_store::Runtime;
 
-use crate::client::{Client, append_query};
-use crate::commands::maintenance::wait_for_job;
+use crate::client::{Client, append_query, build_unknown_outcome};
 
 const UPLOAD_CONCURRENCY: usize = 8;
-/// How often the load is started again after its server has stopped.
-const MAX_JOB_COUNT: usize = 5;
-
-#[derive(Deserialize)]
-#[serde(untagged)]
-enum LoadReply {
-    Committed(LoadResponse),
-    Started { job_id: String },
-}
 
 pub(super) async fn load_through_server(
     client: &Client,
@@ -84,7 +74,25 @@ pub(super) async fn load_through_server(
         scip,
         inputs,
     };
-    Ok(run_job(client, &request, &progress).await?)
+    let report_progress = |job: &JobProgress| {
+        progress.start_phase(&job.phase, job.total);
+        progress.add_completed(job.completed);
+    };
+    Ok(client
+        .send_write_with_progress(Method::POST, "/v1/loads", &request, report_progress)
+        .await?)
+}
+
+/// A request of the upload cannot commit the load, so a lost reply leaves no outcome unknown. The
+/// exit code after `--timeout-ms` is that of any write.
+fn convert_upload_error(upload: &UploadId, mut error: Error) -> Error {
+    if error.code == ErrorCode::OutcomeUnknown {
+        if zograph_server::is_timeout_error(&error) {
+            return build_unknown_outcome(&upload.branch, &upload.write_id, &error);
+        }
+        error.code = ErrorCode::Unavailable;
+    }
+    error
 }
 
 /// Returns `input` as part of the request if it is small, which saves two requests. Otherwise
@@ -119,9 +127,11 @@ async fn upload_files(
     files: Vec<(Option<String>, Input)>,
     progress: &LoadProgress,
 ) -> Result<Vec<UploadedInput>> {
-    let stored: UploadedParts = client.get_json("/v1/uploads", upload).await?;
+    let stored = client.get_json::<UploadedParts>("/v1/uploads", upload).await;
+    let stored = stored.map_err(|error| convert_upload_error(upload, error))?;
     let uploader = Uploader {
         client,
+        upload,
         path: append_query("/v1/uploads", upload)?,
         stored_part_ids: stored.part_ids.into_iter().collect(),
         progress,
@@ -139,6 +149,7 @@ async fn upload_files(
 
 struct Uploader<'a> {
     client: &'a Client,
+    upload: &'a UploadId,
     path: String,
     stored_part_ids: BTreeSet<PartId>,
     progress: &'a LoadProgress,
@@ -165,7 +176,8 @@ impl Uploader<'_> {
     async fn upload_part(&self, content: Bytes) -> Result<PartId> {
         let (part_id, byte_count) = (PartId::from_content(&content), content.len());
         if !self.stored_part_ids.contains(&part_id) {
-            let stored: UploadedPart = self.client.post_bytes(&self.path, content).await?;
+            let stored = self.client.post_bytes::<UploadedPart>(&self.path, content).await;
+            let stored = stored.map_err(|error| convert_upload_error(self.upload, error))?;
             anyhow::ensure!(
                 stored.part_id == part_id,
                 "part {part_id} was changed on its way to the server"
@@ -174,72 +186,4 @@ impl Uploader<'_> {
         self.progress.add_completed(byte_count as u64);
         Ok(part_id)
     }
-}
-
-/// Starts the load until the write ID is committed or one of this command's jobs is refused.
-async fn run_job(
-    client: &Client,
-    request: &UploadedLoadRequest,
-    progress: &LoadProgress,
-) -> Result<LoadResponse, Error> {
-    // Such a request may commit without a job, and is then resent and settled like any commit.
-    let is_inline = request.inputs.iter().any(|input| input.content.is_some());
-    let mut job_count = 0;
-    loop {
-        // While another job holds the ID, the client resends the request.
-        let reply = match is_inline && job_count == 0 {
-            true => client.send_write(axum::http::Method::POST, "/v1/loads", request).await,
-            false => client.post_json("/v1/loads", request).await,
-        };
-        let job_id = match reply {
-            Ok(LoadReply::Committed(response)) => {
-                return Ok(LoadResponse {
-                    replayed: response.replayed && job_count == 0,
-                    ..response
-                });
-            }
-            Ok(LoadReply::Started { job_id }) => job_id,
-            Err(error) if error.code == ErrorCode::WriteInProgress => {
-                progress.start_phase("waiting", None);
-                tokio::time::sleep(std::time::Duration::from_secs(1)).await;
-                continue;
-            }
-            // An attempt whose reply was lost may have started a job.
-            Err(error)
-                if matches!(error.code, ErrorCode::Unavailable | ErrorCode::Throttled)
-                    || zograph_server::is_timeout_error(&error) =>
-            {
-                return Err(create_unknown_outcome_error(request, &error));
-            }
-            Err(error) => return Err(error),
-        };
-        job_count += 1;
-        let failure = follow_job(client, &job_id, progress).await;
-        match failure.map_err(|error| create_unknown_outcome_error(request, &error))? {
-            Some(error) if error.code != ErrorCode::Unavailable || job_count >= MAX_JOB_COUNT => {
-                return Err(error);
-            }
-            _ => {}
-        }
-    }
-}
-
-fn create_unknown_outcome_error(request: &UploadedLoadRequest, cause: &Error) -> Error {
-    let UploadedLoadRequest { branch, write_id, .. } = request;
-    let message = format!("the outcome of load {write_id} on branch {branch} is unknown: {cause}");
-    Error::new(ErrorCode::OutcomeUnknown, message)
-        .with_details(serde_json::json!({"branch": branch, "write_id": write_id}))
-}
-
-/// Returns the job's error, if it failed.
-async fn follow_job(
-    client: &Client,
-    job_id: &str,
-    progress: &LoadProgress,
-) -> Result<Option<Error>, Error> {
-    let report_progress = |job: &JobProgress| {
-        progress.start_phase(&job.phase, job.total);
-        progress.add_completed(job.completed);
-    };
-    Ok(wait_for_job(client, job_id, report_progress).await?.error.map(Error::from))
 }

@@ -1,23 +1,18 @@
-//! `zograph job`, and waiting for a job.
+//! `zograph job`, and running a maintenance job.
 
 use std::io::{IsTerminal, stderr};
-use std::time::Duration;
 
 use anyhow::Context;
 use axum::http::Method;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::time::sleep;
 use zograph::maintenance::{
-    BranchRequest, JobAccepted, JobInfo, JobProgress, JobState, ListJobsResponse, parse_job_branch,
+    BranchRequest, JobAccepted, JobInfo, JobProgress, JobState, ListJobsResponse,
 };
 use zograph::{Error, ErrorCode};
 
 use super::{BranchArgument, Client, Output, Result, Subcommand};
 use crate::output::{escape_controls, format_table};
-
-const FIRST_POLL_INTERVAL: Duration = Duration::from_millis(20);
-const MAX_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Subcommand)]
 pub(crate) enum Command {
@@ -57,11 +52,17 @@ impl WaitArgument {
             let message = "--no-wait needs --server: with --store, the job runs in this process";
             return Err(Error::new(ErrorCode::InvalidRequest, message).into());
         }
-        let accepted: JobAccepted = client.post_json(path, request).await?;
+        let accepted: JobAccepted = client.send_change(Method::POST, path, request).await?;
         if self.no_wait {
             return output.print_value(&accepted, |job| job.job_id.clone()).map(|()| None);
         }
-        let job = require_success(wait_for_job(client, &accepted.job_id, print_progress()).await?)?;
+        let job_id = &accepted.job_id;
+        let job = client.wait_for_job(job_id, print_progress()).await.map_err(|error| {
+            let message = format!("the outcome of job {job_id} is unknown: {error}");
+            Error::new(ErrorCode::OutcomeUnknown, message)
+                .with_details(serde_json::json!({ "job_id": job_id }))
+        });
+        let job = require_success(job?)?;
         let result = serde_json::from_value(job.result.unwrap_or_default());
         Ok(Some(result.context("cannot decode the result of the job")?))
     }
@@ -75,41 +76,16 @@ pub(super) async fn run_command(command: Command, client: &Client, output: Outpu
             return output.print_value(&list, |list| format_jobs(&list.jobs));
         }
         Command::Show { job_id, wait: true } => {
-            require_success(wait_for_job(client, &job_id, print_progress()).await?)?
+            require_success(client.wait_for_job(&job_id, print_progress()).await?)?
         }
-        Command::Show { job_id, .. } => client.get_json(&format_job_path(&job_id)?, &()).await?,
-        Command::Cancel { job_id } => {
-            client.call_endpoint(Method::DELETE, &format_job_path(&job_id)?, &()).await?
-        }
+        Command::Show { job_id, .. } => client.get_job(&job_id).await?,
+        Command::Cancel { job_id } => client.cancel_job(&job_id).await?,
     };
     output.print_value(&job, |job| format_jobs(std::slice::from_ref(job)))
 }
 
-/// Polls a job until it has ended, and passes its progress to `report_progress`.
-pub(crate) async fn wait_for_job(
-    client: &Client,
-    job_id: &str,
-    mut report_progress: impl FnMut(&JobProgress),
-) -> Result<JobInfo, Error> {
-    let (path, mut interval) = (format_job_path(job_id)?, FIRST_POLL_INTERVAL);
-    loop {
-        let job: JobInfo = client.get_json(&path, &()).await?;
-        if job.state != JobState::Running {
-            return Ok(job);
-        }
-        report_progress(&job.progress);
-        sleep(interval).await;
-        interval = (interval * 2).min(MAX_POLL_INTERVAL);
-    }
-}
-
-/// A valid ID has only characters that need no escaping in a path.
-fn format_job_path(job_id: &str) -> Result<String, Error> {
-    parse_job_branch(job_id).map(|_| format!("/v1/jobs/{job_id}"))
-}
-
 /// Returns the error of a job that has failed.
-pub(crate) fn require_success(job: JobInfo) -> Result<JobInfo, Error> {
+fn require_success(job: JobInfo) -> Result<JobInfo, Error> {
     job.error.clone().map_or(Ok(job), |error| Err(error.into()))
 }
 

@@ -16,7 +16,6 @@ use zograph::maintenance::{
 use zograph::{Error, ErrorCode};
 
 use self::jobs::WaitArgument;
-pub(super) use self::jobs::{require_success, wait_for_job};
 use super::{BranchArgument, Client, Output, Result, Subcommand};
 use crate::client::IfMissing;
 use crate::output::escape_controls;
@@ -131,7 +130,7 @@ pub(super) async fn run_command(command: Command, client: &Client, output: Outpu
         Command::Retention { retention_s, reset, branch: BranchArgument { branch } } => {
             let retention = if reset || retention_s.is_some() {
                 let request = SetRetentionRequest { branch, retention_s, write_id: None };
-                client.send_change(Method::POST, "/v1/retention", &request).await?
+                client.send_write(Method::POST, "/v1/retention", &request).await?
             } else {
                 client.get_json("/v1/retention", &BranchRequest { branch }).await?
             };

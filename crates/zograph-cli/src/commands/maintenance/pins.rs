@@ -51,20 +51,20 @@ pub(super) async fn run_command(command: Command, client: &Client, output: Outpu
         Command::Create { branch: BranchArgument { branch }, version, retention_s } => {
             let request = CreatePinRequest { branch, version, retention_s, write_id: None };
             output.print_value(
-                &client.send_change(Method::POST, "/v1/pins", &request).await?,
+                &client.send_write(Method::POST, "/v1/pins", &request).await?,
                 format_pin,
             )
         }
         Command::Renew { pin_id, branch: BranchArgument { branch }, retention_s } => {
             let request = RenewPinRequest { branch, pin_id, retention_s, write_id: None };
             output.print_value(
-                &client.send_change(Method::POST, "/v1/pins/renew", &request).await?,
+                &client.send_write(Method::POST, "/v1/pins/renew", &request).await?,
                 format_pin,
             )
         }
         Command::Release { pin_id, branch: BranchArgument { branch } } => {
             let request = ReleasePinRequest { branch, pin_id, write_id: None };
-            let pin: PinInfo = client.send_change(Method::DELETE, "/v1/pins", &request).await?;
+            let pin: PinInfo = client.send_write(Method::DELETE, "/v1/pins", &request).await?;
             output.print_value(&pin, |pin| format!("released pin {}", pin.pin_id))
         }
         Command::List { branch: BranchArgument { branch } } => {

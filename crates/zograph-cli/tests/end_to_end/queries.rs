@@ -1,5 +1,7 @@
 //! `zograph query`, on a directory and through servers.
 
+mod shell;
+
 use serde_json::json;
 
 use crate::support::{create_command, run_command, start_cluster};

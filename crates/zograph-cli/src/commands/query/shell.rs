@@ -4,8 +4,15 @@ use std::path::PathBuf;
 use std::time::Instant;
 
 use anyhow::{Context, Result, bail};
+use futures::FutureExt;
+use rustyline::completion::Completer;
 use rustyline::error::ReadlineError;
-use rustyline::{Config, DefaultEditor};
+use rustyline::highlight::Highlighter;
+use rustyline::hint::Hinter;
+use rustyline::history::FileHistory;
+use rustyline::validate::Validator;
+use rustyline::{CompletionType, Config, Editor, Helper};
+use tokio::signal::unix::{Signal, SignalKind, signal};
 use zograph::query::{QueryRequest, split_statements};
 
 use super::{parse_parameter, run_statement};
@@ -14,7 +21,7 @@ use crate::output::{Output, escape_controls, print_line};
 
 const HISTORY_LENGTH: usize = 1_000;
 const HELP: &str =
-    "End a statement with `;`. Ctrl-C discards the input or stops waiting; Ctrl-D exits.
+    "End a statement with `;`, and a command with its line. Ctrl-C discards the input or stops waiting; Ctrl-D exits.
   :branch NAME          use this branch
   :version [NUMBER]     read this version; with no number, the latest
   :tag NAME             read the version with this tag
@@ -31,10 +38,78 @@ fn get_history_path() -> Option<PathBuf> {
     }
 }
 
+/// Completes any input with a tab, because the editor would otherwise discard that character.
+struct TabInserter;
+
+impl Completer for TabInserter {
+    type Candidate = String;
+
+    fn complete(
+        &self,
+        _line: &str,
+        position: usize,
+        _context: &rustyline::Context<'_>,
+    ) -> rustyline::Result<(usize, Vec<String>)> {
+        Ok((position, vec!["\t".to_owned()]))
+    }
+}
+
+impl Hinter for TabInserter {
+    type Hint = String;
+}
+
+impl Highlighter for TabInserter {}
+impl Validator for TabInserter {}
+impl Helper for TabInserter {}
+
+fn create_editor(history: FileHistory) -> Result<Editor<TabInserter, FileHistory>> {
+    let config = Config::builder().completion_type(CompletionType::List).build();
+    let mut editor = Editor::with_history(config, history)?;
+    editor.set_helper(Some(TabInserter));
+    Ok(editor)
+}
+
+enum Step<'a> {
+    Command(&'a str),
+    Statement(&'a str),
+}
+
+/// Returns the commands and statements of `input`, or `None` if its last statement has no end.
+/// A command is one line that starts with `:` outside a statement.
+fn split_steps(input: &str) -> Option<Vec<Step<'_>>> {
+    let (mut steps, mut script_start, mut line_start) = (Vec::new(), 0, 0);
+    for line in input.split_inclusive('\n') {
+        if line.trim_start().starts_with(':')
+            && let (statements, "") = split_statements(&input[script_start..line_start])
+        {
+            steps.extend(statements.into_iter().map(Step::Statement));
+            steps.push(Step::Command(line.trim().trim_end_matches(';')));
+            script_start = line_start + line.len();
+        }
+        line_start += line.len();
+    }
+    let (statements, remainder) = split_statements(&input[script_start..]);
+    steps.extend(statements.into_iter().map(Step::Statement));
+    remainder.is_empty().then_some(steps)
+}
+
+/// Returns the command that decides the outcome of `write_id`, quoted for a POSIX shell.
+fn format_status_command(write_id: &str, branch: &str) -> String {
+    let is_plain = |byte: u8| byte.is_ascii_alphanumeric() || b"/._-".contains(&byte);
+    let branch = match branch.bytes().all(is_plain) {
+        true => branch.to_owned(),
+        false => format!("'{}'", branch.replace('\'', r"'\''")),
+    };
+    format!("zograph status {write_id} --branch={branch}")
+}
+
 struct Shell<'a> {
     template: QueryRequest,
     client: &'a Client,
     output: Output,
+    /// One listener for all statements, so that it also receives Ctrl-C while a result is printed.
+    interrupts: Signal,
+    is_interrupted: bool,
 }
 
 pub(super) async fn run_shell(
@@ -42,13 +117,15 @@ pub(super) async fn run_shell(
     client: &Client,
     output: Output,
 ) -> Result<()> {
-    let mut editor =
-        DefaultEditor::with_config(Config::builder().max_history_size(HISTORY_LENGTH)?.build())?;
+    let history_config = Config::builder().max_history_size(HISTORY_LENGTH)?.build();
+    let mut editor = create_editor(FileHistory::with_config(&history_config))?;
     let history_path = get_history_path();
     // The file does not exist at the first start, and the shell works without it.
     let _ = history_path.as_ref().map(|path| editor.load_history(path));
     print_line("zograph shell. End a statement with `;`. Type :help for commands.")?;
-    let (mut shell, mut input) = (Shell { template, client, output }, String::new());
+    let interrupts = signal(SignalKind::interrupt())?;
+    let mut shell = Shell { template, client, output, interrupts, is_interrupted: false };
+    let mut input = String::new();
     loop {
         let prompt = if input.is_empty() { shell.format_prompt() } else { "... ".to_owned() };
         // An embedded committer keeps running while the terminal is read.
@@ -64,23 +141,32 @@ pub(super) async fn run_shell(
             Err(ReadlineError::Eof) => return Ok(()),
             Err(error) => return Err(error.into()),
         }
-        let (is_command, (statements, remainder)) =
-            (input.trim_start().starts_with(':'), split_statements(&input));
-        if !is_command && !remainder.is_empty() {
-            continue;
-        }
+        let Some(steps) = split_steps(&input) else { continue };
         if editor.add_history_entry(input.trim())? {
             let _ = history_path.as_ref().map(|path| editor.append_history(path));
         }
-        let result = match input.trim().trim_end_matches(';') {
-            ":quit" | ":exit" => return Ok(()),
-            command if is_command => shell.run_command(command).await,
-            _ => shell.run_statements(&statements).await,
-        };
-        if let Err(error) = result {
-            format!("error: {error:#}")
-                .lines()
-                .for_each(|line| eprintln!("{}", escape_controls(line)));
+        for step in steps {
+            let result = match step {
+                Step::Command(":quit" | ":exit") => return Ok(()),
+                Step::Command(command) => shell.run_command(command).await,
+                Step::Statement(statement) => shell.run_statement(statement).await,
+            };
+            if let Err(error) = &result {
+                format!("error: {error:#}")
+                    .lines()
+                    .for_each(|line| eprintln!("{}", escape_controls(line)));
+            }
+            if shell.interrupts.recv().now_or_never().is_some() {
+                eprintln!("interrupted; any remaining input was not run");
+                shell.is_interrupted = true;
+            }
+            if result.is_err() || shell.is_interrupted {
+                break;
+            }
+        }
+        if std::mem::take(&mut shell.is_interrupted) {
+            // The terminal has discarded its unread input, and a new editor discards the rest.
+            editor = create_editor(std::mem::take(editor.history_mut()))?;
         }
         input.clear();
     }
@@ -101,29 +187,30 @@ impl Shell<'_> {
         ))
     }
 
-    async fn run_statements(&self, statements: &[&str]) -> Result<()> {
-        for statement in statements {
-            let write_id = zograph::generate_write_id(&zograph::Runtime::system());
-            let template =
-                QueryRequest { write_id: Some(write_id.clone()), ..self.template.clone() };
-            let start_time = Instant::now();
-            tokio::select! {
-                result = run_statement(statement, &template, self.client, self.output) => result?,
-                _ = tokio::signal::ctrl_c() => bail!("interrupted; if the statement writes, `zograph status {write_id}` decides it"),
+    async fn run_statement(&mut self, statement: &str) -> Result<()> {
+        let write_id = zograph::generate_write_id(&zograph::Runtime::system());
+        let template = QueryRequest { write_id: Some(write_id.clone()), ..self.template.clone() };
+        let start_time = Instant::now();
+        tokio::select! {
+            result = run_statement(statement, &template, self.client, self.output) => result?,
+            _ = self.interrupts.recv() => {
+                self.is_interrupted = true;
+                let command = format_status_command(&write_id, &template.branch);
+                bail!("interrupted; if the statement writes, `{command}` decides it, given this shell's --server or --store");
             }
-            eprintln!("{:.1} ms", start_time.elapsed().as_secs_f64() * 1e3);
         }
+        eprintln!("{:.1} ms", start_time.elapsed().as_secs_f64() * 1e3);
         Ok(())
     }
 
     async fn run_command(&mut self, command: &str) -> Result<()> {
         let template = &mut self.template;
         match command
-            .split_once(' ')
+            .split_once(char::is_whitespace)
             .map_or((command, ""), |(name, argument)| (name, argument.trim()))
         {
             (":help", _) => print_line(HELP)?,
-            (":tables", "") => self.run_statements(&["CALL show_tables()"]).await?,
+            (":tables", "") => self.run_statement("CALL show_tables()").await?,
             (name @ (":json" | ":table"), "") => self.output.is_json = name == ":json",
             (":version", "") => (template.version, template.tag) = (None, None),
             (":version", number) => {

@@ -1,0 +1,126 @@
+//! The interactive shell, on a pseudo-terminal.
+
+use std::fs::File;
+use std::time::Duration;
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::{Value, json};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::process::Child;
+use zograph_cli::cluster::Cluster;
+
+use crate::support::{create_command, run_command, start_cluster};
+
+/// Only ends a failing test.
+const OUTPUT_TIMEOUT: Duration = Duration::from_secs(60);
+const CREATE_TABLE: &str = "CREATE NODE TABLE File(path STRING PRIMARY KEY);";
+
+struct Terminal {
+    shell: Child,
+    keyboard: tokio::fs::File,
+    screen: tokio::fs::File,
+}
+
+impl Terminal {
+    async fn start_shell(url: &str, branch: &str) -> Self {
+        let terminal = nix::pty::openpty(None, None).unwrap();
+        let clone_slave = || terminal.slave.try_clone().unwrap();
+        let mut command = create_command(&["query", "--server", url, "--branch", branch]);
+        command.env("TERM", "xterm").env("ZOGRAPH_HISTORY", "");
+        command.stdin(clone_slave()).stdout(clone_slave()).stderr(clone_slave());
+        let clone_master = || File::from(terminal.master.try_clone().unwrap()).into();
+        let (shell, keyboard, screen) = (command.spawn().unwrap(), clone_master(), clone_master());
+        let mut terminal = Self { shell, keyboard, screen };
+        terminal.read_until("> ").await;
+        terminal
+    }
+
+    async fn send_keys(&mut self, keys: &str) {
+        self.keyboard.write_all(keys.as_bytes()).await.unwrap();
+        self.keyboard.flush().await.unwrap();
+    }
+
+    /// Returns the output up to and including `text`.
+    async fn read_until(&mut self, text: &str) -> String {
+        let mut output = Vec::new();
+        while !output.ends_with(text.as_bytes()) {
+            match tokio::time::timeout(OUTPUT_TIMEOUT, self.screen.read_u8()).await {
+                Ok(Ok(byte)) => output.push(byte),
+                _ => panic!("expected {text:?} after {:?}", String::from_utf8_lossy(&output)),
+            }
+        }
+        String::from_utf8_lossy(&output).into_owned()
+    }
+
+    /// Waits until all earlier input has been run or discarded.
+    async fn synchronize_input(&mut self) {
+        self.read_until("> ").await;
+        self.send_keys("RETURN 'end' + 'ed';\r").await;
+        self.read_until("ended").await;
+    }
+
+    fn send_interrupt(&self) {
+        let process_id = Pid::from_raw(self.shell.id().unwrap() as i32).unwrap();
+        kill_process(process_id, Signal::INT).unwrap();
+    }
+}
+
+async fn start_shell_with_table() -> (Cluster, Terminal) {
+    let cluster = start_cluster(1).await;
+    run_command(cluster.create_command().arg("query"), CREATE_TABLE).await.into_text();
+    let terminal = Terminal::start_shell(&cluster.get_url(), "main").await;
+    (cluster, terminal)
+}
+
+async fn list_paths(cluster: &Cluster) -> Value {
+    let request = json!({"query": "MATCH (f:File) RETURN f.path ORDER BY f.path"});
+    let client = cluster.create_client().unwrap();
+    client.post_json::<Value>("/v1/query", &request).await.unwrap()["rows"].take()
+}
+
+#[tokio::test]
+async fn every_line_and_tab_of_one_terminal_read_is_kept() {
+    let (cluster, mut terminal) = start_shell_with_table().await;
+    let lines = "UNWIND ['a\tb', 'c'] AS path CREATE (:File {path: path});\r\
+                 MATCH (f:File)\rWHERE f.path = 'c'\rDELETE f;\r";
+    terminal.send_keys(lines).await;
+    terminal.read_until(" ms").await;
+    terminal.synchronize_input().await;
+    assert_eq!(list_paths(&cluster).await, json!([["a\tb"]]));
+}
+
+#[tokio::test]
+async fn a_pasted_command_ends_with_its_line() {
+    let (cluster, mut terminal) = start_shell_with_table().await;
+    let block = ":parameter\tpath=a\nCREATE (\n:File {path: $path});\n\
+                 :parameter path=b\nCREATE (:File {path: $path});";
+    terminal.send_keys(&format!("\x1b[200~{block}\x1b[201~\r")).await;
+    terminal.read_until("\x1b[?2004l").await;
+    terminal.synchronize_input().await;
+    assert_eq!(list_paths(&cluster).await, json!([["a"], ["b"]]));
+}
+
+#[tokio::test]
+async fn an_interrupt_during_output_discards_the_remaining_input() {
+    let (cluster, mut terminal) = start_shell_with_table().await;
+    // The result is larger than the buffer of the terminal, so printing it waits for the test.
+    let lines = "UNWIND range(1, 10000) AS n RETURN 'row' + toString(n); \
+                 CREATE (:File {path: 'a'});\rCREATE (:File {path: 'b'});\r";
+    terminal.send_keys(lines).await;
+    terminal.read_until("row1").await;
+    terminal.send_interrupt();
+    terminal.synchronize_input().await;
+    assert_eq!(list_paths(&cluster).await, json!([]));
+}
+
+#[tokio::test]
+async fn the_status_command_of_an_interrupted_write_names_its_branch() {
+    let server = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", server.local_addr().unwrap());
+    let mut terminal = Terminal::start_shell(&url, "it's new").await;
+    terminal.send_keys("CREATE (:File {path: 'a'});\r").await;
+    let _connection = server.accept().await.unwrap();
+    terminal.send_interrupt();
+    let output = terminal.read_until("decides it").await;
+    assert!(output.contains(r"--branch='it'\''s new'`"), "{output}");
+}

@@ -2,6 +2,7 @@
 //!
 //! Each tool is one HTTP endpoint, so it has that endpoint's validation and the token's rights.
 
+mod input;
 mod tools;
 mod truncation;
 
@@ -14,8 +15,10 @@ use rmcp::model::{
 use rmcp::service::RequestContext;
 use rmcp::{ErrorData, RoleServer, ServerHandler, ServiceExt};
 use serde_json::json;
+use zograph::{Error, ErrorCode};
 use zograph_server::ErrorResponse;
 
+use self::input::{MALFORMED_CALL_TOOL, open_input};
 use self::tools::TOOLS;
 use self::truncation::truncate_output;
 use crate::client::{Client, IfMissing};
@@ -53,7 +56,7 @@ pub(crate) async fn run_server(arguments: McpArguments, client: &Client) -> Resu
         tools: offered.map(|tool| tool.build_description(&document)).collect::<Result<_>>()?,
         max_output_bytes: arguments.max_output_bytes as usize,
     };
-    handler.serve(rmcp::transport::stdio()).await?.waiting().await?;
+    handler.serve((open_input(), tokio::io::stdout())).await?.waiting().await?;
     Ok(())
 }
 
@@ -78,18 +81,21 @@ impl ServerHandler for Handler {
         _context: RequestContext<RoleServer>,
     ) -> Result<CallToolResponse, ErrorData> {
         let is_offered = self.tools.iter().any(|tool| tool.name == request.name);
-        let Some(tool) = TOOLS.iter().find(|tool| is_offered && tool.name == request.name) else {
-            return Err(ErrorData::invalid_params(
-                format!("unknown tool {:.100}", request.name),
-                None,
-            ));
+        let arguments = request.arguments.unwrap_or_default();
+        let outcome = match TOOLS.iter().find(|tool| is_offered && tool.name == request.name) {
+            Some(tool) => tool.call_endpoint(&self.client, arguments).await,
+            None if request.name == MALFORMED_CALL_TOOL => {
+                let message = arguments.get("message").and_then(|message| message.as_str());
+                Err(Error::new(ErrorCode::InvalidRequest, message.unwrap_or_default()))
+            }
+            None => {
+                let message = format!("unknown tool {:.100}", request.name);
+                return Err(ErrorData::invalid_params(message, None));
+            }
         };
         let build_content =
             |value| vec![ContentBlock::text(truncate_output(value, self.max_output_bytes))];
-        let result = match tool
-            .call_endpoint(&self.client, request.arguments.unwrap_or_default())
-            .await
-        {
+        let result = match outcome {
             Ok(response) => CallToolResult::success(build_content(response)),
             Err(error) => CallToolResult::error(build_content(json!(ErrorResponse::from(&error)))),
         };

@@ -33,14 +33,22 @@ pub(super) fn truncate_output(mut response: Value, max_bytes: usize) -> String {
         };
         let kept_count = (list.len() * max_bytes / text.len()).min(list.len() * 9 / 10);
         list.truncate(kept_count.max(1));
+        remove_cursors(&mut response);
         if let Some(fields) = response.as_object_mut() {
-            // The cursor would continue after the omitted rows.
-            fields.remove("next_cursor");
             fields.insert("truncated".to_owned(), LIST_NOTICE.into());
         }
         text = response.to_string();
     }
     text
+}
+
+/// Removes the cursors, which would continue after the omitted entries. An error has its cursor in
+/// `details`. Stored values, which may have a field of that name, are all within lists.
+fn remove_cursors(value: &mut Value) {
+    if let Value::Object(fields) = value {
+        fields.remove("next_cursor");
+        fields.values_mut().for_each(remove_cursors);
+    }
 }
 
 /// Collects the lists with several entries, except those that describe a query's columns.
@@ -110,6 +118,18 @@ mod tests {
             );
             assert_eq!(output["truncated"], LIST_NOTICE);
         }
+    }
+
+    #[test]
+    fn shortened_conflicts_have_no_cursor() {
+        let conflicts = vec![json!({"source": {"next_cursor": "stored"}}); 100];
+        let details = json!({"conflicts": conflicts, "total_count": 300, "next_cursor": "c"});
+        let text = truncate_output(json!({"error": {"details": details}}), 1_000);
+        let output: Value = serde_json::from_str(&text).unwrap();
+        let details = &output["error"]["details"];
+        assert_eq!((details.get("next_cursor"), &details["total_count"]), (None, &json!(300)));
+        assert_eq!(details["conflicts"][0], conflicts[0]);
+        assert_eq!(output["truncated"], LIST_NOTICE);
     }
 
     #[test]

@@ -1,10 +1,14 @@
 //! `zograph mcp`, through the official client.
 
+use std::process::Stdio;
+use std::time::Duration;
+
 use rmcp::model::CallToolRequestParams;
 use rmcp::service::RunningService;
 use rmcp::transport::TokioChildProcess;
 use rmcp::{RoleClient, ServiceExt};
 use serde_json::{Value, json};
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use zograph_cli::cluster::Cluster;
 
 use crate::support::{
@@ -146,4 +150,30 @@ async fn tool_stops_at_its_timeout() {
     assert!(result.content[0].as_text().unwrap().text.contains("within 20ms"), "{result:?}");
     let invalid = call_tool(&session, "schema", json!({"timeout_ms": 0})).await;
     assert_eq!(invalid.unwrap_err(), "invalid_request");
+}
+
+#[tokio::test]
+async fn a_call_with_invalid_json_is_answered() {
+    let cluster = start_cluster(1).await;
+    let mut command = create_command(&["mcp", "--server", &cluster.get_url()]);
+    let mut server = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    let client_info = json!({"name": "test", "version": "1"});
+    let parameters =
+        json!({"protocolVersion": "2025-03-26", "capabilities": {}, "clientInfo": client_info});
+    let call = json!({"name": "query", "arguments": {"query": "RETURN 'SURROGATE'"}});
+    let messages = [
+        json!({"jsonrpc": "2.0", "id": 1, "method": "initialize", "params": parameters}),
+        json!({"jsonrpc": "2.0", "method": "notifications/initialized"}),
+        json!({"jsonrpc": "2.0", "id": 2, "method": "tools/call", "params": call}),
+    ];
+    let input = messages.map(|message| format!("{message}\n")).concat();
+    let input = input.replace("SURROGATE", r"\ud83d");
+    server.stdin.as_mut().unwrap().write_all(input.as_bytes()).await.unwrap();
+    let mut lines = BufReader::new(server.stdout.take().unwrap()).lines();
+    lines.next_line().await.unwrap();
+    let line = tokio::time::timeout(Duration::from_secs(60), lines.next_line()).await;
+    let response: Value = serde_json::from_str(&line.unwrap().unwrap().unwrap()).unwrap();
+    assert_eq!((&response["id"], &response["result"]["isError"]), (&json!(2), &json!(true)));
+    let text = response["result"]["content"][0]["text"].as_str().unwrap();
+    assert!(text.contains("invalid_request") && text.contains("not valid JSON"), "{text}");
 }

@@ -1,0 +1,80 @@
+//! Reads stdin for the MCP library, which never answers a line that `serde_json` refuses.
+
+use serde::Deserialize;
+use serde_json::{Value, json};
+use tokio::io::{self, AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader};
+
+/// Replaces the tool of a call that cannot be parsed. Its argument `message` has the cause.
+pub(super) const MALFORMED_CALL_TOOL: &str = "zograph/malformed_call";
+/// The library refuses a longer line itself.
+const MAX_LINE_BYTES: u64 = 16 << 20;
+const PIPE_BYTES: usize = 64 << 10;
+
+/// `serde_json` skips the other fields without checking their escapes, numbers or depth.
+#[derive(Deserialize)]
+struct RequestHeader {
+    id: Value,
+    method: String,
+}
+
+/// Returns stdin, with each malformed request replaced by one that gets an error under its ID.
+pub(super) fn open_input() -> impl AsyncRead + Send + Unpin {
+    let (reader, mut writer) = io::duplex(PIPE_BYTES);
+    tokio::spawn(async move {
+        let (mut input, mut is_line_start) = (BufReader::new(io::stdin()), true);
+        loop {
+            let mut line = Vec::new();
+            if (&mut input).take(MAX_LINE_BYTES).read_until(b'\n', &mut line).await? == 0 {
+                return io::Result::Ok(());
+            }
+            let is_line_end = line.ends_with(b"\n");
+            if is_line_start
+                && is_line_end
+                && let Some(request) = replace_malformed_request(&line)
+            {
+                line = format!("{request}\n").into_bytes();
+            }
+            writer.write_all(&line).await?;
+            is_line_start = is_line_end;
+        }
+    });
+    reader
+}
+
+/// Returns `None` if `line` is valid JSON, or has no ID to answer.
+fn replace_malformed_request(line: &[u8]) -> Option<Value> {
+    let cause = serde_json::from_slice::<Value>(line).err()?;
+    let text = String::from_utf8_lossy(line);
+    // Python writes non-finite floats as these words.
+    let parse_without_words =
+        |_| serde_json::from_str(&text.replace("NaN", "0").replace("Infinity", "0"));
+    let RequestHeader { id, method } =
+        serde_json::from_str(&text).or_else(parse_without_words).ok()?;
+    let arguments = json!({"message": format!("the call is not valid JSON: {cause}")});
+    let (method, parameters) = match method.as_str() {
+        "tools/call" => (method, json!({"name": MALFORMED_CALL_TOOL, "arguments": arguments})),
+        _ => (format!("{method} with invalid JSON"), json!({})),
+    };
+    Some(json!({"jsonrpc": "2.0", "id": id, "method": method, "params": parameters}))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_malformed_call_keeps_its_id() {
+        let build_line = |value: &str| {
+            format!(r#"{{"method": "tools/call", "params": {{"arguments": {value}}}, "id": 7}}"#)
+        };
+        let nested = "[".repeat(200) + &"]".repeat(200);
+        for value in [r#""\ud83d""#, "1e999", "NaN", "-Infinity", &nested] {
+            let request = replace_malformed_request(build_line(value).as_bytes()).unwrap();
+            assert_eq!(request["id"], 7);
+            assert_eq!(request["params"]["name"], MALFORMED_CALL_TOOL);
+        }
+        for line in [&build_line(r#""\ud83d\ude00""#), "\n", "text"] {
+            assert_eq!(replace_malformed_request(line.as_bytes()), None);
+        }
+    }
+}

@@ -111,12 +111,19 @@ impl ScalarType {
             (Self::Timestamp, _) => " (RFC 3339 with an offset and at most microseconds)",
             _ => "",
         };
-        let found = truncate_text(&found.to_json().to_string());
+        let text = truncate_text(&found.to_json().to_string());
+        let found = match found {
+            Value::Bytes(_) => format!("the bytes {text} (in base64)"),
+            Value::Float(float) if !float.is_finite() => {
+                format!("the float {text}; a missing value is null")
+            }
+            _ => text,
+        };
         create_invalid_request_error(format!("expected {}{hint}, found {found}", self.get_name()))
     }
 }
 
-fn parse_non_finite(text: &str) -> Option<Value> {
+pub(crate) fn parse_non_finite(text: &str) -> Option<Value> {
     match text {
         "NaN" => Some(Value::Float(f64::NAN)),
         "Infinity" => Some(Value::Float(f64::INFINITY)),

@@ -7,7 +7,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use utoipa::openapi::{ObjectBuilder, RefOr, schema::SchemaType};
 use zograph_commit::Result;
 
-use crate::errors::create_invalid_request_error;
+use crate::{column_type::parse_non_finite, errors::create_invalid_request_error};
 
 pub(crate) const SECONDS_PER_DAY: i64 = 86_400;
 
@@ -249,12 +249,31 @@ impl<'de> de::Visitor<'de> for JsonVisitor {
         }
         Ok(Value::List(elements))
     }
+
+    /// Reads the typed form of a value whose plain form, a string, a `string` column would accept.
+    fn visit_map<A: de::MapAccess<'de>>(self, mut map: A) -> Result<Value, A::Error> {
+        let value = match map.next_key::<String>()?.as_deref() {
+            Some("$bytes") => {
+                BASE64_STANDARD.decode(map.next_value::<String>()?).ok().map(Value::Bytes)
+            }
+            Some("$float64") => parse_non_finite(&map.next_value::<String>()?),
+            _ => return Err(de::Error::invalid_type(de::Unexpected::Map, &self)),
+        };
+        match (value, map.next_key::<de::IgnoredAny>()?) {
+            (Some(value), None) => Ok(value),
+            _ => Err(de::Error::custom(
+                "a typed value has one field: `$bytes` with standard base64, or `$float64` with \
+                 \"NaN\", \"Infinity\" or \"-Infinity\"",
+            )),
+        }
+    }
 }
 
 impl utoipa::PartialSchema for Value {
     fn schema() -> RefOr<utoipa::openapi::Schema> {
         let description = "A column value. bytes are base64, a date is YYYY-MM-DD, and a \
-                           timestamp is RFC 3339 with at most six fractional digits.";
+                           timestamp is RFC 3339 with at most six fractional digits. \
+                           {\"$bytes\": \"aGk=\"} and {\"$float64\": \"NaN\"} fit no other type.";
         ObjectBuilder::new().schema_type(SchemaType::AnyValue).description(Some(description)).into()
     }
 }

@@ -80,3 +80,22 @@ fn names_the_column_of_a_malformed_value() {
     let error = serde_json::from_str::<Record>(r#"{"size": {"a": 1}}"#).unwrap_err();
     assert!(error.to_string().contains(r#"column "size""#), "{error}");
 }
+
+#[test]
+fn a_typed_value_fits_only_its_own_column_type() {
+    let convert = |type_name: &str, text| {
+        let value: Value = serde_json::from_str(text).map_err(|error| error.to_string())?;
+        type_name.parse::<ColumnType>().unwrap().convert(value).map_err(|error| error.message)
+    };
+    for (type_name, typed, plain, description) in [
+        ("bytes", r#"{"$bytes": "aGk="}"#, r#""aGk=""#, r#"the bytes "aGk=""#),
+        ("float64", r#"{"$float64": "NaN"}"#, r#""NaN""#, r#"the float "NaN""#),
+    ] {
+        assert_eq!(convert(type_name, typed).unwrap(), convert(type_name, plain).unwrap());
+        assert!(convert("string", typed).unwrap_err().contains(description));
+    }
+    for text in [r#"{"$bytes": "?"}"#, r#"{"$bytes": "", "a": 1}"#, r#"{"$float64": "1"}"#] {
+        assert!(convert("bytes", text).unwrap_err().contains("a typed value has one field"));
+    }
+    assert!(convert("bytes", r#"{"bytes": ""}"#).unwrap_err().contains("invalid type: map"));
+}

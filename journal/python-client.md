@@ -64,6 +64,8 @@ What remains is the creation of Python objects for large results. `read_arrow` o
 
 ## Values whose JSON form is a string
 
+The check in this section was later replaced by [a typed form](bug-python-checks-types-before-commit.md).
+
 `bytes`, NaN and the infinities travel as strings, so a `string` column stored them as Base64 or `"NaN"` without an error.
 `commit` and `load` now fetch the schema and check the column's type, but only if the input holds such a value. A cached
 schema would save that request, but another client's schema change would make it wrong for an unbounded time. A typed

@@ -101,6 +101,7 @@ class ScriptedServer(http.server.ThreadingHTTPServer):
     """Answers with `responses` in order, and repeats the last.
 
     A response is `(status, body)`, `(status, body, headers)`, or None to close the connection.
+    With the header `transfer-encoding`, the body is the first chunk of one that never ends.
     A function is called for its response. Probes of `/readyz` are answered and not
     recorded. While `is_running` is clear, every request is held, as by a frozen process.
     """
@@ -143,7 +144,11 @@ class _ScriptedHandler(http.server.BaseHTTPRequestHandler):
         status, body, headers = (*response, {})[:3]
         content = body if isinstance(body, bytes) else json.dumps(body).encode()
         self.send_response_only(status)
-        for name, value in {**headers, "content-length": len(content)}.items():
+        if "transfer-encoding" in headers:
+            content = b"%x\r\n%s\r\n" % (len(content), content)
+        else:
+            headers = {**headers, "content-length": len(content)}
+        for name, value in headers.items():
             self.send_header(name, value)
         self.end_headers()
         self.wfile.write(content)

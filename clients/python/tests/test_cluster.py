@@ -237,7 +237,9 @@ def test_queries(client):
         client.query("CREATE (:File {path: 'c'})")
 
 
-def test_maintenance(client):
+def test_maintenance(client, cluster, create_client):
+    # The start of a job has no write ID, so it is not resent if the proxy drops its reply.
+    direct_client = create_client(cluster.server_urls, branch=client.branch)
     client.load({"File": [{"path": "a", "size": 1}]})
     commit = next(client.iterate_log())
     assert client.find_version_at(commit.time) == commit.version
@@ -246,10 +248,10 @@ def test_maintenance(client):
     assert pin.pin_id in [listed.pin_id for listed in client.list_pins()]
     client.commit([INCREMENT])
     assert client.set_retention(0).retention_s == 0
-    assert client.wait_for_job(client.start_compaction(table="File")).kind == "compact"
-    job = client.wait_for_job(client.start_collection())
+    assert client.wait_for_job(direct_client.start_compaction(table="File")).kind == "compact"
+    job = client.wait_for_job(direct_client.start_collection())
     assert client.cancel_job(job.job_id) == job
-    assert client.wait_for_job(client.start_verification()).result["problems"] == []
+    assert client.wait_for_job(direct_client.start_verification()).result["problems"] == []
     assert get_size(client, "a", version=pin.version) == 1
     client.release_pin(pin.pin_id)
     assert pin.pin_id not in [listed.pin_id for listed in client.list_pins()]

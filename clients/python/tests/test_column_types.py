@@ -6,6 +6,7 @@ import re
 import numpy as np
 import pandas as pd
 import pytest
+import urllib3
 
 import zograph
 from support import ScriptedServer, upsert_file
@@ -14,7 +15,7 @@ from zograph import Column, mutations
 
 def assert_refused(client, write, table, column, value_text):
     version = client.get_version()
-    pattern = f"column '{column}' of table '{table}': expected .*, found .*{re.escape(value_text)}"
+    pattern = f'column "{column}" of table "{table}": expected .*, found .*{re.escape(value_text)}'
     with pytest.raises(zograph.InvalidRequestError, match=pattern):
         write()
     assert client.get_version() == version
@@ -23,13 +24,13 @@ def assert_refused(client, write, table, column, value_text):
 @pytest.mark.parametrize(
     ("value", "value_text"),
     [
-        (math.nan, "nan"),
-        (np.float32("-inf"), "-inf"),
-        (b"hi", "b'hi'"),
-        (b"", "b''"),
-        (bytearray(b"hi"), "b'hi'"),
-        (memoryview(b"hi"), "b'hi'"),
-        (np.bytes_(b"hi"), "b'hi'"),
+        (math.nan, 'float "NaN"'),
+        (np.float32("-inf"), 'float "-Infinity"'),
+        (b"hi", 'bytes "aGk="'),
+        (b"", 'bytes ""'),
+        (bytearray(b"hi"), 'bytes "aGk="'),
+        (memoryview(b"hi"), 'bytes "aGk="'),
+        (np.bytes_(b"hi"), 'bytes "aGk="'),
     ],
 )
 def test_string_column_refuses_value(client, value, value_text):
@@ -57,13 +58,13 @@ def test_every_part_of_a_commit_is_checked(client):
         ("c", mutations.create_edge_table("Uses", "File", "File", {"c": defaulted})),
     ]:
         assert_refused(
-            client, lambda m=mutation: client.commit([m]), mutation["table"], column, "x"
+            client, lambda m=mutation: client.commit([m]), mutation["table"], column, "eA=="
         )
     guard = {"table": "Note", "key": {"id": 1}, "equals": {"text": b"x"}}
-    assert_refused(client, lambda: client.commit([], preconditions=[guard]), "Note", "text", "x")
+    assert_refused(client, lambda: client.commit([], preconditions=[guard]), "Note", "text", "eA==")
     # "Infinity" is valid Base64.
     update = mutations.update_row("Note", {"id": 1}, set={"digest": math.inf})
-    assert_refused(client, lambda: client.commit([update]), "Note", "digest", "inf")
+    assert_refused(client, lambda: client.commit([update]), "Note", "digest", "Infinity")
 
 
 def test_schema_changes_earlier_in_the_commit_apply(client):
@@ -85,7 +86,7 @@ def test_schema_changes_earlier_in_the_commit_apply(client):
         ("Holds", "from", {"from": b"x", "to": b"x"}),
     ]:
         batch = [*changes, mutations.upsert_row(table, row)]
-        assert_refused(client, lambda batch=batch: client.commit(batch), table, column, "b'x'")
+        assert_refused(client, lambda batch=batch: client.commit(batch), table, column, "eA==")
     client.commit(changes)
     assert list(client.iterate_rows("Blob")) == [{"digest": "eA==", "text": "NaN", "score": "NaN"}]
 
@@ -96,9 +97,9 @@ def test_missing_text_of_a_data_frame_is_refused_on_the_selected_branch(client):
     client.commit([mutations.add_column("File", "owner", "string")], branch=other)
     rows = pd.DataFrame({"path": ["a", "b"], "owner": ["x", math.nan]}).to_dict("records")
     batch = [mutations.upsert_row("File", row) for row in rows]
-    assert_refused(client, lambda: client.commit(batch, branch=other), "File", "owner", "nan")
+    assert_refused(client, lambda: client.commit(batch, branch=other), "File", "owner", "NaN")
     assert_refused(
-        client, lambda: client.load({"File": rows}, branch=other), "File", "owner", "nan"
+        client, lambda: client.load({"File": rows}, branch=other), "File", "owner", "NaN"
     )
     assert list(client.iterate_rows("File", branch=other)) == []
 
@@ -120,7 +121,7 @@ def test_refusal_leaves_the_write_id_free_and_spares_a_replay(client, method):
         return getattr(client, method)(content, write_id="write-score")
 
     client.commit([mutations.add_column("File", "score", Column("float64", nullable=True))])
-    assert_refused(client, lambda: write_score(b"x"), "File", "score", "b'x'")
+    assert_refused(client, lambda: write_score(b"x"), "File", "score", "eA==")
     version = write_score(math.nan).version
     as_text = mutations.add_column("File", "score", Column("string", nullable=True))
     client.commit([mutations.drop_column("File", "score"), as_text])
@@ -129,6 +130,50 @@ def test_refusal_leaves_the_write_id_free_and_spares_a_replay(client, method):
     with pytest.raises(zograph.WriteIdReusedError):
         write_score(math.inf)
     assert client.get_row("File", {"path": "a"})["score"] is None
+
+
+def build_write(client, method, row):
+    content = {"File": [row]} if method == "load" else [mutations.upsert_row("File", row)]
+    return lambda **options: getattr(client, method)(content, **options)
+
+
+@pytest.mark.parametrize("method", ["commit", "load"])
+def test_a_column_that_becomes_a_string_during_the_call_refuses_bytes(
+    client, cluster, create_client, method
+):
+    client.commit([mutations.add_column("File", "digest", Column("bytes", nullable=True))])
+    as_text = mutations.add_column("File", "digest", Column("string", nullable=True))
+
+    def forward_request():
+        path, body = proxy.requests[-1]
+        if path in ("/v1/commit", "/v1/loads"):
+            client.commit([mutations.drop_column("File", "digest"), as_text])
+        response = urllib3.request(
+            "POST" if body else "GET", cluster.server_urls[0] + path, body=body
+        )
+        return response.status, response.data
+
+    with ScriptedServer(forward_request) as proxy:
+        proxy_client = create_client(proxy.url, branch=client.branch)
+        write = build_write(proxy_client, method, {"path": "a", "digest": b"x"})
+        with pytest.raises(zograph.InvalidRequestError, match="expected string, found the bytes"):
+            write(write_id="w")
+    assert client.get_row("File", {"path": "a"}) is None
+
+
+@pytest.mark.parametrize("method", ["commit", "load"])
+@pytest.mark.parametrize("first_values", [(b"x", math.inf), ("eA==", "Infinity")])
+def test_a_write_of_bytes_replays_after_its_branch_is_deleted(client, method, first_values):
+    def write_values(digest, score):
+        row = {"path": '{"$bytes":"x"}', "digest": digest, "scores": [score, score]}
+        return build_write(client, method, row)(write_id="w")
+
+    columns = {"digest": "bytes", "scores": "float64[]"}
+    client.commit([mutations.add_column("File", *column) for column in columns.items()])
+    version = write_values(*first_values).version
+    client.delete_branch(client.branch)
+    replay = write_values(b"x", math.inf)
+    assert (replay.version, replay.replayed) == (version, True)
 
 
 def test_commit_of_other_values_is_one_request(create_client):

@@ -55,7 +55,14 @@ def closed_url():
         ([build_error(503, "store_denied")], 60, zograph.StoreDeniedError, "c"),
         ([build_error(500, "internal")], 60, zograph.InternalError, "c"),
         ([LOST, build_error(500, "internal"), COMMITTED, RECEIPT], 60, Receipt, "ccsc"),
-        ([(307, b"", {"location": "/other"})], 60, zograph.InvalidRequestError, "c"),
+        ([(307, b"", {"location": "/other"})], 60, zograph.OutcomeUnknownError, "cs"),
+        ([(413, b"<html>"), NOT_COMMITTED], 60, zograph.InvalidRequestError, "cs"),
+        ([(499, b"<html>"), COMMITTED, RECEIPT], 60, Receipt, "csc"),
+        ([(408, b"<html>"), CONFLICT, COMMITTED, RECEIPT], 60, Receipt, "ccsc"),
+        ([(429, b"<html>"), COMMITTED, RECEIPT], 0, Receipt, "csc"),
+        ([(504, {"error": {"code": "Timeout", "message": ""}}), RECEIPT], 60, Receipt, "cc"),
+        ([build_error(504, "internal"), RECEIPT], 60, Receipt, "cc"),
+        ([build_error(400, "write_id_reused"), COMMITTED, RECEIPT], 60, Receipt, "csc"),
     ],
 )
 def test_commit_outcome(create_client, responses, retry_timeout_s, expected, paths):
@@ -87,14 +94,6 @@ def test_committed_query_without_its_rows_is_not_an_empty_result(create_client):
         with pytest.raises(zograph.ResultLostError) as caught:
             create_client(server.url, retry_timeout_s=0).execute("CREATE (:File)")
         assert caught.value.details["version"] == 7
-
-
-def test_not_found_after_a_lost_deletion_is_a_success(create_client):
-    with ScriptedServer(LOST, build_error(404, "not_found")) as server:
-        client = create_client(server.url)
-        client.delete_tag("t")
-        with pytest.raises(zograph.NotFoundError):
-            client.delete_tag("t")
 
 
 def test_retry_after_is_honoured(monkeypatch):

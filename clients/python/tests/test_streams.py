@@ -1,10 +1,12 @@
 """Results of any size, and streams that end early."""
 
+import asyncio
 import datetime
 import json
 import pickle
 import urllib.request
 
+import msgspec
 import pyarrow as pa
 import pytest
 
@@ -27,6 +29,7 @@ def test_a_large_result_has_the_forms_of_a_small_one(client):
         assert large.to_pandas().head(3).equals(small.to_pandas())
         assert large.rows == [[n, PARAMETERS["text"], day] for n in range(1, 10001)]
         assert (large.version, large.columns) == (small.version, small.columns)
+        assert len(msgspec.to_builtins(large)["rows"]) == 10000
         assert large == pickle.loads(pickle.dumps(large)) != small
 
 
@@ -78,6 +81,50 @@ def test_a_truncated_stream_continues_or_fails(cluster, create_client, length):
             else:
                 with pytest.raises(zograph.UnavailableError, match="incomplete"):
                     fetch(client)
+
+
+def encode_stream(version, *lines):
+    header = {"version": version, "columns": ["n"]}
+    return b"".join(json.dumps(line).encode() + b"\n" for line in (header, *lines))
+
+
+FIRST_BATCH, SECOND_BATCH = ({"rows": [[n]], "cursor": str(n)} for n in (1, 2))
+END = {"complete": True}
+
+
+def test_a_stream_without_a_whole_batch_restarts_at_any_version(create_client):
+    responses = (200, encode_stream(1)), (200, encode_stream(2, FIRST_BATCH, END))
+    with ScriptedServer(*responses) as server:
+        assert list(create_client(server.url).iterate_query("")) == [[1]]
+
+
+@pytest.mark.parametrize("has_answered", [False, True])
+def test_a_stream_leaves_a_frozen_server(create_client, monkeypatch, has_answered):
+    monkeypatch.setattr("zograph._servers.RANDOM.randrange", lambda _: 0)
+    monkeypatch.setattr("zograph._watched_reader._PROBE_TIMEOUT_S", 0)
+
+    def send_first_batch():
+        frozen.is_running.clear()
+        return 200, encode_stream(1, FIRST_BATCH), {"transfer-encoding": "chunked"}
+
+    batches = [SECOND_BATCH] if has_answered else [FIRST_BATCH, SECOND_BATCH]
+    response = (200, encode_stream(1, *batches, END))
+    with ScriptedServer(send_first_batch) as frozen, ScriptedServer(response) as healthy:
+        if not has_answered:
+            frozen.responses = [None]
+            frozen.is_running.clear()
+        client = create_client([frozen.url, healthy.url], request_timeout_s=3600)
+        assert list(client.iterate_query("")) == [[1], [2]]
+
+
+def test_a_blocking_iterator_outlives_an_event_loop():
+    async def take_row():
+        return next(rows)
+
+    response = (200, encode_stream(1, FIRST_BATCH, SECOND_BATCH, END))
+    with ScriptedServer(response) as server, zograph.Client(server.url) as client:
+        rows = client.iterate_query("")
+        assert [asyncio.run(take_row()), *rows] == [[1], [2]]
 
 
 def test_a_failed_job_is_not_started_again(create_client):

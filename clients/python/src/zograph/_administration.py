@@ -3,7 +3,7 @@
 from collections.abc import Iterable
 from typing import Any, Unpack
 
-from msgspec import Struct
+from msgspec import Raw, Struct
 
 from ._dispatch import Request
 from ._jobs import JobOperations
@@ -38,24 +38,21 @@ class AdministrationOperations(JobOperations):
     async def create_pin(
         self, *, retention_s: int | None = None, **options: Unpack[VersionOptions]
     ) -> PinInfo:
-        """Keeps a version readable for `retention_s`, by default 7 days.
-
-        A lost reply can leave a second pin, which expires in the same way.
-        """
+        """Keeps a version readable for `retention_s`, by default 7 days."""
         fields = self._build_fields(options, retention_s=retention_s)
-        return await self._session.fetch_json("POST", "/v1/pins", fields, PinInfo)
+        return await self._send_write("POST", "/v1/pins", fields, PinInfo)
 
     async def renew_pin(
         self, pin_id: str, *, retention_s: int | None = None, **options: Unpack[BranchOptions]
     ) -> PinInfo:
         """Extends a pin to `retention_s` from now."""
         fields = self._build_fields(options, pin_id=pin_id, retention_s=retention_s)
-        return await self._session.fetch_json("POST", "/v1/pins/renew", fields, PinInfo)
+        return await self._send_write("POST", "/v1/pins/renew", fields, PinInfo)
 
     async def release_pin(self, pin_id: str, **options: Unpack[BranchOptions]) -> None:
         """Removes a pin before it expires."""
         fields = self._build_fields(options, pin_id=pin_id)
-        await self._session.send_deletion(build_request("DELETE", "/v1/pins", fields))
+        await self._send_write("DELETE", "/v1/pins", fields, dict[str, Any])
 
     async def list_pins(self, **options: Unpack[BranchOptions]) -> list[PinInfo]:
         """Returns the pins, including those that have expired and are not yet collected."""
@@ -77,12 +74,13 @@ class AdministrationOperations(JobOperations):
         self, retention_s: int | None, **options: Unpack[BranchOptions]
     ) -> RetentionInfo:
         """Sets the retention, or with None inherits that of `main`, the default of all branches."""
-        body = encode_json(self._build_fields(options, retention_s=retention_s))
-        request = Request("POST", "/v1/retention", body)
-        return await self._session.send_control(request, RetentionInfo)
+        # A field that is None would be omitted.
+        fields = self._build_fields(options, retention_s=Raw(encode_json(retention_s)))
+        return await self._send_write("POST", "/v1/retention", fields, RetentionInfo)
 
     async def _start_job(self, path: str, fields: dict[str, Any]) -> str:
-        return (await self._session.fetch_json("POST", path, fields, _StartedJob)).job_id
+        request = build_request("POST", path, fields)
+        return (await self._session.send_control(request, _StartedJob)).job_id
 
     async def start_compaction(self, **options: Unpack[CompactionOptions]) -> str:
         """Starts a job that rewrites each table as one sorted run, and returns the job's ID."""
@@ -129,7 +127,8 @@ class AdministrationOperations(JobOperations):
 
     async def revoke_token(self, name: str) -> None:
         """Revokes a token. Every server refuses it within 5 seconds."""
-        await self._session.send_deletion(build_request("DELETE", "/v1/tokens", {"name": name}))
+        request = build_request("DELETE", "/v1/tokens", {"name": name})
+        await self._session.send_control(request, TokenInfo)
 
     async def get_release(self) -> str:
         """Waits for a server to be ready, and returns its release."""

@@ -1,6 +1,8 @@
 """Conversions of results and inputs to and from Arrow. Needs pyarrow."""
 
 import itertools
+import re
+import sys
 from collections.abc import Iterable, Sequence
 from typing import IO, TYPE_CHECKING, Any
 
@@ -56,29 +58,24 @@ def _parse_json_values(value: Any, field: pa.Field) -> Any:
     return {name: _parse_json_values(item, field.type.field(name)) for name, item in value.items()}
 
 
-def reject_mixed_columns(table: pa.Table) -> pa.Table:
-    for field in filter(_has_json, table.schema):
-        raise TypeError(f"column {field.name!r} has values of different types")
-    return table
-
-
-def _normalize_values(values: list[Any]) -> list[Any]:
-    """Returns `values` with "NaN" and "Infinity" parsed among numbers, at every level of nesting.
+def _normalize_values(values: list[Any], is_typed: bool) -> list[Any]:
+    """Unless `is_typed`, parses "NaN" and "Infinity" among numbers, at every level of nesting.
 
     Raises TypeError for other mixtures, some of which pyarrow would convert silently.
     """
     types = set(map(type, values)) - {type(None)}
     if types == {list}:
-        elements = iter(_normalize_values([item for value in values for item in value or ()]))
+        flattened = [item for value in values for item in value or ()]
+        elements = iter(_normalize_values(flattened, is_typed))
         return [value and list(itertools.islice(elements, len(value))) for value in values]
     if types == {dict}:
         fields: dict[str, list[Any]] = {}
         for value in filter(None, values):
             for name, item in value.items():
                 fields.setdefault(name, []).append(item)
-        items = {name: iter(_normalize_values(field)) for name, field in fields.items()}
+        items = {name: iter(_normalize_values(field, is_typed)) for name, field in fields.items()}
         return [value and {name: next(items[name]) for name in value} for value in values]
-    if str in types and len(types) > 1:
+    if str in types and len(types) > 1 and not is_typed:
         values = [NON_FINITE_FLOATS.get(v, v) if type(v) is str else v for v in values]
         types = set(map(type, values)) - {type(None)}
     if len(types) > 1 and types != {int, float}:
@@ -86,16 +83,20 @@ def _normalize_values(values: list[Any]) -> list[Any]:
     return values
 
 
-def _infer_array(name: str, values: list[Any]) -> pa.Array:
+def _infer_array(name: str, values: list[Any], is_typed: bool) -> pa.Array:
     try:
-        return pa.array(_normalize_values(values))
+        return pa.array(_normalize_values(values, is_typed))
     except (pa.ArrowInvalid, TypeError) as error:
         raise TypeError(f"column {name!r} has values of different types: {error}") from None
 
 
-def build_inferred_table(columns: Sequence[str], rows: Sequence[Sequence[Any]]) -> pa.Table:
+def build_inferred_table(
+    columns: Sequence[str], rows: Sequence[Sequence[Any]], is_typed: bool
+) -> pa.Table:
     """Converts the rows of a query, whose columns have no declared types."""
-    arrays = [_infer_array(name, [row[i] for row in rows]) for i, name in enumerate(columns)]
+    arrays = [
+        _infer_array(name, [row[i] for row in rows], is_typed) for i, name in enumerate(columns)
+    ]
     return pa.table(arrays, names=list(columns))
 
 
@@ -109,20 +110,49 @@ def _select_pandas_type(arrow_type: pa.DataType) -> Any:
     return {pa.int64(): pd.Int64Dtype(), pa.bool_(): pd.BooleanDtype()}.get(arrow_type)
 
 
+def _convert_scalar(scalar: pa.Scalar) -> Any:
+    try:
+        return scalar.as_py()
+    except (OverflowError, ValueError):
+        if pa.types.is_list(scalar.type):
+            return [_convert_scalar(element) for element in scalar.values]
+        if pa.types.is_struct(scalar.type):
+            return {name: _convert_scalar(field) for name, field in scalar.items()}
+        # Python has no year 0, so the value stays text, as in the rows of a query.
+        text = scalar.cast(pa.string()).as_py()
+        return re.sub(r"\.?0*Z$", "Z", text.replace(" ", "T"))
+
+
+def _convert_to_objects(array: pa.Array | pa.ChunkedArray) -> Any:
+    try:
+        return array.to_pylist()
+    except (OverflowError, ValueError):
+        return [_convert_scalar(scalar) for scalar in array]
+
+
+def _convert_to_series(array: pa.Array | pa.ChunkedArray) -> Any:
+    import pandas as pd
+
+    try:
+        return array.to_pandas(types_mapper=_select_pandas_type)
+    except ValueError:
+        return pd.Series(_convert_to_objects(array), dtype=object)
+
+
 def convert_to_pandas(table: pa.Table) -> "pd.DataFrame":
-    frame: pd.DataFrame = table.to_pandas(types_mapper=_select_pandas_type)
-    return frame
+    return _assemble_frame(table.column_names, map(_convert_to_series, table.columns))
 
 
 def _build_series(array: pa.Array | pa.ChunkedArray, field: pa.Field) -> Any:
     import pandas as pd
 
     if _has_json(field):
-        return pd.Series([_parse_json_values(it, field) for it in array.to_pylist()], dtype=object)
+        values = [_parse_json_values(value, field) for value in _convert_to_objects(array)]
+        return pd.Series(values, dtype=object)
     # On its way to pandas, a nested integer next to a null would become a float.
     if pa.types.is_nested(field.type):
-        return pd.Series(array.to_pylist(), dtype=object)
-    return array.to_pandas(types_mapper=_select_pandas_type)
+        return pd.Series(_convert_to_objects(array), dtype=object)
+    return _convert_to_series(array)
 
 
 def _assemble_frame(columns: Sequence[str], series: Iterable[Any]) -> "pd.DataFrame":
@@ -136,14 +166,19 @@ def build_result_frame(table: pa.Table) -> "pd.DataFrame":
     return _assemble_frame(table.column_names, map(_build_series, table.columns, table.schema))
 
 
-def build_inferred_frame(columns: Sequence[str], rows: Sequence[Sequence[Any]]) -> "pd.DataFrame":
+def build_inferred_frame(
+    columns: Sequence[str], rows: Sequence[Sequence[Any]], is_typed: bool
+) -> "pd.DataFrame":
     """Like `build_result_frame`, for the rows of a query."""
     import pandas as pd
 
     def build_series(index: int, name: str) -> Any:
         values = [row[index] for row in rows]
         try:
-            array = _infer_array(name, values)
+            # Arrow would give a map the keys of other rows, and a list their element type.
+            if any(isinstance(value, list | dict) for value in values):
+                return pd.Series(_normalize_values(values, is_typed), dtype=object)
+            array = _infer_array(name, values, is_typed)
         except TypeError:
             return pd.Series(values, dtype=object)
         return _build_series(array, pa.field(name, array.type))
@@ -151,10 +186,15 @@ def build_inferred_frame(columns: Sequence[str], rows: Sequence[Sequence[Any]]) 
     return _assemble_frame(columns, itertools.starmap(build_series, enumerate(columns)))
 
 
-def write_parquet(source: Any, file: IO[bytes]) -> None:
+def write_parquet(source: Any, file: IO[bytes], assume_utc: bool) -> None:
     """Writes a pandas DataFrame, or any object with `__arrow_c_stream__`, batch by batch."""
-    if type(source).__module__.partition(".")[0] == "pandas":
-        source = pa.Table.from_pandas(source, preserve_index=any(source.index.names))
+    pandas: Any = sys.modules.get("pandas")
+    if pandas and isinstance(source, pandas.DataFrame):
+        from ._object_columns import check_object_columns
+
+        has_index = any(source.index.names)
+        check_object_columns(source, has_index, assume_utc)
+        source = pa.Table.from_pandas(source, preserve_index=has_index)
     reader = pa.RecordBatchReader.from_stream(source)
     with pq.ParquetWriter(file, reader.schema, compression="zstd") as writer:
         for batch in reader:

@@ -7,7 +7,6 @@ from msgspec import Struct, convert
 
 from . import errors
 from ._operations import Operations
-from ._session import build_request, generate_write_id
 from .models import (
     BranchInfo,
     ChangeCounts,
@@ -73,7 +72,7 @@ class BranchOperations(Operations):
             "idle_timeout_s": idle_timeout_s,
             "discard_unmerged": discard_unmerged or None,
         }
-        return await self._session.send_write("POST", "/v1/branches", fields, Receipt)
+        return await self._send_write("POST", "/v1/branches", fields, Receipt)
 
     async def delete_branch(
         self,
@@ -88,7 +87,7 @@ class BranchOperations(Operations):
         With `force=False`, raises `ConflictError` if the branch has unmerged commits.
         """
         fields = {**options, "branch": name, "expected_version": expected_version, "force": force}
-        return await self._session.send_write("DELETE", "/v1/branches", fields, Receipt)
+        return await self._send_write("DELETE", "/v1/branches", fields, Receipt)
 
     async def list_branches(self, *, details: bool = False) -> list[BranchInfo]:
         """Returns the branches that the token may read; `details` adds age, owner and expiry."""
@@ -98,15 +97,15 @@ class BranchOperations(Operations):
 
     async def create_tag(self, tag: str, **options: Unpack[VersionOptions]) -> TagInfo:
         """Names a version, by default the latest, which then never expires."""
-        fields = self._build_fields(options, tag=tag, write_id=generate_write_id())
-        return await self._session.send_control(build_request("POST", "/v1/tags", fields), TagInfo)
+        fields = self._build_fields(options, tag=tag)
+        return await self._send_write("POST", "/v1/tags", fields, TagInfo)
 
     async def delete_tag(
         self, tag: str, *, expected_version: int | None = None, **options: Unpack[BranchOptions]
     ) -> None:
         """Deletes a tag. With `expected_version`, only if the tag names that version."""
         fields = self._build_fields(options, tag=tag, expected_version=expected_version)
-        await self._session.send_deletion(build_request("DELETE", "/v1/tags", fields))
+        await self._send_write("DELETE", "/v1/tags", fields, dict[str, Any])
 
     async def list_tags(self, **options: Unpack[BranchOptions]) -> list[TagInfo]:
         """Returns the tags of a branch in name order."""
@@ -114,17 +113,12 @@ class BranchOperations(Operations):
         pages = self._session.iterate_pages("GET", "/v1/tags", fields, _TagPage)
         return [tag async for page in pages for tag in page.tags]
 
-    async def _send_merge(self, path: str, fields: dict[str, Any]) -> MergeResult:
-        if fields.get("dry_run"):
-            return await self._session.fetch_json("POST", path, fields, MergeResult)
-        return await self._session.send_write("POST", path, fields, MergeResult)
-
     async def merge_branch(
         self, source: str, *, source_version: int | None = None, **options: Unpack[MergeOptions]
     ) -> MergeResult:
         """Merges `source` into `branch` as one commit, or raises `ConflictError`."""
         fields = self._build_fields(options, source=source, source_version=source_version)
-        return await self._send_merge("/v1/merge", fields)
+        return await self._send_write("POST", "/v1/merge", fields, MergeResult)
 
     async def iterate_conflicts(
         self,
@@ -143,7 +137,7 @@ class BranchOperations(Operations):
         )
         while True:
             try:
-                await self._send_merge("/v1/merge", fields)
+                await self._send_write("POST", "/v1/merge", fields, MergeResult)
                 return
             except errors.ConflictError as error:
                 if not error.details.get("conflicts"):
@@ -157,7 +151,8 @@ class BranchOperations(Operations):
 
     async def revert_commit(self, version: int, **options: Unpack[MergeOptions]) -> MergeResult:
         """Undoes the commit that created `version`, as a new commit."""
-        return await self._send_merge("/v1/revert", self._build_fields(options, version=version))
+        fields = self._build_fields(options, version=version)
+        return await self._send_write("POST", "/v1/revert", fields, MergeResult)
 
     async def restore_version(
         self,
@@ -171,7 +166,7 @@ class BranchOperations(Operations):
         fields = self._build_fields(
             options, version=version, tag=tag, expected_version=expected_version
         )
-        return await self._session.send_write("POST", "/v1/restore", fields, Receipt)
+        return await self._send_write("POST", "/v1/restore", fields, Receipt)
 
     async def iterate_diff(
         self, *, page_length: int = 10_000, **options: Unpack[DiffOptions]

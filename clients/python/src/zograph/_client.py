@@ -3,6 +3,7 @@
 import functools
 import os
 import ssl
+import sys
 from collections.abc import AsyncIterator, Callable, Coroutine, Iterator, Sequence
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
@@ -103,10 +104,15 @@ def _wrap_iterator(
     def iterate(self: "Client", /, *arguments: P.args, **options: P.kwargs) -> Iterator[T]:
         items: Any = method(self._operations, *arguments, **options)
         while True:
+            # A running event loop would register the generators, and close them at its shutdown.
+            hooks = sys.get_asyncgen_hooks()
+            sys.set_asyncgen_hooks(None, None)
             try:
                 item = run_coroutine(anext(items))
             except StopAsyncIteration:
                 return
+            finally:
+                sys.set_asyncgen_hooks(*hooks)
             yield item
 
     return iterate

@@ -1,17 +1,17 @@
 """One attempt of a call: a first copy, and more if that is slow or its server is frozen."""
 
 import contextlib
+import itertools
 import math
 import time
 from copy import copy as copy_object
-from typing import NamedTuple, Self, cast
+from typing import Any, NamedTuple, Self
 
 import msgspec
 
 from . import errors
 from ._servers import PROBE_INTERVAL_S, Server, ServerPool
-from ._transport import BodyReader, NotSentError, ReplyLostError, Response, Task, Transport
-from .models import ErrorInfo
+from ._transport import NotSentError, ReplyLostError, Response, Task, Transport
 
 _MAX_COPY_COUNT = 4
 _MAX_HEDGED_BYTES = 1 << 20
@@ -25,6 +25,22 @@ _HEDGED_ENDPOINTS = {"DELETE /v1/branches"} | {
 
 # These report the outcome of another request, which their own timeout would hide.
 _UNTIMED_PATHS = ("/v1/jobs/", "/v1/write-status")
+
+_ERROR_CODES_BY_STATUS = {
+    400: ("invalid_request",),
+    401: ("unauthenticated",),
+    403: ("forbidden",),
+    404: ("not_found",),
+    405: ("invalid_request",),
+    409: ("conflict", "constraint_violation", "write_id_fenced"),
+    410: ("version_expired",),
+    413: ("limit_exceeded",),
+    422: ("write_id_reused",),
+    429: ("throttled",),
+    500: ("damaged", "internal"),
+    503: ("store_denied", "unavailable", "write_in_progress"),
+    504: ("outcome_unknown",),
+}
 
 
 class Request(NamedTuple):
@@ -42,7 +58,9 @@ class Request(NamedTuple):
 class Attempts:
     """What the attempts of one call have shown so far."""
 
-    def __init__(self) -> None:
+    def __init__(self, is_repeatable: bool = True) -> None:
+        # Whether the request has at most one effect, however many copies of it arrive.
+        self.is_repeatable = is_repeatable
         # Whether a copy without a successful reply may have taken effect, or still may.
         self.is_uncertain = False
         self.retry_after_s = 0.0
@@ -51,6 +69,8 @@ class Attempts:
 class _Failure(NamedTuple):
     error: errors.ZographError
     retry_after_s: float = 0
+    # Whether the copy may have taken effect, or still may.
+    is_uncertain: bool = False
 
 
 class _Copy(NamedTuple):
@@ -58,22 +78,37 @@ class _Copy(NamedTuple):
     start_time: float
 
 
+class _ErrorBody(msgspec.Struct):
+    code: str
+    message: str
+    details: dict[str, Any]
+
+
 class _ErrorResponse(msgspec.Struct):
-    error: ErrorInfo
+    error: _ErrorBody
 
 
 def _parse_failure(response: Response) -> _Failure:
-    try:
-        info = msgspec.json.decode(response.body, type=_ErrorResponse).error
-        error = errors.create_error(info.code, info.message, info.details)
-    except msgspec.DecodeError:
-        # The response is a proxy's own, and its 5xx does not say whether it delivered the request.
-        text = response.body[:200].decode(errors="replace")
-        code = "outcome_unknown" if response.status >= 500 else "invalid_request"
-        code = {408: "unavailable", 429: "throttled"}.get(response.status, code)
-        error = errors.create_error(code, f"the server answered {response.status}: {text!r}")
     retry_after = response.retry_after or ""
-    return _Failure(error, float(retry_after) if retry_after.isdecimal() else 0)
+    retry_after_s = float(retry_after) if retry_after.isdecimal() else 0
+    try:
+        body = msgspec.json.decode(response.body, type=_ErrorResponse).error
+    except (msgspec.DecodeError, UnicodeDecodeError):
+        body = None
+    if body and body.code in _ERROR_CODES_BY_STATUS.get(response.status, ()):
+        error = errors.create_error(body.code, body.message, body.details)
+        return _Failure(error, retry_after_s, body.code == "outcome_unknown")
+
+    # The response may be a proxy's own, which does not say whether it delivered the request.
+    code = "outcome_unknown" if response.status >= 500 else "invalid_request"
+    code = {408: "unavailable", 429: "throttled"}.get(response.status, code)
+    text = response.body[:200].decode(errors="replace")
+    error = errors.create_error(code, f"the server answered {response.status}: {text!r}")
+    if body and code == "invalid_request":
+        # The code may be that of a later release.
+        later_error = errors.create_error(body.code, body.message, body.details)
+        error = later_error if type(later_error) is errors.ZographError else error
+    return _Failure(error, retry_after_s, is_uncertain=True)
 
 
 class Dispatcher:
@@ -120,20 +155,7 @@ class Dispatcher:
         server.response_time = time.monotonic()
         return response
 
-    async def send_copy(self, server: Server, request: Request) -> bytes | _Failure:
-        outcome = await self._fetch_response(server, request)
-        return outcome if isinstance(outcome, _Failure) else outcome.body
-
-    async def open_stream(self, request: Request, attempts: Attempts) -> BodyReader:
-        """Sends one copy, since a second would run the whole query too."""
-        request = request._replace(is_streamed=True)
-        outcome = await self._fetch_response(self.pool.choose_server(()), request)
-        if isinstance(outcome, _Failure):
-            attempts.retry_after_s = outcome.retry_after_s
-            raise outcome.error
-        return cast(BodyReader, outcome.reader)
-
-    async def _fetch_response(self, server: Server, request: Request) -> Response | _Failure:
+    async def send_copy(self, server: Server, request: Request) -> Response | _Failure:
         self.pool.add_pending(server, 1)
         try:
             response = await self._exchange(server, request)
@@ -142,7 +164,7 @@ class Dispatcher:
         except ReplyLostError as error:
             self.pool.has_connected = True
             message = f"the reply of {server.origin} was lost: {error}"
-            return _Failure(errors.OutcomeUnknownError(message))
+            return _Failure(errors.OutcomeUnknownError(message), is_uncertain=True)
         finally:
             self.pool.add_pending(server, -1)
         self.pool.has_connected = True
@@ -178,31 +200,38 @@ class Race:
         path = "/".join(request.path.partition("?")[0].split("/")[:3])
         self._endpoint = f"{request.method} {path}"
         is_hedged = request.method == "GET" or self._endpoint in _HEDGED_ENDPOINTS
+        # A second copy of a stream would run the whole query too.
+        is_hedged &= not request.is_streamed
         self._hedge_delay_s = math.inf
         if is_hedged and not request.wait_s and len(request.body or b"") <= _MAX_HEDGED_BYTES:
             self._hedge_delay_s = self._pool.get_hedge_delay_s(self._endpoint)
         self._copies: list[_Copy] = []
-        self._pending: dict[Task[bytes | _Failure], _Copy] = {}
+        self._pending: dict[Task[Response | _Failure], _Copy] = {}
         self._failure: _Failure | None = None
         self._token_count = 0
-        self._deadline = time.monotonic() + dispatcher.request_timeout_s + request.wait_s
+        self._deadline = math.inf
+        # Whoever takes 0 from this counter decides which streamed response is read.
+        self._stream_claims = itertools.count()
+        # The server whose copy has succeeded.
+        self.winner: Server
 
-    async def run_copies(self) -> bytes:
-        """Returns the body of a success. An error is final only if `is_uncertain` stays false."""
-        self._start_copy(self._pool.choose_server(()))
+    async def run_copies(self) -> Response:
+        """Returns a success. An error is final only if `is_uncertain` stays false."""
+        self._start_copy(await self._choose_first_server())
+        timeout_s = self._dispatcher.request_timeout_s
+        self._deadline = time.monotonic() + timeout_s + self._request.wait_s
         try:
             wait_s = min(self._hedge_delay_s, PROBE_INTERVAL_S)
             while self._pending and (now := time.monotonic()) < self._deadline:
                 wait_s = min(wait_s, self._deadline - now)
                 for task in await self._dispatcher.transport.wait_for_any(self._pending, wait_s):
-                    if (
-                        body := self._finish_copy(self._pending.pop(task), task.result())
-                    ) is not None:
-                        return body
+                    if response := self._finish_copy(self._pending.pop(task), task.result()):
+                        return response
                 if self._pending and not self._check_copies(time.monotonic()):
                     break
                 wait_s = _CHECK_INTERVAL_S
         finally:
+            next(self._stream_claims)
             for task in self._pending:
                 task.cancel()
                 self._attempts.is_uncertain = True
@@ -210,19 +239,36 @@ class Race:
             for copy in self._pending.values():
                 copy.server.failure_time = time.monotonic()
             self._pool.has_connected = True
-            origin, timeout_s = self._copies[0].server.origin, self._dispatcher.request_timeout_s
+            origin = self._copies[0].server.origin
             raise errors.OutcomeUnknownError(f"{origin} did not answer within {timeout_s} s")
         self._attempts.retry_after_s = self._failure.retry_after_s
         raise self._failure.error
 
+    async def _choose_first_server(self) -> Server:
+        """A request that gets no second copy goes to a server that has just answered."""
+        if not self._attempts.is_repeatable and len(self._pool.servers) > 1:
+            probe = Race(self._dispatcher, Request("GET", "/readyz"), Attempts())
+            with contextlib.suppress(errors.ZographError):
+                await probe.run_copies()
+                return probe.winner
+        return self._pool.choose_server(())
+
+    async def _send_copy(self, server: Server) -> Response | _Failure:
+        outcome = await self._dispatcher.send_copy(server, self._request)
+        if isinstance(outcome, Response) and outcome.reader and next(self._stream_claims):
+            outcome.reader.close()
+            return _Failure(errors.UnavailableError(f"{server.origin} answered too late"))
+        return outcome
+
     def _start_copy(self, server: Server) -> None:
         self._copies.append(_Copy(server, time.monotonic()))
-        send_copy = self._dispatcher.send_copy(server, self._request)
-        self._pending[self._dispatcher.transport.start_task(send_copy)] = self._copies[-1]
+        task = self._dispatcher.transport.start_task(self._send_copy(server))
+        self._pending[task] = self._copies[-1]
 
-    def _finish_copy(self, copy: _Copy, outcome: bytes | _Failure) -> bytes | None:
+    def _finish_copy(self, copy: _Copy, outcome: Response | _Failure) -> Response | None:
         now = time.monotonic()
-        if isinstance(outcome, bytes):
+        if isinstance(outcome, Response):
+            self.winner = copy.server
             # A fast copy shows that the delay was not overload, which the budget guards against.
             latency_s = now - copy.start_time
             refunded_tokens = self._token_count if latency_s < self._hedge_delay_s else 0
@@ -230,7 +276,9 @@ class Race:
             for other in self._pending.values():
                 self._dispatcher.start_probe(other.server)
             return outcome
-        if outcome.error.code in ("outcome_unknown", "write_in_progress"):
+        # The caller follows the job of the error that it gets, but several copies may name several.
+        has_job = outcome.error.code == "write_in_progress"
+        if outcome.is_uncertain or (has_job and len(self._copies) > 1):
             self._attempts.is_uncertain = True
         if self._failure is None or self._failure.error.is_transient:
             self._failure = outcome
@@ -244,6 +292,8 @@ class Race:
 
     def _check_copies(self, now: float) -> bool:
         """Sends the probes and the copy that are due. Returns whether to keep waiting."""
+        if not self._attempts.is_repeatable:
+            return True
         for server, start_time in self._pending.values():
             if now - max(start_time, server.response_time) >= PROBE_INTERVAL_S:
                 self._dispatcher.start_probe(server)

@@ -6,10 +6,12 @@ from typing import TYPE_CHECKING, Any, Unpack
 
 from msgspec import Struct
 
-from ._json import has_ambiguous_value
+from ._json import add_value_types
 from ._operations import Operations
 from ._queries import fetch_table
+from ._session import build_request
 from ._streams import ArrowDecoder, ResultStream
+from ._writes import Write
 from .models import CommitInfo, ReadResult, Receipt, Row, TableInfo, WriteStatus
 from .mutations import Mutation, Record
 from .options import BranchOptions, SnapshotOptions, VersionOptions, WriteOptions
@@ -24,6 +26,10 @@ _ROW_PAGE_LENGTH = 10_000
 class _LogPage(Struct):
     commits: list[CommitInfo]
     next_cursor: str | None
+
+
+class _TableList(Struct):
+    tables: list[TableInfo]
 
 
 class _Version(Struct):
@@ -46,10 +52,9 @@ class GraphOperations(Operations):
             expected_version=expected_version,
             preconditions=list(preconditions),
         )
-        items = fields["preconditions"] + fields["mutations"]
-        if has_ambiguous_value(items):
-            await self._check_types(fields, lambda checker: checker.check_commit(items))
-        return await self._session.send_write("POST", "/v1/commit", fields, Receipt)
+        typed = {name: add_value_types(fields[name]) for name in ("preconditions", "mutations")}
+        write = Write(self._session, fields, Receipt)
+        return await write.send_fields("POST", "/v1/commit", fields, typed)
 
     async def get_write_status(
         self, write_id: str, *, cancel: bool = False, **options: Unpack[BranchOptions]
@@ -59,6 +64,9 @@ class GraphOperations(Operations):
         Waits for a job that holds the ID, or aborts the job if `cancel` is true.
         """
         fields = self._build_fields(options, write_id=write_id, cancel=cancel)
+        if cancel:
+            request = build_request("POST", "/v1/write-status", fields)
+            return await self._session.send_control(request, WriteStatus, is_repeatable=True)
         return await self._session.fetch_json("POST", "/v1/write-status", fields, WriteStatus)
 
     async def get_write(self, write_id: str, **options: Unpack[BranchOptions]) -> Receipt | None:
@@ -142,7 +150,8 @@ class GraphOperations(Operations):
 
     async def list_tables(self, **options: Unpack[VersionOptions]) -> list[TableInfo]:
         """Returns the tables in name order."""
-        return await self._fetch_tables(self._build_fields(options))
+        fields = self._build_fields(options)
+        return (await self._session.fetch_json("GET", "/v1/tables", fields, _TableList)).tables
 
     async def iterate_log(
         self, *, ancestors: bool = False, page_length: int = 100, **options: Unpack[BranchOptions]

@@ -1,10 +1,11 @@
 """The JSON form of Python values."""
 
 import datetime
+import functools
 import json
 import math
 import re
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
 import msgspec
@@ -13,6 +14,10 @@ NON_FINITE_FLOATS = {"NaN": math.nan, "Infinity": math.inf, "-Infinity": -math.i
 
 # A MessagePack float whose exponent bits are all set. Other bytes can match too, which is harmless.
 _NON_FINITE_PATTERN = re.compile(rb"\xcb[\x7f\xff][\xf0-\xff]")
+_TIMESTAMP_PATTERN = re.compile(rb"T\d\d:\d\d:\d\d")
+# A quote within a JSON string is escaped, and a row starts its line.
+_TYPED_VALUE_PATTERN = re.compile(rb'(?<=[:,\[])\{"\$(?:bytes|float64)":("[^"]*")\}')
+_MINUTE = datetime.timedelta(minutes=1)
 BINARY_TYPES = (bytes, bytearray, memoryview)
 
 
@@ -20,6 +25,8 @@ def convert_value(value: Any) -> Any:
     """Converts a value that msgspec does not support, such as those of NumPy and pandas."""
     # `pandas.NaT` is a date that differs from itself, and whose ISO form is the text "NaT".
     if isinstance(value, datetime.date) and value == value:
+        if isinstance(value, datetime.datetime) and _has_offset_seconds(value):
+            value = value.astimezone(datetime.UTC)
         return value.isoformat()
     if isinstance(value, Mapping):
         return dict(value)
@@ -41,50 +48,58 @@ def may_have_non_finite(value: Any) -> bool:
         return True
 
 
-def convert_to_builtins(value: Any) -> Any:
-    """Returns `value` as the types of JSON, except that binary values stay binary."""
-    return msgspec.to_builtins(value, enc_hook=convert_value, builtin_types=BINARY_TYPES)
+def _tag_values(value: Any) -> Any:
+    if isinstance(value, dict):
+        return {key: _tag_values(item) for key, item in value.items()}
+    if isinstance(value, list | tuple):
+        return [_tag_values(item) for item in value]
+    if isinstance(value, BINARY_TYPES):
+        return {"$bytes": value}
+    return {"$float64": value} if isinstance(value, float) and not math.isfinite(value) else value
 
 
-def may_have_ambiguous_value(value: Any) -> bool:
-    """A fast test that is true whenever `iterate_ambiguous_values` would yield a value."""
-    if may_have_non_finite(value):
-        return True
+def add_value_types(value: Any) -> Any:
+    """Gives binary values and non-finite floats the typed form, which no `string` column accepts.
+
+    Returns `value` itself if two tests in C show that it has neither.
+    """
+    convert = functools.partial(msgspec.to_builtins, value, enc_hook=convert_value)
     # Without `builtin_types`, a binary value becomes Base64 text.
-    return bool(convert_to_builtins(value) != msgspec.to_builtins(value, enc_hook=convert_value))
+    if not may_have_non_finite(value) and convert(builtin_types=BINARY_TYPES) == convert():
+        return value
+    return _tag_values(convert(builtin_types=(*BINARY_TYPES, datetime.datetime)))
 
 
-def iterate_ambiguous_values(value: Any) -> Iterator[Any]:
-    """Yields the binary values and non-finite floats in a result of `convert_to_builtins`."""
-    if isinstance(value, dict | list | tuple):
-        for item in value.values() if isinstance(value, dict) else value:
-            yield from iterate_ambiguous_values(item)
-    elif isinstance(value, BINARY_TYPES) or (type(value) is float and not math.isfinite(value)):
-        yield value
+def remove_value_types(json_line: bytes) -> bytes:
+    """Returns a row of JSON Lines as it would be without `add_value_types`."""
+    return _TYPED_VALUE_PATTERN.sub(rb"\1", json_line)
 
 
-def has_ambiguous_value(value: Any) -> bool:
-    """Returns whether `value` contains a binary value or a non-finite float."""
-    if not may_have_ambiguous_value(value):
-        return False
-    return next(iterate_ambiguous_values(convert_to_builtins(value)), None) is not None
+def _has_offset_seconds(value: datetime.datetime) -> bool:
+    offset = value.utcoffset()
+    return bool(offset and offset % _MINUTE)
 
 
-def _replace_non_finite(value: Any) -> Any:
+def _replace_inexact(value: Any) -> Any:
     if isinstance(value, float):
         return value if math.isfinite(value) else json.dumps(value)
     if isinstance(value, dict):
-        return {key: _replace_non_finite(item) for key, item in value.items()}
+        return {key: _replace_inexact(item) for key, item in value.items()}
     if isinstance(value, list | tuple):
-        return [_replace_non_finite(item) for item in value]
+        return [_replace_inexact(item) for item in value]
+    if isinstance(value, datetime.datetime) and _has_offset_seconds(value):
+        return value.astimezone(datetime.UTC)
     return value
 
 
 def _encode_exactly(value: Any, encode: Callable[[Any], bytes]) -> bytes:
-    """msgspec writes a non-finite float as null, and the server expects a string."""
+    """msgspec writes a non-finite float as null, and rounds a UTC offset to minutes."""
     encoded = encode(value)
-    if b"null" in encoded and may_have_non_finite(value):
-        return encode(_replace_non_finite(msgspec.to_builtins(value, enc_hook=convert_value)))
+    if (b"null" in encoded and may_have_non_finite(value)) or _TIMESTAMP_PATTERN.search(encoded):
+        value = msgspec.to_builtins(
+            value, enc_hook=convert_value, builtin_types=[datetime.datetime]
+        )
+        return encode(_replace_inexact(value))
     return encoded
 
 

@@ -3,20 +3,22 @@
 import base64
 import contextlib
 import itertools
+import math
 import os
 import tempfile
+import time
 from collections.abc import Iterable, Mapping
 from functools import partial
-from typing import IO, Any, Protocol, Unpack, cast
+from typing import IO, Any, NamedTuple, Protocol, Unpack, cast
 
 import msgspec
 
 from . import errors
-from ._column_types import AmbiguousValues
 from ._dispatch import Attempts, Request
-from ._jobs import JobOperations, check_job
-from ._json import encode_json_lines
-from ._session import build_request, generate_write_id
+from ._json import add_value_types, encode_json_lines, remove_value_types
+from ._operations import Operations
+from ._session import build_request
+from ._writes import Write
 from .models import LoadResult
 from .mutations import Record
 from .options import FileOptions, GuardedWriteOptions, LoadOptions
@@ -25,7 +27,9 @@ from .options import FileOptions, GuardedWriteOptions, LoadOptions
 _PART_BYTES = 4 << 20
 # A SCIP index up to this size travels in its request, and the server commits it without a job.
 _MAX_INLINE_BYTES = 2 << 20
-_UPLOAD_CONCURRENCY = 8
+_MAX_UPLOAD_CONCURRENCY = 8
+# Concurrent parts share the link, and the server allows each of them 24.5 s.
+_TARGET_UPLOAD_DURATION_S = 10.0
 _ROW_BATCH_LENGTH = 256
 
 
@@ -43,38 +47,52 @@ class _UploadedPart(msgspec.Struct):
     part_id: str
 
 
-def _open_source(
-    source: Source, stack: contextlib.ExitStack, ambiguous: AmbiguousValues
-) -> tuple[IO[bytes], str, FileOptions]:
-    """Returns a file with the content of `source`, a name for errors, and the options it needs.
-
-    Adds the values of dictionaries that need a check of their column's type to `ambiguous`.
-    """
-    if isinstance(source, str | os.PathLike):
-        return stack.enter_context(open(source, "rb")), os.fspath(source), {}
-    if hasattr(source, "read") and not hasattr(source, "__arrow_c_stream__"):
-        return cast(IO[bytes], source), str(getattr(source, "name", "file")), {}
-    file = stack.enter_context(tempfile.TemporaryFile())  # noqa: SIM115
+class _OpenSource(NamedTuple):
+    file: IO[bytes]
+    # For error messages.
+    name: str
     options: FileOptions
+    has_typed_values: bool = False
+
+
+def _open_source(source: Source, stack: contextlib.ExitStack, options: FileOptions) -> _OpenSource:
+    if isinstance(source, str | os.PathLike):
+        return _OpenSource(stack.enter_context(open(source, "rb")), os.fspath(source), options)
+    if hasattr(source, "read") and not hasattr(source, "__arrow_c_stream__"):
+        return _OpenSource(cast(IO[bytes], source), str(getattr(source, "name", "file")), options)
+    file = stack.enter_context(tempfile.TemporaryFile())  # noqa: SIM115
+    # The options of text files do not apply to a file that is written here.
+    shared_names = ("ignore_unknown_columns", "assume_utc")
+    options = cast(FileOptions, {k: v for k, v in options.items() if k in shared_names})
+    has_typed_values = False
     if hasattr(source, "__arrow_c_stream__"):
         from . import _arrow
 
-        _arrow.write_parquet(source, file)
-        options = {"format": "parquet"}
+        _arrow.write_parquet(source, file, options.get("assume_utc", False))
+        options["format"] = "parquet"
     else:
         # A generator may yield one dictionary again and again, so each row is copied.
         rows = ({**row} for row in cast(Iterable[Record], source))
         while batch := list(itertools.islice(rows, _ROW_BATCH_LENGTH)):
-            file.write(encode_json_lines(batch))
-            ambiguous.add_rows(batch)
-        options = {"format": "jsonl"}
+            typed_batch = add_value_types(batch)
+            has_typed_values |= typed_batch is not batch
+            file.write(encode_json_lines(typed_batch))
+        options["format"] = "jsonl"
     file.seek(0)
-    return file, type(source).__name__, options
+    return _OpenSource(file, type(source).__name__, options, has_typed_values)
 
 
-def _read_parts(file: IO[bytes]) -> list[bytes]:
+def _copy_without_types(file: IO[bytes], stack: contextlib.ExitStack) -> IO[bytes]:
+    copy = stack.enter_context(tempfile.TemporaryFile())  # noqa: SIM115
+    file.seek(0)
+    copy.writelines(map(remove_value_types, file))
+    copy.seek(0)
+    return copy
+
+
+def _read_parts(file: IO[bytes], part_count: int) -> list[bytes]:
     parts: list[bytes] = []
-    while len(parts) < _UPLOAD_CONCURRENCY and (part := file.read(_PART_BYTES)):
+    while len(parts) < part_count and (part := file.read(_PART_BYTES)):
         if not isinstance(part, bytes):
             raise TypeError("a file to load must be open in binary mode")
         # A pipe may return less than was asked for.
@@ -84,7 +102,7 @@ def _read_parts(file: IO[bytes]) -> list[bytes]:
     return parts
 
 
-class LoadOperations(JobOperations):
+class LoadOperations(Operations):
     async def load(
         self,
         sources: Mapping[str, Source] | Iterable[tuple[str, Source]],
@@ -124,23 +142,17 @@ class LoadOperations(JobOperations):
         file_options: FileOptions,
         fields: dict[str, Any],
     ) -> LoadResult:
-        branch, is_id_generated = fields["branch"], fields.get("write_id") is None
-        write_id = generate_write_id() if is_id_generated else fields["write_id"]
-        identity = {"branch": branch, "write_id": write_id}
-        deletion = build_request("DELETE", "/v1/uploads", identity)
-        # An upload has the same query string, because its body is the part.
-        upload_path = deletion.path
+        write = Write(self._session, fields, LoadResult)
+        deletion = build_request("DELETE", "/v1/uploads", write.identity)
         try:
-            inputs = [
-                await self._upload_source(upload_path, fields, table, source, file_options)
-                for table, source in sources
-            ]
-            request = build_request("POST", "/v1/loads", {**fields, **identity, "inputs": inputs})
-            run_attempt = partial(self._run_load_job, request)
-            result = await self._session.run_write(run_attempt, branch, write_id, LoadResult)
+            forms = [await self._upload_source(write, *pair, file_options) for pair in sources]
+            inputs = [typed_input for typed_input, _ in forms]
+            typed = {name: add_value_types(fields.get(name)) for name in ("preconditions", "scip")}
+            fields["inputs"], typed["inputs"] = [plain_input for _, plain_input in forms], inputs
+            result = await write.send_fields("POST", "/v1/loads", fields, typed)
         except Exception as error:
             # Another process may be loading the same parts under the caller's write ID.
-            if is_id_generated and not isinstance(error, errors.OutcomeUnknownError):
+            if write.is_id_generated and not isinstance(error, errors.OutcomeUnknownError):
                 await self._delete_parts(deletion)
             raise
         if result.replayed and any("part_ids" in given for given in inputs):
@@ -153,52 +165,37 @@ class LoadOperations(JobOperations):
             await self._session.send_once(deletion, bytes, Attempts())
 
     async def _upload_source(
-        self,
-        path: str,
-        fields: Mapping[str, Any],
-        table: str | None,
-        source: Source,
-        file_options: FileOptions,
-    ) -> dict[str, Any]:
-        session, transport = self._session, self._session.transport
-        part_ids: list[str] = []
-        ambiguous = AmbiguousValues()
+        self, write: Write[LoadResult], table: str | None, source: Source, options: FileOptions
+    ) -> tuple[dict[str, Any], dict[str, Any]]:
+        """Returns the input, and its plain form if a replay may need that, or else the same."""
+        run_blocking = self._session.transport.run_blocking
         with contextlib.ExitStack() as stack:
-            open_source = partial(_open_source, source, stack, ambiguous)
-            file, name, options = await transport.run_blocking(open_source)
-            if table is not None and ambiguous.values:
-                await self._check_types(
-                    fields, lambda checker: checker.check_input(table, ambiguous)
-                )
-            while parts := await transport.run_blocking(lambda: _read_parts(file)):
-                if table is None and not part_ids and len(parts[0]) <= _MAX_INLINE_BYTES:
-                    return {"name": name, "content": base64.b64encode(parts[0]).decode()}
-                requests = [
-                    Request("POST", path, part, "application/octet-stream") for part in parts
-                ]
-                uploads = [session.send_idempotent(request, _UploadedPart) for request in requests]
-                part_ids += [part.part_id for part in await transport.run_concurrently(uploads)]
-        if options:
-            # The options of text files do not apply to a file that was written here.
-            shared_names = ("ignore_unknown_columns", "assume_utc")
-            options |= cast(
-                FileOptions, {k: v for k, v in file_options.items() if k in shared_names}
-            )
-        return {
-            "table": table,
-            "name": name,
-            "part_ids": part_ids,
-            "options": options or file_options,
-        }
+            opened = await run_blocking(partial(_open_source, source, stack, options))
+            fields = {"table": table, "name": opened.name, "options": opened.options}
+            typed_input = fields | await self._upload_file(write, opened.file, table is None)
+            may_replay = opened.has_typed_values and not write.is_id_generated
+            if not may_replay or await self._fetch_receipt(write.identity) is None:
+                return typed_input, typed_input
+            plain_file = await run_blocking(partial(_copy_without_types, opened.file, stack))
+            return typed_input, fields | await self._upload_file(write, plain_file, False)
 
-    async def _run_load_job(self, request: Request, attempts: Attempts) -> LoadResult:
-        """Starts a job, unless the write is committed, and waits for its end."""
-        reply = await self._session.send_once(request, dict[str, Any], attempts)
-        if "job_id" not in reply:
-            return msgspec.convert(reply, LoadResult)
-        was_uncertain, attempts.is_uncertain = attempts.is_uncertain, True
-        job = await self._poll_job(reply["job_id"])
-        # A job that has failed can never publish.
-        attempts.is_uncertain = was_uncertain
-        result = {**check_job(job).result, "version": job.version, "write_id": job.write_id}
-        return msgspec.convert({**result, "replayed": False}, LoadResult)
+    async def _upload_file(
+        self, write: Write[LoadResult], file: IO[bytes], may_inline: bool
+    ) -> dict[str, Any]:
+        """Returns the field of an input that stands for the content of `file`."""
+        session, transport = self._session, self._session.transport
+        # The identity is in the query string, because the body is the part.
+        path = build_request("GET", "/v1/uploads", write.identity).path
+        target_duration_s = min(_TARGET_UPLOAD_DURATION_S, session.request_timeout_s / 3)
+        part_ids: list[str] = []
+        part_count = 1
+        while parts := await transport.run_blocking(partial(_read_parts, file, part_count)):
+            if may_inline and not part_ids and len(parts[0]) <= _MAX_INLINE_BYTES:
+                return {"content": base64.b64encode(parts[0]).decode()}
+            requests = [Request("POST", path, part, "application/octet-stream") for part in parts]
+            uploads = [session.send_idempotent(request, _UploadedPart) for request in requests]
+            start_time = time.monotonic()
+            part_ids += [part.part_id for part in await transport.run_concurrently(uploads)]
+            parts_per_s = len(parts) / max(time.monotonic() - start_time, 1e-3)
+            part_count = min(math.ceil(parts_per_s * target_duration_s), _MAX_UPLOAD_CONCURRENCY)
+        return {"part_ids": part_ids}

@@ -1,20 +1,13 @@
 """Queries, with results of any size."""
 
-import functools
 from collections.abc import AsyncIterator, Mapping
 from typing import TYPE_CHECKING, Any, Unpack
 
-import msgspec
-
 from . import errors
 from ._annotations import annotate_parameters, decode_annotated
-from ._dispatch import Attempts
-from ._jobs import JobOperations, check_job
-from ._json import encode_json
-from ._session import Session, build_request, generate_write_id
+from ._operations import Operations
+from ._session import Session
 from ._streams import ArrowDecoder, JsonLinesDecoder, ResultStream
-from ._threads import run_coroutine
-from ._transport import BlockingTransport
 from .models import QueryResult
 from .mutations import Record
 from .options import SnapshotOptions, WriteOptions
@@ -52,14 +45,10 @@ async def _iterate_row_batches(
         yield _decode_rows(batch.rows, batch.column_types)
 
 
-async def _fetch_rows(session: Session, fields: Mapping[str, Any]) -> list[list[Any]]:
-    return [row async for rows in _iterate_row_batches(session, fields) for row in rows]
-
-
 def _create_arrow_stream(
     session: Session, fields: Mapping[str, Any]
 ) -> "ResultStream[pa.RecordBatch]":
-    fields = {**fields, "format": "arrow", "typed_results": bool(fields["typed_results"])}
+    fields = {**fields, "format": "arrow"}
     return ResultStream(session, "POST", _STREAM_PATH, fields, ArrowDecoder())
 
 
@@ -70,45 +59,7 @@ async def fetch_table(stream: "ResultStream[pa.RecordBatch]") -> "pa.Table":
     return _arrow.assemble_table(stream.header, batches)
 
 
-class _StreamedResult(QueryResult, frozen=True, dict=True):
-    """A large result of the blocking client, which is fetched in the form in which it is used."""
-
-    @functools.cached_property  # type: ignore[misc]
-    def rows(self) -> list[list[Any]]:
-        return run_coroutine(_fetch_rows(*self.__dict__["source"]))
-
-    def _fetch_table(self) -> "pa.Table":
-        return run_coroutine(fetch_table(_create_arrow_stream(*self.__dict__["source"])))
-
-    def to_arrow(self) -> "pa.Table":
-        from . import _arrow
-
-        return _arrow.reject_mixed_columns(self._fetch_table())
-
-    def to_pandas(self) -> "pd.DataFrame":
-        from . import _arrow
-
-        return _arrow.build_result_frame(self._fetch_table())
-
-    def _load_result(self) -> QueryResult:
-        return QueryResult(self.version, self.columns, self.rows)
-
-    def __eq__(self, other: object) -> bool:
-        return self._load_result() == (
-            other._load_result() if isinstance(other, _StreamedResult) else other
-        )
-
-    def __reduce__(self) -> Any:
-        return self._load_result().__reduce__()
-
-    def __copy__(self) -> Any:
-        return self._load_result()
-
-    def __repr__(self) -> str:
-        return f"QueryResult(version={self.version}, columns={self.columns}, rows=...)"
-
-
-class QueryOperations(JobOperations):
+class QueryOperations(Operations):
     async def query(
         self,
         query: str,
@@ -120,8 +71,7 @@ class QueryOperations(JobOperations):
         """Runs a query that only reads. `$name` in `query` refers to `parameters["name"]`.
 
         With `typed_results`, the rows hold `bytes`, dates, datetimes and non-finite floats instead
-        of their JSON strings. The blocking client fetches a result above 32 MiB, at its version,
-        when `rows`, `to_arrow` or `to_pandas` is used, so these can raise its errors.
+        of their JSON strings. For a large result, `query_arrow` and `query_pandas` are faster.
         """
         fields = self._build_fields(options, **_build_statement(query, parameters, typed_results))
         try:
@@ -135,14 +85,12 @@ class QueryOperations(JobOperations):
         else:
             _decode_rows(result.rows, result.column_types)
             return result
-        # The caller may change its parameters before the rows are fetched.
         fields |= {"version": version, "tag": None, "time": None}
-        fields["parameters"] = msgspec.Raw(encode_json(parameters or {}))
-        if not isinstance(self._session.transport, BlockingTransport):
-            return QueryResult(version, columns, await _fetch_rows(self._session, fields))
-        result = _StreamedResult(version, columns, [])
-        result.__dict__["source"] = self._session, fields
-        return result
+        batches = _iterate_row_batches(self._session, fields)
+        rows = [row async for batch in batches for row in batch]
+        # The annotations of each batch have been applied to its rows.
+        column_types = [None] * len(columns) if typed_results else None
+        return QueryResult(version, columns, rows, column_types=column_types)
 
     async def iterate_query(
         self,
@@ -200,19 +148,6 @@ class QueryOperations(JobOperations):
         statement = _build_statement(query, parameters, typed_results)
         fields = self._build_fields(options, **statement, expected_version=expected_version)
         fields["as_job"] = as_job or None
-        if fields.get("write_id") is None:
-            fields["write_id"] = generate_write_id()
-        request = build_request("POST", "/v1/query", fields)
-
-        async def run_attempt(attempts: Attempts) -> QueryResult:
-            try:
-                return await self._session.send_once(request, QueryResult, attempts)
-            except errors.WriteInProgressError as error:
-                # Otherwise each resend after the job's failure would start another job.
-                check_job(await self._poll_job(error.details["job_id"]))
-            return await self._session.send_once(request, QueryResult, attempts)
-
-        branch, write_id = fields["branch"], fields["write_id"]
-        result = await self._session.run_write(run_attempt, branch, write_id, QueryResult)
+        result = await self._send_write("POST", "/v1/query", fields, QueryResult)
         _decode_rows(result.rows, result.column_types)
         return result

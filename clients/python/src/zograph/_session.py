@@ -1,10 +1,10 @@
-"""Requests, retries, and the resolution of writes whose reply was lost."""
+"""Requests and their retries."""
 
 import math
 import secrets
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
-from typing import Any, Protocol, TypeVar
+from typing import Any, Protocol, TypeVar, cast
 from urllib.parse import quote, urlencode
 
 import msgspec
@@ -14,7 +14,7 @@ from ._dispatch import Attempts, Dispatcher, Race, Request
 from ._json import encode_json
 from ._servers import RANDOM
 from ._transport import BodyReader
-from .models import WriteStatus
+from ._watched_reader import WatchedReader
 
 T = TypeVar("T")
 
@@ -48,6 +48,17 @@ def generate_write_id() -> str:
     return secrets.token_hex(16)
 
 
+def _create_reply_error(cause: msgspec.DecodeError) -> errors.OutcomeUnknownError:
+    return errors.OutcomeUnknownError(f"the reply is not the expected JSON: {cause}")
+
+
+def convert_reply(reply: Any, response_type: type[T]) -> T:
+    try:
+        return msgspec.convert(reply, response_type)
+    except msgspec.ValidationError as error:
+        raise _create_reply_error(error) from None
+
+
 class Session:
     """Repeats the attempts of calls, and decides what their failures mean."""
 
@@ -55,6 +66,7 @@ class Session:
         if math.isnan(retry_timeout_s) or retry_timeout_s < 0:
             raise ValueError(f"retry_timeout_s is {retry_timeout_s}; it must not be negative")
         self.transport = dispatcher.transport
+        self.request_timeout_s = dispatcher.request_timeout_s
         self._dispatcher = dispatcher
         self._retry_timeout_s = retry_timeout_s
 
@@ -63,18 +75,21 @@ class Session:
 
     async def send_once(self, request: Request, response_type: type[T], attempts: Attempts) -> T:
         """Makes one attempt. After a transient error, the next one goes to another server."""
-        body = await Race(self._dispatcher, request, attempts).run_copies()
+        body = (await Race(self._dispatcher, request, attempts).run_copies()).body
         if response_type is bytes:
             return body  # type: ignore[return-value]
         try:
             return msgspec.json.decode(body, type=response_type)
         except msgspec.DecodeError as error:
-            message = f"the reply is not the expected JSON: {error}"
-            raise errors.OutcomeUnknownError(message) from None
+            raise _create_reply_error(error) from None
 
     async def open_stream(self, request: Request, attempts: Attempts) -> BodyReader:
         """Makes one attempt, and returns the unread body of its success."""
-        return await self._dispatcher.open_stream(request, attempts)
+        race = Race(self._dispatcher, request._replace(is_read=True, is_streamed=True), attempts)
+        reader = cast(BodyReader, (await race.run_copies()).reader)
+        if len(self._dispatcher.pool.servers) == 1 or not self.has_retries():
+            return reader
+        return WatchedReader(self._dispatcher, race.winner, reader)
 
     def has_retries(self) -> bool:
         return self._retry_timeout_s > 0
@@ -88,7 +103,7 @@ class Session:
             try:
                 return await run_attempt(attempts)
             except errors.ZographError as error:
-                if isinstance(error, errors.OutcomeUnknownError | errors.WriteInProgressError):
+                if isinstance(error, errors.OutcomeUnknownError):
                     attempts.is_uncertain = True
                 now = time.monotonic()
                 # Waiting for a running job is progress, and does not count toward the timeout.
@@ -106,112 +121,43 @@ class Session:
                     # Another server may have valid credentials, but waiting rarely corrects them.
                     delay_s, timeout_s = 0, timeout_s if is_first_round else 0
                 is_retried = error.is_transient and not error._is_timeout
+                is_retried &= attempts.is_repeatable or not attempts.is_uncertain
                 if not is_retried or now + delay_s >= first_failure_time + timeout_s:
                     raise
             await self.transport.sleep(delay_s)
 
-    async def send_idempotent(
-        self, request: Request, response_type: type[T], attempts: Attempts | None = None
-    ) -> T:
-        """Sends a request that has no effect, or the same effect however often it is sent."""
+    async def send_idempotent(self, request: Request, response_type: type[T]) -> T:
+        """Sends a request that changes no data, however often it is sent."""
         return await self.run_idempotent(
-            lambda attempts: self.send_once(request, response_type, attempts), attempts
+            lambda attempts: self.send_once(request, response_type, attempts)
         )
 
-    async def run_idempotent(
-        self, run_attempt: Callable[[Attempts], Awaitable[T]], attempts: Attempts | None = None
-    ) -> T:
+    async def run_idempotent(self, run_attempt: Callable[[Attempts], Awaitable[T]]) -> T:
         try:
-            return await self.run_with_retries(run_attempt, attempts or Attempts())
+            return await self.run_with_retries(run_attempt, Attempts())
         except errors.OutcomeUnknownError as error:
             if error._is_timeout:
-                raise
+                raise errors.LimitExceededError(error.message, error.details) from None
             raise errors.UnavailableError(error.message) from None
 
-    async def send_control(self, request: Request, response_type: type[T]) -> T:
-        """Sends a change that has no write status, so a failure after a lost reply is not final."""
-        attempts = Attempts()
+    async def send_control(
+        self, request: Request, response_type: type[T], *, is_repeatable: bool = False
+    ) -> T:
+        """Sends a change that has no write ID, so a failure after a lost reply is not final.
+
+        Unless `is_repeatable`, it is resent only while no copy can have an effect.
+        """
+        attempts = Attempts(is_repeatable)
         try:
-            return await self.send_idempotent(request, response_type, attempts)
+            return await self.run_with_retries(
+                lambda attempts: self.send_once(request, response_type, attempts), attempts
+            )
         except errors.ZographError as error:
             if not attempts.is_uncertain:
                 raise
             operation = f"{request.method} {request.path}"
             message = f"the outcome of {operation} is unknown; the last attempt failed: {error}"
             raise errors.OutcomeUnknownError(message) from error
-
-    async def send_deletion(self, request: Request) -> None:
-        """Like `send_control`, but `not_found` after a lost reply is a success."""
-        try:
-            await self.send_control(request, bytes)
-        except errors.OutcomeUnknownError as error:
-            if not isinstance(error.__cause__, errors.NotFoundError):
-                raise
-
-    async def send_write(
-        self,
-        method: str,
-        path: str,
-        fields: Mapping[str, Any],
-        response_type: type[T],
-    ) -> T:
-        """Sends a write that takes a version. Generates its `write_id` if `fields` has none."""
-        write_id = fields.get("write_id")
-        write_id = generate_write_id() if write_id is None else write_id
-        request = build_request(method, path, {**fields, "write_id": write_id})
-        return await self.run_write(
-            lambda attempts: self.send_once(request, response_type, attempts),
-            fields["branch"],
-            write_id,
-            response_type,
-        )
-
-    async def run_write(
-        self,
-        run_attempt: Callable[[Attempts], Awaitable[T]],
-        branch: str,
-        write_id: str,
-        response_type: type[T],
-    ) -> T:
-        """Returns the write's result, or raises an error that is final for all its attempts."""
-        attempts = Attempts()
-        try:
-            return await self.run_with_retries(run_attempt, attempts)
-        except errors.ZographError as error:
-            is_final = isinstance(error, errors.WriteIdReusedError | errors.WriteIdFencedError)
-            if is_final or not attempts.is_uncertain:
-                raise
-            last_error = error
-
-        # A refusal says nothing of an earlier attempt, which may still be in flight.
-        identity = {"branch": branch, "write_id": write_id}
-        try:
-            if last_error._is_timeout:
-                # Asking the status would fence the ID, and take as long as the write.
-                raise last_error
-            status_request = build_request("POST", "/v1/write-status", identity)
-            version = (await self.send_idempotent(status_request, WriteStatus)).version
-        except errors.ZographError as error:
-            message = f"the outcome of write {write_id!r} on branch {branch!r} is unknown: {error}"
-            raise errors.OutcomeUnknownError(message, identity) from last_error
-        if version is None:
-            if last_error.is_transient and not isinstance(last_error, errors.StoreDeniedError):
-                message = f"write {write_id!r} is not committed, and its ID is fenced: {last_error}"
-                raise errors.UnavailableError(message, identity) from last_error
-            raise last_error
-
-        # The replay has the whole result, and shows whether the ID belongs to another payload.
-        try:
-            return await self.run_with_retries(run_attempt, attempts)
-        except errors.WriteIdReusedError:
-            raise
-        except errors.ZographError as error:
-            receipt = {"version": version, "write_id": write_id, "replayed": True}
-            try:
-                return msgspec.convert(receipt, response_type)
-            except msgspec.ValidationError:
-                message = f"write {write_id!r} is committed, but its result was lost: {error}"
-                raise errors.ResultLostError(message, {**identity, "version": version}) from error
 
     async def fetch_json(
         self, method: str, path: str, fields: Mapping[str, Any], response_type: type[T]

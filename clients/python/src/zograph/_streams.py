@@ -151,12 +151,14 @@ class ResultStream(Generic[T]):
             source.reader.close()
             raise
 
-    async def _open(self, request: Request, attempts: Attempts) -> tuple[_Input, _Batch[T] | None]:
+    async def _open(
+        self, request: Request, is_continued: bool, attempts: Attempts
+    ) -> tuple[_Input, _Batch[T] | None]:
         """An attempt includes the first batch, so that only progress renews the retry timeout."""
         source = _Input(await self._session.open_stream(request, attempts))
         with self._close_on_failure(source):
             header = await self._decoder.read_header(source)
-            if self.header not in (b"", header):
+            if is_continued and header != self.header:
                 raise errors.ConflictError("the result cannot continue: its types have changed")
             self.header = header
             return source, await self._decoder.read_batch(source, header)
@@ -165,7 +167,8 @@ class ResultStream(Generic[T]):
         cursor = None
         while True:
             request = build_request(self._method, self._path, {**self._fields, "cursor": cursor})
-            source, batch = await self._session.run_idempotent(partial(self._open, request))
+            open_stream = partial(self._open, request, cursor is not None)
+            source, batch = await self._session.run_idempotent(open_stream)
             try:
                 while batch is not None:
                     cursor = batch.cursor

@@ -8,9 +8,10 @@ without an event loop.
 import ssl
 import time
 from collections.abc import Callable, Collection, Coroutine, Sequence
-from typing import Any, NamedTuple, Protocol, TypeVar
+from typing import Any, NamedTuple, Protocol, TypeVar, cast
 
 import urllib3
+from urllib3.connection import HTTPConnection, HTTPSConnection
 
 from ._threads import DaemonThreads, wait_for_any
 
@@ -102,6 +103,23 @@ class _BlockingReader:
         self._response.release_conn()
 
 
+class _HttpConnection(HTTPConnection):
+    """Limits the time to connect. urllib3's connect timeout also applies to sending the body."""
+
+    def connect(self) -> None:
+        timeout_s = cast(float, self.timeout)
+        self.timeout = min(CONNECT_TIMEOUT_S, timeout_s)
+        try:
+            super().connect()
+        finally:
+            self.timeout = timeout_s
+        self.sock.settimeout(timeout_s)
+
+
+class _HttpsConnection(_HttpConnection, HTTPSConnection):
+    pass
+
+
 class BlockingTransport:
     """A thread-safe transport on urllib3."""
 
@@ -119,6 +137,7 @@ class BlockingTransport:
                 retries=False,
                 **tls_options,
             )
+            pool.ConnectionCls = _HttpsConnection if tls_options else _HttpConnection
             self._pools.setdefault(origin, pool)
         return self._pools[origin]
 
@@ -132,7 +151,7 @@ class BlockingTransport:
         timeout_s: float,
         is_streamed: bool = False,
     ) -> Response:
-        timeout = urllib3.Timeout(connect=min(CONNECT_TIMEOUT_S, timeout_s), read=timeout_s)
+        timeout = urllib3.Timeout(connect=timeout_s, read=timeout_s)
         try:
             response = self._get_pool(origin).urlopen(
                 method,

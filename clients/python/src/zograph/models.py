@@ -67,13 +67,13 @@ class QueryResult(Struct, frozen=True):
         """Returns a table whose types are inferred from the values."""
         from . import _arrow
 
-        return _arrow.build_inferred_table(self.columns, self.rows)
+        return _arrow.build_inferred_table(self.columns, self.rows, self.column_types is not None)
 
     def to_pandas(self) -> "pd.DataFrame":
         """Returns a DataFrame with nullable integers. Nested and mixed columns hold objects."""
         from . import _arrow
 
-        return _arrow.build_inferred_frame(self.columns, self.rows)
+        return _arrow.build_inferred_frame(self.columns, self.rows, self.column_types is not None)
 
 
 class ColumnInfo(Struct, frozen=True):

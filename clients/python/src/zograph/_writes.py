@@ -1,0 +1,174 @@
+"""The outcome of a write: its attempts, its job, and the status call after a lost reply."""
+
+import time
+from collections.abc import Mapping
+from typing import Any, Generic, TypeVar
+from urllib.parse import quote
+
+import msgspec
+
+from . import errors
+from ._dispatch import Attempts, Request
+from ._session import Session, build_request, convert_reply, generate_write_id
+from .models import JobInfo, WriteStatus
+
+T = TypeVar("T")
+
+_MIN_POLL_INTERVAL_S = 0.01
+_MAX_POLL_INTERVAL_S = 1.0
+
+
+def format_job_path(job_id: str) -> str:
+    return f"/v1/jobs/{quote(job_id, safe='')}"
+
+
+def check_job(job: JobInfo) -> JobInfo:
+    """Raises the error of a job that has failed."""
+    if job.error is not None:
+        raise errors.create_error(job.error.code, job.error.message, job.error.details)
+    return job
+
+
+async def poll_job(session: Session, job_id: str) -> JobInfo:
+    """Returns the job once it has ended."""
+    start_time, path = time.monotonic(), format_job_path(job_id)
+    while (job := await session.fetch_json("GET", path, {}, JobInfo)).state == "running":
+        # The wait after the job's end is at most a twentieth of its duration.
+        interval_s = max((time.monotonic() - start_time) / 20, _MIN_POLL_INTERVAL_S)
+        await session.transport.sleep(min(interval_s, _MAX_POLL_INTERVAL_S))
+    return job
+
+
+class Write(Generic[T]):
+    """One call under a write ID, which is generated if `fields` has none."""
+
+    def __init__(self, session: Session, fields: Mapping[str, Any], response_type: type[T]) -> None:
+        self._session, self._response_type = session, response_type
+        self._is_dry_run = bool(fields.get("dry_run"))
+        self.is_id_generated = fields.get("write_id") is None
+        self._write_id = generate_write_id() if self.is_id_generated else fields["write_id"]
+        self.identity = {"branch": fields["branch"], "write_id": self._write_id}
+
+    async def send_fields(
+        self,
+        method: str,
+        path: str,
+        fields: Mapping[str, Any],
+        typed_fields: Mapping[str, Any] | None = None,
+    ) -> T:
+        """Returns the write's result, or raises an error that is final for all its attempts.
+
+        `typed_fields` replace those of `fields` by their typed form, which is another payload. If
+        the ID is committed with the plain form, as earlier releases sent it, that form is replayed.
+        """
+        fields = {**fields, **self.identity}
+        request = build_request(method, path, {**fields, **(typed_fields or {})})
+        try:
+            return await self._send_request(request)
+        except errors.WriteIdReusedError:
+            if (plain_request := build_request(method, path, fields)) == request:
+                raise
+        return await self._send_request(plain_request)
+
+    async def _send_request(self, request: Request) -> T:
+        async def run_attempt(attempts: Attempts) -> T:
+            return await self._run_attempt(request, attempts)
+
+        if self._is_dry_run:
+            return await self._session.run_idempotent(run_attempt)
+        attempts = Attempts()
+        try:
+            return await self._session.run_with_retries(run_attempt, attempts)
+        except errors.ZographError as error:
+            is_final = isinstance(error, errors.WriteIdReusedError | errors.WriteIdFencedError)
+            if is_final or not attempts.is_uncertain:
+                raise
+            version = await self._fetch_committed_version(error)
+
+        # The replay has the whole result, and shows whether the ID belongs to another payload.
+        try:
+            return await self._session.run_with_retries(run_attempt, attempts)
+        except errors.WriteIdReusedError:
+            raise
+        except errors.ZographError as error:
+            return self._build_receipt(version, error)
+
+    async def _run_attempt(self, request: Request, attempts: Attempts) -> T:
+        """Follows the job that a reply names. A resend would start a failed job again."""
+        followed_job_id = None
+        while True:
+            try:
+                reply = await self._session.send_once(request, dict[str, Any], attempts)
+            except errors.WriteInProgressError as error:
+                job_id = error.details.get("job_id")
+                if job_id in (None, followed_job_id):
+                    attempts.is_uncertain = True
+                    raise
+                followed_job_id = job_id
+                # The job of another request may be that of a copy whose reply was lost.
+                is_own = not error.details.get("started_by_other_request")
+                if not is_own and not attempts.is_uncertain:
+                    await poll_job(self._session, job_id)
+                    continue
+                job = await self._follow_job(job_id, attempts)
+                if is_own and self._is_dry_run:
+                    return convert_reply(job.result, self._response_type)
+                continue
+            if "job_id" in reply:
+                job = await self._follow_job(reply["job_id"], attempts)
+                reply = {**(job.result or {}), "version": job.version, "write_id": job.write_id}
+                reply["replayed"] = False
+            return convert_reply(reply, self._response_type)
+
+    async def _follow_job(self, job_id: str, attempts: Attempts) -> JobInfo:
+        was_uncertain, attempts.is_uncertain = attempts.is_uncertain, True
+        job = await poll_job(self._session, job_id)
+        if job.error is not None:
+            # A job that has failed can never publish.
+            attempts.is_uncertain = was_uncertain
+        return check_job(job)
+
+    async def _fetch_committed_version(self, last_error: errors.ZographError) -> int:
+        """Fences the ID and raises a final error unless the ID is committed.
+
+        `last_error` says nothing of an earlier attempt, which may still be in flight.
+        """
+        try:
+            if last_error._is_timeout:
+                # Asking the status would fence the ID, and take as long as the write.
+                raise last_error
+            request = build_request("POST", "/v1/write-status", self.identity)
+            version = (await self._session.send_idempotent(request, WriteStatus)).version
+        except errors.ZographError as error:
+            raise self._create_unknown_error(str(error)) from last_error
+        if version is not None:
+            return version
+        if last_error.is_transient and not isinstance(last_error, errors.StoreDeniedError):
+            message = (
+                f"write {self._write_id!r} is not committed, and its ID is fenced: {last_error}"
+            )
+            raise errors.UnavailableError(message, self.identity) from last_error
+        raise last_error
+
+    def _build_receipt(self, version: int, replay_error: errors.ZographError) -> T:
+        """Returns the result of a write whose ID is committed at `version`, without a replay."""
+        if not self.is_id_generated:
+            cause = (
+                f"its ID is committed at version {version}, but only a repeated call can show "
+                f"whether with this payload: {replay_error}"
+            )
+            raise self._create_unknown_error(cause) from replay_error
+        receipt = {"version": version, "write_id": self._write_id, "replayed": True}
+        try:
+            return msgspec.convert(receipt, self._response_type)
+        except msgspec.ValidationError:
+            message = (
+                f"write {self._write_id!r} is committed, but its result was lost: {replay_error}"
+            )
+            details = {**self.identity, "version": version}
+            raise errors.ResultLostError(message, details) from replay_error
+
+    def _create_unknown_error(self, cause: str) -> errors.OutcomeUnknownError:
+        subject = f"write {self._write_id!r} on branch {self.identity['branch']!r}"
+        message = f"the outcome of {subject} is unknown: {cause}"
+        return errors.OutcomeUnknownError(message, self.identity)

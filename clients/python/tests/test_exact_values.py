@@ -1,0 +1,93 @@
+"""Values that msgspec, pyarrow or pandas would change on their way to or from the server."""
+
+import datetime
+
+import numpy as np
+import pandas as pd
+import pytest
+
+import zograph
+from zograph import Column, mutations
+
+BERLIN_TIME = pd.Timestamp("2024-01-01T10:00:00+01:00")
+NAIVE_TIME = pd.Timestamp("2024-01-01T10:00:00")
+
+
+def create_table(client, column_type):
+    columns = {"id": "int64", "value": Column(column_type, nullable=True)}
+    client.commit([mutations.create_node_table("T", columns, primary_key="id")])
+
+
+def build_frame(values):
+    return pd.DataFrame({"id": range(len(values)), "value": pd.Series(values, dtype=object)})
+
+
+def list_values(client):
+    return [row["value"] for row in client.iterate_rows("T")]
+
+
+@pytest.mark.parametrize("offset_s", [19_270, -10])
+def test_a_utc_offset_keeps_its_seconds(client, offset_s):
+    create_table(client, "timestamp")
+    zone = datetime.timezone(datetime.timedelta(seconds=offset_s))
+    value = datetime.datetime(1900, 1, 1, tzinfo=zone)
+    client.commit([mutations.upsert_row("T", {"id": 0, "value": value})])
+    client.load({"T": [{"id": 1, "value": value}, {"id": 2, "value": pd.Timestamp(value)}]})
+    client.execute("CREATE (:T {id: 3, value: $value})", {"value": value})
+    assert list(map(datetime.datetime.fromisoformat, list_values(client))) == [value] * 4
+
+
+@pytest.mark.parametrize(
+    ("column_type", "values"),
+    [
+        ("timestamp", [BERLIN_TIME, NAIVE_TIME]),
+        ("timestamp", [BERLIN_TIME, pd.Timestamp("2024-06-01T10:00:00.000000123+02:00")]),
+        ("timestamp", [BERLIN_TIME, 1_700_000_000]),
+        ("date", [datetime.date(2024, 1, 1), BERLIN_TIME]),
+        ("float64", [1.5, True]),
+        ("bytes", [b"a", "YQ=="]),
+        ("float64[]", [np.array([1.5]), [True]]),
+        ("timestamp[]", [[BERLIN_TIME], [NAIVE_TIME]]),
+    ],
+    ids=repr,
+)
+def test_an_object_column_is_not_converted(client, column_type, values):
+    create_table(client, column_type)
+    frame = build_frame(values)
+    for source in [frame] if "[" in column_type else [frame, frame.set_index("value")]:
+        with pytest.raises(zograph.InvalidRequestError, match="column 'value' of the DataFrame"):
+            client.load({"T": source})
+    assert list_values(client) == []
+
+
+@pytest.mark.parametrize(
+    ("column_type", "values", "expected"),
+    [
+        ("float64", [1.5, 2, np.float32(3), None], [1.5, 2, 3, None]),
+        ("string", ["a", np.nan, pd.NA], ["a", None, None]),
+        ("int64[]", [np.array([1, 2]), (3,), []], [[1, 2], [3], []]),
+        ("timestamp", [BERLIN_TIME, NAIVE_TIME], ["2024-01-01T09:00:00Z", "2024-01-01T10:00:00Z"]),
+    ],
+)
+def test_an_exact_object_column_is_loaded(client, column_type, values, expected):
+    create_table(client, column_type)
+    client.load({"T": build_frame(values)}, file_options={"assume_utc": True})
+    assert list_values(client) == expected
+
+
+@pytest.mark.parametrize("values", ["[{a: 1}, {b: 2}, {}]", "[[1], [2.5]]", "[1, 'NaN']"])
+def test_a_data_frame_has_the_values_of_the_rows(client, values):
+    result = client.query(f"UNWIND {values} AS n RETURN n", typed_results=True)
+    assert repr(list(result.to_pandas()["n"])) == repr([row[0] for row in result.rows])
+
+
+def test_the_year_zero_stays_text_in_a_data_frame(client):
+    create_table(client, "date")
+    client.load({"T": [{"id": 0, "value": "0000-01-01"}, {"id": 1, "value": "0001-01-01"}]})
+    expected = ["0000-01-01", datetime.date.min]
+    assert list(client.read_pandas("T")["value"]) == expected
+    time = "0000-01-01T00:00:10Z"
+    query = f"MATCH (t:T) RETURN t.value AS day, t, [datetime('{time}')] AS times ORDER BY t.id"
+    frame = client.query_pandas(query)
+    assert list(frame["day"]) == [node["value"] for node in frame["t"]] == expected
+    assert frame["times"][0] == [time]

@@ -20,15 +20,15 @@ Format 1 had nothing that told one database from another. Three reproductions sh
 | A hash chain over heads | A reader that has skipped heads cannot verify it |
 | **The last 32 epochs in the head** | One process writes all heads of an epoch and never swaps on an older ETag, so an epoch's nonce identifies a history. About 12 bytes an epoch, and no request |
 
-Beyond 32 epochs the answer is unknown. Stopping would be a false alarm for every reader that was idle for two minutes on
-a branch with sparse writes, so the process drops its cached states of the branch instead.
+Beyond 32 epochs the head cannot tell. Stopping would be a false alarm for every reader that was idle for two minutes on
+a branch with sparse writes, so the process drops its cached states of the branch, and looks in the log.
 
 The record of the newest head (`HeadGuard`) outlives the eviction of a branch, because the history and response caches do.
 Block and disk caches need nothing: their keys have a file's random nonce, and blocks have checksums.
 
 A read of a cached version makes no request, so it could serve a deleted database forever. A blocking check would add a
-round trip to most such reads of a quiet server, and fail them during an outage. The check runs in the background instead,
-at most every 10 s.
+round trip to most such reads of a quiet server, and fail them during an outage. The check first ran in the background,
+at most every 10 s, which gave wrong answers: see `bug-cached-history-after-restore.md`.
 
 ## Lost heads
 
@@ -50,11 +50,12 @@ separate object for the database: the head of `main` has the ID, and every proce
 
 Nothing stored can tell a store from its copy, so something must be written after the copy was made. The *caller* writes
 it and the committer reads it. The other direction fails for a copy that a replication keeps up to date. The object is
-written once per process, during start-up, and costs the committer one get per connection, none per commit.
+written once per process, during start-up, and costs the committer one get per connection, none per commit. One direction
+was not enough: see `bug-peer-on-copied-store.md`.
 
 ## What is still possible
 
 The first version of the test of a restore under a running committer failed: a hedged copy of the last swap was still in
 flight, and landed on the restored head, whose ETag it named. No protocol on conditional puts can prevent that, so the
 manual says to stop servers before a restore. A committer also writes one intent before its swap can tell it anything;
-no head ever names that intent.
+no head ever names that intent. `bug-swap-outlasts-restore.md` has what the committer can repair.

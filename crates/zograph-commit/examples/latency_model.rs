@@ -119,7 +119,7 @@ async fn main() -> Result<()> {
     let default = PublishOptions::default();
     let fixed = PublishOptions { adapts_hedge_delay: false, ..default };
     let orders =
-        [("staged", default), ("sequential", PublishOptions { stages_intents: false, ..default })];
+        [("staged", PublishOptions { stages_intents: true, ..default }), ("sequential", default)];
     let settings = [
         ("fixed hedge delay", fixed),
         ("no repeated batches", PublishOptions { repeats_batches: false, ..default }),

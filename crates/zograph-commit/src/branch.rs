@@ -12,7 +12,8 @@ use zograph_table::FileNamer;
 use crate::context::{BranchScope, Context, REQUEST_TIMEOUT};
 use crate::followers::{BranchRoles, Followers};
 use crate::format::{
-    Batch, Checkpoint, CheckpointRef, IntentIndex, LogEntry, StoredHead, WRITE_ID_TREE, WriteRecord,
+    Batch, Checkpoint, CheckpointRef, CommitId, IntentIndex, LogEntry, StoredHead, WRITE_ID_TREE,
+    WriteRecord,
 };
 use crate::heads::HeadTracker;
 use crate::log::{LogReader, View};
@@ -126,6 +127,25 @@ impl Branch {
     where
         F: Future<Output = Result<T>>,
     {
+        self.confirm_cached_version(version).await?;
+        self.continue_read(version, reader).await
+    }
+
+    /// Fails if `version` is cached, and the store has been restored or re-created since.
+    pub async fn confirm_cached_version(&self, version: Option<u64>) -> Result<()> {
+        self.0.reader.confirm_cached_version(version).await
+    }
+
+    /// Like [`read`](Self::read), for a request that has read this branch before. A cached `version`
+    /// needs no request.
+    pub async fn continue_read<T, F>(
+        &self,
+        version: Option<u64>,
+        reader: impl Fn(Snapshot) -> F,
+    ) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
         self.retry_read(|| async {
             reader(self.check_live(self.0.reader.resolve_snapshot(version).await?)?).await
         })
@@ -162,9 +182,9 @@ impl Branch {
         .await
     }
 
-    /// The snapshot that [`read`](Self::read) would use.
+    /// The snapshot that [`continue_read`](Self::continue_read) would use.
     pub async fn get_snapshot(&self, version: Option<u64>) -> Result<Snapshot> {
-        self.read(version, |snapshot| async { Ok(snapshot) }).await
+        self.continue_read(version, |snapshot| async { Ok(snapshot) }).await
     }
 
     /// A snapshot whose layers are exactly those at its position, so that a pin or a job that
@@ -359,6 +379,12 @@ impl Branch {
     /// Returns the log entry of `version`, with no request if a cached state has it in memory.
     pub async fn read_log_entry(&self, version: u64) -> Result<LogEntry> {
         self.retry_read(|| self.0.reader.read_log_entry(None, version)).await
+    }
+
+    /// The ID of the commit `version`, or `None` if the branch has no such version.
+    pub async fn find_commit_id(&self, version: u64) -> Result<Option<CommitId>> {
+        let entry = self.retry_read(|| self.0.reader.find_log_entry(None, version)).await?;
+        Ok(entry.map(|entry| entry.compute_commit_id()))
     }
 
     /// Starts to reconstruct the commits that a reader of the commit `first_version` needs on its

@@ -174,11 +174,12 @@ impl Node {
 
     /// Makes later snapshots of every recently used branch refer to the latest files of their
     /// versions.
-    pub async fn refresh_snapshots(&self) {
+    pub async fn refresh_snapshots(&self) -> Result<()> {
         let is_recent = |entry: &&(Branch, Instant)| entry.1.elapsed() < REQUEST_TIMEOUT;
         let recent: Vec<_> =
             self.branches.lock().by_name.values().filter(is_recent).cloned().collect();
-        join_all(recent.iter().map(|(branch, _)| branch.0.view.refresh_snapshots())).await;
+        let refreshes = recent.iter().map(|(branch, _)| branch.0.view.refresh_snapshots());
+        join_all(refreshes).await.into_iter().collect()
     }
 
     /// Finishes the accepted requests and gives up every committer role, so that other processes

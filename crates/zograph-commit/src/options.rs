@@ -57,9 +57,10 @@ pub struct ThreadPools {
 /// `journal/staged-commits.md` has the gain and the cost of each setting.
 #[derive(Clone, Copy, Debug)]
 pub struct PublishOptions {
-    /// Whether a swap names intents whose puts are still in flight, which saves a round trip. Without
-    /// it, a reader that has no route to the committer never waits for a swap or a takeover. Turn it
-    /// off if such readers matter more than commits. See `journal/staged-commits.md`.
+    /// Whether a swap names intents whose puts are still in flight, which saves about 40 ms a commit.
+    /// Off by default: a takeover cannot tell a staged intent that the store has lost from one that
+    /// was never put, so it undoes an acknowledged commit instead of reporting damage. Turn it on
+    /// only for a store that never loses an object. See `journal/bug-lost-staged-intent.md`.
     pub stages_intents: bool,
     /// The time between the puts of intents that do not wait for a swap, in median put latencies.
     pub intent_spacing: f64,
@@ -78,7 +79,7 @@ pub struct PublishOptions {
 impl Default for PublishOptions {
     fn default() -> Self {
         Self {
-            stages_intents: true,
+            stages_intents: false,
             intent_spacing: 0.4,
             repeats_batches: true,
             swap_hedge_delay: 0.5,

@@ -78,7 +78,7 @@ fn generate_cluster_options(random: &Random, has_large_table: bool) -> ClusterOp
             max_pending_requests: random.choose_item(&[1, 3, 8, 1000, 1000]),
             max_logged_commit_bytes: random.choose_item(&[0, 400, 4 << 20, 4 << 20]),
             publishing: PublishOptions {
-                stages_intents: random.sample_bool(0.85),
+                stages_intents: random.sample_bool(0.5),
                 ..PublishOptions::default()
             },
             ..NodeOptions::default()

@@ -29,22 +29,51 @@ impl Estimate {
     }
 }
 
+/// A time of the store, truncated to a second, which it had at some moment of a request.
+#[derive(Clone, Copy, Debug)]
+struct Sample {
+    store_ms: u64,
+    start: Instant,
+    end: Instant,
+}
+
+impl Sample {
+    fn new(store_ms: u64, start: Instant) -> Self {
+        Self { store_ms, start, end: Instant::now() }
+    }
+
+    /// Whether the store's time at the end of the request was certainly before `estimate`.
+    fn refutes(self, estimate: Estimate) -> bool {
+        let max_ms = self.store_ms + RESOLUTION_MS + (self.end - self.start).as_millis() as u64;
+        estimate.extrapolate_us(self.end) / 1000 > max_ms
+    }
+
+    /// Whether the monotonic clock explains the difference between this sample and `earlier`.
+    fn agrees_with(self, earlier: Self) -> bool {
+        let min_ms = earlier.store_ms + (self.start - earlier.end).as_millis() as u64;
+        let max_ms = earlier.store_ms + (self.end - earlier.start).as_millis() as u64;
+        self.store_ms + RESOLUTION_MS >= min_ms && self.store_ms <= max_ms + RESOLUTION_MS
+    }
+}
+
 #[derive(Debug, Default)]
 struct State {
     estimate: Option<Estimate>,
-    /// What to add to the time of a response to get a modification time, since a gateway may set
-    /// `Date` from its own clock. `None` until a response has had a time.
-    response_offset_ms: Option<i64>,
+    /// The latest modification time. Only those come from the store's own clock.
+    modification: Option<Sample>,
+    /// The latest `Date`, which a gateway may set from its own clock.
+    response: Option<Sample>,
+    /// What to add to a `Date` to get a modification time.
+    response_offset_ms: i64,
+    /// Whether `response` contradicts `modification`, so that `Date` or the monotonic clock is wrong.
+    is_contradicted: bool,
 }
 
 impl State {
-    /// Records that the store's clock read `store_ms` at some moment since `start`.
-    ///
     /// The estimate is kept while the sample agrees with it, so that truncation does not make it
     /// step back. It is replaced when it is behind the sample or provably ahead.
-    fn record_sample(&mut self, store_ms: u64, start: Instant) {
-        let now = Instant::now();
-        let upper_bound_ms = store_ms + RESOLUTION_MS + (now - start).as_millis() as u64;
+    fn record_sample(&mut self, sample: Sample) {
+        let Sample { store_ms, end: now, .. } = sample;
         let mut estimate = Estimate {
             store_us: store_ms.saturating_mul(1000),
             updated_at: now,
@@ -52,11 +81,10 @@ impl State {
             distrusted_until_ms: 0,
         };
         if let Some(previous) = self.estimate {
-            let previous_us = previous.extrapolate_us(now);
-            if previous_us / 1000 > upper_bound_ms {
+            if sample.refutes(previous) {
                 estimate.distrusted_until_ms = store_ms + DISTRUST_PERIOD_MS;
             } else {
-                estimate.store_us = estimate.store_us.max(previous_us);
+                estimate.store_us = estimate.store_us.max(previous.extrapolate_us(now));
                 estimate.reported_ms = store_ms.max(previous.reported_ms);
                 estimate.distrusted_until_ms = previous.distrusted_until_ms;
             }
@@ -70,26 +98,49 @@ impl State {
 pub struct StoreClock(Mutex<State>);
 
 impl StoreClock {
-    /// Records the store's time in the response to a request that began at `request_start`.
+    /// Records the `Date` of the response to a request that began at `request_start`. It counts only
+    /// if it agrees with the latest modification time.
     pub fn record_response_time(&self, response_ms: u64, request_start: Instant) {
         let mut state = self.0.lock();
-        let offset_ms = *state.response_offset_ms.get_or_insert(0);
-        state.record_sample(response_ms.saturating_add_signed(offset_ms), request_start);
+        state.response = Some(Sample::new(response_ms, request_start));
+        let store_ms = response_ms.saturating_add_signed(state.response_offset_ms);
+        let sample = Sample::new(store_ms, request_start);
+        state.is_contradicted = state.modification.is_some_and(|modification| {
+            !sample.agrees_with(modification) || state.estimate.is_some_and(|it| sample.refutes(it))
+        });
+        if !state.is_contradicted {
+            state.record_sample(sample);
+        }
+    }
+
+    /// Records the time of a file that a directory has created for a request.
+    pub(crate) fn record_file_time(&self, store_ms: u64, request_start: Instant) {
+        let (mut state, sample) = (self.0.lock(), Sample::new(store_ms, request_start));
+        state.response = Some(sample);
+        state.record_sample(sample);
     }
 
     /// Records the modification time of an object whose put began at `put_start`.
     pub(crate) fn record_modification_time(&self, store_ms: u64, put_start: Instant) {
-        let state = &mut *self.0.lock();
-        if let (Some(offset_ms), Some(estimate)) = (&mut state.response_offset_ms, state.estimate) {
-            let difference_ms = store_ms as i64 - estimate.reported_ms as i64;
-            let tolerance_ms = RESOLUTION_MS * 2 + put_start.elapsed().as_millis() as u64;
-            if difference_ms.unsigned_abs() <= tolerance_ms {
-                return;
+        let (mut state, sample) = (self.0.lock(), Sample::new(store_ms, put_start));
+        if let Some(response) = state.response {
+            let offset_ms = state.response_offset_ms;
+            let adjusted_ms = response.store_ms.saturating_add_signed(offset_ms);
+            let adjusted = Sample { store_ms: adjusted_ms, ..response };
+            let is_ahead = state.estimate.is_some_and(|estimate| sample.refutes(estimate));
+            if state.is_contradicted || is_ahead || !adjusted.agrees_with(sample) {
+                state.response_offset_ms = store_ms as i64 - response.store_ms as i64;
+                // It may have followed a wrong `Date`.
+                state.estimate = None;
             }
-            *offset_ms += difference_ms;
-            state.estimate = None;
         }
-        state.record_sample(store_ms, put_start);
+        (state.modification, state.is_contradicted) = (Some(sample), false);
+        state.record_sample(sample);
+    }
+
+    /// Whether the estimates may be wrong until the next modification time.
+    pub(crate) fn is_contradicted(&self) -> bool {
+        self.0.lock().is_contradicted
     }
 
     pub(crate) fn estimate_ms(&self) -> Option<u64> {
@@ -101,13 +152,10 @@ impl StoreClock {
         let (state, now) = (self.0.lock(), Instant::now());
         let estimate = state.estimate?;
         let time_ms = estimate.extrapolate_us(now) / 1000;
-        let is_doubtful = estimate.reported_ms < estimate.distrusted_until_ms
+        let is_doubtful = state.is_contradicted
+            || estimate.reported_ms < estimate.distrusted_until_ms
             || time_ms > estimate.reported_ms + RESOLUTION_MS + MAX_EXTRAPOLATION_MS;
-        Some(if is_doubtful && state.response_offset_ms.is_some() {
-            estimate.reported_ms
-        } else {
-            time_ms
-        })
+        Some(if is_doubtful && state.response.is_some() { estimate.reported_ms } else { time_ms })
     }
 }
 

@@ -4,6 +4,7 @@
 //! exactly one winner, which shows that true conditions succeed, that false ones fail, and that the
 //! test and the write are one step. See `journal/store-backends.md`.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -15,7 +16,7 @@ use crate::probe::{PROBE_CONTENT, PROBES_PER_SWEEP};
 use crate::request::{BASE_BACKOFF, BASE_TIMEOUT, MAX_BACKOFF};
 use crate::{ETag, Result, Store, StoreError, SwapOutcome, Task, compute_backoff};
 
-/// 400 servers that start at once send 3,200 puts, which is within S3's rate for one prefix.
+/// 400 servers that start at once send 3,600 puts, about S3's rate for one prefix and second.
 const RACER_COUNT: usize = 4;
 /// A race detects a defect only if its puts overlap, which is least likely on a fast store. Such a
 /// store gets further races until the check has taken `MIN_CHECK_DURATION`.
@@ -23,6 +24,7 @@ const MAX_UPDATE_RACE_COUNT: usize = 4;
 const MIN_CHECK_DURATION: Duration = Duration::from_millis(50);
 /// The least time for which a decided race waits for a second winner.
 const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(10);
+const MAX_MISSING_KEY_TRIES: usize = 3;
 /// A well-formed tag that no probe object has.
 const WRONG_ETAG: &str = "\"00000000000000000000000000000001\"";
 
@@ -58,7 +60,9 @@ impl Store {
 
     async fn run_condition_check(&self) -> Result<()> {
         let (key, mut stragglers) = (self.generate_probe_key(), Racers::new());
-        let result = self.run_races(&key, &mut stragglers).await;
+        let (result, rejects_missing_key) =
+            futures::join!(self.run_races(&key, &mut stragglers), self.test_missing_key());
+        self.shared.matches_missing_keys.store(!rejects_missing_key, Ordering::Relaxed);
         let should_sweep = self.runtime().generate_u64().is_multiple_of(PROBES_PER_SWEEP);
         self.spawn_cleanup(key, should_sweep, stragglers.for_each(async |_| {}));
         if result.is_ok() && self.is_versioned() {
@@ -69,6 +73,25 @@ impl Store {
             );
         }
         result
+    }
+
+    /// Returns whether the store has rejected a put with `If-Match` for a key that does not exist.
+    /// Some releases of MinIO apply it, which would let a stale committer replace a lost head.
+    async fn test_missing_key(&self) -> bool {
+        let etag = ETag(WRONG_ETAG.to_owned());
+        // Each try has a new key, because one with an unknown outcome may have created its own.
+        for _ in 0..MAX_MISSING_KEY_TRIES {
+            let key = self.generate_probe_key();
+            let outcome = self.swap(&key, PROBE_CONTENT, Some(&etag)).await;
+            if outcome == SwapOutcome::Rejected {
+                return true;
+            }
+            self.spawn_cleanup(key, false, async {});
+            if matches!(outcome, SwapOutcome::Applied(_)) {
+                break;
+            }
+        }
+        false
     }
 
     async fn run_races(&self, key: &str, stragglers: &mut Racers) -> Result<()> {

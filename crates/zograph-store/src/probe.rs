@@ -1,7 +1,9 @@
 //! Short-lived objects under `probes/` that read the store's clock and test its put conditions.
 
+use std::time::Duration;
+
 use bytes::Bytes;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use crate::key::is_nonce;
 use crate::{ObjectInfo, Result, Store, StoreError};
@@ -12,6 +14,8 @@ pub(crate) const PROBE_CONTENT: Bytes = Bytes::from_static(b"zograph probe");
 /// A process that exits early leaves its probe behind. One probe in this many deletes those.
 pub(crate) const PROBES_PER_SWEEP: u64 = 32;
 const ABANDONED_AGE_MS: u64 = 3_600_000;
+/// The longest wait of a commit for a probe of the clock.
+const CLOCK_PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Store {
     /// Reads the store's own Unix time in milliseconds, with one put and one get.
@@ -23,6 +27,30 @@ impl Store {
         let result = self.sample_clock(&key, put_start).await;
         self.spawn_cleanup(key, false, async {});
         result
+    }
+
+    /// Returns [`Store::estimate_commit_time_ms`], after a probe if a `Date` has contradicted it.
+    pub async fn read_commit_time_ms(&self) -> u64 {
+        if self.shared.clock.is_contradicted() {
+            self.start_clock_probe();
+            // Without a probe the time lags, which a later commit corrects.
+            let _ = timeout(CLOCK_PROBE_TIMEOUT, self.shared.clock_probe.lock()).await;
+        }
+        self.estimate_commit_time_ms()
+    }
+
+    /// Reads the store's clock in the background, unless that is in progress.
+    pub(crate) fn start_clock_probe(&self) {
+        let Ok(guard) = self.shared.clock_probe.clone().try_lock_owned() else { return };
+        let store = self.clone();
+        let probe = async move {
+            if let Err(error) = store.read_clock_ms().await {
+                tracing::debug!(%error, "cannot read the store's clock");
+                tokio::time::sleep(CLOCK_PROBE_TIMEOUT).await;
+            }
+            drop(guard);
+        };
+        self.runtime().spawn(probe).detach();
     }
 
     pub(crate) fn generate_probe_key(&self) -> String {

@@ -2,10 +2,11 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{Mutex, OnceCell, OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
 use crate::backend::MAX_KEYS_PER_REQUEST;
@@ -30,6 +31,9 @@ const EARLY_HEDGE: (usize, f64) = (55, 1.1);
 /// Enough for two busy branches. Each get in flight needs a connection of its own.
 const MAX_SPECULATIVE_GET_COUNT: usize = 16;
 
+/// An older get proves nothing about an object's existence, since the process may have been paused.
+const MAX_EXISTENCE_CHECK_AGE: Duration = Duration::from_secs(2);
+
 /// A shared handle to an object store. Keys are relative paths of `[A-Za-z0-9._=/-]`.
 #[derive(Clone)]
 pub struct Store {
@@ -40,8 +44,12 @@ pub(crate) struct Shared {
     pub(crate) backend: Arc<dyn Backend>,
     runtime: Runtime,
     pub(crate) clock: Arc<StoreClock>,
+    /// Held during a probe that follows a contradicting `Date`.
+    pub(crate) clock_probe: Arc<Mutex<()>>,
     /// Set once the store is known to enforce put conditions.
     pub(crate) condition_check: OnceCell<()>,
+    /// Set if the store may apply a put with `If-Match` to a key that does not exist.
+    pub(crate) matches_missing_keys: AtomicBool,
     gets: RequestSender,
     speculative_gets: Arc<Semaphore>,
     puts: RequestSender,
@@ -84,7 +92,9 @@ impl Store {
         let shared = Shared {
             clock: backend.get_clock(),
             backend,
+            clock_probe: Arc::default(),
             condition_check: OnceCell::new(),
+            matches_missing_keys: AtomicBool::new(false),
             gets: create_sender("get", create_estimator(20, LATE_HEDGE), 512, is_hedged),
             speculative_gets: Arc::new(Semaphore::new(MAX_SPECULATIVE_GET_COUNT)),
             puts: create_sender("put", put_latency.clone(), 512, is_hedged),
@@ -179,15 +189,30 @@ impl Store {
         self.shared.puts.try_acquire_retry()
     }
 
-    /// Sends exactly one conditional put: `If-Match: expected`, or `If-None-Match: *` for `None`.
+    /// Sends at most one conditional put: `If-Match: expected`, or `If-None-Match: *` for `None`.
+    /// On a store that ignores `If-Match` for a missing key, a get precedes it.
     pub async fn swap(&self, key: &str, bytes: Bytes, expected: Option<&ETag>) -> SwapOutcome {
         if let Err(error) = check_key(key) {
             return SwapOutcome::Unknown(error);
         }
-        let Shared { backend, swaps, .. } = &*self.shared;
+        let Shared { backend, swaps, matches_missing_keys, .. } = &*self.shared;
+        let mut checked_at = None;
+        if expected.is_some() && matches_missing_keys.load(Ordering::Relaxed) {
+            checked_at = Some(Instant::now());
+            match self.get_once(key).await {
+                Ok(_) => {}
+                Err(StoreError::NotFound { .. }) => return SwapOutcome::Rejected,
+                Err(error) => return SwapOutcome::Unknown(error),
+            }
+        }
         let size = TransferSize::from(bytes.len() as u64);
         let mut is_throttled = false;
         let request = async {
+            if checked_at.is_some_and(|time| time.elapsed() > MAX_EXISTENCE_CHECK_AGE) {
+                return Err(StoreError::unavailable(format!(
+                    "the put of {key} was not sent: its get took over {MAX_EXISTENCE_CHECK_AGE:?}"
+                )));
+            }
             let outcome = backend.put_if(key, bytes, expected).await;
             is_throttled = matches!(outcome, SwapOutcome::Throttled(_));
             outcome.check_definite().map(|_| outcome)
@@ -221,8 +246,11 @@ impl Store {
         Ok(())
     }
 
-    /// Estimates the store's time without a request. Before any sample it is the wall clock.
+    /// Estimates the store's time without waiting for a request. Before any sample it is the wall clock.
     pub fn estimate_clock_ms(&self) -> u64 {
+        if self.shared.clock.is_contradicted() {
+            self.start_clock_probe();
+        }
         self.shared.clock.estimate_ms().unwrap_or_else(|| self.runtime().read_wall_clock_ms())
     }
 

@@ -3,10 +3,14 @@
 //! A cursor is a position followed by a checksum of that position, of the request that it continues
 //! and of the database's ID, so a cursor that is truncated, or sent with another request or to
 //! another database, is refused. It grants no access, so the checksum needs no secret.
+//!
+//! The position of a cursor that names versions is followed by the IDs of those commits, because a
+//! restored database gives the same version numbers to other commits.
 
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
-use serde::{Serialize, de::DeserializeOwned};
-use zograph_commit::{DatabaseId, Error, ErrorCode, Result, format::encode_row};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use zograph_commit::format::{CommitId, encode_row};
+use zograph_commit::{Branch, DatabaseId, Error, ErrorCode, Result};
 
 use crate::Database;
 
@@ -17,6 +21,28 @@ pub(crate) struct CursorScope<R> {
     pub(crate) database_id: DatabaseId,
     /// Identifies the request.
     pub(crate) request: R,
+}
+
+/// The IDs of the commits that a cursor names.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct CursorCommits(Vec<Option<CommitId>>);
+
+impl CursorCommits {
+    pub(crate) async fn read(commits: &[(&Branch, u64)]) -> Result<Self> {
+        let reads = commits.iter().map(|(branch, version)| branch.find_commit_id(*version));
+        Ok(Self(Box::pin(futures::future::try_join_all(Vec::from_iter(reads))).await?))
+    }
+
+    /// Fails unless `commits` are those that the cursor was created for.
+    pub(crate) async fn check(&self, commits: &[(&Branch, u64)]) -> Result<()> {
+        // A reader of the change feed may have stored a cursor before cursors had these IDs.
+        if self.0.is_empty() || self.0 == Self::read(commits).await?.0 {
+            return Ok(());
+        }
+        let message = "`cursor` belongs to a history that the database no longer has, because \
+                       the store was restored from an earlier copy; start again without `cursor`";
+        Err(Error::new(ErrorCode::InvalidRequest, message))
+    }
 }
 
 impl Database {
@@ -53,6 +79,14 @@ pub(crate) fn decode_cursor<T: DeserializeOwned>(
     scope: &CursorScope<impl Serialize>,
     cursor: Option<&str>,
 ) -> Result<Option<T>> {
+    Ok(decode_cursor_with_commits(scope, cursor)?.map(|(position, _)| position))
+}
+
+/// Like [`decode_cursor`], for a cursor that encodes a position and its [`CursorCommits`].
+pub(crate) fn decode_cursor_with_commits<T: DeserializeOwned>(
+    scope: &CursorScope<impl Serialize>,
+    cursor: Option<&str>,
+) -> Result<Option<(T, CursorCommits)>> {
     let Some(cursor) = cursor else { return Ok(None) };
     let CursorScope { database_id, request } = scope;
     let decode = || {
@@ -61,7 +95,10 @@ pub(crate) fn decode_cursor<T: DeserializeOwned>(
         // A reader of the change feed may have stored a cursor before the database had an ID.
         let is_valid = compute_checksum(&(database_id, request, position)) == *checksum
             || database_id.is_upgraded() && compute_checksum(&(request, position)) == *checksum;
-        is_valid.then(|| postcard::from_bytes(position).ok())?
+        match is_valid.then(|| postcard::take_from_bytes(position).ok())?? {
+            (position, []) => Some((position, CursorCommits::default())),
+            (position, commits) => Some((position, postcard::from_bytes(commits).ok()?)),
+        }
     };
     decode().map(Some).ok_or_else(|| {
         let message = "`cursor` is malformed, or belongs to another database, branch or request";

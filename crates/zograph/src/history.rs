@@ -9,7 +9,7 @@ use zograph_store::deserialize_counter;
 
 use crate::{
     CommitInfo, CommitKind, Database, LogRequest, LogResponse, Metadata,
-    cursor::{decode_cursor, encode_cursor},
+    cursor::{CursorCommits, decode_cursor_with_commits, encode_cursor},
     limits::{DEFAULT_LIST_PAGE_LENGTH, MAX_RESPONSE_BYTES, resolve_page_length},
     response_memory::ResponseReservation,
 };
@@ -118,9 +118,12 @@ impl Database {
     pub async fn get_log(&self, request: LogRequest) -> Result<LogResponse> {
         let limit = resolve_page_length(request.limit, DEFAULT_LIST_PAGE_LENGTH)?;
         let scope = self.create_cursor_scope(("log", &request.branch, request.ancestors)).await?;
-        let cursor = decode_cursor::<Revision>(&scope, request.cursor.as_deref())?;
+        let cursor = decode_cursor_with_commits::<Revision>(&scope, request.cursor.as_deref())?;
         let (mut branch, mut version) = match cursor {
-            Some(revision) => (revision.branch, Some(revision.version)),
+            Some((revision, commits)) => {
+                self.check_cursor_revision(&commits, &revision).await?;
+                (revision.branch, Some(revision.version))
+            }
             None => (request.branch.clone(), None),
         };
         let (mut commits, mut byte_count) = (Vec::new(), 0);
@@ -154,11 +157,33 @@ impl Database {
                 Some(next) if commits.len() < limit && byte_count < MAX_RESPONSE_BYTES => {
                     (branch, version) = (next.branch, Some(next.version));
                 }
-                _ => {
-                    let next_cursor = next.map(|next| encode_cursor(&scope, &next));
+                Some(next) => {
+                    let next_commit = self.read_cursor_revision(&next).await?;
+                    let next_cursor = Some(encode_cursor(&scope, &(next, next_commit)));
                     return Ok(LogResponse { commits, next_cursor });
                 }
+                None => return Ok(LogResponse { commits, next_cursor: None }),
             }
         }
+    }
+
+    /// Identifies `revision` for a cursor, unless this handle may not read its branch.
+    pub(crate) async fn read_cursor_revision(&self, revision: &Revision) -> Result<CursorCommits> {
+        if !self.is_readable(&revision.branch) {
+            return Ok(CursorCommits::default());
+        }
+        CursorCommits::read(&[(&self.get_branch(&revision.branch)?, revision.version)]).await
+    }
+
+    /// Checks the result of [`Self::read_cursor_revision`]. The caller handles an unreadable branch.
+    pub(crate) async fn check_cursor_revision(
+        &self,
+        commits: &CursorCommits,
+        revision: &Revision,
+    ) -> Result<()> {
+        if !self.is_readable(&revision.branch) {
+            return Ok(());
+        }
+        commits.check(&[(&self.get_branch(&revision.branch)?, revision.version)]).await
     }
 }

@@ -5,13 +5,13 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bytes::Bytes;
 use futures::TryFutureExt;
-use zograph_commit::{DatabaseId, Error, ErrorCode, Result, Snapshot, format::encode_row};
+use zograph_commit::{Branch, DatabaseId, Error, ErrorCode, Result, Snapshot, format::encode_row};
 use zograph_graph::{Direction, Schema, run_concurrently};
 use zograph_table::{KeyRange, ScanOptions};
 
 use crate::{
     Database, ReadOperation, ReadRequest, ReadResponse, ReadResult,
-    cursor::{CursorScope, decode_cursor, encode_cursor},
+    cursor::{CursorCommits, CursorScope, decode_cursor_with_commits, encode_cursor},
     limits::{
         DEFAULT_ROW_PAGE_LENGTH, MAX_READ_OPERATION_COUNT, MAX_RESPONSE_BYTES, resolve_page_length,
     },
@@ -39,21 +39,25 @@ impl ReadOperation {
         CursorScope { database_id, request }
     }
 
-    fn decode_position(
+    async fn decode_position(
         &self,
         database_id: DatabaseId,
-        branch: &str,
+        branch: &Branch,
     ) -> Result<Option<PagePosition>> {
         let (Self::Edges { cursor, .. } | Self::Scan { cursor, .. }) = self else {
             return Ok(None);
         };
-        decode_cursor(&self.get_cursor_scope(database_id, branch), cursor.as_deref())
+        let scope = self.get_cursor_scope(database_id, branch.name().as_str());
+        let cursor = decode_cursor_with_commits::<PagePosition>(&scope, cursor.as_deref())?;
+        let Some((position, commits)) = cursor else { return Ok(None) };
+        commits.check(&[(branch, position.0)]).await?;
+        Ok(Some(position))
     }
 }
 
 /// The state that the operations of one read share.
 struct Reader<'a> {
-    database_id: DatabaseId,
+    cursors: &'a Cursors,
     request: &'a ReadRequest,
     snapshot: &'a Snapshot,
     schema: &'a Schema,
@@ -108,8 +112,9 @@ impl Reader<'_> {
         if let Some(last_key) = last_key
             && scanner.visit_entries(|_, _| ControlFlow::Break(())).await?.is_some()
         {
-            let scope = operation.get_cursor_scope(self.database_id, &self.request.branch);
-            return page.finish(Some(encode_cursor(&scope, &(version, last_key))));
+            let scope = operation.get_cursor_scope(self.cursors.database_id, &self.request.branch);
+            let commits = CursorCommits::read(&[(&self.cursors.branch, version)]).await?;
+            return page.finish(Some(encode_cursor(&scope, &(version, last_key, commits))));
         }
         page.finish(None)
     }
@@ -131,6 +136,7 @@ impl Reader<'_> {
 /// The decoded cursors of a request.
 struct Cursors {
     database_id: DatabaseId,
+    branch: Branch,
     /// Where each operation starts.
     positions: Vec<Option<PagePosition>>,
 }
@@ -147,10 +153,12 @@ impl ReadRequest {
         row_counts.fold(0, usize::saturating_add) <= DEFAULT_ROW_PAGE_LENGTH
     }
 
-    fn decode_cursors(&self, database_id: DatabaseId) -> Result<Cursors> {
-        let positions =
-            self.requests.iter().map(|it| it.decode_position(database_id, &self.branch));
-        Ok(Cursors { database_id, positions: positions.collect::<Result<_>>()? })
+    async fn decode_cursors(&self, database_id: DatabaseId, branch: Branch) -> Result<Cursors> {
+        let mut positions = Vec::with_capacity(self.requests.len());
+        for operation in &self.requests {
+            positions.push(operation.decode_position(database_id, &branch).await?);
+        }
+        Ok(Cursors { database_id, branch, positions })
     }
 }
 
@@ -161,8 +169,8 @@ async fn read_pages<P: Page>(
 ) -> Result<P::Response> {
     let schema = Schema::read_snapshot(snapshot).await?;
     let response_bytes = AtomicUsize::new(0);
-    let (database_id, positions) = (cursors.database_id, &cursors.positions);
-    let reader = Reader { database_id, request, snapshot, schema: &schema, response_bytes };
+    let positions = &cursors.positions;
+    let reader = Reader { cursors, request, snapshot, schema: &schema, response_bytes };
     let reads =
         (0..positions.len()).map(|index| reader.read_page::<P>(index, positions[index].as_ref()));
     P::build_response(snapshot.version(), run_concurrently(reads).await?)
@@ -226,7 +234,9 @@ impl Database {
             );
             return Err(Error::new(ErrorCode::LimitExceeded, message));
         }
-        let cursors = request.decode_cursors(self.load_database_id().await?)?;
+        let cursors = request
+            .decode_cursors(self.load_database_id().await?, self.get_branch(&request.branch)?)
+            .await?;
         let mut cursor_versions = cursors.positions.iter().flatten().map(|position| position.0);
         let (tag, time) = (request.tag.as_deref(), request.time.as_deref());
         let first_cursor_version = cursor_versions.clone().next();

@@ -43,7 +43,7 @@ impl Collector {
                 Err(error)
                     if error.code == ErrorCode::Damaged && attempt_index < MAX_STEP_RETRIES =>
                 {
-                    self.node.refresh_snapshots().await;
+                    self.node.refresh_snapshots().await?;
                 }
                 Err(error) => return Err(error),
             }

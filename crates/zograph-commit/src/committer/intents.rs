@@ -87,6 +87,8 @@ enum PutState {
 struct StartedIntent {
     extent: StagedIntent,
     state: PutState,
+    time_ms: u64,
+    batches: Vec<Arc<SharedBatch>>,
 }
 
 pub(super) struct IntentPipeline {
@@ -453,16 +455,31 @@ impl IntentPipeline {
             self.cancel_reservation();
             extent.number = self.next_number;
         }
-        let (epoch, number) = (self.committer.epoch, extent.number);
         self.next_number += 1;
-        self.intents.push(StartedIntent { extent, state: PutState::InFlight });
+        let intent =
+            StartedIntent { extent, state: PutState::InFlight, time_ms, batches: shared_batches };
+        self.puts.push(self.spawn_put(&intent, byte_count > BLOCKING_BATCH_BYTES));
+        self.intents.push(intent);
+    }
+
+    /// Puts the unconfirmed intents that `head` confirms once more, in the background.
+    pub(super) fn repeat_confirmed_puts(&self, head: &Head) {
+        for intent in &self.intents {
+            let reference = intent.to_reference(head.epoch);
+            if head.intents.list_references().any(|it| it == reference) {
+                self.spawn_put(intent, true).detach();
+            }
+        }
+    }
+
+    fn spawn_put(&self, intent: &StartedIntent, is_large: bool) -> Task<(u64, bool)> {
+        let (committer, shared_batches) = (self.committer.clone(), intent.batches.clone());
+        let (epoch, number, time_ms) = (committer.epoch, intent.extent.number, intent.time_ms);
         let encode = move || {
             let batches = shared_batches.iter().map(|shared| shared.get_encoded()).collect();
             encode_object(&Intent { epoch, number, time_ms, batches })
         };
-        let runtime = committer.scope.runtime().clone();
-        self.puts.push(runtime.spawn(async move {
-            let is_large = byte_count > BLOCKING_BATCH_BYTES;
+        self.committer.scope.runtime().spawn(async move {
             let body = if is_large {
                 committer.scope.runtime().run_blocking(encode).await
             } else {
@@ -473,6 +490,6 @@ impl IntentPipeline {
             let result =
                 result.inspect_err(|error| tracing::debug!(%error, "cannot put an intent"));
             (number, result.unwrap_or(false))
-        }));
+        })
     }
 }

@@ -1,8 +1,8 @@
 //! Names intents in the head, and releases the replies of the records that are published.
 //!
 //! A record is published once a stored head names a chain of durable intents up to it. A swap
-//! *confirms* the intents that are known to be durable, and *stages* those whose puts are in flight,
-//! so that a commit waits for the slower of two puts instead of their sum.
+//! *confirms* the intents that are known to be durable. With `stages_intents` it also *stages* those
+//! whose puts are in flight, so that a commit waits for the slower of two puts instead of their sum.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,6 +10,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
+use zograph_store::SwapOutcome;
 
 use super::Committer;
 use super::credits::{PublisherLoad, QUEUE_TIME};
@@ -31,6 +32,10 @@ const CONFIRMATION_DELAY: f64 = 0.5;
 
 /// The same for a lone request, whose confirmation the release of the role usually includes.
 const LONE_CONFIRMATION_DELAY: Duration = Duration::from_millis(250);
+
+/// A slower swap may have outlasted a restore of the store, which has put back the head that it
+/// replaces, with the same ETag, and has deleted the intents that it names.
+const SLOW_SWAP_TIME: Duration = Duration::from_millis(250);
 
 /// Every request of the epoch has timed out by then.
 const ABANDON_TIMEOUT: Duration = Duration::from_secs(30);
@@ -104,7 +109,10 @@ pub(super) async fn run_publisher(
         tokio::select! {
             biased;
             stored = committer.heads.wait_for_next_head(publisher.current.head.sequence) => {
-                let Some(stored) = stored else { return EndReason::Damaged };
+                let Some(stored) = stored else {
+                    committer.scope.runtime().spawn(publisher.finish_swaps()).detach();
+                    return EndReason::Damaged;
+                };
                 if let Some(end_reason) = publisher.handle_head(stored) {
                     return end_reason;
                 }
@@ -243,11 +251,26 @@ impl Publisher {
         self.swaps.start_swap(self.current.clone(), self.next.clone(), self.is_round_urgent, now);
     }
 
+    /// Waits for the swaps in flight, after a restore in progress has shown as damage. One of them can
+    /// still land on the restored head, and the branch is then unreadable without its intents.
+    async fn finish_swaps(mut self) {
+        while let Some(response) = self.swaps.requests.next().await {
+            if let Some((sequence, SwapOutcome::Applied(_))) = response
+                && sequence == self.current.head.sequence
+            {
+                self.pipeline.repeat_confirmed_puts(&self.next);
+            }
+        }
+    }
+
     fn handle_head(&mut self, stored: Arc<StoredHead>) -> Option<EndReason> {
         if stored.head.epoch != self.committer.epoch {
             return Some(EndReason::Replaced);
         }
         let previous = std::mem::replace(&mut self.current, stored.clone());
+        if self.swaps.get_round_start().is_some_and(|start| start.elapsed() > SLOW_SWAP_TIME) {
+            self.pipeline.repeat_confirmed_puts(&stored.head);
+        }
         self.swaps.end_round();
         self.waiting_since = None;
         self.unconfirmed_since.take_if(|_| !self.pipeline.has_unused_reservation());

@@ -23,7 +23,7 @@ pub use record::{BulkEdit, Changes, CommitInfo, Edit, Record, Rewrite};
 pub use reply::Receipt;
 pub(crate) use reply::{AttemptId, Reply};
 pub use system::{
-    CATALOG_TREE, ChangeRecord, JOB_TREE, LOG_TREE, LogEntry, MAX_TREE_COUNT, PIN_TREE, Pin,
-    PinHolder, SEGMENT_TREE, SETTING_TREE, Segment, WRITE_ID_TREE, WriteRecord, compute_digest,
-    decode_row, encode_row, is_system_tree,
+    CATALOG_TREE, ChangeRecord, CommitId, JOB_TREE, LOG_TREE, LogEntry, MAX_TREE_COUNT, PIN_TREE,
+    Pin, PinHolder, SEGMENT_TREE, SETTING_TREE, Segment, WRITE_ID_TREE, WriteRecord,
+    compute_digest, decode_row, encode_row, is_system_tree,
 };

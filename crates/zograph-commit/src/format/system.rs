@@ -114,7 +114,17 @@ impl ChangeRecord {
     }
 }
 
+/// Distinguishes a commit from another with the same version, which a restored store can have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CommitId([u8; 8]);
+
 impl LogEntry {
+    /// The ID of this commit, which every copy of the database shares.
+    pub fn compute_commit_id(&self) -> CommitId {
+        let digest = compute_digest(encode_row(&(self.position, &self.write_id, self.time_ms)));
+        CommitId(std::array::from_fn(|index| digest[index]))
+    }
+
     pub(crate) fn encode_key(version: u64) -> Bytes {
         Bytes::copy_from_slice(&(!version).to_be_bytes())
     }

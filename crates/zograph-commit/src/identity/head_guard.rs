@@ -2,23 +2,20 @@
 
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Error;
 use crate::format::{Epoch, StoredHead};
-
-/// Bounds how long a process that only reads cached versions serves a database that is gone.
-const CHECK_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Default)]
 struct Fingerprint {
     sequence: u64,
     epoch: Epoch,
     content_hash: u64,
+    /// The version and time of the last commit.
+    commit: (u64, u64),
 }
 
 /// How a head relates to the newest one seen before it.
@@ -35,8 +32,7 @@ pub(crate) struct HeadGuard {
     /// Has the sequence 0 before the first head.
     newest: Mutex<Fingerprint>,
     min_trusted_sequence: AtomicU64,
-    /// When a read of a cached version next starts a check of the head.
-    next_check_at: Mutex<Option<Instant>>,
+    unconfirmed_commit: Mutex<Option<(u64, u64)>>,
     /// Never cleared, because the caches may hold a history that the store no longer has.
     pub(crate) damage: OnceLock<Error>,
 }
@@ -52,14 +48,14 @@ impl HeadGuard {
         stored.head.sequence >= self.min_trusted_sequence.load(Ordering::Relaxed)
     }
 
-    /// Whether the caller should check the head now; true for one caller per interval.
-    pub(crate) fn begin_check(&self) -> bool {
-        let (mut next_check_at, now) = (self.next_check_at.lock(), Instant::now());
-        let is_due = now >= *next_check_at.get_or_insert(now + CHECK_INTERVAL);
-        if is_due {
-            *next_check_at = Some(now + CHECK_INTERVAL);
-        }
-        is_due
+    /// The version and time of a commit that this process has seen, if no head has shown since that
+    /// the branch still has it. A state is not usable before its log has confirmed that commit.
+    pub(crate) fn get_unconfirmed_commit(&self) -> Option<(u64, u64)> {
+        *self.unconfirmed_commit.lock()
+    }
+
+    pub(crate) fn confirm_commit(&self) {
+        *self.unconfirmed_commit.lock() = None;
     }
 
     /// Records `stored`, or returns why it is damage. `min_sequence` is the result of
@@ -90,12 +86,18 @@ impl HeadGuard {
                     newest.sequence
                 ));
             }
+            None if head.state.version < newest.commit.0 => {
+                let (old, new) = (newest.commit.0, head.state.version);
+                return Err(format!("its version went back from {old} to {new}"));
+            }
             None => {
+                self.unconfirmed_commit.lock().get_or_insert(newest.commit);
                 self.min_trusted_sequence.store(sequence, Ordering::Relaxed);
                 Continuity::Unknown
             }
         };
-        *newest = Fingerprint { sequence, epoch: head.epoch, content_hash };
+        let commit = (head.state.version, head.state.time_ms);
+        *newest = Fingerprint { sequence, epoch: head.epoch, content_hash, commit };
         Ok(continuity)
     }
 }

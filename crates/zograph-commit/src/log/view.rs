@@ -4,13 +4,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use futures::FutureExt;
 use tokio::time::{Instant, sleep, timeout};
 use zograph_store::compute_backoff;
 use zograph_table::{KeyRange, ScanOptions};
 
 use super::LogReader;
 use crate::context::{BranchScope, MAX_READ_RETRIES};
-use crate::format::{Epoch, Head, StoredHead};
+use crate::format::{Epoch, Head, LOG_TREE, LogEntry, StoredHead};
 use crate::heads::HeadTracker;
 use crate::identity::HeadGuard;
 use crate::observable::Observable;
@@ -339,7 +340,34 @@ impl View {
         )?;
         snapshot.replay(&batches, last_position)?;
         Layout::apply_deferred_edits(&mut snapshot.layout);
+        self.confirm_continuity(&stored, &snapshot).await?;
         Ok(Published { head: stored, snapshot })
+    }
+
+    /// Looks in the log for the last commit seen, if the heads cannot tell whether they continue it.
+    async fn confirm_continuity(&self, stored: &StoredHead, snapshot: &Snapshot) -> Result<()> {
+        let guard = &self.heads.guard;
+        let commit = guard.get_unconfirmed_commit().filter(|_| guard.is_trusted(stored));
+        let Some((version, time_ms)) = commit else { return Ok(()) };
+        let read_entry = async |snapshot: &Snapshot, version| {
+            snapshot.get_row::<LogEntry>(LOG_TREE, &LogEntry::encode_key(version)).await
+        };
+        let entry = read_entry(snapshot, version).await?;
+        let mut is_continued = version == 0 || entry.is_some_and(|it| it.time_ms == time_ms);
+        // Commits within one second can have one time. The old state's files may be gone.
+        if let Some(Published { snapshot: old, .. }) = self.get_published()
+            && let Some(Ok(Some(old_entry))) = read_entry(&old, old.version()).now_or_never()
+            && old.version() <= snapshot.version()
+        {
+            is_continued &= read_entry(snapshot, old.version()).await? == Some(old_entry);
+        }
+        if !is_continued {
+            let reason =
+                format!("its version {version} is not the commit that this process has seen");
+            return Err(self.heads.record_damage(&reason));
+        }
+        guard.confirm_commit();
+        Ok(())
     }
 
     pub(crate) fn retry_read<T, F>(&self, read: impl Fn() -> F) -> impl Future<Output = Result<T>>
@@ -349,13 +377,20 @@ impl View {
         retry_after_missing_file(read, || self.refresh_snapshots())
     }
 
-    /// Makes later snapshots refer to the latest files of their versions.
-    pub(crate) async fn refresh_snapshots(&self) {
+    /// Makes later snapshots refer to the latest files of their versions. After a failure they may not,
+    /// so a missing file proves no damage.
+    pub(crate) async fn refresh_snapshots(&self) -> Result<()> {
         self.scope.increment_counter(Counter::MissingFileRetries);
         self.scope.context.history.remove_branch(self.scope.name().owner());
-        // If this fails too, the next read reports it.
-        let _ = self.read_latest_state().await;
+        let latest = self.read_latest_state().await;
         self.apply_deferred_edits().await;
+        match latest {
+            // A read that needs this branch reports these itself.
+            Err(error) if !matches!(error.code, ErrorCode::Damaged | ErrorCode::NotFound) => {
+                Err(error)
+            }
+            _ => Ok(()),
+        }
     }
 }
 
@@ -378,11 +413,11 @@ pub(crate) async fn retry_after_missing_file<T, F, R>(
 ) -> Result<T>
 where
     F: Future<Output = Result<T>>,
-    R: Future<Output = ()>,
+    R: Future<Output = Result<()>>,
 {
     for _ in 0..MAX_READ_RETRIES {
         match read().await {
-            Err(error) if error.code == ErrorCode::Damaged => Box::pin(refresh_snapshots()).await,
+            Err(error) if error.code == ErrorCode::Damaged => Box::pin(refresh_snapshots()).await?,
             result => return result,
         }
     }

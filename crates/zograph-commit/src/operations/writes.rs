@@ -61,13 +61,14 @@ async fn decide_write(
         return replay_write(write, nonce, record);
     }
     let result = result?;
+    let time_ms = scope.store().read_commit_time_ms().await;
     transaction.commit = Some(CommitInfo {
         write_id: write.write_id.clone(),
         digest: write.digest,
         request_nonce: nonce,
         author: write.author.clone(),
         message: write.message.clone(),
-        time_ms: scope.store().estimate_commit_time_ms(),
+        time_ms,
         details: std::mem::take(&mut transaction.log_details),
         result: result.clone(),
     });

@@ -31,6 +31,7 @@ pub(crate) struct PeerClient {
     /// Set when the branch is opened.
     pub(crate) epoch_watch: OnceLock<Weak<dyn EpochWatch>>,
     head_reads: Coalescer,
+    this: Weak<Self>,
 }
 
 impl PeerClient {
@@ -38,7 +39,10 @@ impl PeerClient {
         let (scope, (roster, subscription, epoch_watch, head_reads)) =
             (heads.scope.clone(), Default::default());
         let committer = CommitterMonitor::new(scope.clone());
-        Arc::new(Self { scope, heads, committer, roster, subscription, epoch_watch, head_reads })
+        Arc::new_cyclic(|this| {
+            let this = this.clone();
+            Self { scope, heads, committer, roster, subscription, epoch_watch, head_reads, this }
+        })
     }
 
     /// Calls the committer that `head` names; `None` if this process has no route to it.
@@ -75,6 +79,7 @@ impl PeerClient {
         head: &Head,
         request: PeerRequest,
     ) -> Result<PeerResponse, TransportError> {
+        self.start_due_store_check(head);
         let transport = self.scope.context.options.transport.as_ref();
         let (branch, database_id) = (self.scope.name().to_string(), head.database_id);
         let message = encode_object(&Envelope { branch, database_id, epoch: head.epoch, request });
@@ -149,14 +154,21 @@ impl PeerClient {
         self.heads.get_published_head()
     }
 
-    /// Reads the head in the background if that is due, for a read that needs no request itself.
-    pub(crate) fn start_due_head_check(self: &Arc<Self>) {
-        if self.heads.guard.begin_check() {
-            let client = self.clone();
-            self.scope
-                .runtime()
-                .spawn(async move { drop(client.read_shared_head().await) })
-                .detach();
+    /// Reads the head from the committer and then from the store, in the background, if that is due.
+    /// The second is older if the store's endpoint now leads to a copy, which a process whose requests
+    /// all go to peers would never notice.
+    fn start_due_store_check(&self, head: &Head) {
+        if self.has_remote_committer(head)
+            && self.scope.context.identity.begin_store_check()
+            && let Some(client) = self.this.upgrade()
+        {
+            let head = head.clone();
+            let check = async move {
+                let _ = timeout(PING_TIMEOUT, client.request_head(&head, false)).await;
+                // Not coalesced, because it must start after that answer.
+                let _ = client.heads.clone().fetch_head(false).await;
+            };
+            self.scope.runtime().spawn(check).detach();
         }
     }
 

@@ -56,13 +56,20 @@ impl Reader {
         latest: Option<&Published>,
         version: u64,
     ) -> Result<LogEntry> {
+        self.check_version(self.find_log_entry(latest, version).await?, version)
+    }
+
+    pub(crate) async fn find_log_entry(
+        &self,
+        latest: Option<&Published>,
+        version: u64,
+    ) -> Result<Option<LogEntry>> {
         let snapshot = match (self.find_commit_snapshot(version), latest) {
             (Some(snapshot), _) => snapshot,
             (None, Some(latest)) => latest.snapshot.clone(),
             (None, None) => self.read_state_with(version).await?.snapshot,
         };
-        let entry = snapshot.get_row(LOG_TREE, &LogEntry::encode_key(version)).await?;
-        self.check_version(entry, version)
+        snapshot.get_row(LOG_TREE, &LogEntry::encode_key(version)).await
     }
 
     pub(crate) async fn fetch_commits(

@@ -38,12 +38,17 @@ impl Reader {
             return Ok(Box::pin(self.view.read_latest_state()).await?.snapshot);
         };
         match self.find_cached_snapshot(version) {
-            Some(snapshot) => {
-                self.peers.start_due_head_check();
-                Ok(snapshot)
-            }
+            Some(snapshot) => Ok(snapshot),
             None => Box::pin(self.scope.limit_read_time(self.load_snapshot(version))).await,
         }
+    }
+
+    /// Reads the head if `version` is cached, since the store may no longer have its history.
+    pub(crate) async fn confirm_cached_version(&self, version: Option<u64>) -> Result<()> {
+        if version.and_then(|version| self.find_cached_snapshot(version)).is_some() {
+            Box::pin(self.scope.limit_read_time(self.peers.read_shared_head())).await?;
+        }
+        Ok(())
     }
 
     pub(crate) async fn resolve_exact_snapshot(&self, version: Option<u64>) -> Result<Snapshot> {

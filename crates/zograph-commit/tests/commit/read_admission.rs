@@ -14,8 +14,11 @@ use crate::forwarding::answer_read;
 const TICK: Duration = Duration::from_millis(10);
 
 async fn start_cluster(server_count: usize) -> Result<Cluster> {
-    let cluster =
-        Cluster::start(7, Profile::S3, server_count, true, NodeOptions::default()).await?;
+    start_cluster_with(server_count, NodeOptions::default()).await
+}
+
+async fn start_cluster_with(server_count: usize, options: NodeOptions) -> Result<Cluster> {
+    let cluster = Cluster::start(7, Profile::S3, server_count, true, options).await?;
     (0..server_count).for_each(|index| cluster.get_node(index).set_read_handler(answer_read));
     cluster.get_main(0)?.write(create_write("first", "fill large 1 120000")).await?;
     sleep(Duration::from_secs(10)).await;
@@ -190,11 +193,19 @@ async fn a_follower_answers_with_more_than_the_lane_of_small_answers_allows() ->
 /// Each sender reports when a read arrives, so that read must not look like a backlog.
 #[tokio::test(start_paused = true)]
 async fn the_limit_recovers_although_each_sender_has_few_reads() -> Result<()> {
+    // Without staging a read needs fewer calls, so the same limit takes a slower network.
+    check_recovery_of_limit(true, 2500).await?;
+    check_recovery_of_limit(false, 2000).await
+}
+
+async fn check_recovery_of_limit(stages_intents: bool, calls_per_s: u32) -> Result<()> {
     const SERVER_COUNT: usize = 400;
-    let cluster = start_cluster(SERVER_COUNT).await?;
+    let mut options = NodeOptions::default();
+    options.publishing.stages_intents = stages_intents;
+    let cluster = start_cluster_with(SERVER_COUNT, options).await?;
     let congest_network = async {
         sleep(Duration::from_secs(3)).await;
-        cluster.limit_call_rate(2500);
+        cluster.limit_call_rate(calls_per_s);
         sleep(Duration::from_secs(4)).await;
         cluster.limit_call_rate(1_000_000);
     };

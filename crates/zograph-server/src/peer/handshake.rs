@@ -4,8 +4,10 @@
 //! keyed hash of both nonces. Under TLS the hash also covers the session's exported key, so a
 //! proof cannot be relayed into another session and peers need no certificate authority.
 //!
-//! A copy of a store has the same secret. The client therefore sends the nonce of its `store_proof`
-//! after its proof, and the server answers with one byte: whether its store has that object.
+//! A copy of a store has the same secret, and the store proofs of the original's processes. Each side
+//! therefore looks for the other's `store_proof` in its own store. After its proof, the client sends
+//! its store nonce, and one of the server's that it has not found, or 0. The server answers with one
+//! byte, whether its store has the client's object, and if so with its own store nonce.
 
 use std::io;
 use std::sync::Arc;
@@ -28,7 +30,7 @@ use crate::tls::{self, ChannelBinding, Stream};
 /// The path of the upgrade request.
 pub(crate) const PEER_PATH: &str = "/v1/peer";
 
-const PROTOCOL: &str = "zograph-peer/2";
+const PROTOCOL: &str = "zograph-peer/3";
 const NONCE_HEADER: &str = "zograph-nonce";
 const PROOF_HEADER: &str = "zograph-proof";
 const SECRET_KEY: &str = "access/peer-secret";
@@ -105,11 +107,16 @@ impl Proofs {
         let mut proof = [0; 32];
         stream.read_exact(&mut proof).await?;
         verify_proof(self.client, proof)?;
-        let nonce = stream.read_u64().await?;
-        let is_same_store = store_proof.verify_nonce(nonce).await.map_err(io::Error::other)?;
-        stream.write_u8(is_same_store.into()).await?;
-        stream.flush().await?;
-        if is_same_store { Ok(()) } else { Err(create_other_store_error()) }
+        let (nonce, rejected_nonce) = (stream.read_u64().await?, stream.read_u64().await?);
+        if !store_proof.verify_client_nonce(nonce).await.map_err(io::Error::other)? {
+            stream.write_u8(0).await?;
+            stream.flush().await?;
+            return Err(create_other_store_error());
+        }
+        let own_nonce = store_proof.prepare_nonce(Some(rejected_nonce)).await;
+        let own_nonce = own_nonce.map_err(io::Error::other)?;
+        stream.write_all(&[&[1][..], &own_nonce.to_be_bytes()].concat()).await?;
+        stream.flush().await
     }
 }
 
@@ -154,12 +161,14 @@ pub(super) fn answer_upgrade(
 }
 
 /// Opens an authenticated connection to `address`: `HOST:PORT`, or `https://HOST:PORT` for TLS.
-/// Returns `None` if the peer's store has no store proof with `store_nonce`.
+/// Returns it with the peer's store nonce, which is not `rejected_peer_nonce`, or `None` if the peer's
+/// store has no store proof with `store_nonce`.
 pub(super) async fn connect_to_peer(
     secret: &[u8; 32],
     store_nonce: u64,
+    rejected_peer_nonce: Option<u64>,
     address: &str,
-) -> io::Result<Option<TokioIo<Upgraded>>> {
+) -> io::Result<Option<(TokioIo<Upgraded>, u64)>> {
     let tls_authority = address.strip_prefix("https://");
     let authority = tls_authority.unwrap_or(address);
     let socket = TcpStream::connect(authority).await?;
@@ -189,11 +198,14 @@ pub(super) async fn connect_to_peer(
         verify_proof(proofs.server, parse_header(response.headers(), PROOF_HEADER)?)?;
         let upgraded = hyper::upgrade::on(response).await.map_err(io::Error::other)?;
         let mut stream = TokioIo::new(upgraded);
-        stream
-            .write_all(&[&proofs.client.as_bytes()[..], &store_nonce.to_be_bytes()].concat())
-            .await?;
+        let nonces = [store_nonce, rejected_peer_nonce.unwrap_or(0)].map(u64::to_be_bytes);
+        stream.write_all(&[&proofs.client.as_bytes()[..], nonces.as_flattened()].concat()).await?;
         stream.flush().await?;
-        Ok((stream.read_u8().await? == 1).then_some(stream))
+        if stream.read_u8().await? != 1 {
+            return Ok(None);
+        }
+        let peer_nonce = stream.read_u64().await?;
+        Ok(Some((stream, peer_nonce)))
     };
     let drive_connection = async { connection.with_upgrades().await.map_err(io::Error::other) };
     Ok(tokio::try_join!(upgrade, drive_connection)?.0)

@@ -1,8 +1,9 @@
 //! Proves that two processes use the same store, and not a store and its copy.
 //!
 //! A copy has the same peer secret and database ID, and heads that name the committers of the
-//! original. No URL or inode number tells them apart either. So a calling process writes an object
-//! with a random name, and the called process must find it in its own store.
+//! original. No URL or inode number tells them apart either. So each process writes an object
+//! with a random name, and its peers must find it in their own store. The copy can have the objects
+//! of the original's processes, but the original has none of the copy's, so both ends must look.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -64,14 +65,18 @@ impl StoreProof {
         Ok(nonce)
     }
 
-    /// Whether the process that sent `nonce` has written to this process's store.
-    pub(super) async fn verify_nonce(&self, nonce: u64) -> Result<bool> {
-        let key = format_key(nonce);
-        if self.listing.lock().keys.contains(&key) {
+    /// Like [`verify_nonce`](Self::verify_nonce), for a process that hundreds of peers may call.
+    pub(super) async fn verify_client_nonce(&self, nonce: u64) -> Result<bool> {
+        if self.listing.lock().keys.contains(&format_key(nonce)) {
             return Ok(true);
         }
         self.start_due_listing();
-        match self.store.get(&key).await {
+        self.verify_nonce(nonce).await
+    }
+
+    /// Whether the process that sent `nonce` has written to this process's store.
+    pub(super) async fn verify_nonce(&self, nonce: u64) -> Result<bool> {
+        match self.store.get(&format_key(nonce)).await {
             Ok(_) => Ok(true),
             Err(StoreError::NotFound { .. }) => Ok(false),
             Err(error) => Err(error),
@@ -114,12 +119,12 @@ mod tests {
         let nonces = futures::future::join_all((0..50).map(|_| create_proof())).await;
         let verifier = StoreProof::new(store.clone());
         for &nonce in &nonces {
-            assert!(verifier.verify_nonce(nonce).await.unwrap());
+            assert!(verifier.verify_client_nonce(nonce).await.unwrap());
             tokio::time::sleep(Duration::from_millis(10)).await;
         }
         assert_eq!(store.get_statistics().get.request_count, 1);
-        assert!(verifier.verify_nonce(create_proof().await).await.unwrap());
-        assert!(!verifier.verify_nonce(!nonces[0]).await.unwrap());
+        assert!(verifier.verify_client_nonce(create_proof().await).await.unwrap());
+        assert!(!verifier.verify_client_nonce(!nonces[0]).await.unwrap());
         assert_eq!(store.get_statistics().list.request_count, 1);
     }
 }

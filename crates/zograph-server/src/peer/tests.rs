@@ -109,7 +109,7 @@ async fn process_of_another_database_is_refused_on_both_sides() {
     // A client that ignores the server's proof and sends a wrong one of its own, then a call.
     let mut socket = TcpStream::connect(&peer.address).await.unwrap();
     let head = format!(
-        "GET /v1/peer HTTP/1.1\r\nhost: a\r\nconnection: upgrade\r\nupgrade: zograph-peer/2\r\n\
+        "GET /v1/peer HTTP/1.1\r\nhost: a\r\nconnection: upgrade\r\nupgrade: zograph-peer/3\r\n\
          zograph-nonce: {:064}\r\n\r\n",
         0
     );
@@ -135,6 +135,35 @@ async fn process_on_a_copy_of_the_store_is_refused_although_it_has_the_secret() 
     }
     let transport = PeerTransport::new(PeerSecret::new(copy));
     assert_eq!(transport.call(&peer.address, Bytes::new()).await, Err(TransportError::Refused));
+}
+
+#[tokio::test]
+async fn peer_on_a_copy_that_has_the_callers_store_proof_gets_no_call() {
+    let call_count = Arc::new(AtomicUsize::new(0));
+    let counter = call_count.clone();
+    let peer = Peer::start(None, move |request| {
+        counter.fetch_add(1, Ordering::SeqCst);
+        async { request }
+    })
+    .await;
+    let original = Store::in_memory(Runtime::system());
+    let secret = PeerSecret::new(original.clone());
+    secret.prepare_credentials(None).await.unwrap();
+    for listed in original.list("").await.unwrap() {
+        let object = original.get(&listed.key).await.unwrap();
+        peer.store.put_once(&listed.key, object.bytes).await.unwrap();
+    }
+    let result = PeerTransport::new(secret).call(&peer.address, Bytes::new()).await;
+    assert_eq!((result, call_count.load(Ordering::SeqCst)), (Err(TransportError::Refused), 0));
+}
+
+#[tokio::test]
+async fn deleted_store_proof_of_the_called_peer_is_replaced_without_a_failed_call() {
+    let peer = Peer::start(None, |request| async { request }).await;
+    peer.create_transport().call(&peer.address, Bytes::new()).await.unwrap();
+    let probes = peer.store.list("probes/").await.unwrap();
+    peer.store.delete(probes.into_iter().map(|object| object.key).collect()).await.unwrap();
+    assert_eq!(peer.create_transport().call(&peer.address, "a".into()).await.unwrap(), "a");
 }
 
 #[tokio::test]

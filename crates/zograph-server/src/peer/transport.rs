@@ -138,18 +138,30 @@ impl ConnectionTask {
         })
     }
 
-    /// A collector may have deleted the store proof, so a rejected one is replaced once.
+    /// A collector may have deleted either store proof, so a rejected one is replaced once.
     async fn open_stream(&self) -> Result<TokioIo<Upgraded>, TransportError> {
         let (peer, mut rejected_nonce) = (self.route.address.as_str(), None);
+        let mut rejected_peer_nonce = None;
         let error = loop {
             let credentials = self.secret.prepare_credentials(rejected_nonce).await;
             let (secret, nonce) = credentials.map_err(|error| {
                 tracing::warn!(%error, "cannot read the peer secret or write the store proof");
                 TransportError::Failed
             })?;
-            let connected = timeout(CONNECT_TIMEOUT, connect_to_peer(secret, nonce, peer)).await;
-            match connected.map_err(io::Error::from).flatten() {
-                Ok(Some(stream)) => return Ok(stream),
+            let connect = connect_to_peer(secret, nonce, rejected_peer_nonce, peer);
+            match timeout(CONNECT_TIMEOUT, connect).await.map_err(io::Error::from).flatten() {
+                Ok(Some((stream, peer_nonce))) => {
+                    let is_same_store = self.secret.store_proof.verify_nonce(peer_nonce).await;
+                    if is_same_store.map_err(|error| {
+                        tracing::warn!(peer, %error, "cannot read the peer's store proof");
+                        TransportError::Failed
+                    })? {
+                        return Ok(stream);
+                    }
+                    if rejected_peer_nonce.replace(peer_nonce).is_some() {
+                        break create_other_store_error();
+                    }
+                }
                 Ok(None) if rejected_nonce.is_none() => rejected_nonce = Some(nonce),
                 Ok(None) => break create_other_store_error(),
                 Err(error) => break error,

@@ -73,6 +73,13 @@ async fn forge_cursor(fixture: &Fixture, cursor: &str, scope: &impl Serialize) -
     BASE64_URL_SAFE_NO_PAD.encode([position, &hash.as_bytes()[..CHECKSUM_BYTES]].concat())
 }
 
+/// Removes the IDs of the last `commit_count` commits from `cursor`, as a forger can. With them, it
+/// would be refused before it selects any rows.
+fn remove_commit_ids(cursor: &str, commit_count: usize) -> String {
+    let bytes = BASE64_URL_SAFE_NO_PAD.decode(cursor).unwrap();
+    BASE64_URL_SAFE_NO_PAD.encode(&bytes[..bytes.len() - 1 - commit_count * 9])
+}
+
 /// Takes a cursor from the branch `secret`, and sends it to `own` as it is and with the checksum
 /// for `scope`. Returns the second reply. `build_request` maps a branch and a cursor to a request.
 async fn send_foreign_cursor(
@@ -90,7 +97,9 @@ async fn send_foreign_cursor(
     send(true, "secret", Some(cursor)).await.assert_error(403, "forbidden", "secret");
     send(true, "own", Some(cursor)).await.assert_error(400, "invalid_request", "cursor");
 
-    let forged_cursor = forge_cursor(fixture, cursor, &scope).await;
+    let commit_count = if page.get("to_version").is_some() { 2 } else { 1 };
+    let forged_cursor =
+        forge_cursor(fixture, &remove_commit_ids(cursor, commit_count), &scope).await;
     // Success with every right shows that the forged checksum is accepted.
     send(false, "own", Some(&forged_cursor)).await.into_success();
     let reply = send(true, "own", Some(&forged_cursor)).await;

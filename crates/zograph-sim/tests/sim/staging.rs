@@ -1,4 +1,5 @@
-//! A swap names an intent before it is durable, and a reply precedes the head that confirms it.
+//! With `stages_intents`, a swap names an intent before it is durable, and a reply precedes
+//! the head that confirms it.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
@@ -20,7 +21,13 @@ const BASE_VERSION: u64 = 4;
 
 /// Server 0 has an address, server 1 a route to it, and server 2 neither.
 fn create_mixed_options() -> ClusterOptions {
-    ClusterOptions { store_only_count: 1, ..create_options(3) }
+    ClusterOptions { store_only_count: 1, ..create_staging_options() }
+}
+
+fn create_staging_options() -> ClusterOptions {
+    let mut options = create_options(3);
+    options.node.publishing.stages_intents = true;
+    options
 }
 
 /// Makes server 0 the committer, with nothing staged.
@@ -208,8 +215,17 @@ fn a_claim_without_a_write_delays_a_direct_reader_only_briefly() {
 
 #[test]
 fn a_lone_commit_costs_at_most_six_puts_and_listings() {
+    check_lone_commit_cost(create_staging_options(), 6);
+}
+
+#[test]
+fn a_lone_commit_without_staging_costs_at_most_eight_puts_and_listings() {
+    check_lone_commit_cost(create_options(3), 8);
+}
+
+fn check_lone_commit_cost(options: ClusterOptions, max_request_count: u32) {
     const COMMIT_COUNT: u32 = 100;
-    run_scenario(1, create_options(3), |session| async move {
+    run_scenario(1, options, move |session| async move {
         sleep(Duration::from_secs(10)).await;
         let request_count = Arc::new(AtomicU32::new(0));
         let counter = request_count.clone();
@@ -222,7 +238,10 @@ fn a_lone_commit_costs_at_most_six_puts_and_listings() {
             &offer_load(&session, &[0, 1, 2], Duration::from_secs(10), COMMIT_COUNT).await,
         );
         sleep(Duration::from_secs(10)).await;
-        assert!(request_count.load(Relaxed) <= 6 * COMMIT_COUNT, "{request_count:?} requests");
+        assert!(
+            request_count.load(Relaxed) <= max_request_count * COMMIT_COUNT,
+            "{request_count:?} requests"
+        );
     });
 }
 

@@ -78,7 +78,7 @@ impl DirectoryBackend {
         let run = |files: &Files, key: &str| Ok((operation(files, key)?, files.read_clock_ms()));
         let (output, time_ms) = self.run_operation(key, run).await?;
         if let Ok(time_ms) = time_ms {
-            self.clock.record_response_time(time_ms, start);
+            self.clock.record_file_time(time_ms, start);
         }
         Ok(output)
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use zograph_store::{
-    Backend, ETag, ListPage, MemoryBackend, Object, Result, Runtime, Store, StoreError,
+    Backend, ETag, ListPage, MemoryBackend, Object, Result, Runtime, Store, StoreClock, StoreError,
     SwapOutcome, TransferSize,
 };
 
@@ -30,6 +30,8 @@ pub(crate) enum Defect {
     RejectsTrueCondition,
     /// It rejects every put until `switch_etag_syntax`.
     NeedsOtherSyntax,
+    /// It applies the put if the key does not exist.
+    MatchesMissingKey,
 }
 
 pub(crate) struct FaultyBackend {
@@ -37,6 +39,9 @@ pub(crate) struct FaultyBackend {
     /// Applies to puts with `If-Match` (`true`) or `If-None-Match` (`false`).
     pub(crate) defect: Option<(bool, Defect)>,
     has_switched_syntax: AtomicBool,
+    /// The time of the `Date` of each response, if responses have one.
+    pub(crate) read_date_ms: Option<Box<dyn Fn() -> u64 + Send + Sync>>,
+    clock: Arc<StoreClock>,
     script: Box<dyn Fn(u64) -> Step + Send + Sync>,
     request_count: AtomicU64,
 }
@@ -51,6 +56,8 @@ impl FaultyBackend {
             memory: MemoryBackend::new(move || clock.read_wall_clock_ms() / 1000 * 1000),
             defect: None,
             has_switched_syntax: AtomicBool::new(false),
+            read_date_ms: None,
+            clock: Arc::default(),
             script: Box::new(script),
             request_count: AtomicU64::new(0),
         }
@@ -60,7 +67,11 @@ impl FaultyBackend {
         let step = (self.script)(self.request_count.fetch_add(1, Ordering::Relaxed));
         let (Step::Succeed(latency_ms) | Step::Fail(latency_ms) | Step::LoseResponse(latency_ms)) =
             step;
+        let start = tokio::time::Instant::now();
         tokio::time::sleep(Duration::from_millis(latency_ms)).await;
+        if let Some(read_date_ms) = &self.read_date_ms {
+            self.clock.record_response_time(read_date_ms() / 1000 * 1000, start);
+        }
         step
     }
 
@@ -106,6 +117,7 @@ impl Backend for FaultyBackend {
             _ if matches!(step, Step::Fail(_)) => return failure,
             Some(Defect::IgnoresCondition) => get_etag().await,
             Some(Defect::IsNotAtomic) if was_true => get_etag().await,
+            Some(Defect::MatchesMissingKey) => get_etag().await.and(expected.cloned()),
             Some(Defect::RejectsTrueCondition) => return SwapOutcome::Rejected,
             Some(Defect::NeedsOtherSyntax) if !self.has_switched_syntax.load(Ordering::Relaxed) => {
                 return SwapOutcome::Rejected;
@@ -114,6 +126,10 @@ impl Backend for FaultyBackend {
         };
         let outcome = self.memory.put_if(key, bytes, condition.as_ref()).await;
         if matches!(step, Step::LoseResponse(_)) { failure } else { outcome }
+    }
+
+    fn get_clock(&self) -> Arc<StoreClock> {
+        self.clock.clone()
     }
 
     fn switch_etag_syntax(&self) -> bool {

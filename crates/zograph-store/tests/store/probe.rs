@@ -1,10 +1,11 @@
 //! The start-up probe and the store clock, on tokio's paused clock.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
-use zograph_store::{Backend, Runtime, Store, StoreError};
+use zograph_store::{Backend, Runtime, Store, StoreError, SwapOutcome};
 
 use crate::faulty_backend::Step::{Fail, LoseResponse, Succeed};
 use crate::faulty_backend::{Defect, FaultyBackend};
@@ -115,6 +116,67 @@ async fn errors_neither_refuse_a_correct_store_nor_hide_an_ignored_condition() {
         match Store::open_backend(Arc::new(backend), Runtime::seeded(seed + 1000)).await {
             Ok(_) => assert!(is_correct, "seed {seed}"),
             Err(error) => assert!(!is_correct && !error.is_transient(), "seed {seed}: {error}"),
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_swap_does_not_create_a_lost_object_on_a_store_that_would() {
+    for defect in [Some((true, Defect::MatchesMissingKey)), None] {
+        let mut backend = FaultyBackend::new(Runtime::seeded(1), |_| Succeed(1));
+        backend.defect = defect;
+        let backend = Arc::new(backend);
+        let store = Store::open_backend(backend.clone(), Runtime::seeded(2)).await.unwrap();
+        store.put_once("head", "first".into()).await.unwrap();
+        let etag = store.get("head").await.unwrap().etag;
+        let get_count = store.get_statistics().get.request_count;
+        let SwapOutcome::Applied(etag) = store.swap("head", "second".into(), Some(&etag)).await
+        else {
+            panic!("the swap of an existing object failed")
+        };
+        let added_count = store.get_statistics().get.request_count - get_count;
+        assert_eq!(added_count, u64::from(defect.is_some()));
+        store.delete(vec!["head".to_owned()]).await.unwrap();
+        assert_eq!(store.swap("head", "third".into(), Some(&etag)).await, SwapOutcome::Rejected);
+        sleep(Duration::from_secs(1)).await;
+        assert!(backend.memory.copy_objects().is_empty());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_swap_is_not_sent_long_after_its_check_of_existence() {
+    let latency_ms = Arc::new(AtomicI64::new(1));
+    let script_latency_ms = latency_ms.clone();
+    let script = move |_| Succeed(script_latency_ms.load(Relaxed) as u64);
+    let mut backend = FaultyBackend::new(Runtime::seeded(1), script);
+    backend.defect = Some((true, Defect::MatchesMissingKey));
+    let store = Store::open_backend(Arc::new(backend), Runtime::seeded(2)).await.unwrap();
+    store.put_once("head", "first".into()).await.unwrap();
+    let etag = store.get("head").await.unwrap().etag;
+    latency_ms.store(3000, Relaxed);
+    let outcome = store.swap("head", "second".into(), Some(&etag)).await;
+    assert!(matches!(outcome, SwapOutcome::Unknown(_)), "{outcome:?}");
+    assert_eq!(store.get("head").await.unwrap().bytes, "first");
+}
+
+#[tokio::test(start_paused = true)]
+async fn commit_times_follow_modification_times_whatever_the_date_of_a_gateway_does() {
+    let (clock, offset_ms) = (Runtime::seeded(1), Arc::new(AtomicI64::new(0)));
+    let mut backend = FaultyBackend::new(clock.clone(), |_| Succeed(10));
+    let (gateway_clock, gateway_offset_ms) = (clock.clone(), offset_ms.clone());
+    backend.read_date_ms = Some(Box::new(move || {
+        gateway_clock.read_wall_clock_ms().saturating_add_signed(gateway_offset_ms.load(Relaxed))
+    }));
+    let store = Store::open_backend(Arc::new(backend), Runtime::seeded(2)).await.unwrap();
+    let jumps = [86_400_000, 0, -3_600_000, 5000, 0].into_iter().flat_map(|it| [it; 20]);
+    let drifts = (0..200).chain((-200..200).rev()).map(|step| step * 50);
+    for next_offset_ms in jumps.chain(drifts) {
+        offset_ms.store(next_offset_ms, Relaxed);
+        sleep(Duration::from_millis(240)).await;
+        store.put_once("key", "value".into()).await.unwrap();
+        for time_ms in [store.estimate_clock_ms(), store.read_commit_time_ms().await] {
+            let lead_ms = time_ms as i64 - clock.read_wall_clock_ms() as i64;
+            assert!((-1100..=1500).contains(&lead_ms), "{lead_ms} at offset {next_offset_ms}");
         }
     }
 }

@@ -58,7 +58,10 @@ impl Database {
             let origin = chains[side].last().and_then(|state| state.lineage.origin.as_ref());
             match origin.filter(|_| is_open[side]) {
                 Some(origin) => match self.open_revision(&origin.revision).await {
-                    Ok(state) => chains[side].push(state),
+                    Ok(state) => {
+                        self.check_common_history([&chains[side][0], &state]).await?;
+                        chains[side].push(state);
+                    }
                     Err(error) if error.code == ErrorCode::VersionExpired => is_open[side] = false,
                     Err(error) => return Err(error),
                 },

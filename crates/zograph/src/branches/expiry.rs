@@ -110,7 +110,7 @@ impl Database {
     pub(crate) async fn delete_expired_branches(&self, dry_run: bool) -> Result<ExpiredBranches> {
         let mut branches = self.node().list_branches(None, usize::MAX).await?;
         branches.retain(|branch| branch.name != MAIN_BRANCH);
-        let now_ms = self.store().estimate_commit_time_ms();
+        let now_ms = self.store().read_clock_ms().await?;
         let outcomes = stream::iter(branches).map(|branch| async move {
             let expiry = self.find_creation(&branch).await?.as_ref().and_then(Expiry::find);
             let Some(expiry) = expiry.filter(|it| it.compute_time_ms(&branch) <= now_ms) else {

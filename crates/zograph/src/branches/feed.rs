@@ -18,7 +18,7 @@ use super::{
 };
 use crate::{
     Database,
-    cursor::{decode_cursor, encode_cursor},
+    cursor::{CursorCommits, decode_cursor_with_commits, encode_cursor},
     history::{Revision, describe_commit},
     limits::{DEFAULT_ROW_PAGE_LENGTH, resolve_page_length},
     response_memory::ResponseReservation,
@@ -42,6 +42,13 @@ struct FeedPosition {
     /// Whether `version` deleted the branch. The cursor does not continue into a new branch of
     /// the same name.
     is_deleted: bool,
+}
+
+impl FeedPosition {
+    /// The last commit of which anything has been returned.
+    fn get_last_version(&self) -> u64 {
+        self.version.saturating_add(self.partial.is_some().into())
+    }
 }
 
 /// Returns whether the log has all changes of `commit` as rows.
@@ -76,8 +83,13 @@ impl Database {
         let subject = request.table.as_ref().map(|table| format!("changes of {table}"));
         let subject = subject.as_deref().unwrap_or("changes");
         let scope = self.create_cursor_scope((subject, &request.branch)).await?;
-        let mut position = match decode_cursor(&scope, request.cursor.as_deref())? {
-            Some(position) => position,
+        let branch = self.get_branch(&request.branch)?;
+        let cursor = decode_cursor_with_commits::<FeedPosition>(&scope, request.cursor.as_deref())?;
+        let mut position = match cursor {
+            Some((position, commits)) => {
+                commits.check(&[(&branch, position.get_last_version())]).await?;
+                position
+            }
             None => self.find_feed_start(request).await?,
         };
         if position.is_deleted {
@@ -85,7 +97,6 @@ impl Database {
                 format!("branch {:?} was deleted at version {}", request.branch, position.version);
             return Err(Error::new(ErrorCode::NotFound, message));
         }
-        let branch = self.get_branch(&request.branch)?;
         let mut commits = loop {
             let (version, count) = (position.version, limit.min(MAX_COMMIT_COUNT));
             // A first page waits for one segment only; its reader may need no more.
@@ -144,7 +155,8 @@ impl Database {
                 break;
             }
         }
-        Ok(ChangesResponse { next_cursor: encode_cursor(&scope, &position), ..response })
+        let commits = CursorCommits::read(&[(&branch, position.get_last_version())]).await?;
+        Ok(ChangesResponse { next_cursor: encode_cursor(&scope, &(position, commits)), ..response })
     }
 
     /// Loads the blocks of the rows that `commits` replace, concurrently and up to a batch's size.

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use zograph_commit::{CATALOG_TREE, Error, ErrorCode, Result, Snapshot, Transaction};
+use zograph_commit::{Branch, CATALOG_TREE, Error, ErrorCode, Result, Snapshot, Transaction};
 use zograph_graph::{Schema, check_expected_version};
 use zograph_table::FileNamer;
 
@@ -40,10 +40,14 @@ pub(super) struct Fork {
 
 impl Fork {
     /// `snapshot` is an exact snapshot of the branch `source`.
-    async fn prepare(source: &str, snapshot: Snapshot, namer: &FileNamer) -> Result<Self> {
-        let (adoption, state) = Adoption::prepare(source, snapshot, namer, true).await?;
+    async fn prepare(source: &Branch, snapshot: Snapshot, namer: &FileNamer) -> Result<Self> {
+        let version = snapshot.version();
+        let ((adoption, state), commit_id) = futures::try_join!(
+            Adoption::prepare(source.name().as_str(), snapshot, namer, true),
+            source.find_commit_id(version)
+        )?;
         let (incarnation, ancestor) = state.lineage.to_ancestor(&state.revision);
-        let source = AncestorUpdate { incarnation, expected: None, ancestor };
+        let source = AncestorUpdate { incarnation, expected: None, ancestor, commit_id };
         Ok(Self { adoption, foreign_commit_count: state.lineage.foreign_commit_count, source })
     }
 }
@@ -172,7 +176,7 @@ impl Database {
         let prepare_fork = |snapshot| {
             let claim = claim.clone();
             // The head comes first: the collector finds a file through its owner's head.
-            async move { Fork::prepare(source, snapshot, &claim.await?).await }
+            async move { Fork::prepare(&self.get_branch(source)?, snapshot, &claim.await?).await }
         };
         let pin_source = async {
             let version =

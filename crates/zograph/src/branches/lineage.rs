@@ -8,15 +8,18 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use zograph_commit::{Result, Snapshot, Transaction, format::encode_row};
+use zograph_commit::format::{CommitId, encode_row};
+use zograph_commit::{Result, Snapshot, Transaction};
 use zograph_graph::TableId;
 use zograph_store::deserialize_counter;
 use zograph_table::{KeyRange, ScanOptions, Scanner, TreeId};
 
 use super::decode_stored;
+use super::source_commits::write_source_commit;
 use crate::history::Revision;
 
-/// Holds the [`Lineage`] and one row for each foreign incarnation of the [`Ancestry`].
+/// Holds the [`Lineage`], one row for each foreign incarnation of the [`Ancestry`], and the rows of
+/// `source_commits`.
 pub(super) const LINEAGE_TREE: TreeId = TreeId(17);
 /// Holds, by table ID and key, the rows that an adopting merge reapplied over its origin.
 pub(super) const DIVERGENCE_TREE: TreeId = TreeId(18);
@@ -114,6 +117,8 @@ pub(super) struct AncestorUpdate {
     /// The element that the merge base was computed from.
     pub(super) expected: Option<Ancestor>,
     pub(super) ancestor: Ancestor,
+    /// The ID of that commit; see `source_commits`.
+    pub(super) commit_id: Option<CommitId>,
 }
 
 impl AncestorUpdate {
@@ -130,6 +135,9 @@ impl AncestorUpdate {
             count_commits(self.ancestor).saturating_sub(self.expected.map_or(0, count_commits));
         lineage.foreign_commit_count += added_count;
         transaction.put(LINEAGE_TREE, self.incarnation.encode_key(), encode_row(&self.ancestor));
+        if let Some(id) = self.commit_id {
+            write_source_commit(transaction, &self.incarnation.branch, self.ancestor.version, id);
+        }
     }
 }
 
@@ -191,7 +199,7 @@ impl Ancestry {
         let find_update = |(incarnation, &ancestor): (&Incarnation, &Ancestor)| {
             let expected = self.0.get(incarnation).copied();
             let incarnation = (Some(ancestor) > expected).then(|| incarnation.clone())?;
-            Some(AncestorUpdate { incarnation, expected, ancestor })
+            Some(AncestorUpdate { incarnation, expected, ancestor, commit_id: None })
         };
         other.0.iter().filter_map(find_update).collect()
     }

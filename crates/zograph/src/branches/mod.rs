@@ -2,7 +2,7 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `lineage`, `state` | Ancestry, merge bases and origins |
+//! | `lineage`, `source_commits`, `state` | Ancestry, merge bases and origins |
 //! | `base_retention` | Which merge bases a collection keeps |
 //! | `adoption`, `lifecycle`, `deletion` | Forks, deletions and restores, which copy no row |
 //! | `expiry` | The owner and age of a branch, and the deletion of idle ones |
@@ -21,6 +21,7 @@ mod lifecycle;
 mod lineage;
 mod merge;
 mod row_history;
+mod source_commits;
 mod state;
 mod tags;
 

@@ -13,7 +13,7 @@ use super::{
 };
 use crate::{
     Database,
-    cursor::{decode_cursor, encode_cursor},
+    cursor::{decode_cursor_with_commits, encode_cursor},
     history::{Revision, describe_commit},
     limits::{DEFAULT_LIST_PAGE_LENGTH, resolve_page_length},
 };
@@ -85,23 +85,29 @@ impl Database {
             ("row history", &request.branch, &request.table, request.key.to_json().to_string());
         let scope = self.create_cursor_scope(scope).await?;
         // The cursor names the newest state whose changes to the row have not been returned.
-        let (mut row, mut state) =
-            match decode_cursor::<(TrackedRow, Revision)>(&scope, request.cursor.as_deref())? {
-                Some((_, revision)) if !self.is_readable(&revision.branch) => return Ok(response),
-                Some((row, revision)) => (row, self.open_revision(&revision).await?),
-                None => {
-                    let state = self.open_state(&request.branch, request.version).await?;
-                    let table = state.schema.get_table(&request.table)?;
-                    let (table_name, key) =
-                        (table.name.clone(), table.convert_key(request.key.clone())?);
-                    (TrackedRow { table: table.id, table_name, has_table: true, key }, state)
-                }
-            };
+        let (mut row, mut state) = match decode_cursor_with_commits::<(TrackedRow, Revision)>(
+            &scope,
+            request.cursor.as_deref(),
+        )? {
+            Some(((_, revision), _)) if !self.is_readable(&revision.branch) => return Ok(response),
+            Some(((row, revision), commits)) => {
+                self.check_cursor_revision(&commits, &revision).await?;
+                (row, self.open_requested_state(&revision.branch, Some(revision.version)).await?)
+            }
+            None => {
+                let state = self.open_requested_state(&request.branch, request.version).await?;
+                let table = state.schema.get_table(&request.table)?;
+                let (table_name, key) =
+                    (table.name.clone(), table.convert_key(request.key.clone())?);
+                (TrackedRow { table: table.id, table_name, has_table: true, key }, state)
+            }
+        };
         let expected_count = estimate_read_length(limit, request.cursor.is_some());
         let (mut step_count, mut interval_start, mut is_dense) = (0, state.revision.clone(), false);
         while self.is_readable(&state.revision.branch) {
             if budget.is_exhausted() {
-                let next_cursor = Some(encode_cursor(&scope, &(row, state.revision)));
+                let commits = self.read_cursor_revision(&state.revision).await?;
+                let next_cursor = Some(encode_cursor(&scope, &(row, state.revision, commits)));
                 return Ok(RowHistoryResponse { is_truncated: false, next_cursor, ..response });
             }
             if step_count > 0 && step_count % PREFETCH_INTERVAL == 0 {
@@ -155,6 +161,7 @@ impl Database {
         let revision = Revision { branch: branch.clone(), version };
         let (old, new) =
             futures::try_join!(self.open_revision(&parent), self.open_revision(&revision))?;
+        self.check_common_history([&old, &new]).await?;
         let pairs = StatePair { old: &old, new: &new }.list_needed_pairs(|id| id == row.table);
         let mut entry = None;
         row.has_table &= new.find_table(row.table).is_some();

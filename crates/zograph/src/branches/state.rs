@@ -109,6 +109,16 @@ impl Database {
         State::from_snapshot(branch, self.get_branch(branch)?.get_snapshot(version).await?).await
     }
 
+    /// Like [`Self::open_state`], for the first state of `branch` that a request opens.
+    pub(super) async fn open_requested_state(
+        &self,
+        branch: &str,
+        version: Option<u64>,
+    ) -> Result<State> {
+        self.get_branch(branch)?.confirm_cached_version(version).await?;
+        self.open_state(branch, version).await
+    }
+
     pub(super) async fn open_revision(&self, revision: &Revision) -> Result<State> {
         self.open_state(&revision.branch, Some(revision.version)).await
     }

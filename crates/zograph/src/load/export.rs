@@ -158,7 +158,7 @@ impl TableScan {
             let mut scanner = snapshot.scan(tree, remaining.clone(), options);
             Ok((read_page(&mut scanner).await?, scanner))
         };
-        let (page, scanner) = self.branch.read(Some(self.version), open).await?;
+        let (page, scanner) = self.branch.continue_read(Some(self.version), open).await?;
         self.scanner = Some(scanner);
         Ok(page)
     }

@@ -12,7 +12,7 @@ use zograph_table::{Entry, KeyRange};
 use super::arrow::{BatchEncoder, convert_error};
 use super::{EncodedStream, TableStreamRequest};
 use crate::Database;
-use crate::cursor::{decode_cursor, encode_cursor};
+use crate::cursor::{CursorCommits, decode_cursor_with_commits, encode_cursor};
 use crate::load::{TableScan, decode_entries};
 
 impl Database {
@@ -20,14 +20,18 @@ impl Database {
     pub async fn encode_table_stream(&self, request: TableStreamRequest) -> Result<EncodedStream> {
         let TableStreamRequest { branch: name, table, version, tag, time, cursor } = request;
         let scope = self.create_cursor_scope(("table", name.clone(), table.clone())).await?;
-        let (version, range) = match decode_cursor::<(u64, Bytes)>(&scope, cursor.as_deref())? {
-            Some((version, last_key)) => (Some(version), KeyRange::all().after(&last_key)),
+        let branch = self.get_branch(&name)?;
+        let cursor = decode_cursor_with_commits::<(u64, Bytes)>(&scope, cursor.as_deref())?;
+        let (version, range) = match cursor {
+            Some(((version, last_key), commits)) => {
+                commits.check(&[(&branch, version)]).await?;
+                (Some(version), KeyRange::all().after(&last_key))
+            }
             None => {
                 let (tag, time) = (tag.as_deref(), time.as_deref());
                 (self.select_version(&name, version, tag, time, None).await?, KeyRange::all())
             }
         };
-        let branch = self.get_branch(&name)?;
         let read_schema = |snapshot| async move {
             Ok((Schema::read_snapshot(&snapshot).await?, snapshot.version()))
         };
@@ -35,6 +39,7 @@ impl Database {
         let table = schema.get_table(&table)?.clone();
         let encoder =
             BatchEncoder::create(&build_batch(&table, &[]).map_err(convert_error)?, version)?;
+        let commits = CursorCommits::read(&[(&branch, version)]).await?;
         let scan = TableScan::new(branch, version, table.get_primary_tree(), range);
         let pages = stream::try_unfold(scan, |mut scan| async move {
             let page = scan.read_next_page().await?;
@@ -44,7 +49,7 @@ impl Database {
         // Defaults can make the rows of one page far larger than a batch should be.
         let encode_slice = Arc::new(move |page: &[Entry]| {
             let rows = decode_entries(&table, page)?;
-            let cursor = encode_cursor(&scope, &(version, &page[rows.len() - 1].key));
+            let cursor = encode_cursor(&scope, &(version, &page[rows.len() - 1].key, &commits));
             let batch = build_batch(&table, &rows).map_err(convert_error)?;
             Ok((page_encoder.encode_batch(batch, &cursor)?, rows.len()))
         });

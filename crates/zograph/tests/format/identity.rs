@@ -12,19 +12,23 @@ use crate::process::SharedStore;
 use crate::workload::Objects;
 
 /// After this time without a request, a committer has ended its epoch.
-const IDLE_DELAY: Duration = Duration::from_secs(5);
+pub(crate) const IDLE_DELAY: Duration = Duration::from_secs(5);
 
-async fn send_call(database: &Database, method: &str, request: Json) -> Result<Json> {
+pub(crate) async fn send_call(database: &Database, method: &str, request: Json) -> Result<Json> {
     Call::new(method, request).send(database).await
 }
 
-async fn insert_row(database: &Database, branch: &str, name: &str) -> Result<Json> {
+pub(crate) async fn insert_row(database: &Database, branch: &str, name: &str) -> Result<Json> {
     let insertion = json!({"op": "insert", "table": "Item", "row": {"name": name}});
     send_call(database, "commit", json!({"branch": branch, "mutations": [insertion]})).await
 }
 
 /// Reads through the response cache, which holds a page from its second request on.
-async fn scan_names(database: &Database, branch: &str, version: Json) -> Result<BTreeSet<String>> {
+pub(crate) async fn scan_names(
+    database: &Database,
+    branch: &str,
+    version: Json,
+) -> Result<BTreeSet<String>> {
     let scan = json!({"branch": branch, "version": version,
         "requests": [{"op": "scan", "table": "Item", "limit": 1000}]});
     let mut response = Json::Null;
@@ -37,7 +41,7 @@ async fn scan_names(database: &Database, branch: &str, version: Json) -> Result<
 }
 
 /// Creates `main` and `fork` with the rows `PREFIX-a` and `PREFIX-b`. `main` has version 4.
-async fn create_database(store: &SharedStore, prefix: &str) -> Database {
+pub(crate) async fn create_database(store: &SharedStore, prefix: &str) -> Database {
     let database = store.start_process();
     database.create_main().await.unwrap();
     let statement = json!({"query": "CREATE NODE TABLE Item(name STRING PRIMARY KEY)"});
@@ -50,7 +54,7 @@ async fn create_database(store: &SharedStore, prefix: &str) -> Database {
     database
 }
 
-fn assert_damaged<T: std::fmt::Debug>(result: Result<T>, expected_text: &str) {
+pub(crate) fn assert_damaged<T: std::fmt::Debug>(result: Result<T>, expected_text: &str) {
     let error = result.unwrap_err();
     assert!(error.code == ErrorCode::Damaged && error.message.contains(expected_text), "{error:?}");
 }
@@ -73,7 +77,6 @@ async fn assert_stopped(store: &SharedStore, database: &Database, branch: &str) 
 /// takes it to an earlier, the same or a later sequence, in few or many epochs.
 #[tokio::test(start_paused = true)]
 async fn a_process_serves_the_stores_history_or_nothing() {
-    let (mut stopped_count, mut reloaded_count) = (0, 0);
     for seed in 0..60 {
         let store = SharedStore::create(seed, &Objects::new()).await;
         let old = create_database(&store, "old").await;
@@ -106,31 +109,14 @@ async fn a_process_serves_the_stores_history_or_nothing() {
         }
         sleep(IDLE_DELAY).await;
 
-        let mut expected = scan_names(&new, "main", Json::Null).await.unwrap();
-        if has_many_epochs && !is_recreated {
-            // The head no longer tells whether it continues the old one, so no cache is used.
-            assert_eq!(
-                scan_names(&old, "main", Json::Null).await.unwrap(),
-                expected,
-                "seed {seed}"
-            );
-            let at_version = |database| scan_names(database, "main", lost_version.clone());
-            assert_eq!(at_version(&old).await, at_version(&new).await, "seed {seed}");
-            insert_row(&old, "main", "late").await.unwrap();
-            expected.insert("late".to_owned());
-            send_call(&old, "compact_tables", json!({})).await.unwrap();
-            reloaded_count += 1;
-        } else {
-            assert_stopped(&store, &old, "main").await;
-            assert_damaged(scan_names(&old, "main", lost_version).await, "restart the process");
-            stopped_count += 1;
-        }
+        let expected = scan_names(&new, "main", Json::Null).await.unwrap();
+        assert_stopped(&store, &old, "main").await;
+        assert_damaged(scan_names(&old, "main", lost_version).await, "restart the process");
         let cold = store.start_process();
         assert_eq!(scan_names(&cold, "main", Json::Null).await.unwrap(), expected, "seed {seed}");
         let report = send_call(&cold, "verify", json!({"all_branches": true})).await.unwrap();
         assert_eq!(report["problems"], json!([]), "seed {seed}");
     }
-    assert_eq!((stopped_count, reloaded_count), (50, 10));
 }
 
 #[tokio::test(start_paused = true)]

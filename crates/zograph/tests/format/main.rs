@@ -16,5 +16,6 @@ mod messages;
 mod name_hashes;
 mod peers;
 mod process;
+mod restores;
 mod upgrade;
 mod workload;

@@ -8,9 +8,12 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
+use tokio::sync::RwLock;
 use tokio::time::sleep;
 use zograph::{Database, NodeOptions, PayloadEvaluator, Runtime, Store};
-use zograph_store::{Backend, ETag, ListPage, MemoryBackend, Object, Result, SwapOutcome};
+use zograph_store::{
+    Backend, ETag, ListPage, MemoryBackend, Object, Result, StoreError, SwapOutcome,
+};
 
 use crate::workload::{Objects, open_database};
 
@@ -21,6 +24,10 @@ pub(crate) struct SharedStore {
     pub(crate) is_directory: bool,
     /// Replaces the objects just before the next listing of files.
     pub(crate) pending_replacement: Arc<Mutex<Option<Objects>>>,
+    /// Swaps of heads wait while this is locked for writing.
+    pub(crate) swap_lock: Arc<RwLock<()>>,
+    /// Objects whose keys have this suffix cannot be read.
+    pub(crate) denied_suffix: Arc<Mutex<Option<&'static str>>>,
 }
 
 /// One process's connection.
@@ -34,8 +41,15 @@ impl SharedStore {
     pub(crate) async fn create(seed: u64, objects: &Objects) -> Self {
         let (runtime, clock) = (Runtime::seeded(seed), Runtime::seeded(seed));
         let backend = Arc::new(MemoryBackend::new(move || clock.read_wall_clock_ms()));
-        let pending_replacement = Arc::default();
-        let store = Self { objects: backend, runtime, is_directory: false, pending_replacement };
+        let (pending_replacement, swap_lock, denied_suffix) = Default::default();
+        let store = Self {
+            objects: backend,
+            runtime,
+            is_directory: false,
+            pending_replacement,
+            swap_lock,
+            denied_suffix,
+        };
         store.replace_objects(objects).await;
         store
     }
@@ -86,7 +100,11 @@ impl Connection {
 #[async_trait]
 impl Backend for Connection {
     async fn get(&self, key: &str) -> Result<Object> {
-        self.admit_request(0).await.get(key).await
+        let objects = self.admit_request(0).await;
+        if self.store.denied_suffix.lock().is_some_and(|suffix| key.ends_with(suffix)) {
+            return Err(StoreError::denied("injected denial"));
+        }
+        objects.get(key).await
     }
 
     async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Bytes> {
@@ -99,6 +117,9 @@ impl Backend for Connection {
 
     async fn put_if(&self, key: &str, bytes: Bytes, expected: Option<&ETag>) -> SwapOutcome {
         let objects = self.admit_request((!key.starts_with("probes/")).into()).await;
+        if key.starts_with("heads/") {
+            drop(self.store.swap_lock.read().await);
+        }
         objects.put_if(key, bytes, expected).await
     }
 

@@ -19,7 +19,7 @@ use super::{
 };
 use crate::{
     Database, MAIN_BRANCH,
-    cursor::{decode_cursor, encode_cursor},
+    cursor::{CursorCommits, decode_cursor_with_commits, encode_cursor},
     limits::{DEFAULT_ROW_PAGE_LENGTH, MAX_RESPONSE_BYTES, resolve_page_length},
     page::estimate_row_bytes,
     response_memory::ResponseReservation,
@@ -196,10 +196,19 @@ impl Database {
         let scope = DiffRequest { limit: None, cursor: None, ..request.clone() };
         let scope = self.create_cursor_scope(scope).await?;
         // Anyone can compute a cursor, so it selects only versions, never branches.
-        let cursor = decode_cursor::<([u64; 2], DiffPosition)>(&scope, request.cursor.as_deref())?;
+        let cursor = request.cursor.as_deref();
+        let (cursor, commits) =
+            decode_cursor_with_commits::<([u64; 2], DiffPosition)>(&scope, cursor)?.unzip();
+        let [old_branch, new_branch] = request.get_branches().map(|name| self.get_branch(name));
+        let (old_branch, new_branch) = (old_branch?, new_branch?);
+        let list_commits = |[old, new]: [u64; 2]| [(&old_branch, old), (&new_branch, new)];
+        if let Some(((versions, _), commits)) = cursor.as_ref().zip(commits) {
+            commits.check(&list_commits(*versions)).await?;
+        }
         let (mut old, mut new) =
             self.open_diff_states(request, cursor.as_ref().map(|cursor| cursor.0)).await?;
         let versions = [old.revision.version, new.revision.version];
+        self.check_common_history([&old, &new]).await?;
         let (mut base, translator) = (None, &mut IdTranslator::default());
         new.translate_ids(translator);
         old.translate_ids(translator);
@@ -235,6 +244,11 @@ impl Database {
         let position = reader.read_tables(&pairs, start, scan_written_keys).await?;
         let (schema_changes, index_changes) =
             states.list_schema_changes(if start.is_some() { &[] } else { &pairs })?;
+        let mut next_cursor = None;
+        if let Some(position) = position {
+            let commits = CursorCommits::read(&list_commits(versions)).await?;
+            next_cursor = Some(encode_cursor(&scope, &(versions, position, commits)));
+        }
         let describe_base = |state: &&State| MergeBaseInfo {
             branch: state.revision.branch.clone(),
             version: state.revision.version,
@@ -249,7 +263,7 @@ impl Database {
             index_changes,
             tables: reader.counts,
             changes,
-            next_cursor: position.map(|position| encode_cursor(&scope, &(versions, position))),
+            next_cursor,
         })
     }
 
@@ -268,7 +282,7 @@ impl Database {
                 Some(versions) => Some(versions[side]),
                 None => self.resolve_version(branch, version, tag).await?,
             };
-            self.open_state(branch, version).await
+            self.open_requested_state(branch, version).await
         };
         futures::try_join!(
             open(0, old_branch, request.from_version, request.from_tag.as_deref()),

@@ -233,7 +233,9 @@ impl Merge {
                 Err(error)
                     if error.code == ErrorCode::Damaged && attempt_count < MAX_ATTEMPT_COUNT =>
                 {
-                    self.database.node().refresh_snapshots().await;
+                    if let Err(error) = self.database.node().refresh_snapshots().await {
+                        break Err(error);
+                    }
                 }
                 _ => break result,
             }

@@ -205,6 +205,9 @@ impl Merge {
                 let version = &self.page.position.map(|it| it.source_version).or(*version);
                 let [(mut target, known), (mut source, merged)] =
                     self.open_sides(name, *version).await?;
+                let mut updates = known.list_updates(&merged);
+                database.check_common_history([&target, &source]).await?;
+                database.identify_ancestors(&source, &mut updates).await?;
                 target.translate_ids(translator);
                 source.translate_ids(translator);
                 let common = known.intersect(&merged);
@@ -212,7 +215,7 @@ impl Merge {
                 let revision = source.revision.clone();
                 let mut states = MergeStates { base, source, target };
                 states.unify_added_objects(translator);
-                (states, CommitKind::Merge, revision, known.list_updates(&merged))
+                (states, CommitKind::Merge, revision, updates)
             }
             MergeSource::Revert(version) => {
                 let (mut target, mut base) = futures::try_join!(

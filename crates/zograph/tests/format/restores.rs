@@ -1,0 +1,246 @@
+//! After a restore of the store in place, an answer is of the restored history, or an error.
+
+use std::collections::BTreeSet;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use serde_json::{Value as Json, from_value, json};
+use tokio::time::sleep;
+use zograph::{Database, ErrorCode, NodeOptions, PayloadEvaluator};
+use zograph_commit::{Transport, TransportError};
+
+use crate::identity::{
+    IDLE_DELAY, assert_damaged, create_database, insert_row, scan_names, send_call,
+};
+use crate::process::SharedStore;
+use crate::workload::{Objects, open_database};
+
+/// Returns a database whose `main` has version 4, and a copy of its objects.
+async fn create_copied_database() -> (SharedStore, Database, Objects) {
+    let store = SharedStore::create(1, &Objects::new()).await;
+    let database = create_database(&store, "old").await;
+    sleep(IDLE_DELAY).await;
+    let copy = store.copy_objects();
+    (store, database, copy)
+}
+
+/// Commits `version_count` versions to `main`, which insert and delete the row `x` in turn.
+async fn alternate_row(database: &Database, version_count: usize) {
+    for index in 0..version_count {
+        let mutation = match index % 2 {
+            0 => json!({"op": "insert", "table": "Item", "row": {"name": "x"}}),
+            _ => json!({"op": "delete", "table": "Item", "key": {"name": "x"}}),
+        };
+        send_call(database, "commit", json!({"mutations": [mutation]})).await.unwrap();
+    }
+    sleep(IDLE_DELAY).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_first_read_of_a_cached_version_after_a_restore_is_damaged() {
+    for (method, request) in [
+        ("read", json!({"version": 5, "requests": [{"op": "scan", "table": "Item"}]})),
+        ("query", json!({"version": 5, "query": "MATCH (n:Item) RETURN n.name"})),
+        ("get_diff", json!({"from_version": 4, "to_version": 5})),
+        ("get_row_history", json!({"version": 5, "table": "Item", "key": {"name": "x"}})),
+    ] {
+        let (store, old, copy) = create_copied_database().await;
+        alternate_row(&old, 1).await;
+        send_call(&old, method, request.clone()).await.unwrap();
+        store.replace_objects(&copy).await;
+        insert_row(&store.start_process(), "main", "next").await.unwrap();
+        assert_damaged(send_call(&old, method, request).await, "heads/main");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cursor_of_a_lost_history_is_refused() {
+    let scan = json!({"requests": [{"op": "scan", "table": "Item", "limit": 1}]});
+    for (method, mut request, pointer) in [
+        ("read", scan, "/requests/0"),
+        ("get_log", json!({"limit": 1}), ""),
+        ("get_diff", json!({"from_version": 2, "limit": 1}), ""),
+        ("get_changes", json!({"after_version": 4, "limit": 1}), ""),
+        ("get_row_history", json!({"table": "Item", "key": {"name": "x"}, "limit": 1}), ""),
+    ] {
+        let (store, old, copy) = create_copied_database().await;
+        alternate_row(&old, 3).await;
+        let response = send_call(&old, method, request.clone()).await.unwrap();
+        let page = response.pointer(&pointer.replace("requests", "results")).unwrap();
+        request.pointer_mut(pointer).unwrap()["cursor"] = page["next_cursor"].clone();
+        send_call(&store.start_process(), method, request.clone()).await.unwrap();
+        store.replace_objects(&copy).await;
+        let new = store.start_process();
+        // First the version does not exist, and then it is another commit.
+        for version_count in [0, 5] {
+            alternate_row(&new, version_count).await;
+            let error = send_call(&new, method, request.clone()).await.unwrap_err();
+            assert_eq!(error.code, ErrorCode::InvalidRequest, "{method}: {error}");
+            assert!(error.message.contains("restored"), "{method}: {error}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_process_that_has_missed_many_epochs_serves_a_history_that_continues_its_own() {
+    let (store, old, _) = create_copied_database().await;
+    let new = store.start_process();
+    for round in 1..=2 {
+        for index in 0..40 {
+            insert_row(&new, "main", &format!("{round}-{index}")).await.unwrap();
+            sleep(IDLE_DELAY).await;
+        }
+        assert_eq!(scan_names(&old, "main", Json::Null).await.unwrap().len(), 2 + round * 40);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_branch_that_descends_from_a_lost_commit_is_neither_merged_nor_compared() {
+    let (store, old, copy) = create_copied_database().await;
+    insert_row(&old, "main", "lost").await.unwrap();
+    for (method, request) in [
+        ("create_branch", json!({"branch": "child"})),
+        ("create_branch", json!({"branch": "grandchild", "source": "child"})),
+        ("create_branch", json!({"branch": "merged", "source_version": 4})),
+        ("merge_branch", json!({"branch": "merged", "source": "child"})),
+        ("create_branch", json!({"branch": "earlier", "source_version": 4})),
+    ] {
+        send_call(&old, method, request).await.unwrap();
+    }
+    insert_row(&old, "earlier", "kept").await.unwrap();
+    sleep(IDLE_DELAY).await;
+    let mut objects = store.copy_objects();
+    objects.extend(copy);
+    store.replace_objects(&objects).await;
+
+    let new = store.start_process();
+    for name in ["next-a", "next-b"] {
+        insert_row(&new, "main", name).await.unwrap();
+        for branch in ["child", "grandchild", "merged"] {
+            for (method, request) in [
+                ("merge_branch", json!({"source": branch})),
+                ("merge_branch", json!({"branch": branch, "source": "main"})),
+                ("get_diff", json!({"branch": branch})),
+                ("get_diff", json!({"from_branch": "main", "to_branch": branch})),
+            ] {
+                assert_damaged(send_call(&new, method, request).await, "left this branch behind");
+            }
+        }
+    }
+    send_call(&new, "merge_branch", json!({"source": "earlier"})).await.unwrap();
+    let expected = ["kept", "next-a", "next-b", "old-a", "old-b"].map(str::to_owned);
+    assert_eq!(scan_names(&new, "main", Json::Null).await.unwrap(), BTreeSet::from(expected));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_swap_that_outlasts_a_restore_leaves_its_commit_readable() {
+    // In the second case the committer sees that the head is missing, and stops.
+    for empty_time in [Duration::ZERO, Duration::from_secs(1)] {
+        let (store, old, _) = create_copied_database().await;
+        for name in ["first", "second"] {
+            insert_row(&old, "main", name).await.unwrap();
+        }
+        sleep(Duration::from_secs(1)).await;
+        let (copy, held_swaps) = (store.copy_objects(), store.swap_lock.write().await);
+        let restore = async {
+            sleep(Duration::from_millis(400)).await;
+            if !empty_time.is_zero() {
+                store.replace_objects(&Objects::new()).await;
+                sleep(empty_time).await;
+            }
+            store.replace_objects(&copy).await;
+            drop(held_swaps);
+        };
+        let (result, ()) = futures::join!(insert_row(&old, "main", "in flight"), restore);
+        assert_eq!(result.is_ok(), empty_time.is_zero(), "{result:?}");
+        sleep(Duration::from_millis(100)).await;
+        let names = scan_names(&store.start_process(), "main", Json::Null).await.unwrap();
+        assert!(names.contains("in flight"), "{names:?}");
+    }
+}
+
+/// Delivers every call to one database.
+#[derive(Default)]
+struct SinglePeerTransport(OnceLock<Database>);
+
+#[async_trait]
+impl Transport for SinglePeerTransport {
+    async fn call(&self, _: &str, request: Bytes) -> Result<Bytes, TransportError> {
+        Ok(self.0.get().unwrap().node().handle_peer_request(request).await)
+    }
+}
+
+/// Returns a process on `store` that has an address, and one on `sender_store` that can call it.
+fn connect_processes(store: &SharedStore, sender_store: &SharedStore) -> [Database; 2] {
+    let transport = Arc::new(SinglePeerTransport::default());
+    let databases = [(store, Some("committer")), (sender_store, None)].map(|(store, address)| {
+        let (address, transport) = (address.map(str::to_owned), Some(transport.clone() as _));
+        let options = NodeOptions { address, transport, ..NodeOptions::default() };
+        open_database(&store.connect(), Arc::new(PayloadEvaluator), options)
+    });
+    transport.0.get_or_init(|| databases[0].clone());
+    databases
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_process_on_a_copy_stops_sending_writes_to_the_committer_of_the_original() {
+    let (store, ..) = create_copied_database().await;
+    let copy = SharedStore::create(2, &Objects::new()).await;
+    let [committer, sender] = connect_processes(&store, &copy);
+    for name in ["first", "second"] {
+        insert_row(&committer, "main", name).await.unwrap();
+    }
+    copy.replace_objects(&store.copy_objects()).await;
+    insert_row(&sender, "main", "sent").await.unwrap();
+    assert!(scan_names(&committer, "main", Json::Null).await.unwrap().contains("sent"));
+    for index in 0..40 {
+        let _ = insert_row(&sender, "main", &index.to_string()).await;
+        sleep(Duration::from_millis(300)).await;
+    }
+    assert_damaged(insert_row(&sender, "main", "late").await, "heads/main");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_acknowledged_commit_whose_intent_is_lost_is_damage() {
+    let (store, ..) = create_copied_database().await;
+    let [committer, _] = connect_processes(&store, &store);
+    let earlier = store.copy_objects();
+    insert_row(&committer, "main", "acknowledged").await.unwrap();
+    // The state that a kill at this moment leaves, without the new intents.
+    let mut objects = store.copy_objects();
+    objects.retain(|key, _| !key.starts_with("intents/") || earlier.contains_key(key));
+    let reader = SharedStore::create(2, &objects).await.start_process();
+    assert_damaged(scan_names(&reader, "main", Json::Null).await, "intents/");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_that_cannot_refresh_a_collected_state_reports_the_stores_error() {
+    let store = SharedStore::create(1, &Objects::new()).await;
+    let (writer, reader) = (store.start_process(), store.start_process());
+    writer.create_main().await.unwrap();
+    let statement = json!({"query": "CREATE NODE TABLE Item(name STRING PRIMARY KEY)"});
+    send_call(&writer, "query", statement).await.unwrap();
+    writer.set_retention(from_value(json!({"retention_s": 0})).unwrap()).await.unwrap();
+    for name in ["first", "second", "third"] {
+        insert_row(&writer, "main", name).await.unwrap();
+        if name == "second" {
+            writer.create_pin(from_value(json!({"version": 4})).unwrap()).await.unwrap();
+        }
+        send_call(&writer, "compact_tables", json!({})).await.unwrap();
+        if name == "second" {
+            // Loads a state with the compacted file, which the pin does not keep.
+            send_call(&reader, "get_retention", json!({})).await.unwrap();
+        }
+    }
+    for _ in 0..3 {
+        sleep(IDLE_DELAY).await;
+        send_call(&writer, "collect_garbage", json!({})).await.unwrap();
+    }
+    *store.denied_suffix.lock() = Some(".checkpoint");
+    let error = scan_names(&reader, "main", json!(4)).await.unwrap_err();
+    assert_eq!(error.code, ErrorCode::StoreDenied, "{error}");
+    *store.denied_suffix.lock() = None;
+    assert_eq!(scan_names(&reader, "main", json!(4)).await.unwrap().len(), 2);
+}

@@ -1,0 +1,21 @@
+# A gateway's `Date` set commit times
+
+**Found by** a model tester of the commit protocol.
+
+**How it showed.** One second of responses with a `Date` a day ahead dated all later commits in the future. With a `Date` an hour behind, commit
+times froze, and `gc` deleted a branch that took a commit every second.
+
+**Cause.** The clock adopted any `Date`, and compared it with `Last-Modified` only when something else probed.
+
+**Fix.** A `Date` counts only while the monotonic clock explains its distance from the last modification time. Otherwise one of the two is wrong,
+and a probe decides; a commit waits up to 1 s for it. Idle branches expire by a probe's time.
+
+**Attempts.** Ignoring such a `Date` without waiting would date the first commit after a suspended host hours back. A tolerance of 2 s let a
+slowly drifting gateway put commit times 1.19 s behind in the test; with exact bounds, each probe corrects the offset until the two agree.
+
+**What remains.** Times that `88436a9` has stored in the future stay, and later commits of that branch get the same time until the clock passes it:
+a search by time needs their order.
+
+**Cost.** A put, a get and a delete after each contradiction; none otherwise.
+
+**Test.** `commit_times_follow_modification_times_whatever_the_date_of_a_gateway_does`.

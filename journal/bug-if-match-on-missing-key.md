@@ -1,0 +1,19 @@
+# On MinIO a stale committer replaced a lost head
+
+**Found by** a model tester of the operator's tools.
+
+**How it showed.** A committer was paused and replaced, and the head was lost. On resuming it created the head from its old state: five
+acknowledged commits vanished, and `verify` passed.
+
+**Cause.** MinIO 2025-01-20 tests `If-Match` only if the key exists. S3 answers 404. The start-up check did not try a missing key.
+
+**Fix.** The check sends such a put. Unless the store rejects it, every `Store::swap` with an ETag first gets the object, and is not sent if that is
+missing or if the get began over 2 s earlier, as after a pause. That covers heads, tokens and a backup's state. Refusing the store would be
+complete, but would stop every user of that MinIO release.
+
+**What remains.** A put that has left the process, is delayed across a takeover, and arrives after the head is lost. Its response does not say
+whether it replaced an object, so no client can detect it.
+
+**Cost.** One more put at start-up. On such a store, one get before each swap.
+
+**Tests.** `a_swap_does_not_create_a_lost_object_on_a_store_that_would`, `a_swap_is_not_sent_long_after_its_check_of_existence`.

@@ -1,0 +1,18 @@
+# Cursors and forks named a version that a restore had given to another commit
+
+**Found by** a model tester of copies and restores.
+
+**How it showed.** One scan returned pages of two histories. A branch that a restore had left behind merged without a conflict and overwrote an
+acknowledged value, because the new commit with its fork's version number was taken as the merge base.
+
+**Cause.** Both named a commit by branch and version alone.
+
+**Fix.** A commit's ID is a digest of its position, write ID and time. Cursors of scans, table streams, logs, diffs, row histories and the feed carry
+it, and so does the lineage for each branch that a fork or merge descends from. A query stream already compares the rows that it skips.
+Comparing commit times instead needs no stored data, but times of two branches can be out of order by over 2 s.
+
+**What remains.** Cursors, forks and merges of `88436a9` have no ID, and are accepted as before. Nor has the cursor of a merge's conflicts.
+
+**Cost.** One lookup in the log for each cursor, fork and merge, and one more row in the lineage, which `88436a9` ignores.
+
+**Tests.** `a_cursor_of_a_lost_history_is_refused`, `a_branch_that_descends_from_a_lost_commit_is_neither_merged_nor_compared`.

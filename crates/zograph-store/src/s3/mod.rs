@@ -123,7 +123,8 @@ impl S3Backend {
             }
             (_, code) if DENIAL_CODES.contains(&code) => StoreError::denied(describe(response)),
             (501, _) => StoreError::configuration(describe(response)),
-            (200 | 404 | 408 | 409 | 429 | 500.., _) => StoreError::unavailable(describe(response)),
+            // Statuses from 452 are not standard. MinIO and nginx send 499 for a cancelled request.
+            (200 | 404 | 408 | 409 | 429 | 452.., _) => StoreError::unavailable(describe(response)),
             (_, code) if TRANSIENT_CODES.contains(&code) => {
                 StoreError::unavailable(describe(response))
             }

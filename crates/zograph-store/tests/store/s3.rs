@@ -143,6 +143,7 @@ async fn only_no_such_key_means_a_missing_object() {
         (format_error(400, "KMS.ThrottlingException"), "unavailable"),
         (format_error(501, "NotImplemented"), "configuration"),
         (format_error(503, "SlowDown"), "unavailable"),
+        (format_error(499, "ClientDisconnected"), "unavailable"),
         (
             format_response(200, "etag: \"a\"\r\n", "truncated").replace("truncated", "t"),
             "unavailable",

@@ -121,6 +121,19 @@ async fn a_frozen_server_gets_one_call_and_its_share_after_it_resumes() {
 }
 
 #[tokio::test]
+async fn a_change_without_write_id_leaves_no_copy_in_a_frozen_server() {
+    let frozen = ScriptedServer::start(&[Reply::Receipt], true).await;
+    let healthy = ScriptedServer::start(&[Reply::Receipt], false).await;
+    // A new client selects a random server first.
+    let revoke_token = async |_| {
+        let client = connect_client(&[&frozen, &healthy]);
+        client.send_change::<Value>(Method::DELETE, "/v1/tokens", &json!({"name": "agent"})).await
+    };
+    futures::future::try_join_all((0..20).map(revoke_token)).await.unwrap();
+    assert_eq!((frozen.count_requests(), healthy.count_requests()), (0, 20));
+}
+
+#[tokio::test]
 async fn a_refusal_is_not_final_while_a_copy_is_pending() {
     let conflict = Reply::Error(409, "conflict");
     for (status_reply, expected) in [

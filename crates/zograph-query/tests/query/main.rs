@@ -14,6 +14,7 @@ mod plans;
 mod reference;
 mod refusals;
 mod schema;
+mod sequences;
 mod shortest_paths;
 mod subqueries;
 mod syntax;

@@ -1,5 +1,6 @@
 //! Execution in batches. The harness compares every read with its execution one row at a time.
 
+mod adaptive;
 mod generate;
 
 use std::collections::BTreeSet;

@@ -1,7 +1,9 @@
 //! Lets a job write any number of rows through a [`Graph`], in bounded memory.
 //!
-//! Whenever the transaction is full, its writes become runs and its reads a few ranges. An empty
+//! Whenever the transaction is full, its writes become runs and its reads key ranges. An empty
 //! transaction on the same snapshot, with those runs on top, replaces it.
+
+mod reads;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,16 +15,18 @@ use zograph_table::{
     FileNamer, KeyRange, MemoryClass, Reservation, Run, TableStore, TombstonePolicy, TreeId,
 };
 
+use self::reads::ReadRanges;
 use crate::limits::MAX_CHANGED_ROW_COUNT;
 use crate::{Deletion, Graph, SortOrder, TableId, TableSchema, Value, run_concurrently};
 
-/// The ranges that describe the reads of one tree. They may cover keys that were not read.
-const MAX_RANGE_COUNT: usize = 256;
 /// This many runs of one level are merged into one of the next, which bounds the cost of a lookup.
 const MERGED_RUN_COUNT: usize = 16;
 const MERGE_PARALLELISM: usize = 2;
 /// The rows of one constraint check, and of one step in the deletion of a hub.
 const STEP_ROW_COUNT: usize = 1_024;
+/// A node with more edges and owned rows is deleted in steps. An attempt that exceeded the size
+/// limit of the transaction, as many long keys do, would lose that transaction's writes.
+const MAX_INLINE_DELETION_COUNT: usize = 4_096;
 /// The writes in a transaction take this many times their counted size while they are stored.
 const BUFFER_EXPANSION: usize = 4;
 
@@ -34,34 +38,21 @@ pub struct SpilledWrites {
     pub reads: BTreeMap<TreeId, Vec<KeyRange>>,
 }
 
+/// Written rows and deleted nodes whose constraints must be checked.
+type Checks = [Vec<(TableId, Bytes)>; 2];
+
 /// What a job has moved out of its transaction so far.
 pub struct Spill {
     namer: FileNamer,
     max_buffered_bytes: usize,
     /// Oldest first, each with the number of merges that have produced it.
     runs: BTreeMap<TreeId, Vec<(usize, Run)>>,
-    reads: BTreeMap<TreeId, Vec<KeyRange>>,
-    /// Written rows and deleted nodes that broke a constraint, which a later write may restore.
-    deferred_checks: [Vec<(TableId, Bytes)>; 2],
+    reads: ReadRanges,
+    /// The previous step, if it broke a constraint. The writes for its last row may be incomplete.
+    failed_step: Checks,
+    /// The steps that broke a constraint twice, which a later write may still restore.
+    deferred_checks: Checks,
     reservation: Reservation,
-}
-
-/// Sorts `ranges`, and joins those that touch. It also joins neighbors if too many remain.
-fn reduce_ranges(ranges: &mut Vec<KeyRange>) {
-    ranges.sort_by(|left, right| left.start.cmp(&right.start));
-    ranges.dedup_by(|range, kept| {
-        let touches = kept.end.as_ref().is_none_or(|end| range.start <= end);
-        if touches {
-            kept.end = kept.end.take().zip(range.end.take()).map(|(left, right)| left.max(right));
-        }
-        touches
-    });
-    let join_group = |group: &[KeyRange]| KeyRange {
-        start: group[0].start.clone(),
-        end: group[group.len() - 1].end.clone(),
-    };
-    *ranges =
-        ranges.chunks(ranges.len().div_ceil(MAX_RANGE_COUNT).max(1)).map(join_group).collect();
 }
 
 async fn write_run(
@@ -88,21 +79,22 @@ impl Spill {
     ) -> Result<Self> {
         let reservation =
             tables.memory().try_reserve(MemoryClass::Job, BUFFER_EXPANSION * max_buffered_bytes)?;
-        let (runs, reads, deferred_checks) = Default::default();
-        Ok(Self { namer, max_buffered_bytes, runs, reads, deferred_checks, reservation })
+        let (runs, failed_step, deferred_checks) = Default::default();
+        let reads = ReadRanges::new(tables.memory());
+        Ok(Self {
+            namer,
+            max_buffered_bytes,
+            runs,
+            reads,
+            failed_step,
+            deferred_checks,
+            reservation,
+        })
     }
 
     /// Moves the recorded reads of `transaction` here.
     pub fn collect_reads(&mut self, transaction: &Transaction) {
-        for (tree, range) in transaction.take_read_ranges(MAX_RANGE_COUNT / 16) {
-            let ranges = self.reads.entry(tree).or_default();
-            // A copy keeps no block in memory.
-            let copy = |key: &Bytes| Bytes::copy_from_slice(key);
-            ranges.push(KeyRange { start: copy(&range.start), end: range.end.as_ref().map(copy) });
-            if ranges.len() > 4 * MAX_RANGE_COUNT {
-                reduce_ranges(ranges);
-            }
-        }
+        self.reads.add_ranges(transaction.take_read_ranges(usize::MAX));
     }
 
     /// Stores the writes of `graph` if they are many. Call it every few rows. No later write may
@@ -120,7 +112,13 @@ impl Spill {
     }
 
     async fn check_constraints(&mut self, graph: &mut Graph<'_>) -> Result<()> {
-        let checks = [graph.written_rows.clone(), graph.deleted_nodes.clone()];
+        let step = [graph.written_rows.clone(), graph.deleted_nodes.clone()];
+        let has_failed = !graph.list_violations().await?.is_empty();
+        let checks = std::mem::replace(
+            &mut self.failed_step,
+            if has_failed { step } else { Checks::default() },
+        );
+        [graph.written_rows, graph.deleted_nodes] = checks.clone();
         if !graph.list_violations().await?.is_empty() {
             let key_bytes: usize = checks.iter().flatten().map(|(_, key)| key.len() + 96).sum();
             self.reservation.try_resize(self.reservation.get_byte_count() + key_bytes)?;
@@ -171,12 +169,33 @@ impl Spill {
         deletion: Deletion,
     ) -> Result<bool> {
         self.store_if_full(graph).await?;
-        match graph.apply_deletion(table, key, deletion).await {
+        let withheld_count = graph.withhold_changes();
+        let result = graph.apply_deletion(table, key, deletion).await;
+        graph.changed_row_count -= withheld_count;
+        match result {
             Err(error) if error.code == ErrorCode::LimitExceeded => {
                 Box::pin(self.delete_dependent_rows(graph, table, key, deletion.detach)).await?;
                 graph.apply_deletion(table, key, deletion).await
             }
             result => result,
+        }
+    }
+
+    /// Like [`Graph::detach_node`], for any number of edges.
+    pub async fn detach_node(
+        &mut self,
+        graph: &mut Graph<'_>,
+        table: &TableSchema,
+        key: &Bytes,
+    ) -> Result<()> {
+        let withheld_count = graph.withhold_changes();
+        let result = graph.detach_node(table, key).await;
+        graph.changed_row_count -= withheld_count;
+        match result {
+            Err(error) if error.code == ErrorCode::LimitExceeded => {
+                Box::pin(self.delete_edges(graph, table, key)).await
+            }
+            result => result.map(drop),
         }
     }
 
@@ -202,9 +221,21 @@ impl Spill {
                 }
             }
         }
-        for (edges, direction) in
-            schema.list_incident_tables(table.id).into_iter().filter(|_| detach)
-        {
+        if detach {
+            self.delete_edges(graph, table, key).await
+        } else {
+            self.store_if_full(graph).await
+        }
+    }
+
+    async fn delete_edges(
+        &mut self,
+        graph: &mut Graph<'_>,
+        table: &TableSchema,
+        key: &Bytes,
+    ) -> Result<()> {
+        let schema = Arc::clone(&graph.schema);
+        for (edges, direction) in schema.list_incident_tables(table.id) {
             let (tree, mut range) = (edges.get_tree(direction), KeyRange::with_prefix(key));
             loop {
                 self.store_if_full(graph).await?;
@@ -223,6 +254,9 @@ impl Spill {
 
     /// Checks the constraints and stores the last writes. Returns them, and the changed tables' names.
     pub async fn finish(mut self, mut graph: Graph<'_>) -> Result<(SpilledWrites, Vec<String>)> {
+        let [rows, nodes] = std::mem::take(&mut self.failed_step);
+        graph.written_rows.extend(rows);
+        graph.deleted_nodes.extend(nodes);
         graph.check_constraints().await?;
         let [rows, nodes] = std::mem::take(&mut self.deferred_checks);
         let row_steps = rows.chunks(STEP_ROW_COUNT).map(|rows| (rows.to_vec(), Vec::new()));
@@ -235,14 +269,24 @@ impl Spill {
             tokio::task::yield_now().await;
         }
         self.store_writes(&mut graph).await?;
-        self.reads.values_mut().for_each(reduce_ranges);
         let runs = self.runs.into_iter();
         let runs = runs.flat_map(|(tree, runs)| runs.into_iter().map(move |(_, run)| (tree, run)));
-        Ok((SpilledWrites { runs: runs.collect(), reads: self.reads }, graph.finish().await?))
+        Ok((
+            SpilledWrites { runs: runs.collect(), reads: self.reads.into_ranges() },
+            graph.finish().await?,
+        ))
     }
 }
 
 impl Graph<'_> {
+    /// Counts rows as changed until only [`MAX_INLINE_DELETION_COUNT`] more are allowed. Returns
+    /// their number, which the caller must subtract again.
+    fn withhold_changes(&mut self) -> usize {
+        let withheld_count = self.count_allowed_changes().saturating_sub(MAX_INLINE_DELETION_COUNT);
+        self.changed_row_count += withheld_count;
+        withheld_count
+    }
+
     /// Replaces `previous`, which this transaction has read or written, by `row` with the same key.
     /// The nodes in its key exist, and deleting one of them changes the row. So does its owner.
     pub async fn overwrite_row(

@@ -15,6 +15,7 @@ use tokio::time::Instant;
 use zograph_commit::Transaction;
 use zograph_graph::{Graph, Spill};
 
+use super::prefetch::PrefetchRounds;
 use super::result::ResultBuilder;
 use super::write::Writer;
 use super::{Changes, Execution, Row, RowSink, Rows, State, stream_items};
@@ -162,13 +163,30 @@ impl JobRun<'_> {
         group: &'a [Operator],
         mut rows: Vec<Row>,
     ) -> Result<()> {
-        let scheduler = &self.writer_state.scheduler;
-        if let Step::Write(write) = &group[0].step
-            && writer.needs_prefetch(write, &rows)
-        {
-            let prefetch = writer.get_execution().prefetch_write(write, &rows);
-            scheduler.run_query(self.limits, prefetch.map(Ok)).await?;
+        let (mut remainder, mut rounds) = (&mut rows[..], PrefetchRounds::default());
+        while !remainder.is_empty() {
+            let mut row_count = remainder.len();
+            if let Step::Write(write) = &group[0].step
+                && writer.needs_prefetch(write, remainder)
+            {
+                let prefetch = rounds.prefetch_next(writer.get_execution(), write, remainder);
+                row_count =
+                    self.writer_state.scheduler.run_query(self.limits, prefetch.map(Ok)).await?;
+            }
+            let round;
+            (round, remainder) = remainder.split_at_mut(row_count);
+            self.write_slices(writer, group, round).await?;
         }
+        Ok(())
+    }
+
+    async fn write_slices<'a>(
+        &'a self,
+        writer: &mut Writer<'a, '_>,
+        group: &'a [Operator],
+        rows: &mut [Row],
+    ) -> Result<()> {
+        let scheduler = &self.writer_state.scheduler;
         let deletes = group.iter().any(|it| matches!(it.step, Step::Write(Write::Delete { .. })));
         let timeout = if deletes { DELETION_TIMEOUT } else { self.limits.timeout };
         for slice in rows.chunks_mut(SLICE_ROW_COUNT) {

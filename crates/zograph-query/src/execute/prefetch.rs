@@ -1,5 +1,7 @@
 //! Concurrent reads ahead of a clause that writes.
 
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use zograph_graph::Value as Stored;
@@ -14,23 +16,51 @@ use crate::value::Entity;
 /// The rows of one run of a subquery for which its first write is prefetched.
 const MAX_SUBQUERY_ROW_COUNT: usize = 16;
 
-impl<'a> Execution<'a> {
-    /// Starts the reads of a clause for all its rows at once, so that the serial pass finds their
+/// Divides the rows of a clause into rounds whose reads fit in the window of the prefetcher.
+#[derive(Default)]
+pub(super) struct PrefetchRounds {
+    /// Known once a round has filled the window.
+    max_row_count: Option<usize>,
+}
+
+impl PrefetchRounds {
+    /// Starts the reads of `write` for the first `rows` at once, so that the serial pass finds their
     /// results, even if the block cache has evicted the blocks. Errors are left to that pass.
-    pub(super) async fn prefetch_write(self, write: &'a Write, rows: &'a [Row]) {
-        let prefetch = move |row: &'a Row| async move {
-            let _ = Self { is_prefetch: true, ..self }.prefetch_row(write, row.clone()).await;
-            Ok(None::<()>)
+    /// Returns the number of rows that it should take before the next round, at least 1.
+    pub(super) async fn prefetch_next<'a>(
+        &mut self,
+        execution: Execution<'a>,
+        write: &'a Write,
+        rows: &'a [Row],
+    ) -> usize {
+        let rows = &rows[..self.max_row_count.map_or(rows.len(), |count| count.min(rows.len()))];
+        let (prefetcher, kept_count) =
+            (&execution.transaction.create_prefetcher(), &AtomicUsize::new(0));
+        let prefetch = |row: &'a Row| async move {
+            let _ =
+                Execution { is_prefetch: true, ..execution }.prefetch_row(write, row.clone()).await;
+            let is_kept = prefetcher.get_window_usage() < 1.0;
+            kept_count.fetch_add(is_kept.into(), Relaxed);
+            Ok(Some(is_kept))
         };
-        let prefetcher = self.transaction.create_prefetcher();
-        if prefetcher.get_window_usage() > 0.5 {
+        if prefetcher.get_window_usage() > 0.25 {
             prefetcher.advance_window();
         }
         prefetcher.set_recording(true);
-        self.map_items(stream_items(rows), prefetch).next().await;
+        let results = execution.map_items(stream_items(rows), prefetch);
+        let row_count =
+            results.take_while(|it| std::future::ready(matches!(it, Ok(true)))).count().await;
         prefetcher.set_recording(false);
+        if row_count < rows.len() {
+            self.max_row_count = Some(kept_count.load(Relaxed) / 2 + 1);
+        } else if prefetcher.get_window_usage() < 0.25 {
+            self.max_row_count = self.max_row_count.map(|count| count.saturating_mul(2));
+        }
+        row_count.max(1)
     }
+}
 
+impl<'a> Execution<'a> {
     async fn prefetch_row(self, write: &'a Write, mut row: Row) -> Result<()> {
         match write {
             Write::Create(creation) => {

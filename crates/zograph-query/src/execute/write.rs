@@ -8,6 +8,7 @@ use futures::future::BoxFuture;
 use zograph_commit::Transaction;
 use zograph_graph::{Deletion, Direction, Graph, Spill, Value as Stored};
 
+use super::prefetch::PrefetchRounds;
 use super::{Changes, Execution, Row, State, stream_items};
 use crate::catalog::Table;
 use crate::error::{Reason, Result, WithSpan};
@@ -113,10 +114,18 @@ impl<'a, 'g> Writer<'a, 'g> {
     }
 
     async fn apply_write(&mut self, write: &'a Write, rows: Vec<Row>) -> Result<Vec<Row>> {
-        if self.needs_prefetch(write, &rows) {
-            self.get_execution().prefetch_write(write, &rows).await;
+        if !self.needs_prefetch(write, &rows) {
+            return self.apply_to_rows(write, rows).await;
         }
-        self.apply_to_rows(write, rows).await
+        let (mut rows, mut rounds, mut outputs) =
+            (rows.into_iter(), PrefetchRounds::default(), Vec::new());
+        while !rows.as_slice().is_empty() {
+            let row_count =
+                rounds.prefetch_next(self.get_execution(), write, rows.as_slice()).await;
+            outputs
+                .extend(self.apply_to_rows(write, rows.by_ref().take(row_count).collect()).await?);
+        }
+        Ok(outputs)
     }
 
     /// Returns false if `write` reads nothing that the operators before it have not just read.
@@ -362,7 +371,10 @@ impl<'a, 'g> Writer<'a, 'g> {
                 };
                 if detaches && !existed {
                     // An earlier `DELETE` of the node has left its edges.
-                    self.graph.detach_node(table, key).await?;
+                    match &mut self.spill {
+                        Some(spill) => spill.detach_node(self.graph, table, key).await?,
+                        None => _ = self.graph.detach_node(table, key).await?,
+                    }
                 }
                 self.changes.record_row(entity, None);
                 let cascades = self.record_cascades(table, detaches);

@@ -123,3 +123,13 @@ async fn nested_choices_are_compiled_a_bounded_number_of_times() {
     // The subquery keeps its form, and the operators around it still have a program.
     assert!(session.list_batch_operators(&query).await.contains(&"Rows".to_owned()));
 }
+
+#[tokio::test]
+async fn an_order_of_joins_does_not_hide_an_error_of_the_plan() {
+    let mut session = create_chain(300).await;
+    for test in ["b.id / (a.x - 7) > 0", "date('2024-01-' + (a.x + b.x % 2 + 10)) IS NOT NULL"] {
+        let query = format!("MATCH (a:N)-[:R]->(b:N) WHERE {test} AND b.x = 3 RETURN count(*)");
+        let code = session.get_error(&query).await.code;
+        assert_eq!(session.run_in_batches(&query).await.map_err(|it| it.code), Err(code), "{test}");
+    }
+}

@@ -8,16 +8,17 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use futures::TryFutureExt;
 use serde::{Deserialize, Serialize};
 use zograph_commit::{Error, ErrorCode, Job, Result, Snapshot, Transaction};
-use zograph_graph::{
-    Direction, Graph, IndexSchema, Schema, TableSchema, check_expected_version, run_concurrently,
-};
+use zograph_graph::{Direction, Graph, IndexSchema, Schema, TableSchema, check_expected_version};
 use zograph_query::{IndexDefinition, QueryOutput};
-use zograph_table::{Entry, KeyRange, Layer, Run, ScanOptions, Scanner, TombstonePolicy};
+use zograph_table::{Cell, Entry, KeyRange, Layer, Run, ScanOptions, Scanner, TombstonePolicy};
 
 use super::QueryPayload;
+use super::changed_rows::{
+    FIRST_MAX_CHANGE_COUNT, compute_max_change_bytes, measure_cells, measure_entry, read_cells,
+    read_changes, split_changes,
+};
 use crate::WriteResponse;
 use crate::payload::PayloadKind;
 use crate::write::{WriteJob, WriteOptions};
@@ -25,8 +26,6 @@ use crate::write::{WriteJob, WriteOptions};
 /// The entries that are sorted in memory for one run.
 const SORT_BUFFER_BYTES: usize = 64 << 20;
 const PAGE_ROWS: usize = 1_024;
-/// The changed rows that the publishing commit may handle; the committer waits for them.
-const MAX_FINAL_CHANGE_COUNT: usize = 5_000;
 const MAX_CATCH_UP_ROUNDS: usize = 32;
 const MERGE_PARALLELISM: usize = 4;
 
@@ -46,6 +45,8 @@ pub(super) struct BuiltIndex {
     entry_runs: Vec<Run>,
     /// The table's rows at `version`, from which the entries of changed rows are recomputed.
     row_runs: Vec<Run>,
+    /// The changed rows that the publishing commit may handle.
+    max_change_count: usize,
 }
 
 fn create_conflict_error(definition: &IndexDefinition, cause: &str) -> Error {
@@ -106,39 +107,57 @@ impl BuiltIndex {
         Ok(snapshot.scan(tree, KeyRange::all(), options))
     }
 
-    /// Appends the entry changes that the changed `rows` cause.
+    /// Appends the entry changes that the changed `rows` cause. Fails if the previous values of those
+    /// exceed `max_bytes`.
     async fn list_entry_changes(
         &self,
-        snapshot: &Snapshot,
+        transaction: &Transaction,
         rows: &[Entry],
+        max_bytes: usize,
         changes: &mut Vec<EntryChange>,
     ) -> Result<()> {
         let layers: Vec<_> = self.row_runs.iter().cloned().map(Layer::Run).collect();
-        let reads = (0..rows.len()).map(|position| {
-            snapshot.tables().get(&layers, &rows[position].key, u64::MAX).err_into()
-        });
-        let index = self.get_index()?;
-        for (row, previous) in rows.iter().zip(run_concurrently(reads).await?) {
-            let encode_entry = |value: Option<&Bytes>| match value {
-                Some(value) => self.table.encode_index_key(
-                    index,
-                    &self.table.decode_row(Direction::Outgoing, &row.key, value)?,
-                    &row.key,
-                ),
-                None => Ok(None),
-            };
-            let (old_entry, new_entry) = (
-                encode_entry(previous.and_then(|cell| cell.value).as_ref())?,
-                encode_entry(row.value.as_ref())?,
-            );
-            if old_entry != new_entry {
-                changes.extend(
-                    old_entry
-                        .map(|key| (key, false))
-                        .into_iter()
-                        .chain(new_entry.map(|key| (key, true))),
-                );
+        let mut byte_count = 0;
+        for batch in split_changes(rows, &layers, transaction.snapshot().tables()).await? {
+            let cells = read_cells(batch, &layers, transaction).await?;
+            byte_count += measure_cells(&cells);
+            if byte_count > max_bytes {
+                return Err(create_behind_error(&self.definition));
             }
+            for (row, previous) in batch.iter().zip(cells) {
+                transaction.yield_if_due(1).await;
+                self.add_entry_changes(row, previous, changes)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn add_entry_changes(
+        &self,
+        row: &Entry,
+        previous: Option<Cell>,
+        changes: &mut Vec<EntryChange>,
+    ) -> Result<()> {
+        let index = self.get_index()?;
+        let encode_entry = |value: Option<&Bytes>| match value {
+            Some(value) => self.table.encode_index_key(
+                index,
+                &self.table.decode_row(Direction::Outgoing, &row.key, value)?,
+                &row.key,
+            ),
+            None => Ok(None),
+        };
+        let (old_entry, new_entry) = (
+            encode_entry(previous.and_then(|cell| cell.value).as_ref())?,
+            encode_entry(row.value.as_ref())?,
+        );
+        if old_entry != new_entry {
+            changes.extend(
+                old_entry
+                    .map(|key| (key, false))
+                    .into_iter()
+                    .chain(new_entry.map(|key| (key, true))),
+            );
         }
         Ok(())
     }
@@ -150,9 +169,10 @@ impl BuiltIndex {
         }
         let mut scanner = self.scan_changes(snapshot, &*Schema::read_snapshot(snapshot).await?)?;
         let (mut runs, mut changes, mut byte_count, mut row_count) = (Vec::new(), Vec::new(), 0, 0);
+        let transaction = Transaction::read_only(snapshot.clone());
         loop {
             let (rows, first_new) = (scanner.next_batch(PAGE_ROWS).await?, changes.len());
-            self.list_entry_changes(snapshot, &rows, &mut changes).await?;
+            self.list_entry_changes(&transaction, &rows, usize::MAX, &mut changes).await?;
             byte_count += changes[first_new..].iter().map(|(key, _)| key.len() + 96).sum::<usize>();
             row_count += rows.len();
             job.set_progress(
@@ -198,11 +218,11 @@ impl BuiltIndex {
         }
         graph.transaction().watch_tree(self.table.get_primary_tree());
         let snapshot = graph.transaction().snapshot().clone();
-        let rows = self
-            .scan_changes(&snapshot, graph.schema())?
-            .next_page(MAX_FINAL_CHANGE_COUNT + 1)
-            .await?;
-        if rows.len() > MAX_FINAL_CHANGE_COUNT {
+        let mut scanner = self.scan_changes(&snapshot, graph.schema())?;
+        let (rows, is_complete) =
+            read_changes(&mut scanner, self.max_change_count, graph.transaction()).await?;
+        let _memory = graph.transaction().hold_memory(rows.iter().map(measure_entry).sum())?;
+        if !is_complete {
             return Err(create_behind_error(&self.definition));
         }
         let index = graph.add_index(table, name, columns)?;
@@ -213,10 +233,12 @@ impl BuiltIndex {
             ));
         }
         let mut changes = Vec::new();
-        self.list_entry_changes(&snapshot, &rows, &mut changes).await?;
+        let max_bytes = compute_max_change_bytes(snapshot.tables());
+        self.list_entry_changes(graph.transaction(), &rows, max_bytes, &mut changes).await?;
         let transaction = graph.transaction_mut();
         transaction.replace_tree(index.tree, self.entry_runs.clone());
         for (key, is_added) in changes {
+            transaction.yield_if_due(0).await;
             if is_added {
                 transaction.put(index.tree, key, Bytes::new())
             } else {
@@ -270,15 +292,20 @@ pub(super) async fn run_index_job(
         version: None,
         entry_runs: Vec::new(),
         row_runs: Vec::new(),
+        max_change_count: FIRST_MAX_CHANGE_COUNT,
     };
     let mut snapshot = job.base().clone();
-    for _ in 0..MAX_CATCH_UP_ROUNDS {
+    for round in 0..MAX_CATCH_UP_ROUNDS {
         job.prepare_write(index.update_entries(job, &snapshot)).await?;
         let payload =
             PayloadKind::Query.encode_payload(&QueryPayload::Index(Box::new(index.clone())));
         match job.publish_write(&options, payload).await.map_err(Error::from) {
             Err(error) if error.needs_new_plan() => {}
             outcome => return outcome,
+        }
+        // The first commit has the changes of the whole scan, so its failure shows no trend.
+        if round > 0 {
+            index.max_change_count = index.max_change_count.saturating_mul(2);
         }
         snapshot = job.branch().get_exact_snapshot(None).await?;
     }

@@ -5,6 +5,7 @@
 //! it again after a conflict, so clients never see one. A write that is too large for that is a job.
 
 mod api;
+mod changed_rows;
 mod index;
 mod job;
 mod json;

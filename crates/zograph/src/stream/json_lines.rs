@@ -25,20 +25,21 @@ fn encode_line(line: &impl Serialize) -> Bytes {
     bytes.into()
 }
 
-fn encode_batch(rows: &[Vec<Value>], cursor: &str, is_typed: bool) -> Bytes {
+fn encode_batch(rows: &[Vec<Value>], cursor: &str, typed_column_count: Option<usize>) -> Bytes {
     let annotate_column = |index: usize| annotate_list(rows.iter().map(|row| &row[index]));
-    let column_count = rows.first().map_or(0, Vec::len);
-    let column_types = is_typed.then(|| (0..column_count).map(annotate_column).collect());
+    let column_types = typed_column_count.map(|count| (0..count).map(annotate_column).collect());
     encode_line(&BatchLine { cursor, rows, column_types })
 }
 
 pub(super) async fn encode_rows(rows: QueryStream, is_typed: bool) -> Result<EncodedStream> {
     let header =
         encode_line(&json!({"version": rows.get_version(), "columns": rows.list_columns()}));
+    let typed_column_count = is_typed.then(|| rows.list_columns().len());
     let memory = rows.database.node().tables().memory().clone();
     let batches = stream::try_unfold(rows, move |mut rows| async move {
-        let encode =
-            move |rows: &[Vec<Value>], cursor: &str| Ok(encode_batch(rows, cursor, is_typed));
+        let encode = move |rows: &[Vec<Value>], cursor: &str| {
+            Ok(encode_batch(rows, cursor, typed_column_count))
+        };
         Ok(rows.encode_next_batch(encode).await?.map(|chunk| (chunk, rows)))
     });
     let encode_end = |error: Option<&Error>| match error {

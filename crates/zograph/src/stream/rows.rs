@@ -4,13 +4,15 @@
 //! and skips the rows that were delivered. Their digest proves that they are the same rows.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::Shared;
+use futures::future::{OptionFuture, Shared};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value as Json};
 use tokio::sync::mpsc;
+use tokio::time::{Instant, timeout_at};
 use xxhash_rust::xxh3::Xxh3;
 use zograph_commit::{Branch, Error, ErrorCode, Result, Snapshot, Transaction};
 use zograph_graph::Graph;
@@ -24,6 +26,10 @@ use crate::cursor::{CursorScope, decode_cursor, encode_cursor};
 use crate::query::{
     ENGINE, MAX_INLINE_RESULT_ROWS, check_parameter_bytes, check_parameter_types, measure_json,
 };
+
+/// While a run skips rows, it delivers an empty batch at this interval, so that neither the request
+/// nor its connection times out.
+const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(15);
 
 /// The rows of a result that have been delivered.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,14 +65,19 @@ impl Run {
         Err(Error::new(ErrorCode::Internal, "the query ended without its last batch"))
     }
 
-    /// Returns the first rows after `prefix`.
+    /// Returns the next rows after `prefix`, or none if they take [`KEEP_ALIVE_INTERVAL`] to reach.
     async fn skip_prefix(&mut self, prefix: Prefix) -> Result<RowBatch> {
+        let (deadline, mut batch) =
+            (Instant::now() + KEEP_ALIVE_INTERVAL, self.receive_batch().await?);
         loop {
-            let mut batch = self.receive_batch().await?;
             let skipped_count = (prefix.row_count - self.row_count).min(batch.rows.len() as u64);
             self.count_rows(&batch.rows[..skipped_count as usize]);
             batch.rows.drain(..skipped_count as usize);
             if batch.rows.is_empty() && !batch.is_last {
+                let next =
+                    (Instant::now() < deadline).then(|| timeout_at(deadline, self.receive_batch()));
+                let Some(Ok(next)) = OptionFuture::from(next).await else { return Ok(batch) };
+                batch = next?;
                 continue;
             }
             if prefix.row_count > 0 && self.get_prefix() != prefix {
@@ -171,7 +182,12 @@ impl QueryStream {
     /// call returns that error.
     pub async fn read_rows(&mut self) -> Result<Option<Vec<Vec<Json>>>> {
         let convert_row = |row: &Vec<Value>| row.iter().map(Value::to_json).collect();
-        Ok(self.read_batch().await?.map(|batch| batch.rows.iter().map(convert_row).collect()))
+        loop {
+            match self.read_batch().await? {
+                Some(batch) if batch.rows.is_empty() => {}
+                batch => return Ok(batch.map(|it| it.rows.iter().map(convert_row).collect())),
+            }
+        }
     }
 
     pub(super) fn has_only_last_batch(&self) -> bool {
@@ -184,9 +200,12 @@ impl QueryStream {
         }
         let batch = self.receive_batch().await;
         let batch = batch.inspect_err(|error| self.ending = Some(Err(error.clone())))?;
-        self.run.count_rows(&batch.rows);
-        (self.delivered, self.ending) = (self.run.get_prefix(), batch.is_last.then_some(Ok(())));
-        Ok(Some(batch).filter(|batch| !batch.rows.is_empty()))
+        if !batch.rows.is_empty() {
+            self.run.count_rows(&batch.rows);
+            self.delivered = self.run.get_prefix();
+        }
+        self.ending = batch.is_last.then_some(Ok(()));
+        Ok(Some(batch).filter(|batch| !(batch.is_last && batch.rows.is_empty())))
     }
 
     async fn receive_batch(&mut self) -> Result<RowBatch> {
@@ -194,7 +213,7 @@ impl QueryStream {
             if let Some(batch) = self.pending.take() {
                 return Ok(batch);
             }
-            match self.run.receive_batch().await {
+            match self.run.skip_prefix(self.delivered).await {
                 // The collector has deleted a file of the snapshot, or the run has stopped waiting.
                 Err(Error { code: ErrorCode::Damaged | ErrorCode::Unavailable, .. }) => {
                     self.restart_run(self.delivered).await?

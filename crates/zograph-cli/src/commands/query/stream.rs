@@ -83,6 +83,9 @@ async fn print_table(stream: &mut ResultStream<'_>, output: &mut impl Write) -> 
     let mut row_count = 0;
     while let Record::Batch(line) = stream.read_record().await? {
         let Batch::<Vec<_>> { rows } = serde_json::from_slice(&line)?;
+        if rows.is_empty() {
+            continue;
+        }
         let table = format_rows(&columns, &rows);
         let without_header = table.split_once('\n').filter(|_| row_count > 0);
         writeln!(output, "{}", without_header.map_or(&*table, |(_, lines)| lines))?;

@@ -6,6 +6,7 @@
 mod compile;
 mod explain;
 mod expression;
+mod fallibility;
 mod fusion;
 mod join_graph;
 mod liveness;

@@ -253,7 +253,10 @@ impl Compiler<'_> {
             && operators.iter().any(
                 |it| matches!(&it.step, BatchStep::Endpoints(endpoints) if endpoints.is_optional),
             );
-        if graph.nodes.is_empty() || is_edge_scan {
+        // Another order could skip the row for which the plan fails, so the form would decide the outcome.
+        let has_fallible_join =
+            graph.nodes.len() > 1 && graph.filters.iter().any(|(filter, _)| filter.can_fail());
+        if graph.nodes.is_empty() || is_edge_scan || has_fallible_join {
             return None;
         }
         if graph.nodes.len() > 1 {

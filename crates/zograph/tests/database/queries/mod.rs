@@ -3,9 +3,11 @@
 mod code_graph;
 mod contention;
 mod indexes;
+mod large_jobs;
 mod parameter_memory;
 mod parameters;
 mod queues;
+mod random_updates;
 mod streams;
 mod transactions;
 mod update_jobs;

@@ -209,3 +209,35 @@ async fn arrow_streams_continue_at_every_cursor_with_the_same_schema() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_continuation_answers_while_it_skips_rows_for_longer_than_a_request_may_take() {
+    let database = Harness::create(1).await.database;
+    let request = QueryRequest::new("UNWIND range(1, 9000000) AS n RETURN n");
+    let mut stream = database.open_query_stream(&request.clone().into()).await.unwrap();
+    let row_count = read_first_column(&mut stream, 10).await.len();
+    let request = QueryStreamRequest { cursor: Some(stream.get_cursor()), ..request.into() };
+    drop(stream);
+    let start = tokio::time::Instant::now();
+    let read_continuation = async {
+        let mut stream = database.open_query_stream(&request).await.unwrap();
+        let open_duration = start.elapsed();
+        (open_duration, read_first_column(&mut stream, 1).await.swap_remove(0))
+    };
+    // Each time slice of the query takes virtual time.
+    let advance_clock = async {
+        loop {
+            tokio::time::advance(Duration::from_millis(100)).await;
+        }
+    };
+    let (open_duration, first_value) = tokio::select! {
+        outcome = read_continuation => outcome,
+        never = advance_clock => never,
+    };
+    assert!(
+        open_duration.as_secs() < 20 && start.elapsed().as_secs() > 30,
+        "{:?}",
+        start.elapsed()
+    );
+    assert_eq!(first_value, row_count + 1);
+}

@@ -10,7 +10,7 @@ use super::get_rows;
 use super::updates::{compare_with_commit, create_graph, run_statement};
 use crate::harness::{Harness, assert_error, to_json};
 
-async fn get_version(database: &Database) -> u64 {
+pub(super) async fn get_version(database: &Database) -> u64 {
     database.query(QueryRequest::new("RETURN 1")).await.unwrap().version
 }
 
@@ -22,7 +22,7 @@ async fn assert_job_equals_commit(text: &str) {
 }
 
 /// Runs the job `text` while another process inserts rows of `N` with `v` = 9.
-async fn run_beside_inserts(text: &str) -> (Harness, Result<QueryResponse>) {
+pub(super) async fn run_beside_inserts(text: &str) -> (Harness, Result<QueryResponse>) {
     let (harness, writer) = create_graph(1).await;
     let is_done = Cell::new(false);
     let run_job = async {

@@ -1,0 +1,289 @@
+//! Update jobs and index builds at the limits of their memory, and beside other writers.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use serde_json::json;
+use zograph::query::{QueryRequest, QueryResponse, split_statements};
+use zograph::{Database, MemoryClass, NodeOptions, Result};
+
+use super::get_rows;
+use super::updates::{compare_with_commit, run_statement};
+use crate::harness::{Harness, parse};
+use crate::load::fixture::Cluster;
+
+const SCHEMA: &str = "
+    CREATE NODE TABLE N(id INT64 PRIMARY KEY, v INT64, s STRING); CREATE REL TABLE E(FROM N TO N);
+    CREATE NODE TABLE Named(name STRING PRIMARY KEY, v INT64);
+    CREATE REL TABLE Uses(FROM Named TO Named, a INT64, b INT64, c INT64);";
+
+async fn run_script(database: &Database, script: &str) {
+    for statement in split_statements(script).0 {
+        get_rows(database, statement).await;
+    }
+}
+
+async fn open_database(cluster: &Cluster, memory_mib: u64) -> Database {
+    let (memory_bytes, cache_bytes) = (Some(memory_mib << 20), 32 << 20);
+    let options = NodeOptions { memory_bytes, cache_bytes, ..NodeOptions::default() };
+    Database::from_store(cluster.connect().0, options).await.unwrap()
+}
+
+/// Returns a database with `SCHEMA`, after `statement` has run for each `i` below `row_count`.
+async fn create_rows(memory_mib: u64, row_count: usize, step: usize, statement: &str) -> Database {
+    let database = open_database(&Cluster::new(1), memory_mib).await;
+    run_script(&database, SCHEMA).await;
+    add_rows(&database, row_count, step, statement).await;
+    database
+}
+
+async fn add_rows(database: &Database, row_count: usize, step: usize, statement: &str) {
+    for start in (0..row_count).step_by(step) {
+        let text = format!("UNWIND range({start}, {start} + {step} - 1) AS i {statement}");
+        get_rows(database, &text).await;
+    }
+}
+
+/// Runs `text` as a job if it can be one, and meanwhile each statement that `create_write` returns
+/// for the steps from 0, in another process.
+async fn run_beside_writes(
+    [database, writer]: [&Database; 2],
+    text: &str,
+    create_write: impl Fn(usize) -> String,
+) -> Result<QueryResponse> {
+    let is_done = Cell::new(false);
+    let run_job = async {
+        let outcome = run_statement(database, "main", text, !text.contains("INDEX")).await;
+        is_done.set(true);
+        outcome
+    };
+    let write = async {
+        for step in (0..).take_while(|_| !is_done.get()) {
+            get_rows(writer, &create_write(step)).await;
+        }
+    };
+    tokio::join!(run_job, write).0
+}
+
+/// Runs `text` as a job in a new process, whose store is paused during `write` once the job is open.
+async fn run_with_pause<T>(
+    cluster: &Cluster,
+    writer: &Database,
+    text: &str,
+    write: impl Future<Output = T>,
+) -> (QueryResponse, T) {
+    let (store, pause_switch) = cluster.connect();
+    let database = Database::from_store(store, NodeOptions::default()).await.unwrap();
+    let interrupt = async {
+        while database.node().tables().memory().get_used_bytes(MemoryClass::Job) == 0
+            || writer.list_jobs(parse(json!({}))).await.unwrap().jobs.is_empty()
+        {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        pause_switch.send_replace(true);
+        let output = write.await;
+        pause_switch.send_replace(false);
+        output
+    };
+    let (response, output) =
+        tokio::join!(run_statement(&database, "main", text, !text.contains("INDEX")), interrupt);
+    (response.unwrap(), output)
+}
+
+/// Returns two processes, whose table `N` has `row_count` rows.
+async fn open_two_processes(row_count: usize) -> [Database; 2] {
+    let cluster = Cluster::new(1);
+    let writer = cluster.open_database().await;
+    run_script(&writer, SCHEMA).await;
+    add_rows(&writer, row_count, row_count, "CREATE (:N {id: i, v: i % 10})").await;
+    [cluster.open_database().await, writer]
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_job_does_not_copy_its_lists_for_each_row() {
+    let database = create_rows(2_048, 100, 100, "CREATE (:N {id: i})").await;
+    // The rows share a list of 12 MB. A copy for each row of one slice would exceed the memory limit.
+    let text = "WITH range(1, 500000) AS numbers MATCH (n:N) SET n.v = size(coalesce(numbers, []))";
+    let response = run_statement(&database, "main", text, true).await.unwrap();
+    assert_eq!(response.counts.unwrap().updated, 100);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_job_updates_wide_rows_that_it_finds_through_an_index() {
+    let statement = format!("CREATE (:N {{id: i, v: 1, s: '{}'}})", "x".repeat(150_000));
+    let database = create_rows(512, 0, 1, "").await;
+    get_rows(&database, "CREATE INDEX ON N(v)").await;
+    add_rows(&database, 1_000, 50, &statement).await;
+    let response = run_statement(&database, "main", "MATCH (n:N {v: 1}) SET n.s = 'x'", true).await;
+    assert_eq!(response.unwrap().counts.unwrap().updated, 1_000);
+}
+
+/// Returns the most memory that the job `text` holds while it waits for the store.
+async fn measure_job_bytes(database: &Database, text: &str) -> usize {
+    let (memory, mut max_bytes) = (database.node().tables().memory(), 0);
+    let sample_memory = async {
+        loop {
+            max_bytes = max_bytes.max(memory.get_used_bytes(MemoryClass::Job));
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+    };
+    tokio::select! {
+        outcome = run_statement(database, "main", text, true) => drop(outcome.unwrap()),
+        never = sample_memory => never,
+    }
+    max_bytes
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_job_reserves_the_reads_after_its_last_write() {
+    let database = create_rows(2_048, 1, 1, "CREATE (:N {id: i})").await;
+    let text = "MATCH (n:N) SET n.v = 1 WITH n UNWIND range(1, 400000) AS id
+                OPTIONAL MATCH (m:Named {name: toString(id)}) RETURN count(m)";
+    let read_bytes = measure_job_bytes(&database, text).await
+        - measure_job_bytes(&database, "MATCH (n:N) SET n.v = 2").await;
+    assert!((4 << 20..=32 << 20).contains(&read_bytes), "{read_bytes}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_job_detaches_a_hub_that_an_earlier_clause_has_deleted() {
+    let database = create_rows(2_048, 1, 1, "CREATE (:N {id: -1})").await;
+    add_rows(&database, 210_000, 70_000, "MATCH (h:N {id: -1}) CREATE (h)-[:E]->(:N {id: i})")
+        .await;
+    let text = "MATCH (h:N {id: -1}) DELETE h DETACH DELETE h";
+    let response = run_statement(&database, "main", text, true).await.unwrap();
+    assert_eq!(response.counts.unwrap().deleted, 210_001);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_job_detaches_a_hub_whose_tombstones_exceed_the_size_of_a_commit() {
+    let name = "x".repeat(3_000);
+    let database = create_rows(2_048, 1, 1, &format!("CREATE (:Named {{name: '{name}'}})")).await;
+    run_script(
+        &database,
+        "CREATE INDEX ON Uses(a); CREATE INDEX ON Uses(b); CREATE INDEX ON Uses(c)",
+    )
+    .await;
+    let hub = format!("MATCH (h:Named {{name: '{name}'}})");
+    let statement =
+        format!("{hub} CREATE (h)-[:Uses {{a: 1, b: 1, c: 1}}]->(:Named {{name: toString(i)}})");
+    add_rows(&database, 18_000, 1_000, &statement).await;
+    let response = run_statement(&database, "main", &format!("{hub} DETACH DELETE h"), true).await;
+    assert_eq!(response.unwrap().counts.unwrap().deleted, 18_001);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_job_does_not_keep_the_keys_of_nodes_whose_edges_it_deletes_next() {
+    let database = create_rows(256, 1, 1, "CREATE (:Named {name: 'hub'})").await;
+    let statement = format!(
+        "MATCH (h:Named {{name: 'hub'}}) CREATE (:Named {{name: i + '{}', v: 1}})-[:Uses]->(h)",
+        "x".repeat(4_000)
+    );
+    add_rows(&database, 30_000, 250, &statement).await;
+    let text = "MATCH (n:Named)-[r]->() DELETE n, r";
+    let response = run_statement(&database, "main", text, true).await.unwrap();
+    assert_eq!(response.counts.unwrap().deleted, 60_000);
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_conditional_index_builds_all_succeed() {
+    let [database, writer] = open_two_processes(12_000).await;
+    let create_index = |step: u64| {
+        let database = if step.is_multiple_of(2) { &database } else { &writer };
+        async move {
+            tokio::time::sleep(Duration::from_millis(40 * step)).await;
+            database.query(QueryRequest::new("CREATE INDEX IF NOT EXISTS ON N(v)")).await
+        }
+    };
+    let responses =
+        futures::future::try_join_all((0..8).map(|it| create_index(3 * it))).await.unwrap();
+    assert_eq!(responses.iter().filter(|it| it.rows == [["created index N_v"]]).count(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_job_lands_beside_writes_between_the_keys_that_it_has_read() {
+    let [database, writer] = open_two_processes(4_000).await;
+    let text = "MATCH (n:N) WHERE n.id % 2 = 0 DETACH DELETE n";
+    let create_edge = |id: usize| format!("MATCH (n:N {{id: {id}}}) MERGE (n)-[:E]->(n)");
+    let outcome =
+        run_beside_writes([&database, &writer], text, |step| create_edge(step * 14 % 4_000 + 1))
+            .await;
+    assert_eq!(outcome.unwrap().counts.unwrap().deleted, 2_000);
+
+    // A new edge of a node that the job deletes must not survive it.
+    let text = "MATCH (n:N) WHERE n.id % 4 = 3 DETACH DELETE n RETURN count(*)";
+    let create_write = |step: usize| create_edge(step.min(8) * 400 + 3);
+    let response = run_beside_writes([&database, &writer], text, create_write).await.unwrap();
+    compare_with_commit(&Harness { database }, text, response.version - 1, Ok(response)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_job_catches_up_by_itself_with_more_rows_than_its_commit_may_handle() {
+    let cluster = Cluster::new(1);
+    let writer = open_database(&cluster, 256).await;
+    run_script(&writer, SCHEMA).await;
+    add_rows(&writer, 6_000, 6_000, "CREATE (:N {id: i})").await;
+    let statement = format!("MATCH (n:N {{id: i}}) SET n.s = '{}'", "x".repeat(3_000));
+    let change_rows = async {
+        let clock = get_rows(&writer, "MATCH (n:N {id: 0}) SET n.v = 0 RETURN timestamp()").await;
+        add_rows(&writer, 6_000, 1_000, &statement).await;
+        clock[0][0].as_i64().unwrap()
+    };
+    let text = "MATCH (n:N) SET n.v = timestamp()";
+    let (response, change_time_ms) = run_with_pause(&cluster, &writer, text, change_rows).await;
+    assert_eq!(response.counts.unwrap().updated, 6_000);
+    // A job that had started over would have a later time.
+    let query = format!("MATCH (n:N) RETURN n.v <= {change_time_ms}, size(n.s), count(*)");
+    assert_eq!(get_rows(&writer, &query).await, json!([[true, 3_000, 6_000]]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn rounds_of_catching_up_keep_the_counts_and_the_indexes_exact() {
+    for text in
+        ["MATCH (n:N) WHERE n.v < 5 SET n.v = n.v + 2", "MATCH (n:N) WHERE n.v < 3 DELETE n"]
+    {
+        let [database, writer] = open_two_processes(9_000).await;
+        get_rows(&writer, "CREATE INDEX ON N(v)").await;
+        let create_write = |step| format!("MATCH (n:N) SET n.v = (n.v + n.id + {step}) % 10");
+        let response = run_beside_writes([&database, &writer], text, create_write).await.unwrap();
+        compare_with_commit(&Harness { database }, text, response.version - 1, Ok(response)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_index_build_lands_beside_large_commits() {
+    let [database, writer] = open_two_processes(12_000).await;
+    let create_write = |_| "MATCH (n:N) WHERE n.id < 6000 SET n.v = n.v + 1".to_owned();
+    let text = "CREATE INDEX ON N(v)";
+    let response = run_beside_writes([&database, &writer], text, create_write).await.unwrap();
+    assert_eq!(Harness { database }.dump("main", Some(response.version)).await.len(), 12_000);
+}
+
+#[tokio::test(start_paused = true)]
+async fn jobs_land_after_a_deletion_of_wide_rows() {
+    let statement = format!("CREATE (:N {{id: -1 - i, v: 1, s: '{}'}})", "x".repeat(500_000));
+    for text in ["MATCH (n:N) SET n.v = 2", "CREATE INDEX ON N(v)"] {
+        let cluster = Cluster::new(1);
+        let writer = Harness { database: open_database(&cluster, 512).await };
+        run_script(&writer.database, SCHEMA).await;
+        add_rows(&writer.database, 12_000, 12_000, "CREATE (:N {id: i, v: 1})").await;
+        add_rows(&writer.database, 300, 20, &statement).await;
+        let delete = |id: i64| json!({"op": "delete", "table": "N", "key": {"id": id}});
+        let delete_rows = writer.commit("main", (-300..0).map(delete).collect());
+        let (response, deletion_version) =
+            run_with_pause(&cluster, &writer.database, text, delete_rows).await;
+        assert!(response.version > deletion_version, "{text}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_prefetches_more_rows_than_one_window_holds() {
+    let cluster = Cluster::new(1);
+    let database = open_database(&cluster, 2_048).await;
+    run_script(&database, SCHEMA).await;
+    add_rows(&database, 1_000, 100, &format!("CREATE (:N {{id: i, s: '{}'}})", "x".repeat(80_000)))
+        .await;
+    database.close().await;
+    let database = open_database(&cluster, 2_048).await;
+    let text = "UNWIND range(0, 999) AS i MERGE (n:N {id: i * 7 % 1000}) RETURN sum(size(n.s))";
+    assert_eq!(get_rows(&database, text).await, json!([[80_000_000]]));
+}

@@ -8,6 +8,7 @@
 
 **Fix:** Such a value is converted to UTC. Other values keep their text, and so their digests.
 
-**Cost:** A body that contains a timestamp is traversed in Python and encoded twice.
+**Cost:** A body that contains a timestamp is traversed in Python and encoded twice. A load of 200,000
+dictionaries of three fields, one a timestamp, took 0.64 s of the client's CPU instead of 0.35 s (one run on a busy machine).
 
 **Tests:** `clients/python/tests/test_exact_values.py`: `test_a_utc_offset_keeps_its_seconds`.

@@ -1,4 +1,5 @@
-//! Reads stdin for the MCP library, which never answers a line that `serde_json` refuses.
+//! Reads stdin for the MCP library, which never answers a line that `serde_json` refuses, and
+//! rounds an integer beyond 64 bits.
 
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -41,16 +42,16 @@ pub(super) fn open_input() -> impl AsyncRead + Send + Unpin {
     reader
 }
 
-/// Returns `None` if `line` is valid JSON, or has no ID to answer.
+/// Returns `None` if `line` is valid and exact JSON, or has no ID to answer.
 fn replace_malformed_request(line: &[u8]) -> Option<Value> {
-    let cause = serde_json::from_slice::<Value>(line).err()?;
+    let cause = zograph::parse_exact_json::<Value>(line).err()?;
     let text = String::from_utf8_lossy(line);
     // Python writes non-finite floats as these words.
     let parse_without_words =
         |_| serde_json::from_str(&text.replace("NaN", "0").replace("Infinity", "0"));
     let RequestHeader { id, method } =
         serde_json::from_str(&text).or_else(parse_without_words).ok()?;
-    let arguments = json!({"message": format!("the call is not valid JSON: {cause}")});
+    let arguments = json!({"message": format!("the JSON of the call is refused: {cause}")});
     let (method, parameters) = match method.as_str() {
         "tools/call" => (method, json!({"name": MALFORMED_CALL_TOOL, "arguments": arguments})),
         _ => (format!("{method} with invalid JSON"), json!({})),
@@ -68,7 +69,7 @@ mod tests {
             format!(r#"{{"method": "tools/call", "params": {{"arguments": {value}}}, "id": 7}}"#)
         };
         let nested = "[".repeat(200) + &"]".repeat(200);
-        for value in [r#""\ud83d""#, "1e999", "NaN", "-Infinity", &nested] {
+        for value in [r#""\ud83d""#, "1e999", "18446744073709551617", "NaN", "-Infinity", &nested] {
             let request = replace_malformed_request(build_line(value).as_bytes()).unwrap();
             assert_eq!(request["id"], 7);
             assert_eq!(request["params"]["name"], MALFORMED_CALL_TOOL);

@@ -175,5 +175,5 @@ async fn a_call_with_invalid_json_is_answered() {
     let response: Value = serde_json::from_str(&line.unwrap().unwrap().unwrap()).unwrap();
     assert_eq!((&response["id"], &response["result"]["isError"]), (&json!(2), &json!(true)));
     let text = response["result"]["content"][0]["text"].as_str().unwrap();
-    assert!(text.contains("invalid_request") && text.contains("not valid JSON"), "{text}");
+    assert!(text.contains("invalid_request") && text.contains("hex escape"), "{text}");
 }

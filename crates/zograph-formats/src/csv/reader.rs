@@ -59,6 +59,9 @@ impl CsvReader {
             let line = line.ok_or_else(|| locator.reject_input(reason))?;
             let result = layout.read_header(line.get_text(&locator)?, delimiter.is_some());
             result.map_err(|error| locator.locate_error(line.first_line_number, error))?;
+        } else if layout.target.options.format.is_none() && text.peek_line()?.is_empty() {
+            let reason = "the file has no rows; if it is meant to be empty, pass --format csv";
+            return Err(layout.target.locator.reject_input(reason));
         }
         Ok(Self { text, layout: Arc::new(layout) })
     }

@@ -108,7 +108,8 @@ struct Mapper<'a> {
     path: &'a str,
     /// By the symbol's text in the index.
     nodes: BTreeMap<&'a str, SymbolNode>,
-    descriptions: BTreeMap<&'a str, &'a SymbolInformation>,
+    /// A symbol has one for each of its overloads, in the order of the document.
+    descriptions: BTreeMap<&'a str, Vec<&'a SymbolInformation>>,
     /// Endpoints that do not occur in the document.
     related_nodes: Vec<SymbolNode>,
     edges: Vec<(ScipTable, Record)>,
@@ -123,11 +124,14 @@ pub(super) fn map_document(
         document.occurrences.iter().filter(|occurrence| is_global_symbol(&occurrence.symbol));
     let occurrences = global.map(GlobalOccurrence::parse).collect::<Result<BTreeSet<_>, _>>()?;
     let texts: BTreeSet<&str> = occurrences.iter().map(|occurrence| occurrence.symbol).collect();
-    let descriptions = document.symbols.iter().rev();
+    let mut descriptions = BTreeMap::<_, Vec<_>>::new();
+    for information in &document.symbols {
+        descriptions.entry(&*information.symbol).or_default().push(information);
+    }
     let mut mapper = Mapper {
         path,
         nodes: texts.into_iter().map(|text| (text, SymbolNode::parse(text))).collect(),
-        descriptions: descriptions.map(|information| (&*information.symbol, information)).collect(),
+        descriptions,
         related_nodes: Vec::new(),
         edges: Vec::new(),
     };
@@ -176,12 +180,8 @@ impl<'a> Mapper<'a> {
                 ]);
             }
             if is_definition && *count == 0 {
-                let information = self.descriptions.get(occurrence.symbol);
-                fields.extend(
-                    information
-                        .into_iter()
-                        .flat_map(|information| describe_definition(information)),
-                );
+                let descriptions = self.descriptions.get(occurrence.symbol);
+                fields.extend(descriptions.into_iter().flat_map(|it| describe_definition(it)));
             }
             *count += 1;
             self.edges.push((table, Record::from_iter(fields)));
@@ -231,6 +231,7 @@ impl<'a> Mapper<'a> {
                 .descriptions
                 .get(text)
                 .into_iter()
+                .flatten()
                 .flat_map(|information| &information.relationships);
             for relationship in relationships {
                 if relationship.is_implementation && is_global_symbol(&relationship.symbol) {
@@ -250,13 +251,21 @@ fn create_symbol_edge(from: &str, to: &str, path: &str) -> Record {
     Record::from_iter([("from", from), ("to", to), ("file", path)])
 }
 
-fn describe_definition(information: &SymbolInformation) -> [(&'static str, Value); 3] {
-    let convert =
-        |text: &str| convert_optional_text(Some(&text[..text.floor_char_boundary(MAX_TEXT_BYTES)]));
-    let kind = information.kind.enum_value().ok().filter(|&kind| kind != Kind::UnspecifiedKind);
+/// Joins the distinct, non-empty `texts` in their order, up to [`MAX_TEXT_BYTES`].
+fn join_texts<'a>(texts: impl Iterator<Item = &'a String>) -> Value {
+    let mut seen_texts = BTreeSet::new();
+    let texts =
+        texts.map(String::as_str).filter(|text| !text.is_empty() && seen_texts.insert(*text));
+    let text = Vec::from_iter(texts).join("\n\n");
+    convert_optional_text(Some(&text[..text.floor_char_boundary(MAX_TEXT_BYTES)]))
+}
+
+fn describe_definition(descriptions: &[&SymbolInformation]) -> [(&'static str, Value); 3] {
+    let mut kinds = descriptions.iter().filter_map(|it| it.kind.enum_value().ok());
+    let kind = kinds.find(|&kind| kind != Kind::UnspecifiedKind);
     [
         ("kind", kind.map(|kind| format!("{kind:?}").into()).unwrap_or_default()),
-        ("signature", convert(&information.signature_documentation.text)),
-        ("documentation", convert(&information.documentation.join("\n\n"))),
+        ("signature", join_texts(descriptions.iter().map(|it| &it.signature_documentation.text))),
+        ("documentation", join_texts(descriptions.iter().flat_map(|it| &it.documentation))),
     ]
 }

@@ -109,3 +109,13 @@ fn an_unquoted_field_in_the_form_of_the_formula_escape_is_kept() {
     let rows = read_text(b"key,value\n1,'=1+1 \t\n2,\"'=1+1 \t\"\n", None).unwrap();
     assert_eq!([&rows[0][1], &rows[1][1]], [&"'=1+1 \t".into(), &"=1+1".into()]);
 }
+
+#[test]
+fn an_empty_input_without_a_header_needs_its_format() {
+    let options = ReadOptions { no_header: true, ..ReadOptions::default() };
+    for bytes in [&b""[..], b"\n"] {
+        assert_refused(read_values("string", bytes, options.clone()), &["no rows", "--format csv"]);
+    }
+    let options = ReadOptions { format: Some(zograph_formats::Format::Csv), ..options };
+    assert_eq!(read_values("string", b"", options), Ok(Vec::new()));
+}

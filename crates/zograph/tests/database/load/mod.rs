@@ -3,6 +3,7 @@
 mod concurrency;
 pub(crate) mod fixture;
 mod interruptions;
+mod large_exports;
 mod modes;
 mod owners;
 pub(crate) mod scip;

@@ -217,3 +217,30 @@ async fn a_server_commits_a_small_index_from_its_request_or_its_part() {
     }
     assert_eq!(list_rows(&database, "References").await.len(), 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn every_description_of_an_overloaded_symbol_is_imported() {
+    let database = Cluster::new(9).open_database().await;
+    let describe_symbol = |texts: [&str; 2], base: &str| SymbolInformation {
+        symbol: format_symbol("f()."),
+        documentation: texts.map(Into::into).into(),
+        relationships: vec![Relationship {
+            symbol: format_symbol(base),
+            is_implementation: true,
+            ..Default::default()
+        }],
+        ..Default::default()
+    };
+    let symbols = vec![
+        describe_symbol(["f(int)", "Shared"], "g()."),
+        describe_symbol(["Shared", "Text"], "h()."),
+    ];
+    let definitions = vec![create_definition("f().", 0, 0), create_definition("f().", 1, 2)];
+    let document = Document { symbols, ..create_document("a.py", definitions) };
+
+    import_documents(&database, vec![document], false).await.unwrap();
+
+    let rows = list_rows(&database, "Defines").await;
+    assert!(rows[0].ends_with(",f(int)\n\nShared\n\nText"), "{rows:?}");
+    assert_eq!(list_rows(&database, "Implements").await.len(), 2);
+}

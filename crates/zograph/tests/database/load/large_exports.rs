@@ -1,0 +1,40 @@
+//! Exports of rows near the size limits.
+
+use serde_json::json;
+use zograph::limits::MAX_ROW_BYTES;
+use zograph::load::{ExportRequest, Format, Input, LoadContent, LoadRequest, Source, WriteOptions};
+
+use super::fixture::*;
+
+/// Creates the table `Item` with `column` and one row, applies `mutations`, and loads its export.
+async fn load_export(column_type: &str, value: serde_json::Value, mutations: serde_json::Value) {
+    let database = Cluster::new(1).open_database().await;
+    let columns = json!([{"name": "id", "type": "int64"}, {"name": "value", "type": column_type}]);
+    let creation = json!([
+        {"op": "create_table", "table": "Item", "kind": "node", "primary_key": "id", "columns": columns},
+        {"op": "insert", "table": "Item", "row": {"id": 1, "value": value}},
+    ]);
+    commit_json(&database, creation).await.unwrap();
+    let version = commit_json(&database, mutations).await.unwrap();
+    let options = WriteOptions { format: Format::Jsonl, escape_formulas: false, exact_text: false };
+    let request = ExportRequest { branch: "main".into(), version, table: "Item".into(), options };
+    let file = tempfile::NamedTempFile::new().unwrap();
+    database.export_table(request, Box::new(file.reopen().unwrap())).await.unwrap();
+    let input = Input::new("export", Source::Path(file.path().into()));
+    let content = LoadContent::Tables(vec![("Item".into(), input)], Default::default());
+    database.load(LoadRequest { content, ..Default::default() }).await.expect("the export loads");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the export loads")]
+async fn a_row_that_a_later_default_takes_past_the_limit_loads_from_its_export() {
+    let column = json!({"name": "note", "type": "string", "default": "x".repeat(200)});
+    let mutations = json!([{"op": "add_column", "table": "Item", "column": column}]);
+    load_export("string", "x".repeat(MAX_ROW_BYTES - 100).into(), mutations).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the export loads")]
+async fn a_long_list_of_dates_loads_from_its_export_as_text() {
+    load_export("list<date>", json!(vec!["1970-01-02"; 700_000]), json!([])).await;
+}

@@ -33,6 +33,7 @@ pub(crate) struct WriteOptions {
     /// The digest of the client's request, `message` and `metadata` aside, starting with its [`PayloadKind`].
     pub(crate) digest: [u8; 16],
     pub(crate) job: Option<JobId>,
+    /// `metadata` then includes the settings of the branch, and was checked without them.
     pub(crate) creates_branch: bool,
 }
 
@@ -45,12 +46,12 @@ impl WriteOptions {
     /// Refuses a malformed branch name, write ID or metadata before a write's preparation has any effect.
     pub(crate) fn validate(&self) -> Result<()> {
         BranchName::new(&self.branch)?;
-        self.metadata.iter().try_for_each(check_metadata)?;
+        self.metadata.iter().filter(|_| !self.creates_branch).try_for_each(check_metadata)?;
         validate_write_id(self.get_write_id())
     }
 }
 
-fn check_metadata(metadata: &Metadata) -> Result<()> {
+pub(crate) fn check_metadata(metadata: &Metadata) -> Result<()> {
     let byte_count: usize = metadata.iter().map(|(key, value)| key.len() + value.len()).sum();
     if metadata.len() <= MAX_METADATA_COUNT && byte_count <= MAX_METADATA_BYTES {
         return Ok(());
@@ -174,7 +175,9 @@ impl Database {
             options;
         let payload = match metadata.filter(|metadata| !metadata.is_empty()) {
             Some(metadata) => {
-                check_metadata(&metadata).map_err(WriteError::Refused)?;
+                if !creates_branch {
+                    check_metadata(&metadata).map_err(WriteError::Refused)?;
+                }
                 attach_metadata(&payload, &metadata)
             }
             None => payload,

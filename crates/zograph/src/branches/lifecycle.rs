@@ -20,7 +20,7 @@ use crate::{
     cursor::{decode_cursor, encode_cursor},
     history::CommitDetails,
     limits::{DEFAULT_LIST_PAGE_LENGTH, resolve_page_length},
-    write::WriteOptions,
+    write::{WriteOptions, check_metadata},
 };
 
 /// Racing creators of a database use this ID, so that exactly one commits.
@@ -149,7 +149,9 @@ impl Database {
         } = request;
         let identity = ("create", &source, source_version, &source_tag);
         let expiry = Expiry::new(idle_timeout_s, discard_unmerged)?;
-        let annotations = (message, Some(Expiry::encode_metadata(expiry, metadata)));
+        let metadata = Expiry::encode_metadata(None, metadata);
+        check_metadata(&metadata)?;
+        let annotations = (message, Some(Expiry::encode_metadata(expiry, Some(metadata))));
         // A request without an expiry keeps the digest that it had in format 1.
         let options = match idle_timeout_s {
             None => self.prepare_write(&branch, write_id, annotations, &identity),

@@ -8,6 +8,7 @@ mod criss_cross;
 mod delayed_store;
 mod deletions;
 mod diffs;
+mod fork_metadata;
 mod harness;
 mod history_reads;
 mod large_merges;

@@ -83,8 +83,11 @@ impl Graph<'_> {
         key: &[u8],
         version: u64,
     ) -> Result<Option<String>> {
-        let snapshot = self.transaction.snapshot();
-        if self.transaction.get_change_version(table.get_primary_tree(), key).await? > version {
+        let (snapshot, tree) = (self.transaction.snapshot(), table.get_primary_tree());
+        if self.transaction.get_change_version(tree, key).await? > version
+            && (snapshot.get(tree, key).await?.is_some()
+                || table.read_purged_version(snapshot).await? > version)
+        {
             return Ok(Some(format!("has changed since version {version}")));
         } else if let Some(name) = table.find_reused_name(snapshot, version).await? {
             return Ok(Some(format!("has changed since version {version}: {name} was replaced")));

@@ -10,6 +10,7 @@ mod catalog_format_1;
 mod column_type;
 mod concurrency;
 mod constraints;
+mod empty_tables;
 mod errors;
 mod existence;
 mod graph;
@@ -37,6 +38,7 @@ mod visitor;
 
 pub use column_type::{ColumnType, ScalarType};
 pub use concurrency::{run_concurrently, run_sorted_lookups};
+pub use empty_tables::record_empty_tables;
 pub use existence::check_existence;
 pub use graph::{Deletion, Graph, create_row_error};
 pub use guards::check_expected_version;

@@ -90,6 +90,9 @@ impl Evaluator for PayloadEvaluator {
                 return Err(Error::new(ErrorCode::InvalidRequest, message));
             }
         };
+        if transaction.list_bulk_edits().next().is_some() {
+            Box::pin(zograph_graph::record_empty_tables(transaction)).await?;
+        }
         if let Some(metadata) = metadata {
             transaction.extend_log_details(metadata);
         }

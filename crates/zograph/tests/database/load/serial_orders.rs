@@ -434,3 +434,36 @@ async fn a_deletion_marker_refuses_a_late_import_after_a_prune() {
         assert_error(harness.database.load(late_import).await, ErrorCode::Conflict, "not less");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn unchanged_since_holds_for_an_empty_table_while_other_tables_lose_their_rows() {
+    let mut setup = list_item_setup(false);
+    let tables = ["Lock", "A", "B"].map(|name| define_table(name, json!([])));
+    setup.push(Step::Mutations(tables.into()));
+    setup.push(Step::Mutations(["A", "B"].map(|name| upsert(name, json!({"id": 1}))).into()));
+    let harness = create_harness(&setup).await;
+    let version = harness.commit(BRANCH, json!([])).await;
+    let check_guard = async |table: &str, id: i64| {
+        let guard = json!({"table": table, "key": {"id": id}, "unchanged_since": version});
+        let request = json!({"branch": BRANCH, "preconditions": [guard], "mutations": []});
+        harness.database.commit(parse(request)).await.map(drop).map_err(|error| error.code)
+    };
+    let create_empty_load = |table: &'static str| {
+        let options = LoadOptions { mode: LoadMode::Replace, ..LoadOptions::default() };
+        create_load_step(move || create_request(&[(table, "id\n")], options))
+    };
+    let drop_table = |table| json!({"op": "drop_table", "table": table});
+    for step in [
+        Step::Mutations(json!([drop_table("A")])),
+        create_empty_load("Item"),
+        Step::Mutations(json!([drop_table("Padding")])),
+        Step::Mutations(json!([drop_table("B"), upsert("Lock", json!({"id": 2}))])),
+    ] {
+        run_steps(&harness, &[step]).await;
+        assert_eq!(check_guard("Lock", 1).await, Ok(()));
+    }
+    assert_eq!(check_guard("Item", 1).await, Err(ErrorCode::Conflict));
+    assert_eq!(check_guard("Lock", 2).await, Err(ErrorCode::Conflict));
+    run_steps(&harness, &[create_empty_load("Lock")]).await;
+    assert_eq!(check_guard("Lock", 2).await, Err(ErrorCode::Conflict));
+}

@@ -6,7 +6,7 @@ use zograph::load::{ExportRequest, Format, Input, LoadContent, LoadRequest, Sour
 
 use super::fixture::*;
 
-/// Creates the table `Item` with `column` and one row, applies `mutations`, and loads its export.
+/// Creates the table `Item` with one row of `value`, applies `mutations`, and loads its export.
 async fn load_export(column_type: &str, value: serde_json::Value, mutations: serde_json::Value) {
     let database = Cluster::new(1).open_database().await;
     let columns = json!([{"name": "id", "type": "int64"}, {"name": "value", "type": column_type}]);
@@ -22,7 +22,8 @@ async fn load_export(column_type: &str, value: serde_json::Value, mutations: ser
     database.export_table(request, Box::new(file.reopen().unwrap())).await.unwrap();
     let input = Input::new("export", Source::Path(file.path().into()));
     let content = LoadContent::Tables(vec![("Item".into(), input)], Default::default());
-    database.load(LoadRequest { content, ..Default::default() }).await.expect("the export loads");
+    let result = database.load(LoadRequest { content, ..Default::default() }).await;
+    assert!(result.is_ok(), "expected that the export loads: {result:?}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -7,7 +7,7 @@ use std::time::Duration;
 use axum::body::Body;
 use axum::http::Request;
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use zograph_store::Runtime;
 
 use super::backend::Backend;
@@ -17,6 +17,8 @@ pub(super) const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(35);
 /// A server that has failed gets no request for this long, unless all have failed.
 const EXCLUSION_PERIOD: Duration = Duration::from_secs(1);
+/// A stream leaves a server that is silent for this long. Continuing elsewhere repeats its work.
+const STREAM_SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(50);
 const MIN_LATENCY_SAMPLE_COUNT: u64 = 5;
 /// The budget counts successful calls, and a copy of a slow request costs this many.
@@ -116,6 +118,25 @@ impl ServerPool {
             }
         };
         Runtime::system().spawn(send_probe).detach();
+    }
+
+    /// Probes the server `index`, and returns once it is frozen while another answers.
+    pub(super) async fn wait_for_freeze(&self, index: usize) {
+        loop {
+            sleep(PROBE_INTERVAL).await;
+            self.start_probe(index);
+            if self.servers[index].health.lock().measure_silence() < Some(STREAM_SILENCE_TIMEOUT) {
+                continue;
+            }
+            (0..self.servers.len()).for_each(|other| self.start_probe(other));
+            let has_answered = |server: &Arc<Server>| {
+                let response_time = server.health.lock().response_time;
+                response_time.is_some_and(|time| time.elapsed() < STREAM_SILENCE_TIMEOUT)
+            };
+            if self.servers.iter().any(has_answered) {
+                return;
+            }
+        }
     }
 
     /// Returns the time after which a request is unusually slow, once enough have been seen.

@@ -33,6 +33,7 @@ struct LineSummary {
 
 /// One response.
 struct RecordReader {
+    server_index: usize,
     chunks: BodyDataStream,
     buffer: BytesMut,
     /// The bytes of `buffer` that are known to hold no newline.
@@ -80,8 +81,7 @@ impl RecordReader {
                     None => Ok(Record::Batch(bytes)),
                 };
             }
-            let chunk = tokio::time::timeout(client.request_timeout, self.chunks.next()).await;
-            let chunk = chunk.map_err(create_interruption_error)?;
+            let chunk = client.wait_for_server(self.server_index, self.chunks.next()).await?;
             let chunk = chunk.ok_or_else(|| create_interruption_error("the response has ended"))?;
             self.buffer.extend_from_slice(&chunk.map_err(create_interruption_error)?);
         }
@@ -126,21 +126,37 @@ impl ResultStream<'_> {
 }
 
 impl Client {
+    /// Awaits one `step` of a stream, unless it times out or the server `server_index` freezes.
+    async fn wait_for_server<T>(
+        &self,
+        server_index: usize,
+        step: impl Future<Output = T>,
+    ) -> Result<T> {
+        tokio::select! {
+            biased;
+            output = tokio::time::timeout(self.request_timeout, step) => {
+                output.map_err(create_interruption_error)
+            }
+            () = self.pool.wait_for_freeze(server_index), if !self.retry_timeout.is_zero() => {
+                Err(create_interruption_error("the server does not answer probes"))
+            }
+        }
+    }
+
     /// Sends `request`, again after a transient failure, and waits for its first rows.
     pub async fn open_result_stream(
         &self,
         request: QueryStreamRequest,
     ) -> Result<ResultStream<'_>> {
         let encoded = EncodedRequest::encode(Method::POST, "/v1/query-stream", &request)?;
-        let open = async |server| -> Result<_, Failure> {
+        let open = async |server_index: usize| -> Result<_, Failure> {
+            let server = &self.pool.servers[server_index];
             let body = Body::from(encoded.body.clone());
             let sending = self.send_once(server, Method::POST, &encoded.path_and_query, body);
-            let response = tokio::time::timeout(self.request_timeout, sending).await;
+            let response = self.wait_for_server(server_index, sending).await??;
             let mut reader = RecordReader {
-                chunks: response
-                    .map_err(create_interruption_error)??
-                    .into_body()
-                    .into_data_stream(),
+                server_index,
+                chunks: response.into_body().into_data_stream(),
                 buffer: BytesMut::new(),
                 searched_bytes: 0,
                 format: request.format,
@@ -151,8 +167,9 @@ impl Client {
             Ok(ResultStream { client: self, request: request.clone(), reader, header, pending })
         };
         let attempt = || async {
-            let server = &self.pool.servers[self.pool.choose_server(&[])];
-            open(server).await.inspect_err(|failure| server.record_failure(&failure.error))
+            let server_index = self.pool.choose_server(&[]);
+            let server = &self.pool.servers[server_index];
+            open(server_index).await.inspect_err(|failure| server.record_failure(&failure.error))
         };
         self.retry_attempts(attempt, |_| true).await.map_err(|mut error| {
             // A read has no outcome that could be unknown.

@@ -4,12 +4,14 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::body::Body;
 use axum::http::{Method, StatusCode, Uri};
+use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tokio::sync::watch;
 use zograph::{ErrorCode, Result, Runtime, WriteResponse};
-use zograph_cli::client::Client;
+use zograph_cli::client::{Client, Record};
 use zograph_store::Task;
 
 use crate::support::{create_command, run_command, wait_until};
@@ -131,6 +133,48 @@ async fn a_change_without_write_id_leaves_no_copy_in_a_frozen_server() {
     };
     futures::future::try_join_all((0..20).map(revoke_token)).await.unwrap();
     assert_eq!((frozen.count_requests(), healthy.count_requests()), (0, 20));
+}
+
+/// Starts a server whose streams have one batch, and that freezes after `line_count` lines of one.
+async fn start_stream_server(line_count: usize) -> (String, Task<()>) {
+    let lines = [
+        "{\"columns\":[]}\n",
+        "{\"rows\":[],\"cursor\":\"after-rows\"}\n",
+        "{\"complete\":true}\n",
+    ];
+    let is_frozen = line_count < lines.len();
+    let answer_request = move |uri: Uri, body: String| async move {
+        if is_frozen && (uri == "/readyz" || line_count == 0) {
+            std::future::pending::<()>().await;
+        }
+        let is_skipped =
+            move |line: &str| line.contains("after-rows") && body.contains("after-rows");
+        let sent = lines.into_iter().take(line_count).filter(move |line| !is_skipped(line));
+        let remainder = stream::pending().take(usize::from(is_frozen));
+        Body::from_stream(stream::iter(sent).map(Ok::<_, std::io::Error>).chain(remainder))
+    };
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let router = axum::Router::new().fallback(answer_request);
+    (address, Runtime::system().spawn(async { axum::serve(listener, router).await.unwrap() }))
+}
+
+#[tokio::test]
+async fn a_stream_leaves_a_frozen_server() {
+    let count_batches = async |line_count| {
+        let servers = [start_stream_server(line_count).await, start_stream_server(3).await];
+        let client = Client::connect(&format!("{},{}", servers[0].0, servers[1].0), None).unwrap();
+        let client = client.with_request_timeout(Duration::from_secs(3_600));
+        let request = zograph::query::QueryRequest::new("RETURN 1").into();
+        let (mut result, mut batch_count) = (client.open_result_stream(request).await.unwrap(), 0);
+        while let Record::Batch(_) = result.read_record().await.unwrap() {
+            batch_count += 1;
+        }
+        batch_count
+    };
+    // A new client selects a random server first. The timeout only ends a failing test.
+    let calls = futures::future::join_all((0..30).map(|index| count_batches(index % 3)));
+    assert_eq!(tokio::time::timeout(Duration::from_secs(60), calls).await.unwrap(), [1; 30]);
 }
 
 #[tokio::test]

@@ -402,7 +402,11 @@ impl Merger<'_> {
         for &id in source.indexes.keys().chain(target.indexes.keys()) {
             // The same column under two index names is one index, with the target's name.
             let names = schemas.map(|schema| schema?.indexes.get(&id));
-            match merge_change(names).unwrap_or(names[2]) {
+            let name = match names {
+                [_, Some(_), Some(_)] => merge_change(names).unwrap_or(names[2]),
+                _ => self.merge_value(names, false),
+            };
+            match name {
                 Some(name) if merged.columns.contains_key(&id) => {
                     drop(merged.indexes.insert(id, name.clone()))
                 }

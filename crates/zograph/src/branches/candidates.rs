@@ -147,7 +147,7 @@ pub(super) async fn split_keys<'a>(
 }
 
 /// Like [`split_keys`], with the estimated size of each batch in one table.
-async fn measure_batches<'a>(
+pub(super) async fn measure_batches<'a>(
     keys: &'a [Bytes],
     tables: &[(&State, TableId)],
 ) -> Result<Vec<(&'a [Bytes], usize)>> {

@@ -1,9 +1,9 @@
 //! Deleting a branch, and the check that this abandons no commit.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 
-use futures::future::try_join_all;
-use zograph_commit::{Error, ErrorCode, PinHolder, Result, Transaction};
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use zograph_commit::{Error, ErrorCode, MAX_CONCURRENT_BRANCHES, PinHolder, Result, Transaction};
 use zograph_graph::check_expected_version;
 
 use super::{
@@ -123,51 +123,85 @@ impl Database {
         let version = state.revision.version;
         check_expected_version(expected_version, &Transaction::read_only(state.snapshot.clone()))?;
         let (own, _) = state.lineage.to_ancestor(&state.revision);
-        let (ancestry, mut merged) = (state.read_ancestry().await?, Ancestry::default());
-        self.add_merged_commits(MAIN_BRANCH, &own, targets, &mut merged).await?;
-        // Whether each examined branch exists.
-        let mut existence =
-            BTreeMap::from([MAIN_BRANCH, branch].map(|name| (name.to_owned(), true)));
+        let ancestry = state.read_ancestry().await?;
+        let mut merged = self.read_merged_commits(MAIN_BRANCH, &own, targets).await?;
+        let mut target_names = BTreeSet::new();
         for range in merged.list_updates(&ancestry) {
             let Some(required) = self.find_last_change(&range).await? else { continue };
             let name = &range.incarnation.branch;
-            let mut candidates = VecDeque::from([name.clone()]);
-            let mut listed_branches = BTreeSet::new();
-            while !merged.contains(name, required) {
-                let other = candidates.pop_front().ok_or_else(|| create_unmerged_error(&state))?;
-                if !existence.contains_key(&other) {
-                    let exists =
-                        self.add_merged_commits(&other, &own, targets, &mut merged).await?;
-                    existence.insert(other.clone(), exists);
-                }
-                // A branch that has merged the commit may have been merged and deleted itself.
-                if (other == *name || !existence[&other]) && listed_branches.insert(other.clone()) {
-                    let min_version = if other == *name { required } else { 0 };
-                    candidates.extend(self.list_pin_holders(&other, min_version).await?);
+            if merged.contains(name, required) {
+                continue;
+            }
+            // An inherited commit is safe while its own branch exists, also if that expires.
+            if name != branch {
+                let commits = self.read_merged_commits(name, &own, MergeTargets::Existing).await?;
+                if commits.contains(name, required) {
+                    target_names.insert(name.clone());
+                    continue;
                 }
             }
+            let holder = self.find_merge_target((name, required), &own, targets).await?;
+            let (holder, commits) = holder.ok_or_else(|| create_unmerged_error(&state))?;
+            merged.extend(&commits);
+            target_names.insert(holder);
         }
-        existence.retain(|name, exists| *exists && name != MAIN_BRANCH && name != branch);
-        Ok((version, existence.into_keys().collect()))
+        target_names.remove(MAIN_BRANCH);
+        Ok((version, target_names))
     }
 
-    /// Adds the ancestors of `branch` to `merged`, and returns whether it is one of `targets`.
-    /// Forking `deleted` merges none of its commits.
-    async fn add_merged_commits(
+    /// Returns one of `targets` that has `version` of `branch`, with its ancestors. The commit may
+    /// have reached it through forks, and through branches that are deleted.
+    async fn find_merge_target(
+        &self,
+        (branch, version): (&str, u64),
+        deleted: &Incarnation,
+        targets: MergeTargets,
+    ) -> Result<Option<(String, Ancestry)>> {
+        let mut visited_names = BTreeSet::from([MAIN_BRANCH.to_owned()]);
+        let mut candidates = self.list_pin_holders(branch, version).await?;
+        while !candidates.is_empty() {
+            candidates.retain(|name| visited_names.insert(name.clone()));
+            let examine_branch = |name: String| async move {
+                let commits = match name == deleted.branch {
+                    true => Ancestry::default(),
+                    false => self.read_merged_commits(&name, deleted, targets).await?,
+                };
+                let holders = match commits.contains(branch, version) {
+                    true => Vec::new(),
+                    false => self.list_pin_holders(&name, 0).await?,
+                };
+                Result::<_>::Ok((name, commits, holders))
+            };
+            let mut results = stream::iter(std::mem::take(&mut candidates))
+                .map(examine_branch)
+                .buffered(MAX_CONCURRENT_BRANCHES);
+            while let Some((name, commits, holders)) = results.try_next().await? {
+                if commits.contains(branch, version) {
+                    return Ok(Some((name, commits)));
+                }
+                candidates.extend(holders);
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns the ancestors of `branch`, or none unless it is one of `targets`. Forking `deleted`
+    /// merges none of its commits.
+    async fn read_merged_commits(
         &self,
         branch: &str,
         deleted: &Incarnation,
         targets: MergeTargets,
-        merged: &mut Ancestry,
-    ) -> Result<bool> {
+    ) -> Result<Ancestry> {
+        let mut merged = Ancestry::default();
         let state = match self.open_state(branch, None).await {
-            Err(error) if error.code == ErrorCode::NotFound => return Ok(false),
+            Err(error) if error.code == ErrorCode::NotFound => return Ok(merged),
             state => state?,
         };
         if targets == MergeTargets::Permanent
             && Expiry::find(&self.read_creation(&state).await?).is_some()
         {
-            return Ok(false);
+            return Ok(merged);
         }
         let (incarnation, ancestor) = state.lineage.to_ancestor(&state.revision);
         merged.insert(incarnation, ancestor);
@@ -177,7 +211,7 @@ impl Database {
                 merged.insert(incarnation, ancestor);
             }
         }
-        Ok(true)
+        Ok(merged)
     }
 
     /// Returns the last version that `range` adds whose commit is neither a fork nor a merge. Those

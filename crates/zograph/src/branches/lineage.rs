@@ -160,7 +160,7 @@ impl AncestorScanner {
 }
 
 /// A set of commits that includes all their ancestors.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Ancestry(BTreeMap<Incarnation, Ancestor>);
 
 impl Ancestry {

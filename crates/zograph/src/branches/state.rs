@@ -43,6 +43,12 @@ impl State {
         }
     }
 
+    /// Returns this state with `snapshot`, a later version that has the same schema and lineage.
+    pub(super) fn with_snapshot(&self, snapshot: Snapshot) -> Self {
+        let revision = Revision { version: snapshot.version(), ..self.revision.clone() };
+        Self { revision, snapshot, ..self.clone() }
+    }
+
     /// Gives `schema`, and the rows of [`Self::get_value`], the IDs that `translator` assigns.
     pub(super) fn translate_ids(&mut self, translator: &mut IdTranslator) {
         let translation = translator.translate_schema(self.get_stored_schema());

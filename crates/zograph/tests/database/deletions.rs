@@ -250,3 +250,44 @@ async fn expiry_is_validated_and_part_of_the_payload() {
     sleep(Duration::from_secs(10)).await;
     assert_eq!(collect_expired(&harness, false).await, json!([[], []]));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_merge_through_a_fork_or_a_reused_name_counts() {
+    let harness = Harness::create(1).await;
+    for branch in ["staging", "release"] {
+        harness.fork(branch, "main").await;
+    }
+    fork_and_commit(&harness, "forked", "main").await;
+    harness.fork("follow-up", "forked").await;
+    harness.merge("follow-up", "staging", "fail").await.unwrap();
+    delete_if_merged(&harness, "forked").await.unwrap();
+    fork_and_commit(&harness, "feature", "main").await;
+    harness.merge("feature", "staging", "fail").await.unwrap();
+    harness.merge("staging", "release", "fail").await.unwrap();
+    harness.delete_branch("staging").await;
+    harness.fork("staging", "main").await;
+    delete_if_merged(&harness, "feature").await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_forks_of_a_branch_are_examined_concurrently() {
+    let harness = Harness::create_in(crate::delayed_store::create_delayed_store(1)).await;
+    fork_and_commit(&harness, "parent", "main").await;
+    for index in 0..100 {
+        harness.fork(&format!("fork/{index}"), "parent").await;
+    }
+    let (peer, start) = (harness.open_peer().await, tokio::time::Instant::now());
+    assert_unmerged(&peer, "parent").await;
+    assert!(start.elapsed() < 100 * crate::delayed_store::READ_LATENCY, "{:?}", start.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn collection_deletes_an_expired_fork_without_commits_of_its_own() {
+    let harness = Harness::create(1).await;
+    create_expiring(&harness, "parent", false).await;
+    harness.commit("parent", json!([upsert_file("a", 1)])).await;
+    let request = json!({"branch": "scratch", "source": "parent", "idle_timeout_s": 10});
+    harness.database.create_branch(parse(request)).await.unwrap();
+    sleep(Duration::from_secs(20)).await;
+    assert_eq!(collect_expired(&harness, false).await, json!([["scratch"], []]));
+}

@@ -214,8 +214,7 @@ impl Database {
         old.translate_ids(translator);
         if !request.has_old_state() || request.merge_base {
             let ancestries = futures::try_join!(old.read_ancestry(), new.read_ancestry())?;
-            let opened =
-                self.open_base(ancestries.0.intersect(&ancestries.1), 0, translator).await?;
+            let opened = self.open_base(ancestries.0.intersect(&ancestries.1), translator).await?;
             base = opened.map(|opened| opened.resolve_conflicts(&new, old.clone()));
         }
         let old = base.as_ref().map_or(&old as &dyn OldState, |base| base);

@@ -3,16 +3,21 @@
 //! The plan holds the base and the applied side of each changed row, and the committer merges them
 //! with the rows that the target has at that moment. So concurrent commits do not invalidate it.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use bytes::Bytes;
+use futures::TryFutureExt;
 use serde::{Deserialize, Serialize};
 use zograph_commit::{Error, ErrorCode, Result, Snapshot, Transaction};
 use zograph_graph::{Direction, Graph, Schema, TableId, TableSchema, run_concurrently};
 use zograph_table::{KeyRange, Layer, Run, TreeId};
 
 use super::{
-    changes::{Change, TablePlan},
+    catch_up::request_catch_up,
+    changes::{Change, MergedRow, TablePlan},
     conflicts::Conflicts,
     policy::Policy,
     units::UnitHashes,
@@ -29,6 +34,10 @@ use crate::{
     counts::attach_counts_excluding,
     history::{CommitDetails, Revision},
 };
+
+/// The most concurrently written rows of one table that the committer revalidates. Other writers of
+/// the table may have to wait for that.
+const MAX_COMMITTER_ROW_COUNT: usize = 20_000;
 
 /// The output of a merge job.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -55,10 +64,12 @@ pub(in crate::branches) struct MergePlan {
     pub(super) adoption: Option<Adoption>,
     pub(super) tables: Vec<TablePlan>,
     pub(super) runs: Option<MergedRuns>,
-    /// A concurrent commit to one of these units makes the plan stale.
+    /// A concurrent commit to one of these units or rows makes the plan catch up.
     pub(super) units: UnitHashes,
     /// What planning has found so far.
     pub(super) outcome: MergeOutcome,
+    #[serde(skip)]
+    pub(super) is_in_committer: bool,
 }
 
 /// The evaluator's result, in JSON, which is also the result of a job.
@@ -67,7 +78,8 @@ pub(super) struct MergeOutcome {
     pub(super) tables: Vec<String>,
     #[serde(rename = "resolved_conflict_count")]
     pub(super) resolved_count: u64,
-    /// The rows that are written with the target's own values, only to undo what the job wrote.
+    /// The rows that are written with the target's own values, to undo what the job wrote or to rewrite
+    /// their table.
     #[serde(skip)]
     restored_row_count: u64,
 }
@@ -96,8 +108,14 @@ impl MergePlan {
         mut self,
         transaction: &mut Transaction,
     ) -> Result<Bytes> {
+        self.is_in_committer = true;
         let checked = transaction.snapshot().rewind(self.checked_version);
-        let (mut lineage, _) = self.check_target(transaction, checked.as_ref()).await?;
+        let mut lineage = self.check_target(transaction).await?;
+        if let Some((id, _)) = self.list_changed_units(transaction, checked.as_ref()).await?.first()
+        {
+            return Err(request_catch_up(self.schema.get_table_by_id(*id)?));
+        }
+        self.check_drops(transaction, checked.as_ref()).await?;
         for update in &self.ancestor_updates {
             update.write(transaction, &mut lineage);
         }
@@ -121,13 +139,8 @@ impl MergePlan {
         attach_counts_excluding(outcome.encode(), transaction, identical_count).await
     }
 
-    /// Checks what the plan assumes about the target, and returns its lineage and the result of
-    /// [`Self::check_drops`]. `checked` is the snapshot of `checked_version`, if available.
-    pub(super) async fn check_target(
-        &self,
-        transaction: &Transaction,
-        checked: Option<&Snapshot>,
-    ) -> Result<(Lineage, ConcurrentRows)> {
+    /// Checks what the plan assumes about the target's schema and lineage, and returns that lineage.
+    pub(super) async fn check_target(&self, transaction: &Transaction) -> Result<Lineage> {
         let (lineage, schema) =
             futures::try_join!(Lineage::read(transaction), Schema::read(transaction))?;
         if lineage.created_version != self.created_version {
@@ -141,8 +154,7 @@ impl MergePlan {
                 return Err(create_stale_plan_error("another merge changed the merge base"));
             }
         }
-        self.check_units(transaction, checked).await?;
-        Ok((lineage, self.check_drops(transaction, checked).await?))
+        Ok(lineage)
     }
 
     fn record_divergence(&self, transaction: &mut Transaction) {
@@ -173,15 +185,25 @@ impl MergePlan {
 
     /// Returns the keys of `table` that were written after `checked_version`, and makes `transaction`
     /// depend on the whole table. Fails as a stale plan if some changes have left no entry.
-    pub(super) fn scan_concurrent_keys(
+    pub(super) async fn list_concurrent_keys(
         &self,
         transaction: &Transaction,
         table: &TableSchema,
-    ) -> Result<KeyScanner> {
-        let (tree, mut keys) = (table.get_primary_tree(), KeyScanner::default());
+    ) -> Result<Vec<Bytes>> {
+        let (tree, mut scanner, mut keys) =
+            (table.get_primary_tree(), KeyScanner::default(), Vec::new());
         transaction.watch_tree(tree);
-        keys.add_changes(transaction.snapshot(), tree, &KeyRange::all(), self.checked_version)
+        scanner
+            .add_changes(transaction.snapshot(), tree, &KeyRange::all(), self.checked_version)
             .ok_or_else(|| create_changed_table_error(table))?;
+        while let Some(page) = scanner.read_page(PAGE_KEY_COUNT).await? {
+            // A copy, so that a key does not keep its row's block in memory.
+            keys.extend(page.keys.iter().map(|key| Bytes::copy_from_slice(key)));
+            if self.is_in_committer && keys.len() > MAX_COMMITTER_ROW_COUNT {
+                return Err(request_catch_up(table));
+            }
+            transaction.yield_if_due(page.keys.len()).await;
+        }
         Ok(keys)
     }
 
@@ -197,12 +219,7 @@ impl MergePlan {
             {
                 continue;
             }
-            let (mut scanner, mut keys) =
-                (self.scan_concurrent_keys(transaction, table)?, Vec::new());
-            while let Some(page) = scanner.read_page(PAGE_KEY_COUNT).await? {
-                keys.extend(page.keys);
-            }
-            rows.push((table.id, keys));
+            rows.push((table.id, self.list_concurrent_keys(transaction, table).await?));
         }
         Ok(rows)
     }
@@ -227,6 +244,16 @@ impl MergePlan {
             stored.map(|stored| decode_stored::<Change>("merge change", &stored)).transpose()
         };
         run_concurrently((0..keys.len()).map(find_change)).await
+    }
+
+    /// Adds `change` to the table of `plan`, which may have had none.
+    pub(super) fn insert_change(&mut self, plan: &TablePlan, key: Bytes, change: Change) {
+        let has_id = |other: &TablePlan| other.get_table().id == plan.get_table().id;
+        let index = self.tables.iter().position(has_id).unwrap_or_else(|| {
+            self.tables.push(plan.clone());
+            self.tables.len() - 1
+        });
+        self.tables[index].changes.insert(key, change);
     }
 
     /// Adds those of `rows` that have to be merged again to the changes of their tables.
@@ -284,8 +311,40 @@ impl MergePlan {
         .await
     }
 
+    /// Returns whether the changes of `plan` replace every row that the job has written to its table.
+    async fn has_replaced_job_rows(&self, snapshot: &Snapshot, plan: &TablePlan) -> Result<bool> {
+        let tree = plan.get_table().get_primary_tree();
+        let Some(runs) = self.runs.as_ref().and_then(|runs| runs.trees.get(&tree)) else {
+            return Ok(false);
+        };
+        let row_count: u64 = runs.iter().map(Run::row_count).sum();
+        if row_count > plan.changes.len() as u64 {
+            return Ok(false);
+        }
+        let layers = Vec::from_iter(runs.iter().cloned().map(Layer::Run));
+        let keys = Vec::from_iter(plan.changes.keys());
+        let read_cell = |index: usize| snapshot.tables().get(&layers, keys[index], u64::MAX);
+        let cells =
+            run_concurrently((0..keys.len()).map(|index| read_cell(index).err_into())).await?;
+        Ok(cells.iter().flatten().count() as u64 == row_count)
+    }
+
     /// Turns `transaction`, which holds the kept side, into the result, and checks its constraints.
     pub(super) async fn apply_changes(
+        &self,
+        transaction: &mut Transaction,
+        concurrent_rows: &ConcurrentRows,
+    ) -> Result<MergeOutcome> {
+        self.write_changes(transaction, concurrent_rows).await.map_err(|error| {
+            // The changes of a job are the concurrent ones, which the runs of a new plan will hold.
+            match error.code == ErrorCode::LimitExceeded && self.runs.is_some() {
+                true => error.with_new_plan_request(),
+                false => error,
+            }
+        })
+    }
+
+    async fn write_changes(
         &self,
         transaction: &mut Transaction,
         concurrent_rows: &ConcurrentRows,
@@ -300,27 +359,40 @@ impl MergePlan {
         let (mut kept_rows, mut job_rows) = (kept_rows.into_iter(), job_rows.into_iter());
         let mut conflicts = Conflicts::with_policy(Arc::clone(&self.policy));
         conflicts.resolved_count = self.outcome.resolved_count;
+        let mut tables = BTreeSet::from_iter(self.outcome.tables.iter().cloned());
         for plan in &self.tables {
-            let table = plan.get_table();
+            let (table, mut is_table_changed) = (plan.get_table(), false);
             for (key, change) in &plan.changes {
                 let (kept, job_row) = (kept_rows.next().flatten(), job_rows.next());
-                if change.keeps_row() && !plan.is_rewrite {
+                if change.keeps_row()
+                    && !plan.is_rewrite
+                    && job_row.as_ref().is_none_or(|row| *row == kept)
+                {
                     continue;
                 }
-                let (value, is_changed) =
+                let MergedRow { value, is_written, is_target_changed } =
                     plan.merge_change(key, change, kept.as_deref(), &mut conflicts)?;
                 conflicts.resolved_count =
                     conflicts.resolved_count.saturating_sub(change.resolved_count);
+                is_table_changed |= is_target_changed;
                 let mut indexed = kept.filter(|_| !plan.is_rewrite);
                 if let Some(job_row) = job_row {
-                    restored_row_count += u64::from(!is_changed && value.is_some());
                     // Both the job and a concurrent commit may have left index entries.
                     graph.replace_entry(table, key.clone(), indexed.take().as_deref(), None)?;
                     graph.replace_entry(table, key.clone(), job_row.as_deref(), None)?;
-                } else if !is_changed {
+                } else if !is_written {
                     continue;
                 }
+                restored_row_count += u64::from(!is_target_changed && value.is_some());
                 graph.replace_entry(table, key.clone(), indexed.as_deref(), value)?;
+            }
+            if is_table_changed {
+                tables.insert(table.name.clone());
+            } else if self.target_schema.find_table(&table.name)
+                == self.schema.find_table(&table.name)
+                && self.has_replaced_job_rows(graph.transaction().snapshot(), plan).await?
+            {
+                tables.remove(&table.name);
             }
         }
         conflicts.check_partial()?;
@@ -334,8 +406,8 @@ impl MergePlan {
             .into_iter()
             .for_each(|error| conflicts.report_violation(error));
         conflicts.check_partial()?;
-        self.outcome.tables.iter().for_each(|name| graph.record_table_change(name));
-        let (tables, resolved_count) = (graph.finish().await?, conflicts.resolved_count);
+        graph.finish().await?;
+        let (tables, resolved_count) = (Vec::from_iter(tables), conflicts.resolved_count);
         Ok(MergeOutcome { tables, resolved_count, restored_row_count })
     }
 }

@@ -67,6 +67,16 @@ impl Change {
         self.winner.is_none() && self.is_unchanged()
     }
 
+    /// Returns whether `winner` replaces `kept`, the row on `kept_side`.
+    pub(super) fn replaces_row(&self, kept_side: KeptSide, kept: Option<&Bytes>) -> bool {
+        match self.winner {
+            Some(Winner::Neither) => kept.is_some(),
+            winner => {
+                winner.is_some_and(|it| !it.is_kept(kept_side)) && kept != self.value.as_ref()
+            }
+        }
+    }
+
     pub(super) fn count_bytes(&self) -> usize {
         self.base.get_value().map_or(0, <[u8]>::len) + self.value.as_ref().map_or(0, Bytes::len)
     }
@@ -83,6 +93,15 @@ impl MergeInput {
     pub(super) fn count_bytes(&self) -> usize {
         self.key.len() + self.change.count_bytes() + self.kept.as_ref().map_or(0, Bytes::len)
     }
+}
+
+/// One row of the result.
+pub(super) struct MergedRow {
+    pub(super) value: Option<Bytes>,
+    /// The kept side does not have it in this form.
+    pub(super) is_written: bool,
+    /// Its values differ from the target's.
+    pub(super) is_target_changed: bool,
 }
 
 /// Reads of rows that continue in the background.
@@ -138,28 +157,31 @@ impl TablePlan {
         columns.any(|column| self.get_table().find_column_by_id(column.id).is_none())
     }
 
-    /// Merges `change` with `kept`, the row on the kept side. Returns the encoded result, and
-    /// whether it has to be written.
+    /// Merges `change` with `kept`, the row on the kept side.
     pub(super) fn merge_change(
         &self,
         key: &[u8],
         change: &Change,
         kept: Option<&[u8]>,
         conflicts: &mut Conflicts,
-    ) -> Result<(Option<Bytes>, bool)> {
+    ) -> Result<MergedRow> {
         let merger = &self.merger;
         let values = self.kept_side.arrange([change.value.as_deref(), kept]);
         let row = merger.merge_row(key, &change.base, values, change.winner, conflicts)?;
         let value = row.as_ref().map(|row| merger.result.encode_value(row)).transpose()?;
         let [_, kept_table] =
             self.kept_side.arrange([&merger.tables.source, &merger.tables.target]);
-        let is_changed = match (&value, kept) {
+        let is_written = match (&value, kept) {
             (None, None) => false,
             _ if self.is_rewrite => true,
             _ if value.as_deref() == kept => false,
             _ => row != merger.convert_row(kept_table.as_deref(), key, kept)?,
         };
-        Ok((value, is_changed))
+        let is_target_changed = match self.kept_side {
+            KeptSide::Target if !self.is_rewrite => is_written,
+            _ => row != merger.convert_row(merger.tables.target.as_deref(), key, values[1])?,
+        };
+        Ok(MergedRow { value, is_written, is_target_changed })
     }
 }
 
@@ -236,6 +258,7 @@ impl MergeStates {
             tables,
             policy: Arc::clone(policy),
             decisions: Decisions::default(),
+            has_reference_guards: false,
         })
     }
 }
@@ -275,9 +298,27 @@ pub(super) struct SideChanges<'a> {
     pub(super) tables: Vec<TablePlan>,
     pub(super) policy: Arc<Policy>,
     pub(super) decisions: Decisions,
+    /// The plan depends on rows and units because of dangling references.
+    pub(super) has_reference_guards: bool,
 }
 
-impl SideChanges<'_> {
+impl<'a> SideChanges<'a> {
+    /// Moves the decisions into a reader of single rows whose kept side is at a later version.
+    pub(super) fn with_kept_state<'b>(&mut self, kept: &'b State) -> SideChanges<'b>
+    where
+        'a: 'b,
+    {
+        SideChanges {
+            kept,
+            paths: Vec::new(),
+            kept_paths: OnceCell::new(),
+            tables: self.tables.clone(),
+            policy: Arc::clone(&self.policy),
+            decisions: std::mem::take(&mut self.decisions),
+            ..*self
+        }
+    }
+
     /// Also lists the rows that the target, which is the kept side, has deleted from a table that
     /// loses a column.
     pub(super) async fn include_deleted_rows(&mut self) -> Result<()> {

@@ -64,6 +64,10 @@ impl Winners {
         self.0.is_empty()
     }
 
+    pub(super) fn remove(&mut self, table: TableId, key: &[u8]) -> Option<Winner> {
+        self.0.get_mut(&table)?.remove(key)
+    }
+
     /// Removes the entries of [`Winner::Neither`].
     pub(super) fn remove_drops(&mut self) {
         self.0.values_mut().for_each(|rows| rows.retain(|_, winner| *winner != Winner::Neither));
@@ -229,13 +233,7 @@ impl ChangePages<'_> {
             let key = &keys[index];
             let (change, kept) =
                 futures::try_join!(side.read_change(plan, key), side.kept.get_value(id, key))?;
-            let is_replaced = match change.winner {
-                Some(Winner::Neither) => kept.is_some(),
-                winner => {
-                    winner.is_some_and(|it| !it.is_kept(plan.kept_side)) && kept != change.value
-                }
-            };
-            Ok(is_replaced.then(|| (key.clone(), change)))
+            Ok(change.replaces_row(plan.kept_side, kept.as_ref()).then(|| (key.clone(), change)))
         };
         let changes = run_sorted_lookups(keys.len(), read_replacement).await?;
         let changes = Vec::from_iter(changes.into_iter().flatten());

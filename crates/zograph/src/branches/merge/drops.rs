@@ -9,7 +9,8 @@ use zograph_graph::{ColumnId, Direction, Row, Schema, TableId, TableSchema, run_
 use super::{
     apply::{ConcurrentRows, MergePlan, create_changed_table_error, create_stale_plan_error},
     base::Base,
-    changes::{SideChanges, TablePlan, find_change_paths},
+    catch_up::request_catch_up,
+    changes::{SideChanges, find_change_paths},
     conflicts::Sides,
     planning::exceeds_inline_limit,
     rows::{BaseValue, RowMerger},
@@ -149,9 +150,9 @@ impl MergePlan {
         for (id, column) in self.list_guarded_drops() {
             let table = self.target_schema.get_table_by_id(id)?;
             let create_error = || create_changed_table_error(table);
-            let mut keys = self.scan_concurrent_keys(transaction, table)?;
-            while let Some(page) = keys.read_page(PAGE_KEY_COUNT).await? {
-                let (checked, keys) = (checked.ok_or_else(create_error)?, &page.keys);
+            for keys in self.list_concurrent_keys(transaction, table).await?.chunks(PAGE_KEY_COUNT)
+            {
+                let checked = checked.ok_or_else(|| request_catch_up(table))?;
                 let check_row = |index: usize| async move {
                     let old = read_row(checked, table, &keys[index]).await?;
                     let new = read_row(latest, table, &keys[index]).await?;
@@ -207,8 +208,7 @@ impl MergePlan {
     ) -> Result<()> {
         let (mut row_count, mut byte_count) = (0, 0);
         for (id, keys) in deleted_rows {
-            let has_id = |plan: &TablePlan| plan.get_table().id == *id;
-            let Some(plan) = side.tables.iter().find(|plan| has_id(plan)) else { continue };
+            let Some(plan) = side.find_plan(*id) else { continue };
             let read_change = |index: usize| side.read_change(plan, &keys[index]);
             let changes = run_sorted_lookups(keys.len(), read_change).await?;
             for (key, change) in keys.iter().zip(changes) {
@@ -218,11 +218,7 @@ impl MergePlan {
                 }
                 row_count += 1;
                 byte_count += key.len() + change.count_bytes();
-                let index = self.tables.iter().position(has_id).unwrap_or_else(|| {
-                    self.tables.push(plan.clone());
-                    self.tables.len() - 1
-                });
-                self.tables[index].changes.insert(key.clone(), change);
+                self.insert_change(plan, key.clone(), change);
             }
             // The next plan is a job.
             if self.runs.is_none() && exceeds_inline_limit(row_count, byte_count) {

@@ -5,6 +5,7 @@
 
 mod apply;
 mod base;
+mod catch_up;
 mod changes;
 mod conflicts;
 mod decisions;
@@ -27,12 +28,14 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use zograph_commit::{
-    Error, ErrorCode, JobRequest, Result, Transaction, compute_digest, format::encode_row,
+    Error, ErrorCode, JobRequest, Result, Snapshot, Transaction, compute_digest, format::encode_row,
 };
 
 pub(super) use self::{apply::MergePlan, base::MAX_BASE_DEPTH};
 use self::{
     apply::{MergeOutcome, create_stale_plan_error},
+    catch_up::needs_catch_up,
+    changes::{KeptSide, SideChanges},
     conflicts::{ConflictPage, has_conflict_list},
     visibility::MergedBranches,
 };
@@ -45,10 +48,13 @@ use crate::{
     write::{WriteJob, WriteOptions, decode_result},
 };
 
-/// A plan becomes stale only by a concurrent merge or schema change, a commit to an owner's rows that
-/// it changes, or any commit if it adopts. Its first conflict also takes an attempt.
+/// A plan becomes stale only by a concurrent merge or schema change, a commit that it cannot catch up
+/// with, or any commit if it adopts. Its first conflict also takes an attempt.
 const MAX_ATTEMPT_COUNT: usize = 6;
 const MAX_ADOPTING_ATTEMPT_COUNT: usize = 2;
+/// How often one plan catches up at the committer's request. Each large merge that lands first
+/// causes one.
+const MAX_CATCH_UP_COUNT: usize = 32;
 
 enum MergeSource {
     Branch {
@@ -260,32 +266,67 @@ impl Merge {
     }
 
     async fn run_attempt(&mut self, may_adopt: bool) -> Result<(WriteResponse, MergeOutcome)> {
-        let planned = self.create_plan(may_adopt).await;
-        let receipt = match planned {
-            Ok((plan, kept)) if self.is_dry_run => {
-                let outcome =
-                    plan.apply_changes(&mut Transaction::read_only(kept), &Vec::new()).await?;
-                let write_id = self.options.get_write_id().to_owned();
-                return Ok((
-                    WriteResponse {
-                        version: plan.checked_version,
-                        write_id,
-                        replayed: false,
-                        counts: None,
-                    },
-                    outcome,
-                ));
-            }
-            Ok((plan, _)) => {
-                let (payload, pin) = (Payload::Merge(Box::new(plan)), self.pin.take());
-                self.database
-                    .submit_with_pin(&self.options, &payload, pin, self.job.as_ref())
-                    .await?
-            }
-            Err(error) if self.is_dry_run || self.job.is_some() => return Err(error),
-            Err(error) => self.database.replay_or_refuse(&self.options, error).await?,
+        let (database, mut states) = (self.database.clone(), None);
+        let (mut plan, mut side) = match self.create_plan(&database, &mut states, may_adopt).await {
+            Ok(planned) => planned,
+            Err(error) => return self.refuse_plan(error).await,
         };
-        decode_outcome(receipt)
+        let mut checked = side.kept.snapshot.clone();
+        if self.is_dry_run {
+            let outcome =
+                plan.apply_changes(&mut Transaction::read_only(checked), &Vec::new()).await?;
+            let (version, write_id) =
+                (plan.checked_version, self.options.get_write_id().to_owned());
+            return Ok((
+                WriteResponse { version, write_id, replayed: false, counts: None },
+                outcome,
+            ));
+        }
+        // An adopting plan is stale after any commit.
+        let can_catch_up = side.kept_side == KeptSide::Target;
+        let needs_first_catch_up = plan.runs.is_some() || !plan.list_guarded_drops().is_empty();
+        let mut catch_up_count = 0;
+        loop {
+            if can_catch_up
+                && (needs_first_catch_up || catch_up_count > 0)
+                && let Err(error) = self.update_plan(&mut plan, &mut side, &mut checked).await
+            {
+                return self.refuse_plan(error).await;
+            }
+            let (payload, pin) = (Payload::Merge(Box::new(plan.clone())), self.pin.take());
+            match database.submit_with_pin(&self.options, &payload, pin, self.job.as_ref()).await {
+                Err(error)
+                    if can_catch_up
+                        && needs_catch_up(&error)
+                        && catch_up_count < MAX_CATCH_UP_COUNT =>
+                {
+                    catch_up_count += 1;
+                }
+                receipt => return decode_outcome(receipt?),
+            }
+        }
+    }
+
+    /// Catches up with the target, after pinning the source again if a refusal has released it.
+    async fn update_plan(
+        &mut self,
+        plan: &mut MergePlan,
+        side: &mut SideChanges<'_>,
+        checked: &mut Snapshot,
+    ) -> Result<()> {
+        if self.pin.is_none() {
+            self.pin = self.pin_source(plan, side.kept_side).await?.map(|(pin, _)| pin);
+        }
+        let target = self.database.get_branch(&self.options.branch)?;
+        Box::pin(plan.catch_up(&target, side, checked)).await
+    }
+
+    /// Answers an attempt whose planning has failed with `error`.
+    async fn refuse_plan(&self, error: Error) -> Result<(WriteResponse, MergeOutcome)> {
+        if self.is_dry_run || self.job.is_some() {
+            return Err(error);
+        }
+        decode_outcome(self.database.replay_or_refuse(&self.options, error).await?)
     }
 
     async fn open_job(&mut self) -> Result<&WriteJob> {

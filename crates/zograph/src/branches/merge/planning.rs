@@ -19,13 +19,21 @@ use super::{
 };
 use crate::{
     CommitKind, Database, MAIN_BRANCH,
-    branches::{PAGE_KEY_COUNT, adoption::Adoption, lineage::Ancestry, state::State},
+    branches::{
+        PAGE_KEY_COUNT,
+        adoption::{Adoption, SourcePin},
+        candidates::measure_batches,
+        lineage::Ancestry,
+        state::State,
+    },
     history::Revision,
 };
 
 /// A merge with more changed rows or bytes than these is a job.
 const MAX_INLINE_ROW_COUNT: usize = 5_000;
 const MAX_INLINE_BYTES: usize = 4 << 20;
+/// So is one whose changes apply to larger rows, since the committer would have to write those.
+const MAX_INLINE_KEPT_BYTES: usize = 32 << 20;
 /// Up to this many source changes are copied even if the target has fewer, because adopting the
 /// source's files makes every row count as changed for `unchanged_since`.
 const MIN_ADOPTED_ROW_COUNT: usize = 1_000;
@@ -34,15 +42,20 @@ const MIN_ADOPTED_ROW_COUNT: usize = 1_000;
 const JOBLESS_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl Merge {
-    /// Returns the plan, and the snapshot of the side whose files it keeps. The plan of a dry run
-    /// has its outcome, and no rows.
-    pub(super) async fn create_plan(&mut self, may_adopt: bool) -> Result<(MergePlan, Snapshot)> {
-        let database = &self.database.clone();
-        let (states, mut plan) = self.open_states().await?;
-        self.branches = MergedBranches::from_states(&states);
-        self.merge_schemas(&states, &mut plan).await?;
+    /// Returns the plan and its changes, which borrow from `states`. The plan of a dry run has its
+    /// outcome, and no rows.
+    pub(super) async fn create_plan<'a>(
+        &mut self,
+        database: &'a Database,
+        states: &'a mut Option<MergeStates>,
+        may_adopt: bool,
+    ) -> Result<(MergePlan, SideChanges<'a>)> {
+        let (opened_states, mut plan) = self.open_states().await?;
+        let states = &*states.insert(opened_states);
+        self.branches = MergedBranches::from_states(states);
+        self.merge_schemas(states, &mut plan).await?;
         plan.outcome.tables = list_redefined_tables([&plan.target_schema, &plan.schema]);
-        let mut side = self.select_kept_side(database, &states, &mut plan, may_adopt).await?;
+        let mut side = self.select_kept_side(database, states, &mut plan, may_adopt).await?;
         let is_adopting = side.kept_side == KeptSide::Source;
         let conflicts = self.create_conflicts(&plan, Some(side.kept_side));
         let (needs_survey, is_dry_run) = (self.needs_survey, self.is_dry_run);
@@ -55,26 +68,13 @@ impl Merge {
         ))
         .await?;
         if is_dry_run {
-            return Ok((plan, side.kept.snapshot.clone()));
+            return Ok((plan, side));
         }
-        // An adopting plan is stale after any commit.
-        let has_concurrent_commits = !is_adopting;
-        let has_guarded_drops = !plan.list_guarded_drops().is_empty();
-        if has_concurrent_commits && has_guarded_drops {
+        if !is_adopting && !plan.list_guarded_drops().is_empty() {
             side.include_deleted_rows().await?;
         }
-        // The pin protects the adopted files, and the base of the next merge.
-        let pin_source = async {
-            let Revision { branch, version } = &plan.source;
-            match is_adopting || !plan.ancestor_updates.is_empty() {
-                true => database
-                    .pin_source(branch, Some(*version), &self.options, ready)
-                    .await
-                    .map(Some),
-                false => Ok(None),
-            }
-        };
-        let (pin, tables) = futures::join!(pin_source, collect_changes(&side));
+        let (pin, tables) =
+            futures::join!(self.pin_source(&plan, side.kept_side), collect_changes(&side));
         let (pin, pinned_snapshot) = pin?.unzip();
         self.pin = pin;
         match tables? {
@@ -84,10 +84,6 @@ impl Merge {
                 job.prepare_write(plan.write_runs(&side, job)).await?;
             }
         }
-        if has_concurrent_commits && (plan.runs.is_some() || has_guarded_drops) {
-            let target = database.get_branch(&self.options.branch)?;
-            plan.catch_up(&target, &side).await?;
-        }
         if let Some(snapshot) = pinned_snapshot.filter(|_| is_adopting) {
             let namer = database.get_branch(&self.options.branch)?.create_namer().await?;
             let (mut adoption, _) =
@@ -95,7 +91,20 @@ impl Merge {
             adoption.retain_tables(&plan.schema);
             plan.adoption = Some(adoption);
         }
-        Ok((plan, side.kept.snapshot.clone()))
+        Ok((plan, side))
+    }
+
+    /// Pins the source if that protects adopted files, or the base of the next merge.
+    pub(super) async fn pin_source(
+        &self,
+        plan: &MergePlan,
+        kept_side: KeptSide,
+    ) -> Result<Option<(SourcePin, Snapshot)>> {
+        if kept_side == KeptSide::Target && plan.ancestor_updates.is_empty() {
+            return Ok(None);
+        }
+        let Revision { branch, version } = &plan.source;
+        self.database.pin_source(branch, Some(*version), &self.options, ready).await.map(Some)
     }
 
     /// Opens the changes of the source, or those of the target if the plan is to adopt the source.
@@ -178,7 +187,7 @@ impl Merge {
         common: Ancestry,
         translator: &mut IdTranslator,
     ) -> Result<Base> {
-        let base = self.database.open_base(common.clone(), 0, translator).await;
+        let base = self.database.open_base(common.clone(), translator).await;
         let is_unavailable = match &base {
             Ok(base) => base.as_ref().is_some_and(|base| !base.is_complete()),
             Err(error) => error.code == ErrorCode::VersionExpired,
@@ -255,6 +264,7 @@ impl Merge {
             runs: None,
             units: UnitHashes::default(),
             outcome: MergeOutcome::default(),
+            is_in_committer: false,
         };
         Ok((states, plan))
     }
@@ -300,6 +310,7 @@ async fn decide_conflicts(
     }
     let survey = side.run_survey(&mut conflicts).await?;
     conflicts.check()?;
+    side.has_reference_guards = !survey.guards.is_empty();
     plan.units.extend(survey.guards);
     if is_dry_run {
         plan.outcome.tables.extend(survey.changed_tables);
@@ -340,7 +351,11 @@ pub(super) fn exceeds_inline_limit(row_count: usize, byte_count: usize) -> bool 
 async fn collect_changes(side: &SideChanges<'_>) -> Result<Option<Vec<TablePlan>>> {
     use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
     let (row_count, byte_count) = (&AtomicUsize::new(0), &AtomicUsize::new(0));
-    let is_too_large = || exceeds_inline_limit(row_count.load(Relaxed), byte_count.load(Relaxed));
+    let kept_byte_count = &AtomicUsize::new(0);
+    let is_too_large = || {
+        exceeds_inline_limit(row_count.load(Relaxed), byte_count.load(Relaxed))
+            || kept_byte_count.load(Relaxed) > MAX_INLINE_KEPT_BYTES
+    };
     let collect_table = |position: usize| async move {
         let mut plan = side.tables[position].clone();
         let mut pages = side.open_pages(&side.tables[position]).await?;
@@ -352,6 +367,9 @@ async fn collect_changes(side: &SideChanges<'_>) -> Result<Option<Vec<TablePlan>
                 changes.iter().map(|(key, change)| key.len() + change.count_bytes()).sum(),
                 Relaxed,
             );
+            let keys = Vec::from_iter(changes.iter().map(|(key, _)| key.clone()));
+            let batches = measure_batches(&keys, &[(side.kept, plan.get_table().id)]).await?;
+            kept_byte_count.fetch_add(batches.iter().map(|batch| batch.1).sum(), Relaxed);
             plan.changes.extend(changes);
         }
         Ok(plan)

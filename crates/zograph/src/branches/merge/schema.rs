@@ -263,8 +263,18 @@ impl SchemaMerger<'_> {
         for tree in list_ids(trees) {
             let indexes =
                 sides.as_ref().map(|indexes| indexes.iter().find(|index| index.tree == tree));
-            // The same columns under two names are one index, which keeps the target's name.
-            let Some(&index) = *indexes.merge().unwrap_or(&indexes.target) else { continue };
+            let index = match (indexes.merge(), indexes.source.xor(indexes.target)) {
+                (Some(index), _) => *index,
+                (None, Some(index)) if index.state == IndexState::Ready => {
+                    let subject =
+                        Subject { table: &merged.name, member: Some(("index", &index.name)) };
+                    let names = indexes.map(|index| index.map(|index| &index.name));
+                    self.conflicts.resolve(indexes, || subject.describe(names, DROP_CONFLICT))
+                }
+                // The same columns under two names are one index, which keeps the target's name.
+                (None, _) => indexes.target,
+            };
+            let Some(&index) = index else { continue };
             let reason = if index.columns.iter().any(|id| merged.find_column_by_id(*id).is_none()) {
                 "needs a column that the other side dropped"
             } else if merged.indexes.iter().any(|other| other.name == index.name) {

@@ -12,7 +12,7 @@ use zograph_graph::{Direction, TableSchema, run_concurrently, run_sorted_lookups
 use zograph_table::{KeyRange, ScanOptions};
 
 use super::{
-    changes::{MergeInput, SideChanges, TablePlan},
+    changes::{MergeInput, MergedRow, SideChanges, TablePlan},
     conflicts::Conflicts,
     references::{Reference, ReferenceResolver},
     units::UnitHashes,
@@ -81,7 +81,8 @@ impl SideChanges<'_> {
             return Ok((kept, false));
         }
         let conflicts = &mut Conflicts::with_policy(self.policy.clone());
-        plan.merge_change(key, &change, kept.as_deref(), conflicts)
+        let row = plan.merge_change(key, &change, kept.as_deref(), conflicts)?;
+        Ok((row.value, row.is_written))
     }
 }
 
@@ -100,10 +101,10 @@ impl<'a> Pass<'a> {
         while let Some(rows) = pages.read_rows().await? {
             let (mut references, mut deleted_keys) = (Vec::new(), Vec::new());
             for MergeInput { key, change, kept } in rows {
-                let (value, is_changed) =
+                let MergedRow { value, is_written, is_target_changed } =
                     plan.merge_change(&key, &change, kept.as_deref(), &mut self.row_conflicts)?;
-                is_table_changed |= is_changed;
-                match value.filter(|_| is_changed) {
+                is_table_changed |= is_target_changed;
+                match value.filter(|_| is_written) {
                     Some(value) => {
                         // An indexed value may exceed its limit.
                         table.visit_tree_writes(
@@ -114,7 +115,7 @@ impl<'a> Pass<'a> {
                         )?;
                         self.list_references(plan, &key, &value, &mut references)?;
                     }
-                    None if is_changed && !table.is_edge() => deleted_keys.push(key),
+                    None if is_written && !table.is_edge() => deleted_keys.push(key),
                     None => {}
                 }
             }

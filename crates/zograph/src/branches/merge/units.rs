@@ -16,10 +16,11 @@ use zograph_commit::{Result, Snapshot, Transaction};
 use zograph_graph::{Direction, TableId, TableSchema, run_sorted_lookups};
 
 use super::{
-    apply::{MergePlan, create_changed_table_error},
+    apply::MergePlan,
+    catch_up::request_catch_up,
     changes::{Change, SideChanges, TablePlan},
     conflicts::{Conflicts, Sides},
-    decisions::Winner,
+    decisions::{RowId, Winner},
     rows::RowState,
 };
 use crate::branches::{
@@ -59,6 +60,10 @@ impl UnitHashes {
         self.0.entry(table).or_default().insert(hash_owner(key));
     }
 
+    pub(super) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub(super) fn extend(&mut self, other: Self) {
         other.0.into_iter().for_each(|(id, hashes)| self.0.entry(id).or_default().extend(hashes));
     }
@@ -76,8 +81,28 @@ impl UnitChanges {
         self.has_unknown_row |= row.is_base_unknown;
     }
 
+    /// Returns the winner if the unit of `owner`, the row `key` of the table of `plan`, conflicts.
+    pub(super) fn decide(
+        self,
+        plan: &TablePlan,
+        key: &[u8],
+        owner: &RowState,
+        conflicts: &mut Conflicts,
+    ) -> Option<Winner> {
+        let certain_reason = self.find_conflict(owner);
+        let reason = certain_reason.or_else(|| self.find_possible_conflict(owner))?;
+        let winners =
+            Sides { base: Winner::Neither, source: Winner::Source, target: Winner::Target };
+        let describe =
+            || plan.merger.describe_rows(ConflictKind::Owner, key, owner.rows.clone(), reason);
+        Some(match certain_reason {
+            Some(_) => conflicts.resolve(winners, describe),
+            None => conflicts.resolve_without_base(winners, describe()),
+        })
+    }
+
     /// Returns the reason why the unit conflicts if both sides have changed its unknown rows.
-    fn find_possible_conflict(self, owner: &RowState) -> Option<&'static str> {
+    pub(super) fn find_possible_conflict(self, owner: &RowState) -> Option<&'static str> {
         Self { has_changed: [true; 2], ..self }
             .find_conflict(owner)
             .filter(|_| self.has_unknown_row)
@@ -189,7 +214,11 @@ impl SideChanges<'_> {
         plan.merger.inspect_row(key, &change.base, sides)
     }
 
-    async fn inspect_rows(&self, plan: &TablePlan, keys: &[Bytes]) -> Result<Vec<RowState>> {
+    pub(super) async fn inspect_rows(
+        &self,
+        plan: &TablePlan,
+        keys: &[Bytes],
+    ) -> Result<Vec<RowState>> {
         let mut rows = Vec::with_capacity(keys.len());
         for keys in split_keys(keys, &self.list_table_states(plan)).await? {
             let inspect_row = |index: usize| async move {
@@ -228,7 +257,8 @@ impl SideChanges<'_> {
         Ok(UnitKeys { side: self, table, owners, source })
     }
 
-    /// Finds the units that the applied side has changed, and what both sides did to their rows.
+    /// Finds the units that the applied side has changed and that may conflict, and
+    /// what both sides did to their rows.
     async fn collect_units(&self, owners: &TablePlan) -> Result<BTreeMap<Bytes, UnitChanges>> {
         let id = owners.get_table().id;
         let is_owned = |plan: &&TablePlan| plan.get_table().owner.is_some_and(|it| it.table == id);
@@ -242,10 +272,6 @@ impl SideChanges<'_> {
             while let Some(mut changes) = self.read_page(plan, &mut keys, PAGE_KEY_COUNT).await? {
                 // In a rewritten table, equal bytes can hold different values.
                 changes.retain(|(_, change)| plan.is_rewrite || !change.is_unchanged());
-                if plan.get_table().id == id && !plan.is_rewrite {
-                    changes.into_iter().for_each(|(key, _)| _ = units.entry(key).or_default());
-                    continue;
-                }
                 let inspect_row =
                     |index: usize| self.inspect_row(plan, &changes[index].0, &changes[index].1);
                 let rows = run_sorted_lookups(changes.len(), inspect_row).await?;
@@ -254,7 +280,14 @@ impl SideChanges<'_> {
                     if !is_changed && !row.is_base_unknown {
                         continue;
                     } else if plan.get_table().id == id {
-                        units.entry(key.clone()).or_default();
+                        // Otherwise the owner merges like any row, whatever became of its rows.
+                        if row.has_conflict
+                            || row.is_base_unknown
+                            || plan.is_rewrite
+                            || (row.exists.base && row.exists.source != row.exists.target)
+                        {
+                            units.entry(Bytes::copy_from_slice(key)).or_default();
+                        }
                         continue;
                     }
                     let [applied, _] =
@@ -289,7 +322,7 @@ impl SideChanges<'_> {
         Ok(units)
     }
 
-    /// Resolves or reports the conflicting units, and returns all that the applied side has changed.
+    /// Resolves or reports the conflicting units, and returns those that it has examined.
     pub(super) async fn decide_units(&mut self, conflicts: &mut Conflicts) -> Result<UnitHashes> {
         let (mut hashes, mut decided_units) = (UnitHashes::default(), Vec::new());
         for plan in self.tables.iter().filter(|plan| plan.is_on_both_sides()) {
@@ -300,30 +333,8 @@ impl SideChanges<'_> {
                 for ((key, unit), owner) in units.iter().zip(self.inspect_rows(plan, &keys).await?)
                 {
                     hashes.insert(id, key);
-                    let certain_reason = unit.find_conflict(&owner);
-                    let Some(reason) =
-                        certain_reason.or_else(|| unit.find_possible_conflict(&owner))
-                    else {
-                        continue;
-                    };
-                    let winners = Sides {
-                        base: Winner::Neither,
-                        source: Winner::Source,
-                        target: Winner::Target,
-                    };
-                    let describe = || {
-                        plan.merger.describe_rows(
-                            ConflictKind::Owner,
-                            key,
-                            owner.rows.clone(),
-                            reason,
-                        )
-                    };
-                    let winner = match certain_reason {
-                        Some(_) => conflicts.resolve(winners, describe),
-                        None => conflicts.resolve_without_base(winners, describe()),
-                    };
-                    decided_units.push((id, key.clone(), winner));
+                    let winner = unit.decide(plan, key, &owner, conflicts);
+                    decided_units.extend(winner.map(|winner| (id, key.clone(), winner)));
                 }
             }
         }
@@ -335,28 +346,28 @@ impl SideChanges<'_> {
 }
 
 impl MergePlan {
-    /// Fails as a stale plan if a commit after `checked_version` has changed a unit or a row that
-    /// `units` lists. `checked` is the snapshot of that version, if available.
-    pub(super) async fn check_units(
+    /// Lists what commits after `checked_version` have changed of the units and rows of `units`, and
+    /// of the owners that the plan changes. `checked` is the snapshot of that version, if available.
+    pub(super) async fn list_changed_units(
         &self,
         transaction: &Transaction,
         checked: Option<&Snapshot>,
-    ) -> Result<()> {
-        let latest = transaction.snapshot();
+    ) -> Result<BTreeSet<RowId>> {
+        let (latest, mut changed_units) = (transaction.snapshot(), BTreeSet::new());
         for table in self.schema.list_tables() {
             let row_hashes = self.units.0.get(&table.id);
-            let owner_hashes = table.owner.and_then(|owner| self.units.0.get(&owner.table));
-            let stored = self.target_schema.find_table_by_id(table.id);
-            let Some(stored) = stored.filter(|_| row_hashes.or(owner_hashes).is_some()) else {
+            let owners = table.owner.and_then(|it| Some((it.table, self.units.0.get(&it.table)?)));
+            let has_changed_owners = self.schema.list_owned_tables(table.id).next().is_some()
+                && self.tables.iter().any(|plan| plan.get_table().id == table.id);
+            let is_guarded = row_hashes.is_some() || owners.is_some() || has_changed_owners;
+            let Some(stored) = self.target_schema.find_table_by_id(table.id).filter(|_| is_guarded)
+            else {
                 continue;
             };
             // The target's definition decodes its rows, whether or not it declares their owners.
             let table = &TableSchema { owner: table.owner, ..TableSchema::clone(stored) };
-            let tree = table.get_primary_tree();
-            let create_error = || create_changed_table_error(table);
-            let mut keys = self.scan_concurrent_keys(transaction, table)?;
-            while let Some(page) = keys.read_page(PAGE_KEY_COUNT).await? {
-                let keys = &page.keys;
+            for keys in self.list_concurrent_keys(transaction, table).await?.chunks(PAGE_KEY_COUNT)
+            {
                 for (key, hashes) in keys.iter().filter_map(|key| Some((key, row_hashes?))) {
                     let mut parts = [&key[..]; 3];
                     if table.is_edge() {
@@ -364,31 +375,46 @@ impl MergePlan {
                         parts = [key, from, to];
                     }
                     if parts.iter().any(|part| hashes.contains(&hash_owner(part))) {
-                        return Err(create_error());
+                        changed_units.insert((table.id, key.clone()));
                     }
                 }
-                let Some(hashes) = owner_hashes else { continue };
-                let list_owners = |index: usize| async move {
-                    let key = &keys[index];
-                    if table.has_owner_in_key() {
-                        return Ok(Vec::from_iter(table.extract_owner_key(key, &[])?));
-                    }
-                    let mut owners = Vec::new();
-                    for snapshot in [checked.ok_or_else(create_error)?, latest] {
-                        if let Some(value) =
-                            snapshot.get(tree, key).await?.and_then(|cell| cell.value)
-                        {
-                            owners.extend(table.extract_owner_key(key, &value)?);
-                        }
-                    }
-                    Ok(owners)
-                };
-                let owners = run_sorted_lookups(keys.len(), list_owners).await?;
-                if owners.iter().flatten().any(|owner| hashes.contains(&hash_owner(owner))) {
-                    return Err(create_error());
+                if has_changed_owners {
+                    let changes = keys.iter().zip(self.find_changes(latest, table.id, keys).await?);
+                    let changes =
+                        changes.filter(|it| it.1.as_ref().is_some_and(|it| !it.is_unchanged()));
+                    changed_units.extend(changes.map(|(key, _)| (table.id, key.clone())));
+                }
+                if let Some((id, hashes)) = owners {
+                    let list_owners =
+                        |index: usize| list_owners(table, &keys[index], checked, latest);
+                    let owners = run_sorted_lookups(keys.len(), list_owners).await?;
+                    let owners =
+                        owners.into_iter().flatten().filter(|it| hashes.contains(&hash_owner(it)));
+                    changed_units.extend(owners.map(|owner| (id, owner)));
                 }
             }
         }
-        Ok(())
+        Ok(changed_units)
     }
+}
+
+/// Lists the owners that the row `key` of `table` has in `checked` and in `latest`.
+async fn list_owners(
+    table: &TableSchema,
+    key: &Bytes,
+    checked: Option<&Snapshot>,
+    latest: &Snapshot,
+) -> Result<Vec<Bytes>> {
+    if table.has_owner_in_key() {
+        return Ok(Vec::from_iter(table.extract_owner_key(key, &[])?));
+    }
+    let mut owners = Vec::new();
+    for snapshot in [checked.ok_or_else(|| request_catch_up(table))?, latest] {
+        if let Some(value) =
+            snapshot.get(table.get_primary_tree(), key).await?.and_then(|cell| cell.value)
+        {
+            owners.extend(table.extract_owner_key(key, &value)?);
+        }
+    }
+    Ok(owners)
 }

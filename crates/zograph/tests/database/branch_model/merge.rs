@@ -340,7 +340,13 @@ impl Merger {
         let [base_index, source_index, target_index] =
             columns.map(|column| column.map_or(&Json::Null, |column| &column.index));
         let index =
-            merge_change(Some(base_index), source_index, target_index).unwrap_or(target_index);
+            merge_change(Some(base_index), source_index, target_index).unwrap_or_else(|| {
+                let indexes = [base_index, source_index, target_index]
+                    .map(|it| (!it.is_null()).then_some(it));
+                let Some(renamed) = indexes[1].xor(indexes[2]) else { return target_index };
+                self.findings.schema_conflict_count += 1;
+                if self.resolve_drop(indexes) { renamed } else { &Json::Null }
+            });
         let mut may_be_absent = kept.may_be_absent;
         if let (Some(base), None) = (base, source.and(target)) {
             let table = tables[if source.is_some() { 1 } else { 2 }];

@@ -1,5 +1,6 @@
 //! Properties of merges after random schema changes.
 
+mod busy_targets;
 mod identity;
 mod owners;
 mod relationship_types;

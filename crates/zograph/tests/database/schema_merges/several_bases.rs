@@ -59,9 +59,22 @@ async fn owner_whose_base_is_unavailable_needs_its_own_resolution() {
         for (branch, id) in [("left", "s"), ("right", "t")] {
             let update = format!("MATCH (s:Symbol {{id: '{id}'}}) SET s.size = {round}");
             harness.run_script(branch, &update).await;
+            // After a resolved conflict, the commits of a branch do not tell its base.
+            harness
+                .commit(branch, json!([upsert("File", json!({"path": "c", "owner": branch}))]))
+                .await;
         }
-        merge_crosswise(&harness).await;
+        let version = harness.commit("left", json!([])).await;
+        let resolutions = json!([{"table": "File", "key": {"path": "c"}, "take": "target"}]);
+        for mut request in [
+            json!({"branch": "left", "source": "right"}),
+            json!({"branch": "right", "source": "left", "source_version": version}),
+        ] {
+            request["resolutions"] = resolutions.clone();
+            harness.database.merge_branch(parse(request)).await.unwrap();
+        }
     }
+    harness.run_script("right", "MATCH (f:File {path: 'c'}) SET f.owner = 'left'").await;
     harness.run_script("left", &create_symbols("u@a")).await;
     harness.assert_conflict("right", &[], "merge base is unavailable").await;
     let rule = json!({"table": "File", "key": {"path": "a"}, "take": "left"});
@@ -95,4 +108,49 @@ async fn unified_object_conflicts_with_the_accepted_drop_of_the_old_one() {
             harness.assert_merged(Some(winner), harness.dump_tables(winner).await).await;
         }
     }
+}
+
+/// In each round, every branch changes its own row and then merges that commit of all others.
+async fn merge_in_rounds(branch_count: usize, round_count: i64) {
+    let harness = Harness::create(1).await;
+    let branches = Vec::from_iter((0..branch_count).map(|index| format!("b{index}")));
+    for branch in &branches {
+        harness.fork(branch, "main").await;
+    }
+    for round in 0..round_count {
+        let mut versions = Vec::new();
+        for branch in &branches {
+            versions.push(harness.commit(branch, json!([upsert_file(branch, round)])).await);
+        }
+        for branch in &branches {
+            for (source, version) in branches.iter().zip(&versions).filter(|it| it.0 != branch) {
+                let request =
+                    json!({"branch": branch, "source": source, "source_version": version});
+                harness.database.merge_branch(parse(request)).await.unwrap();
+            }
+            let sizes =
+                harness.dump(branch, None).await.into_values().map(|row| row["size"].clone());
+            assert_eq!(Vec::from_iter(sizes), vec![json!(round); branch_count]);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_branches_merge_crosswise_for_many_rounds() {
+    merge_in_rounds(2, 30).await;
+}
+
+/// Without shared bases, each merge of the last rounds would open 5 to the power of 8 states.
+#[tokio::test(start_paused = true)]
+async fn six_branches_merge_crosswise_at_a_bounded_cost() {
+    merge_in_rounds(6, 11).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn renamed_index_conflicts_with_its_drop() {
+    let rename = "DROP INDEX old; CREATE INDEX new ON File(size)";
+    let harness = diverge("CREATE INDEX old ON File(size)", rename, "DROP INDEX old").await;
+    harness.assert_refused(&[None], "dropped on one side").await;
+    harness.merge("left", "right", "source").await.unwrap();
+    harness.run_script("right", "DROP INDEX new").await;
 }

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use zograph_commit::Result;
 use zograph_graph::{Direction, TableId, TableSchema, run_sorted_lookups};
 
-use super::{BaseInputs, MergedBase};
+use super::{BaseInputs, KnownValues, MergedBase};
 use crate::branches::{
     PAGE_KEY_COUNT,
     candidates::{ChangePath, KeyScanner},
@@ -136,7 +136,7 @@ impl MergedBase {
         let compare_row = |index: usize| {
             let key = page.keys[index].clone();
             async move {
-                let inputs = self.read_inputs(merger, &key).await?;
+                let inputs = self.read_inputs(merger, &key, &mut KnownValues::new()).await?;
                 let (state, merged) =
                     (inputs.inspect_row(merger, &key)?, disputes.merge_row(merger, &key, &inputs)?);
                 Ok(ComparedRow { key, state, merged })
@@ -172,7 +172,9 @@ impl MergedBase {
             let mut keys = KeyScanner::from_keys(units.keys().cloned());
             while let Some(owners) = self.compare_page(owner_id, &mut keys, no_disputes).await? {
                 for ComparedRow { key, state, .. } in owners {
-                    if units[&key].find_conflict(&state).is_some() {
+                    let unit = units[&key];
+                    if unit.find_conflict(&state).or(unit.find_possible_conflict(&state)).is_some()
+                    {
                         conflicting_units.insert((owner_id, key));
                     }
                 }

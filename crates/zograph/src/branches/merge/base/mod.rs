@@ -6,11 +6,15 @@
 //! a reference on which they conflict, and nothing else.
 
 mod disputes;
+mod inference;
 mod replaced;
 mod resolved;
 mod schema;
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
@@ -20,6 +24,7 @@ use zograph_graph::{IdTranslator, Schema, TableId};
 
 use self::{
     disputes::Disputes,
+    inference::OwnCommits,
     replaced::{has_item, remove_replaced_items},
     schema::merge_base_schemas,
 };
@@ -36,9 +41,10 @@ use crate::{
 /// Bounds the number of states that one merge opens. Bases past it count as expired.
 pub(in crate::branches) const MAX_BASE_DEPTH: usize = 8;
 
+#[derive(Clone)]
 pub(in crate::branches) enum Base {
     State(State),
-    Merged(Box<MergedBase>),
+    Merged(Arc<MergedBase>),
 }
 
 /// The merge of `left` and `right`.
@@ -54,6 +60,10 @@ pub(in crate::branches) struct MergedBase {
     ambiguous_drops: BTreeSet<DroppedItem>,
     /// The tables and columns whose ID stands for an older object in `left` or `right`.
     replaced_items: BTreeSet<DroppedItem>,
+    /// Those of `right` and of `left`.
+    own_commits: [OwnCommits; 2],
+    /// Every base of the merge bases was available.
+    is_complete: bool,
     database: Database,
     /// Found at the first row that needs them.
     disputes: OnceCell<Disputes>,
@@ -66,14 +76,28 @@ struct BaseInputs {
     right: Option<Bytes>,
 }
 
+/// The bases that one merge has opened, by depth and ancestors. Many of its bases share their own.
+type OpenedBases = BTreeMap<(usize, Ancestry), Result<Option<Base>>>;
+/// One row in each [`MergedBase`] that has computed it, by the address of that base.
+type KnownValues = BTreeMap<usize, BaseValue>;
+
 impl Database {
     /// Opens the base whose ancestors are `common`, in the IDs of `translator`. Returns `None` if
     /// that set is empty.
-    pub(in crate::branches) fn open_base<'a>(
+    pub(in crate::branches) async fn open_base(
+        &self,
+        common: Ancestry,
+        translator: &mut IdTranslator,
+    ) -> Result<Option<Base>> {
+        self.open_nested_base(common, 0, translator, &mut OpenedBases::new()).await
+    }
+
+    fn open_nested_base<'a>(
         &'a self,
         common: Ancestry,
         depth: usize,
         translator: &'a mut IdTranslator,
+        opened_bases: &'a mut OpenedBases,
     ) -> BoxFuture<'a, Result<Option<Base>>> {
         let open = async move {
             if depth > MAX_BASE_DEPTH {
@@ -92,8 +116,13 @@ impl Database {
             let mut left = Base::State(first);
             for right in states {
                 let right_ancestry = right.read_ancestry().await?;
-                let common = ancestry.intersect(&right_ancestry);
-                let base = match self.open_base(common, depth + 1, translator).await {
+                let key = (depth + 1, ancestry.intersect(&right_ancestry));
+                if !opened_bases.contains_key(&key) {
+                    let base =
+                        self.open_nested_base(key.1.clone(), key.0, translator, opened_bases).await;
+                    opened_bases.insert(key.clone(), base);
+                }
+                let base = match opened_bases[&key].clone() {
                     Err(mut error) if error.code == ErrorCode::VersionExpired => {
                         // Only their base tells whether one added a definition or the other
                         // dropped it.
@@ -110,8 +139,10 @@ impl Database {
                     }
                     result => result?,
                 };
+                let own_commits = [[&right_ancestry, &ancestry], [&ancestry, &right_ancestry]]
+                    .map(|[own, other]| OwnCommits::new(own, other));
                 ancestry.extend(&right_ancestry);
-                left = Base::merge(self, base, left, right).await?;
+                left = Base::merge(self, base, left, right, own_commits).await?;
             }
             Ok(Some(left))
         };
@@ -125,6 +156,7 @@ impl Base {
         base: Option<Self>,
         left: Self,
         right: State,
+        own_commits: [OwnCommits; 2],
     ) -> Result<Self> {
         let (empty, mut modified_items) = (Schema::default(), BTreeSet::new());
         if let Some(base) = &base {
@@ -141,7 +173,10 @@ impl Base {
         let is_in_left = |item: &DroppedItem| has_item(&input_schemas.target, *item);
         ambiguous_drops.extend(left.list_ambiguous_drops().into_iter().filter(is_in_left));
         let schema = Arc::new(schema);
+        let is_complete = left.is_complete() && base.as_ref().is_some_and(Self::is_complete);
         let merged = MergedBase {
+            own_commits,
+            is_complete,
             base,
             left,
             right,
@@ -152,7 +187,7 @@ impl Base {
             database: database.clone(),
             disputes: OnceCell::new(),
         };
-        Ok(Self::Merged(Box::new(merged)))
+        Ok(Self::Merged(Arc::new(merged)))
     }
 
     pub(super) fn get_schema(&self) -> &Schema {
@@ -174,9 +209,7 @@ impl Base {
     pub(super) fn is_complete(&self) -> bool {
         match self {
             Self::State(_) => true,
-            Self::Merged(merged) => {
-                merged.left.is_complete() && merged.base.as_ref().is_some_and(Self::is_complete)
-            }
+            Self::Merged(merged) => merged.is_complete,
         }
     }
 
@@ -190,10 +223,27 @@ impl Base {
 
     /// Returns the row `key` of the table `id`, encoded under this base's schema.
     pub(super) async fn get_value(&self, id: TableId, key: &[u8]) -> Result<BaseValue> {
+        self.compute_value(id, key, &mut KnownValues::new()).await
+    }
+
+    async fn compute_value(
+        &self,
+        id: TableId,
+        key: &[u8],
+        known: &mut KnownValues,
+    ) -> Result<BaseValue> {
         match self {
             _ if self.get_schema().find_table_by_id(id).is_none() => Ok(BaseValue::Known(None)),
             Self::State(state) => Ok(BaseValue::Known(state.get_value(id, key).await?)),
-            Self::Merged(merged) => merged.get_value(id, key).await,
+            Self::Merged(merged) => {
+                let address = Arc::as_ptr(merged).addr();
+                if let Some(value) = known.get(&address) {
+                    return Ok(value.clone());
+                }
+                let value = merged.compute_value(id, key, known).await?;
+                known.insert(address, value.clone());
+                Ok(value)
+            }
         }
     }
 }
@@ -204,10 +254,17 @@ impl MergedBase {
         Ok(RowMerger { tables, result: Arc::clone(self.schema.get_table_by_id(id)?) })
     }
 
-    async fn read_inputs(&self, merger: &RowMerger, key: &[u8]) -> Result<BaseInputs> {
+    async fn read_inputs(
+        &self,
+        merger: &RowMerger,
+        key: &[u8],
+        known: &mut KnownValues,
+    ) -> Result<BaseInputs> {
         let (id, tables) = (merger.result.id, &merger.tables);
-        let (left, right) =
-            futures::try_join!(self.left.get_value(id, key), self.right.get_value(id, key))?;
+        let (left, right) = futures::try_join!(
+            self.left.compute_value(id, key, known),
+            self.right.get_value(id, key)
+        )?;
         // A replaced table has rows under `id`, but is not in `tables`.
         let left = if tables.target.is_some() { left } else { BaseValue::Known(None) };
         let right = right.filter(|_| tables.source.is_some());
@@ -215,16 +272,50 @@ impl MergedBase {
             // The drop of a table that this base keeps has deleted no rows.
             _ if tables.source.is_none() || tables.target.is_none() => BaseValue::Known(None),
             Some(_) if tables.base.is_none() => BaseValue::Known(None),
-            Some(base) => base.get_value(id, key).await?,
+            Some(base) => base.compute_value(id, key, known).await?,
             None => BaseValue::Unknown,
         };
-        Ok(BaseInputs { base, left, right })
+        let mut inputs = BaseInputs { base, left, right };
+        if inputs.base == BaseValue::Unknown && self.base.is_some() {
+            inputs.base = self.infer_base(merger, key, &inputs).await?;
+        }
+        Ok(inputs)
     }
 
-    fn get_value<'a>(&'a self, id: TableId, key: &'a [u8]) -> BoxFuture<'a, Result<BaseValue>> {
+    /// Returns the row of a merge base whose own commits have not changed it, in the columns of `base`.
+    async fn infer_base(
+        &self,
+        merger: &RowMerger,
+        key: &[u8],
+        inputs: &BaseInputs,
+    ) -> Result<BaseValue> {
+        let (
+            Sides { base: Some(base), source: Some(source), target: Some(target) },
+            BaseValue::Known(left),
+        ) = (&merger.tables, &inputs.left)
+        else {
+            return Ok(BaseValue::Unknown);
+        };
+        let sides = [(source, &inputs.right), (target, left)];
+        for ((table, value), own_commits) in sides.into_iter().zip(&self.own_commits) {
+            if own_commits.preserve_row(&self.database, table, key).await? {
+                let merger = RowMerger { result: Arc::clone(base), ..merger.clone() };
+                let row = merger.convert_row(Some(table), key, value.as_deref())?;
+                return Ok(BaseValue::Known(row.map(|row| base.encode_value(&row)).transpose()?));
+            }
+        }
+        Ok(BaseValue::Unknown)
+    }
+
+    fn compute_value<'a>(
+        &'a self,
+        id: TableId,
+        key: &'a [u8],
+        known: &'a mut KnownValues,
+    ) -> BoxFuture<'a, Result<BaseValue>> {
         let get = async move {
             let (merger, mut disputes) = (self.create_merger(id)?, &Disputes::default());
-            let inputs = self.read_inputs(&merger, key).await?;
+            let inputs = self.read_inputs(&merger, key, known).await?;
             let may_differ = inputs.left.get_value() != inputs.right.as_deref()
                 || merger.tables.source != merger.tables.target;
             if may_differ && self.may_have_disputes(&merger.result) {

@@ -1,0 +1,234 @@
+//! Large merges beside writers of the target, and what a merge reports about its changes.
+
+use std::{
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use serde_json::{Value as Json, json};
+use tokio::time::sleep;
+use zograph::{
+    Database, NodeOptions, PayloadEvaluator, Result, Runtime, Store, branches::MergeResponse,
+};
+use zograph_commit::{Evaluator, Node, Transaction};
+
+use super::{
+    identity::diverge,
+    owners::{create_base, create_symbols},
+};
+use crate::{branch_model::list_seeds, harness::*, load::fixture::Cluster};
+
+const JOB_ROW_COUNT: usize = 5_100;
+
+fn upsert_symbol(id: &str, file: &str, size: u64) -> Json {
+    upsert("Symbol", json!({"id": id, "file": file, "size": size}))
+}
+
+/// Returns a database whose branch `work` has changed the rows of file `a`, enough for a job.
+async fn create_large_branch(seed: u64) -> Harness {
+    let harness = Harness::create_in(Cluster::new(seed).connect().0).await;
+    harness.run_script("main", &create_base("s0@a s1@a s2@b s3@b")).await;
+    harness.fork("work", "main").await;
+    harness.commit("work", json!([upsert_symbol("s0", "a", 1), upsert_symbol("s4", "a", 1)])).await;
+    harness.commit("work", upsert_files("filler", JOB_ROW_COUNT, 1)).await;
+    harness
+}
+
+/// Merges `work` into `main` while another process commits `create_mutations` again and again. The
+/// outcome must be that of a merge into the preceding version.
+async fn merge_beside_writer(
+    harness: &Harness,
+    on_conflict: &str,
+    interval: Duration,
+    mut create_mutations: impl FnMut() -> Json,
+) {
+    let peer = harness.open_peer().await;
+    let request = json!({"source": "work", "on_conflict": on_conflict});
+    let write = async {
+        loop {
+            // A write of a row without its owner is refused.
+            _ = harness.try_commit("main", create_mutations()).await;
+            sleep(interval).await;
+        }
+    };
+    let response = tokio::select! {
+        biased;
+        response = peer.database.merge_branch(parse(request)) => response.unwrap(),
+        () = write => unreachable!(),
+    };
+    let version = response.write.version;
+    let fork = json!({"branch": "serial", "source_version": version - 1});
+    harness.database.create_branch(parse(fork)).await.unwrap();
+    let request = json!({"branch": "serial", "source": "work", "on_conflict": on_conflict});
+    let serial = harness.database.merge_branch(parse(request)).await.unwrap();
+    assert_eq!(response.resolved_conflict_count, serial.resolved_conflict_count);
+    assert!(harness.dump("main", Some(version)).await == harness.dump("serial", None).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn job_lands_beside_writers_of_other_owners() {
+    let (harness, mut size) = (create_large_branch(1).await, 0);
+    let write_other_owner = || {
+        size += 1;
+        json!([upsert_symbol("s2", "b", size)])
+    };
+    merge_beside_writer(&harness, "fail", Duration::ZERO, write_other_owner).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn job_lands_beside_a_writer_of_its_own_owners() {
+    for seed in list_seeds(12) {
+        println!("seed {seed}");
+        let (harness, random) = (create_large_branch(seed).await, Runtime::seeded(!seed));
+        let choose = |count: u64| random.generate_u64() % count;
+        let write_randomly = || {
+            let (id, file) = (format!("s{}", choose(6)), ["a", "a", "b"][choose(3) as usize]);
+            match choose(8) {
+                0 => json!([{"op": "delete", "table": "Symbol", "key": {"id": id}}]),
+                1 => json!([upsert_file(["a", "filler000001"][choose(2) as usize], 7)]),
+                _ => json!([upsert_symbol(&id, file, choose(3))]),
+            }
+        };
+        let on_conflict = ["source", "target"][seed as usize % 2];
+        merge_beside_writer(&harness, on_conflict, Duration::from_millis(60), write_randomly).await;
+    }
+}
+
+/// Merges `work` into `main` on another process, and commits `mutations` once that has its job.
+async fn merge_beside_commit(harness: &Harness, mutations: Json) -> MergeResponse {
+    let (peer, main) =
+        (harness.open_peer().await, harness.database.node().get_branch("main").unwrap());
+    let commit = async {
+        while main.read_head().await.unwrap().unwrap().head.state.control.jobs.is_empty() {
+            sleep(Duration::from_millis(1)).await;
+        }
+        harness.commit("main", mutations).await
+    };
+    let merge = peer.database.merge_branch(parse(json!({"source": "work"})));
+    let (response, version) = tokio::join!(biased; merge, commit);
+    let response = response.unwrap();
+    assert_eq!(response.write.version, version + 1);
+    response
+}
+
+#[tokio::test(start_paused = true)]
+async fn job_lands_beside_a_commit_of_many_of_its_rows() {
+    const ROW_COUNT: usize = 70_000;
+    let harness = Harness::create(1).await;
+    harness.commit("main", upsert_files("f", ROW_COUNT, 0)).await;
+    harness.fork("work", "main").await;
+    harness.commit("work", upsert_files("f", ROW_COUNT, 1)).await;
+    let updates = (0..ROW_COUNT).map(|it| update_file(&format!("f{it:06}"), json!({"owner": "x"})));
+    merge_beside_commit(&harness, updates.collect()).await;
+    let row = harness.get_file("main", "f000007").await;
+    assert_eq!((&row["size"], &row["owner"]), (&json!(1), &json!("x")));
+}
+
+#[tokio::test(start_paused = true)]
+async fn job_does_not_name_a_table_whose_change_a_concurrent_commit_has_made() {
+    let harness = Harness::create(1).await;
+    harness.commit("main", json!([upsert_file("a", 1)])).await;
+    harness.fork("work", "main").await;
+    harness.commit("work", upsert_files("f", JOB_ROW_COUNT, 1)).await;
+    harness.commit("work", json!([upsert_import("a", "a")])).await;
+    let response = merge_beside_commit(&harness, json!([upsert_import("a", "a")])).await;
+    assert_eq!(response.tables, ["File"]);
+}
+
+/// Delays each evaluation that is a job's, and records its payload size and whether it succeeded.
+#[derive(Default)]
+struct MergeObserver(Mutex<Vec<(usize, bool)>>);
+
+#[async_trait]
+impl Evaluator for MergeObserver {
+    async fn evaluate(&self, payload: &Bytes, transaction: &mut Transaction) -> Result<Bytes> {
+        let is_merge = payload.windows(4).any(|it| it == b"work")
+            && !transaction.snapshot().get_control().jobs.is_empty();
+        if !is_merge {
+            return PayloadEvaluator.evaluate(payload, transaction).await;
+        }
+        let result = PayloadEvaluator.evaluate(payload, transaction).await;
+        self.0.lock().unwrap().push((payload.len(), result.is_ok()));
+        sleep(Duration::from_millis(100)).await;
+        result
+    }
+}
+
+async fn create_observed_database() -> (Harness, Arc<MergeObserver>) {
+    let store = Store::in_memory(Runtime::seeded(1));
+    Harness::create_in(store.clone()).await.database.close().await;
+    let observer = Arc::new(MergeObserver::default());
+    let node = Node::new(store, observer.clone(), NodeOptions::default());
+    (Harness { database: Database::from_node(node) }, observer)
+}
+
+#[tokio::test(start_paused = true)]
+async fn committer_leaves_many_concurrent_rows_to_the_job() {
+    let (harness, observer) = create_observed_database().await;
+    harness.fork("work", "main").await;
+    harness.commit("work", upsert_files("f", JOB_ROW_COUNT, 1)).await;
+    let commit = async {
+        while observer.0.lock().unwrap().is_empty() {
+            sleep(Duration::from_millis(1)).await;
+        }
+        harness.commit("main", upsert_files("g", 21_000, 1)).await
+    };
+    let (merged, version) = tokio::join!(biased; harness.merge("work", "main", "fail"), commit);
+    assert_eq!(merged.unwrap(), version + 1);
+    assert!(observer.0.lock().unwrap().iter().any(|(_, is_ok)| !is_ok));
+}
+
+#[tokio::test(start_paused = true)]
+async fn plan_does_not_grow_with_the_owners_that_cannot_conflict() {
+    let (harness, observer) = create_observed_database().await;
+    harness.run_script("main", &create_base("")).await;
+    harness.fork("work", "main").await;
+    harness.commit("work", upsert_files("f", JOB_ROW_COUNT, 1)).await;
+    harness.merge("work", "main", "fail").await.unwrap();
+    assert!(observer.0.lock().unwrap()[0].0 < JOB_ROW_COUNT);
+}
+
+#[tokio::test(start_paused = true)]
+async fn small_changes_of_large_rows_are_a_job() {
+    const ROW_COUNT: usize = 400;
+    let (harness, observer) = create_observed_database().await;
+    harness.commit("main", upsert_files("f", ROW_COUNT, 0)).await;
+    harness.fork("work", "main").await;
+    harness.commit("work", upsert_files("f", ROW_COUNT, 1)).await;
+    let values = json!({"owner": "x".repeat(100_000)});
+    let updates =
+        Vec::from_iter((0..ROW_COUNT).map(|it| update_file(&format!("f{it:06}"), values.clone())));
+    for updates in updates.chunks(50) {
+        harness.commit("main", updates.into()).await;
+    }
+    harness.merge("work", "main", "fail").await.unwrap();
+    assert!(!observer.0.lock().unwrap().is_empty());
+    assert_eq!(harness.get_file("main", "f000007").await["size"], 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn adopting_merge_names_a_table_whose_rows_it_discards() {
+    let call = super::owners::create_call("s", "s", "a");
+    let harness = diverge(&create_base("s@a"), &create_symbols("t@a"), &call).await;
+    harness.commit("left", upsert_files("f", 1_100, 1)).await;
+    let request = json!({"branch": "right", "source": "left", "on_conflict": "source"});
+    let response = harness.database.merge_branch(parse(request)).await.unwrap();
+    assert_eq!(response.tables, ["Calls", "File", "Symbol"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn rewritten_rows_with_equal_values_are_no_changes() {
+    let harness = diverge(&create_base("s@a"), "CREATE INDEX by_size ON Symbol(size)", "").await;
+    let merge = async |source| {
+        let request = parse(json!({"source": source}));
+        let response = harness.database.merge_branch(request).await.unwrap();
+        (response.write.counts.unwrap().updated, response.tables)
+    };
+    assert_eq!(merge("left").await, (0, vec!["Symbol".to_owned()]));
+    let version = harness.run_script("main", "ALTER TABLE File DROP size").await;
+    harness.fork("empty", "main").await;
+    harness.database.restore_version(parse(json!({"version": version - 1}))).await.unwrap();
+    assert_eq!(merge("empty").await, (0, Vec::new()));
+}

@@ -1,0 +1,9 @@
+# The `tables` and `counts` of a merge described its writes, not its changes
+
+- **Found by** model testers of branches and of histories. An adopting merge omitted a table whose rows it discarded, a
+  rewritten table counted every row, and a job named a table whose change a concurrent commit had made.
+- **Cause:** both came from the rows written over the kept side's files.
+- **Fix:** each merged row is compared with the target's by value.
+- **Cost and limits:** a job that rewrites a table still counts its rows as updated, if it has counts.
+- **Tests:** `schema_merges/busy_targets.rs`: `adopting_merge_names_a_table_whose_rows_it_discards`,
+  `rewritten_rows_with_equal_values_are_no_changes`, `job_does_not_name_a_table_whose_change_a_concurrent_commit_has_made`.

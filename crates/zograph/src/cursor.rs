@@ -74,6 +74,26 @@ pub(crate) fn encode_cursor(
     BASE64_URL_SAFE_NO_PAD.encode([position, &checksum].concat())
 }
 
+/// Like [`encode_cursor`], with the checksum of format 1, which had no ID of the database.
+pub(crate) fn encode_format_1_cursor(
+    scope: &CursorScope<impl Serialize>,
+    position: &impl Serialize,
+) -> String {
+    let position = &encode_row(position)[..];
+    BASE64_URL_SAFE_NO_PAD
+        .encode([position, &compute_checksum(&(&scope.request, position))].concat())
+}
+
+/// Returns whether `cursor` has the checksum of [`encode_format_1_cursor`].
+pub(crate) fn is_format_1_cursor(scope: &CursorScope<impl Serialize>, cursor: &str) -> bool {
+    let bytes = BASE64_URL_SAFE_NO_PAD.decode(cursor).unwrap_or_default();
+    let is_valid = |(position, checksum): (&[u8], _)| {
+        compute_checksum(&(&scope.request, position)).eq(checksum)
+    };
+    scope.database_id.is_upgraded()
+        && bytes.split_last_chunk::<CHECKSUM_BYTES>().is_some_and(is_valid)
+}
+
 /// Decodes the request field `cursor`, which must come from [`encode_cursor`] with an equal `scope`.
 pub(crate) fn decode_cursor<T: DeserializeOwned>(
     scope: &CursorScope<impl Serialize>,
@@ -94,7 +114,7 @@ pub(crate) fn decode_cursor_with_commits<T: DeserializeOwned>(
         let (position, checksum) = bytes.split_last_chunk()?;
         // A reader of the change feed may have stored a cursor before the database had an ID.
         let is_valid = compute_checksum(&(database_id, request, position)) == *checksum
-            || database_id.is_upgraded() && compute_checksum(&(request, position)) == *checksum;
+            || is_format_1_cursor(scope, cursor);
         match is_valid.then(|| postcard::take_from_bytes(position).ok())?? {
             (position, []) => Some((position, CursorCommits::default())),
             (position, commits) => Some((position, postcard::from_bytes(commits).ok()?)),

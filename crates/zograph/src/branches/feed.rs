@@ -18,7 +18,10 @@ use super::{
 };
 use crate::{
     Database,
-    cursor::{CursorCommits, decode_cursor_with_commits, encode_cursor},
+    cursor::{
+        CursorCommits, decode_cursor_with_commits, encode_cursor, encode_format_1_cursor,
+        is_format_1_cursor,
+    },
     history::{Revision, describe_commit},
     limits::{DEFAULT_ROW_PAGE_LENGTH, resolve_page_length},
     response_memory::ResponseReservation,
@@ -42,6 +45,9 @@ struct FeedPosition {
     /// Whether `version` deleted the branch. The cursor does not continue into a new branch of
     /// the same name.
     is_deleted: bool,
+    /// `partial` comes from a cursor of format 1, so the rest of its commit keeps that order.
+    #[serde(skip)]
+    has_format_1_order: bool,
 }
 
 impl FeedPosition {
@@ -88,7 +94,11 @@ impl Database {
         let mut position = match cursor {
             Some((position, commits)) => {
                 commits.check(&[(&branch, position.get_last_version())]).await?;
-                position
+                let is_format_1 = request.cursor.iter().any(|it| is_format_1_cursor(&scope, it));
+                FeedPosition {
+                    has_format_1_order: is_format_1 && position.partial.is_some(),
+                    ..position
+                }
             }
             None => self.find_feed_start(request).await?,
         };
@@ -156,7 +166,11 @@ impl Database {
             }
         }
         let commits = CursorCommits::read(&[(&branch, position.get_last_version())]).await?;
-        Ok(ChangesResponse { next_cursor: encode_cursor(&scope, &(position, commits)), ..response })
+        let next_cursor = match position.has_format_1_order {
+            true => encode_format_1_cursor(&scope, &(position, commits)),
+            false => encode_cursor(&scope, &(position, commits)),
+        };
+        Ok(ChangesResponse { next_cursor, ..response })
     }
 
     /// Loads the blocks of the rows that `commits` replace, concurrently and up to a batch's size.
@@ -259,6 +273,9 @@ impl Database {
             pairs.retain(|pair| pair.sides.iter().flatten().any(|table| &table.name == name));
         }
         let (schema_changes, index_changes) = states.list_schema_changes(&pairs)?;
+        if position.has_format_1_order {
+            pairs = states.list_pairs_by_id();
+        }
         let mut reader = DiffReader {
             budget,
             is_summary: false,
@@ -286,7 +303,7 @@ impl Database {
             position.partial = reader.read_tables(&pairs, start.as_ref(), scan_keys).await?;
         }
         if position.partial.is_none() {
-            position.version = version;
+            (position.version, position.has_format_1_order) = (version, false);
             let commit = describe_commit(branch, commit.entry)?;
             let commit = FeedCommit { commit, schema_changes, index_changes };
             // A definition has the defaults of its columns.

@@ -93,3 +93,43 @@ async fn unchanged_since_fails_across_a_table_swap() {
         assert_eq!(result.err().map(|error| error.code), expected);
     }
 }
+
+/// Format 1 listed a dropped table and the new one of its name one after the other, by ID.
+#[tokio::test(start_paused = true)]
+async fn feed_cursor_inside_a_replacement_of_a_table_continues_exactly() {
+    use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
+    use zograph_commit::format::encode_row;
+
+    let database = open_fixture().await;
+    let read_table = async || {
+        let snapshot = database.node().get_branch("main").unwrap().get_snapshot(None).await;
+        let schema = zograph_graph::Schema::read_snapshot(&snapshot.unwrap()).await.unwrap();
+        schema.get_table("Part").unwrap().clone()
+    };
+    let old_table = read_table().await;
+    let mutations = json!([{"op": "drop_table", "table": "Part"},
+        {"op": "create_table", "table": "Part", "kind": "node", "primary_key": "id", "columns": [{"name": "id", "type": "int64"}]},
+        {"op": "upsert", "table": "Part", "row": {"id": 10}}, {"op": "upsert", "table": "Part", "row": {"id": 11}}]);
+    let request = from_value(json!({"mutations": mutations})).unwrap();
+    let version = database.commit(request).await.unwrap().version;
+    let mut tables = [(old_table, [1, 2]), (read_table().await, [10, 11])];
+    tables.sort_by_key(|(table, _)| table.id);
+    let rows = Vec::from_iter(tables.iter().flat_map(|(table, ids)| ids.map(|id| (table, id))));
+    for (index, (table, id)) in rows.iter().enumerate() {
+        let key = table.convert_key(from_value(json!({"id": id})).unwrap()).unwrap();
+        let position = &encode_row(&(version - 1, Some((table.id, key)), false))[..];
+        let checksum = blake3::hash(&encode_row(&(("changes", "main"), position)));
+        let mut cursor =
+            BASE64_URL_SAFE_NO_PAD.encode([position, &checksum.as_bytes()[..8]].concat());
+        let (mut ids, mut commit_count) = (Vec::new(), 0);
+        for _ in 0..5 {
+            let request = from_value(json!({"cursor": cursor, "limit": 1})).unwrap();
+            let page = database.get_changes(request).await.unwrap();
+            ids.extend(page.changes.iter().map(|change| change.key.to_json()["id"].clone()));
+            commit_count += page.commits.len();
+            cursor = page.next_cursor;
+        }
+        assert_eq!(ids, Vec::from_iter(rows[index + 1..].iter().map(|row| json!(row.1))));
+        assert_eq!(commit_count, 1);
+    }
+}

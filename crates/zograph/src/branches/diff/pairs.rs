@@ -81,6 +81,20 @@ impl<'a> StatePair<'a> {
         sides.into_iter().map(|(table, sides)| TablePair::new(self, table, sides)).collect()
     }
 
+    /// Pairs each table with itself only, in the order of name and ID, as format 1 did.
+    pub(in crate::branches) fn list_pairs_by_id(self) -> Vec<TablePair<'a>> {
+        let schemas = [self.old.get_schema(), &self.new.schema];
+        let tables = schemas.iter().flat_map(|schema| schema.list_tables());
+        let pair_table = |table: &'a Arc<TableSchema>| {
+            let sides = schemas.map(|schema| schema.find_table_by_id(table.id).map(|it| &**it));
+            TablePair::new(self, sides[1].unwrap_or(table), sides)
+        };
+        let mut pairs = Vec::from_iter(tables.map(pair_table));
+        pairs.sort_by_key(|pair| (&pair.table.name, pair.table.id));
+        pairs.dedup_by_key(|pair| pair.table.id);
+        pairs
+    }
+
     /// Like [`Self::list_table_pairs`]. If the states have one schema, it omits the tables for which
     /// `is_needed` is false.
     pub(in crate::branches) fn list_needed_pairs(

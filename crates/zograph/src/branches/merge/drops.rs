@@ -17,7 +17,7 @@ use super::{
 };
 use crate::{
     Database,
-    branches::{OnConflict, PAGE_KEY_COUNT, candidates::KeyScanner},
+    branches::{PAGE_KEY_COUNT, candidates::KeyScanner},
 };
 
 /// A table, or one of its columns, that exactly one side dropped.
@@ -129,11 +129,23 @@ async fn is_item_modified(
 }
 
 impl MergePlan {
-    /// Lists what the merge drops from the target, unless the source wins a conflict about it.
+    /// Lists what the merge drops from the target, unless that has resolved a conflict already.
     pub(super) fn list_guarded_drops(&self) -> BTreeSet<DroppedItem> {
-        match self.policy.find_uniform_side() {
-            Some(OnConflict::Source) => BTreeSet::new(),
-            _ => list_dropped_items(&self.target_schema, &self.schema),
+        let mut items = list_dropped_items(&self.target_schema, &self.schema);
+        items.retain(|item| !self.units.has_resolved_drop(*item));
+        items
+    }
+
+    /// Exempts from the guard the drops of `modified_items`, and of tables that `base` lacks.
+    pub(super) fn record_resolved_drops(
+        &mut self,
+        base: &Schema,
+        modified_items: &BTreeSet<DroppedItem>,
+    ) {
+        for item in self.list_guarded_drops() {
+            if modified_items.contains(&item) || base.find_table_by_id(item.0).is_none() {
+                self.units.insert_resolved_drop(item);
+            }
         }
     }
 

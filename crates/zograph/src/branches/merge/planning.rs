@@ -289,6 +289,7 @@ impl Merge {
         policy.add_rows(&self.resolutions, schemas, &schema)?;
         (plan.schema, plan.policy) = (Arc::new(schema), Arc::new(policy));
         plan.outcome.resolved_count = conflicts.resolved_count;
+        plan.record_resolved_drops(schemas.base, modified_items);
         Ok(())
     }
 }
@@ -301,7 +302,7 @@ async fn decide_conflicts(
     needs_survey: bool,
     is_dry_run: bool,
 ) -> Result<()> {
-    plan.units = side.decide_units(&mut conflicts).await?;
+    plan.units.extend(side.decide_units(&mut conflicts).await?);
     let unit_count = conflicts.resolved_count;
     let may_override_rows = unit_count > 0 && plan.policy.has_owned_row_rules();
     if !(needs_survey || is_dry_run || may_override_rows || conflicts.has_unresolved()) {

@@ -3,11 +3,14 @@
 //! The winning side either has the node, which is restored, or lacks the row, which is dropped. The
 //! unit of that node or row comes with it, unless another resolution needs the other side's unit.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use zograph_commit::Result;
-use zograph_graph::{Record, TableId, run_sorted_lookups};
+use zograph_graph::{Record, TableId, TableSchema, run_sorted_lookups};
 
 use super::{
     changes::{SideChanges, TablePlan},
@@ -31,6 +34,25 @@ pub(super) struct Reference<'a> {
 }
 
 impl Reference<'_> {
+    /// Returns the side that declares the ownership, and yet has `row` without its owner `node`. Format
+    /// 1 left such rows when it deleted an owner, and that deletion includes them.
+    fn find_declared_deletion(
+        &self,
+        row: &ReferenceEnd<'_>,
+        node: &ReferenceEnd<'_>,
+    ) -> Option<Winner> {
+        let Sides { source, target, .. } = &self.plan.merger.tables;
+        let is_deletion = |(side, table): &(Winner, &Option<Arc<TableSchema>>)| {
+            table.as_ref().is_some_and(|it| it.owner == self.plan.get_table().owner)
+                && row.get_owner(*side).is_some_and(|owner| owner.id == node.row.id)
+                && !node.exists_in(*side)
+        };
+        [(Winner::Source, source), (Winner::Target, target)]
+            .into_iter()
+            .find(is_deletion)
+            .map(|it| it.0)
+    }
+
     pub(super) fn is_ownership(&self) -> bool {
         let table = self.plan.get_table();
         table.find_owner_column() == Some(self.column)
@@ -196,6 +218,9 @@ impl ReferenceResolver {
         let has_rule = row.row.find_row_rule(&side.policy).is_some();
         let earlier_winner = (rows.get(row.row.id.0, key))
             .or_else(|| units.get(node.row.id.0, node_key).filter(|_| !has_rule))
+            .or_else(|| {
+                reference.find_declared_deletion(row, node).filter(|_| node_state.exists.base)
+            })
             .filter(|_| reference.is_ownership());
         let verdict = match earlier_winner {
             Some(winner) => Some(Verdict { winner, scope: RuleScope::Row, is_direct: true }),
@@ -300,9 +325,9 @@ fn plan_replacement(
     let mut replacement = Replacement { row: end.row.id.clone(), unit: None, winner };
     let mut owner = end.get_owner(holder).filter(|_| end.is_on_both_sides);
     if reference.is_ownership() && !is_restored {
-        // Only a side that does not declare the ownership can have the row without its owner.
         let is_orphan = row.get_owner(winner).is_some_and(|owner| owner.id == node.row.id);
-        if is_orphan && row.state.is_changed[usize::from(winner == Winner::Target)] {
+        let is_written = row.state.is_changed[usize::from(winner == Winner::Target)];
+        if is_orphan && is_written && reference.find_declared_deletion(row, node).is_none() {
             let advice = "create the owner or delete the row there";
             return Err(Some(format!(
                 "the winning side has written it without its owner; {advice}"

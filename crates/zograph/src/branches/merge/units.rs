@@ -12,7 +12,7 @@ use std::{
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
-use zograph_commit::{Result, Snapshot, Transaction};
+use zograph_commit::{Result, Snapshot, Transaction, format::encode_row};
 use zograph_graph::{Direction, TableId, TableSchema, run_sorted_lookups};
 
 use super::{
@@ -21,6 +21,7 @@ use super::{
     changes::{Change, SideChanges, TablePlan},
     conflicts::{Conflicts, Sides},
     decisions::{RowId, Winner},
+    drops::DroppedItem,
     rows::RowState,
 };
 use crate::branches::{
@@ -33,6 +34,8 @@ use crate::branches::{
 const UNIT_GROUP_LENGTH: usize = 32;
 /// Listing one unit costs about as much as examining this many changed keys.
 const KEYS_PER_UNIT: usize = 64;
+/// The entry of [`UnitHashes`] for resolved drops. No table has this ID.
+const RESOLVED_DROPS_ID: TableId = TableId(0);
 
 /// What the sides have done to the rows of one owner. The arrays are `[source, target]`.
 #[derive(Clone, Copy, Default)]
@@ -58,6 +61,17 @@ fn hash_owner(key: &[u8]) -> u64 {
 impl UnitHashes {
     pub(super) fn insert(&mut self, table: TableId, key: &[u8]) {
         self.0.entry(table).or_default().insert(hash_owner(key));
+    }
+
+    /// Records that a conflict about the drop of `item` is resolved, so that it needs no guard.
+    pub(super) fn insert_resolved_drop(&mut self, item: DroppedItem) {
+        self.insert(RESOLVED_DROPS_ID, &encode_row(&item));
+    }
+
+    pub(super) fn has_resolved_drop(&self, item: DroppedItem) -> bool {
+        self.0
+            .get(&RESOLVED_DROPS_ID)
+            .is_some_and(|it| it.contains(&hash_owner(&encode_row(&item))))
     }
 
     pub(super) fn is_empty(&self) -> bool {

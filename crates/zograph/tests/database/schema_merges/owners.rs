@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use serde_json::{Value as Json, json};
-use zograph::Result;
+use zograph::{Result, query::QueryRequest};
 
 use super::identity::{EVERY_WINNER, diverge};
 use crate::{harness::*, load::fixture::Cluster};
@@ -223,7 +223,11 @@ async fn check_concurrent_commit([base, left, right, script]: [&str; 4], mut req
         };
         let commit = async {
             tokio::time::sleep(Duration::from_millis(delay_ms)).await;
-            harness.run_script("right", script).await
+            let request = QueryRequest::new(script.trim_end_matches(';'));
+            let response =
+                harness.database.query(QueryRequest { branch: "right".into(), ..request });
+            // The merge may have dropped its column.
+            response.await.map_or(u64::MAX, |response| response.version)
         };
         let ((outcome, merge_version), version) = futures::join!(merge("right"), commit);
         outcomes.insert(merge_version > version);
@@ -256,4 +260,11 @@ async fn concurrent_edge_to_a_restored_node_counts_as_a_conflict() {
     let scripts: [&str; 4] = [&create_base("s@a t@a"), &left, &create_link("s"), &create_link("t")];
     let request = json!({"on_conflict": "target"});
     check_concurrent_commit(scripts, request).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_write_to_a_dropped_column_counts_as_a_conflict() {
+    let update = "MATCH (f:File) SET f.size = 1";
+    let scripts = [UNOWNED_TABLES, "ALTER TABLE File DROP size", "", update];
+    check_concurrent_commit(scripts, json!({"on_conflict": "source"})).await;
 }

@@ -69,7 +69,7 @@ impl OwnCommits {
 
     async fn open_spans(&self, database: &Database) -> Result<Option<Vec<[State; 2]>>> {
         let (mut spans, mut merge_count) = (Vec::new(), 0);
-        for AncestorUpdate { incarnation, expected, ancestor } in &self.ranges {
+        for AncestorUpdate { incarnation, expected, ancestor, .. } in &self.ranges {
             let (name, branch) = (&incarnation.branch, database.get_branch(&incarnation.branch)?);
             // The creation of a branch changes nothing.
             let start = expected.map_or(incarnation.created_version, |known| known.version);

@@ -66,16 +66,16 @@ async fn random_aggregations_in_several_passes_have_the_groups_of_one_pass() {
         "s",
         "coalesce(tag, s)",
         "CASE WHEN s.id = 2 THEN 'none' ELSE s END",
-        "CASE WHEN t.id % 40 = 0 THEN [s] ELSE s END",
+        "CASE WHEN t.id % 40 = 0 THEN t ELSE s END",
         "CASE WHEN t.id % 40 = 0 THEN s.name ELSE s END",
-        "CASE WHEN t.id % 40 = 0 THEN toFloat(s.id) ELSE s.id END",
+        "CASE WHEN t.id % 40 = 0 THEN s.name ELSE s.id END",
     ];
     for (seed, key) in (0..).zip(keys) {
         let mut random = StdRng::seed_from_u64(seed);
         let mut session = create_graph(&mut random).await;
         session.set_batch_mode(ExecutionMode::Batches(random.random_range(16..100)));
         let query = format!(
-            "UNWIND [1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12] AS copy MATCH (s:Indexed), (t:Target)
+            "MATCH (copy:Target WHERE copy.id <= 12), (s:Indexed), (t:Target)
              OPTIONAL MATCH (s)-->(tag:Tag) WHERE t.id = 1
              WITH {key} AS key, copy, t.id / 2 AS pair, count(*) AS row_count,
                  min(t.id) AS a, max(t.id) AS b, sum(t.id) AS c, avg(t.id) AS d, avg(s.id) AS e, min(s.id) AS f

@@ -73,7 +73,7 @@ async fn run_with_pause<T>(
     write: impl Future<Output = T>,
 ) -> (QueryResponse, T) {
     let (store, pause_switch) = cluster.connect();
-    let database = Database::from_store(store, NodeOptions::default()).await.unwrap();
+    let database = Database::from_store(store, writer.node().options().clone()).await.unwrap();
     let interrupt = async {
         while database.node().tables().memory().get_used_bytes(MemoryClass::Job) == 0
             || writer.list_jobs(parse(json!({}))).await.unwrap().jobs.is_empty()
@@ -101,11 +101,11 @@ async fn open_two_processes(row_count: usize) -> [Database; 2] {
 
 #[tokio::test(start_paused = true)]
 async fn a_job_does_not_copy_its_lists_for_each_row() {
-    let database = create_rows(2_048, 100, 100, "CREATE (:N {id: i})").await;
-    // The rows share a list of 12 MB. A copy for each row of one slice would exceed the memory limit.
-    let text = "WITH range(1, 500000) AS numbers MATCH (n:N) SET n.v = size(coalesce(numbers, []))";
+    let database = create_rows(2_048, 50_000, 50_000, "CREATE (:N {id: i})").await;
+    // The rows share a list of 48 MB. With a copy for each row, the test takes over an hour.
+    let text = "WITH range(1, 2000000) AS numbers MATCH (n:N) SET n.v = numbers[n.id]";
     let response = run_statement(&database, "main", text, true).await.unwrap();
-    assert_eq!(response.counts.unwrap().updated, 100);
+    assert_eq!(response.counts.unwrap().updated, 50_000);
 }
 
 #[tokio::test(start_paused = true)]
@@ -160,7 +160,7 @@ async fn a_job_detaches_a_hub_whose_tombstones_exceed_the_size_of_a_commit() {
     let database = create_rows(2_048, 1, 1, &format!("CREATE (:Named {{name: '{name}'}})")).await;
     run_script(
         &database,
-        "CREATE INDEX ON Uses(a); CREATE INDEX ON Uses(b); CREATE INDEX ON Uses(c)",
+        "CREATE INDEX ON Uses(a); CREATE INDEX ON Uses(b); CREATE INDEX ON Uses(c);",
     )
     .await;
     let hub = format!("MATCH (h:Named {{name: '{name}'}})");
@@ -266,9 +266,9 @@ async fn jobs_land_after_a_deletion_of_wide_rows() {
         let writer = Harness { database: open_database(&cluster, 512).await };
         run_script(&writer.database, SCHEMA).await;
         add_rows(&writer.database, 12_000, 12_000, "CREATE (:N {id: i, v: 1})").await;
-        add_rows(&writer.database, 300, 20, &statement).await;
+        add_rows(&writer.database, 400, 20, &statement).await;
         let delete = |id: i64| json!({"op": "delete", "table": "N", "key": {"id": id}});
-        let delete_rows = writer.commit("main", (-300..0).map(delete).collect());
+        let delete_rows = writer.commit("main", (-400..0).map(delete).collect());
         let (response, deletion_version) =
             run_with_pause(&cluster, &writer.database, text, delete_rows).await;
         assert!(response.version > deletion_version, "{text}");

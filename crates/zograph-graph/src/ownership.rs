@@ -12,9 +12,10 @@ use zograph_commit::{Error, ErrorCode, Result, Transaction};
 use zograph_table::{KeyRange, count_batch_rows};
 
 use crate::{
-    Direction, Graph, Ownership, Schema, SortOrder, TableId, TableSchema, create_row_error,
-    encode_key_value, errors::create_limit_exceeded_error, limits::MAX_INLINE_INDEX_ROWS,
-    run_concurrently, run_sorted_lookups, sort_order::LOOKUP_GROUP_LENGTH,
+    Direction, Graph, IndexSchema, IndexState, Ownership, Schema, SortOrder, TableId, TableSchema,
+    create_row_error, encode_key_value, errors::create_limit_exceeded_error,
+    limits::MAX_INLINE_INDEX_ROWS, run_concurrently, run_sorted_lookups,
+    sort_order::LOOKUP_GROUP_LENGTH,
 };
 
 /// The name of the index that a declaration creates if no key or index starts with its column.
@@ -42,6 +43,20 @@ impl TableSchema {
     /// graph of format 1, and those that a merge has left without their index, lack one.
     pub fn find_owner_order(&self) -> Option<SortOrder<'_>> {
         self.list_sort_orders(&[self.find_owner_column()?]).next()
+    }
+
+    /// Returns whether this is a table of a code graph of format 1, which let a file be deleted
+    /// without its edges, and no import has marked the deletion of those edges by building its index.
+    /// An index that a user has created proves nothing.
+    pub fn may_have_orphans(&self) -> bool {
+        let is_owner_index = |index: &IndexSchema| {
+            index.name == OWNER_INDEX_NAME && index.state == IndexState::Ready
+        };
+        self.identities.iter().any(|identity| identity.is_name_hash())
+            && self.is_edge()
+            && self.find_owner_column().is_some_and(|it| &*self.columns[it].name == "file")
+            && self.needs_owner_check()
+            && !self.indexes.iter().any(is_owner_index)
     }
 
     /// Returns whether a row's primary key determines its owner.

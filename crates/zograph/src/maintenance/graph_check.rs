@@ -135,10 +135,12 @@ impl TableCheck<'_> {
         Ok(())
     }
 
-    /// A code graph of format 1 may have rows without their owners until it has their index.
+    /// A code graph of format 1 may have rows without their owners until its first import.
     async fn check_owners(&self, page: &[Entry]) -> Result<()> {
         let table = self.table;
-        let is_checked = table.needs_owner_check() && table.find_owner_order().is_some();
+        let is_checked = table.needs_owner_check()
+            && table.find_owner_order().is_some()
+            && !table.may_have_orphans();
         let Some(ownership) = table.owner.filter(|_| is_checked) else { return Ok(()) };
         let mut rows = BTreeMap::new();
         for Entry { key, value, .. } in page {

@@ -76,3 +76,14 @@ async fn a_merge_takes_files_whole_with_and_without_an_import_before_it() {
         assert_eq!(list_calls(&database).await, expected);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_index_of_the_user_does_not_stand_for_the_deletion_of_orphans() {
+    let database = open_fixture().await;
+    database.query(QueryRequest::new("CREATE INDEX by_file ON Calls(file)")).await.unwrap();
+    assert_eq!(database.verify(Default::default()).await.unwrap().problems, [""; 0]);
+    for _ in 0..2 {
+        import_file(&database).await;
+        assert_eq!(list_calls(&database).await, "fg fp kg mg mq");
+    }
+}

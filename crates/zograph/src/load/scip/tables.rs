@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use zograph_commit::format::WRITE_ID_TREE;
 use zograph_commit::{Error, ErrorCode, Result, Snapshot};
 use zograph_formats::scip::ScipTable;
 use zograph_graph::{
@@ -55,6 +56,32 @@ pub(super) fn find_preparation(schema: &Schema, prefix: &str) -> Result<Option<P
     Ok(if mutations.is_empty() { upgrade } else { Some(Preparation::Create(mutations)) })
 }
 
+/// A table cannot have two indexes on its owners. If it has a user's, this write ID records in place
+/// of the import's own that the orphans are deleted.
+fn format_cleanup_write_id(table: &TableSchema) -> String {
+    format!("zograph:delete-orphans:{:016x}", table.id.0)
+}
+
+/// Returns the upgrade of a table that has a user's index on its owners, and perhaps orphans.
+async fn find_pending_cleanup(
+    snapshot: &Snapshot,
+    schema: &Schema,
+    prefix: &str,
+) -> Result<Option<Preparation>> {
+    for expected in ScipTable::ALL.map(|table| table.define_table(prefix)) {
+        let table = schema.get_table(&expected.table)?;
+        if let Some(owner) = expected.owner.filter(|_| table.may_have_orphans())
+            && snapshot
+                .get(WRITE_ID_TREE, format_cleanup_write_id(table).as_bytes())
+                .await?
+                .is_none()
+        {
+            return Ok(Some(Preparation::Upgrade(expected.table, owner)));
+        }
+    }
+    Ok(None)
+}
+
 impl LoadWrite {
     /// Commits what the tables with `prefix` need, and returns a snapshot that has it. Returns `None`
     /// if they need an upgrade, which takes a job, and `may_upgrade` is false.
@@ -68,7 +95,11 @@ impl LoadWrite {
         loop {
             let snapshot = branch.get_snapshot(None).await?;
             let schema = Schema::read_snapshot(&snapshot).await?;
-            let Some(step) = find_preparation(&schema, prefix)? else { return Ok(Some(snapshot)) };
+            let step = match find_preparation(&schema, prefix)? {
+                None => find_pending_cleanup(&snapshot, &schema, prefix).await?,
+                step => step,
+            };
+            let Some(step) = step else { return Ok(Some(snapshot)) };
             if let Some((_, error)) = failure.take_if(|(failed_step, _)| *failed_step == step) {
                 return Err(error);
             }
@@ -127,6 +158,9 @@ impl LoadWrite {
         }
         if declared.find_owner_order().is_none() {
             self.create_owner_index(name, &owner.column).await?;
+        } else if declared.may_have_orphans() {
+            let branch = self.database.get_branch(&self.options.branch)?;
+            branch.resolve_write(&format_cleanup_write_id(table), false).await?;
         }
         if table.owner.is_some() {
             return Ok(());

@@ -13,16 +13,16 @@ The rejected options below were judged by argument, not built.
 | Nothing: start again after a missing object | Needs no write access, but never ends if compaction and `gc` replace a table faster than it is copied |
 | **One job on `main`, which every collector reads after its roots and before it deletes** | Chosen. A killed backup holds nothing after 10 s |
 
-A collector skips its deletions instead of waiting, or a stuck backup would hang every `gc`. The price: backups
-that run without a break starve `gc`, which reports that. Safety needs the job only while the heads are read, and
-that is confirmed afterwards. Later, a lost job can only cause a missing object and another attempt.
+A collector skips its deletions instead of waiting, or a stuck backup would hang every `gc`. It does so only once; see
+`bug-backups-stop-collection.md`. Safety needs the job only while the heads are read, and that is confirmed afterwards.
+Later, a lost job can only cause a missing object and another attempt.
 
 ## Heads that are valid together
 
-Heads are read at different times, and branches merge each other, so no order of reads is enough. The only
-dependency is that a fork's or merge's commit needs its pin on the source. After reading all heads, the backup reads them
-again, and checks the pins that changed branches have gained: if the commit of one is in the first set, it
-continues with the second. Requiring two equal sets would never end under writes.
+Heads are read at different times, and branches merge each other, so no order of reads is enough. A fork's or merge's
+commit needs its pin on the source, and a later deletion of the source needs that commit. The backup reads all heads
+again, and advances those that lack something; see `bug-backup-deletion-without-merge.md`. Requiring two equal sets
+would never end under writes.
 
 ## Replacing the destination's heads
 
@@ -34,13 +34,13 @@ same object, which excludes a race between a check for writes and the commit.
 Tolerating jobs on the copy was rejected. After `compact` and `gc` there, a paused collector may delete files that the
 source's next head names, and a server on the copy would hold a log that has diverged at the same positions.
 
-The sweep of the destination uses the source's heads. The copy's heads have no committer, so every epoch looks ended,
-and the sweep would delete intents that a concurrent backup had just copied.
+The sweep of the destination never takes a head's own epoch for ended. A copy's heads have no committer, and the sweep
+would delete intents that a concurrent backup had just copied.
 
 ## Incremental cost
 
 A branch whose head is unchanged costs its head's gets. For another, ranges before the previous head's checkpoint are
-skipped, and intents are listed from the first new one. The set of needed intents takes one bit each.
+skipped, and intents are listed from the lowest new number. The needed intents take about four bytes each.
 The listing of the source supplies their sizes, so memory is reserved before each get.
 
 ## Wrong guess

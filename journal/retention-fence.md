@@ -15,5 +15,5 @@ random ID, a resent request could reopen one that the setter had cancelled. It c
 bounds rise, and one get for each head when the retention of `main` is set.
 
 The collector's other inputs cannot go stale harmfully: its clock reading only gets older, a pin is released only if
-unchanged, and what one head does not reach below its bounds stays unreachable. One remains: a part of an upload that is sent
-again after a collector has listed it as seven days old is deleted, and its load fails with `not_found`.
+unchanged, and what one head does not reach below its bounds stays unreachable. A part of an upload that is sent again
+gets a new name; see `bug-collected-upload-part.md`.

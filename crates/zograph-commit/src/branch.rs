@@ -16,12 +16,17 @@ use crate::format::{
     WriteRecord,
 };
 use crate::heads::HeadTracker;
+use crate::identity::publication::Completion;
 use crate::log::{LogReader, View};
-use crate::operations::{MaintenanceOperation, Request, validate_write_id};
+use crate::operations::{
+    MaintenanceOperation, Request, decide_request, find_replay, validate_write_id,
+};
 use crate::peer::{EpochWatch, PeerClient};
 use crate::reader::{ReadRoute, Reader};
 use crate::routing::Router;
-use crate::{BranchName, Commit, Error, ErrorCode, Receipt, Result, Snapshot, Write, WriteError};
+use crate::{
+    BranchName, Commit, Error, ErrorCode, Receipt, Result, Snapshot, Transaction, Write, WriteError,
+};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -86,7 +91,7 @@ impl Branch {
         // A job that sends its write again is the same request, and its commit is no replay.
         let nonce = write.job.map_or_else(|| self.runtime().generate_u64(), |job| job.0 as u64);
         self.0.followers.record_request(false);
-        self.0.router.send_request(Request::Write { write, nonce }).await
+        self.send_request(Request::Write { write, nonce }).await
     }
 
     /// Returns the version committed under `write_id`, or makes sure that there will never be one.
@@ -223,13 +228,14 @@ impl Branch {
 
     /// Names the files of a write without a job; see [`Transaction::require_files`](crate::Transaction).
     pub async fn create_namer(&self) -> Result<FileNamer> {
-        let sequence = self.0.heads.read_head().await?.map_or(0, |stored| stored.head.sequence);
+        let sequence = self.0.heads.read_head().await?.map_or(0, |it| it.head.get_file_sequence());
         Ok(FileNamer { owner: self.name().owner(), sequence })
     }
 
     /// Like [`create_namer`](Self::create_namer), and faster if the name has never been used.
     pub async fn create_first_namer(&self) -> Result<FileNamer> {
-        let sequence = self.0.heads.read_unused_head().await?.map_or(0, |it| it.head.sequence);
+        let sequence =
+            self.0.heads.read_unused_head().await?.map_or(0, |it| it.head.get_file_sequence());
         Ok(FileNamer { owner: self.name().owner(), sequence })
     }
 
@@ -302,12 +308,53 @@ impl Branch {
 
     /// Sends `request` to the committer, for a caller that reports either kind of error as it is.
     pub(crate) async fn submit(&self, request: Request) -> Result<Receipt> {
-        Ok(self.0.router.send_request(request).await?)
+        Ok(self.send_request(request).await?)
+    }
+
+    async fn send_request(&self, request: Request) -> Result<Receipt, WriteError> {
+        if (request.get_write_id().is_some() || matches!(request, Request::Status { .. }))
+            && self.is_in_backup().await.map_err(WriteError::Refused)?
+            && let Some(outcome) = Box::pin(self.replay_in_backup(&request)).await
+        {
+            return outcome.map_err(WriteError::Refused);
+        }
+        self.0.router.send_request(request).await
+    }
+
+    /// Whether the database was a backup that nothing had written to at the last read of a head.
+    /// A committer would make it a database of its own.
+    pub async fn is_in_backup(&self) -> Result<bool> {
+        let identity = &self.0.scope.context.identity;
+        if identity.get_database_id().is_none() {
+            Box::pin(self.0.heads.read_head()).await?;
+        }
+        Ok(matches!(identity.copy_status.get_completion(), Completion::Backup(_)))
+    }
+
+    /// Decides `request` without a committer, unless that would have an effect.
+    async fn replay_in_backup(&self, request: &Request) -> Option<Result<Receipt>> {
+        let replay = |snapshot: Snapshot| async move {
+            let mut transaction = Transaction::new(snapshot);
+            if request.get_write().is_some() {
+                return find_replay(request, &transaction).await?.transpose();
+            }
+            let receipt = decide_request(&self.0.scope, request, &mut transaction).await?;
+            let has_effect = !transaction.edits.is_empty() || transaction.count_written_bytes() > 0;
+            Ok((!has_effect).then_some(receipt))
+        };
+        match self.read_system_trees(replay).await {
+            Err(error) if error.code == ErrorCode::NotFound => None,
+            outcome => outcome.transpose(),
+        }
     }
 
     /// Takes the committer role if it is vacant, and creates the head if there is none, so that a
     /// write that is still being prepared need not wait for that.
     pub async fn claim_role(&self) -> Result<()> {
+        if self.is_in_backup().await? && self.0.heads.get_known_head()?.is_some() {
+            // The write may be a replay, which needs no committer.
+            return Ok(());
+        }
         self.0.router.claim_role().await
     }
 

@@ -7,9 +7,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::future::maybe_done;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
+use tokio::task::unconstrained;
 use tokio::time::sleep;
 use zograph_store::Task;
 use zograph_table::{KeyRange, Layer, Run, ScanOptions, TreeId};
@@ -294,10 +296,13 @@ impl Worker<'_> {
 
     fn start_part(&self, plan: &Plan, range: &KeyRange) -> Task<Result<Option<Run>>> {
         let (tables, namer) = (self.snapshot.tables().clone(), self.job.namer().clone());
-        let (inputs, range, permits) = (plan.inputs.clone(), range.clone(), self.permits.clone());
+        let (inputs, range) = (plan.inputs.clone(), range.clone());
+        // Queues here, in key order, because a scheduler with several threads starts tasks in any.
+        let mut permit = Box::pin(maybe_done(unconstrained(self.permits.clone().acquire_owned())));
+        permit.as_mut().now_or_never();
         let tombstones = create_tombstone_policy(plan.purged_version);
         self.job.branch().runtime().spawn(async move {
-            let _permit = permits.acquire().await;
+            permit.as_mut().await;
             Ok(tables.merge_runs(&namer, &inputs, range, tombstones, 1).await?)
         })
     }

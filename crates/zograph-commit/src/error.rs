@@ -6,6 +6,11 @@ use zograph_store::StoreError;
 /// The result of a public operation.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
+/// An error may quote a request, and replies and job statuses store it. The limit on the details
+/// leaves room for the longest list of merge conflicts.
+const MAX_MESSAGE_BYTES: usize = 32 << 10;
+const MAX_DETAIL_BYTES: usize = 6 << 20;
+
 /// The category of an error, which tells the caller what to do next.
 ///
 /// Intents store the variant index: append new variants at the end.
@@ -99,14 +104,36 @@ pub struct Error {
 }
 
 impl Error {
-    /// Creates an error without details.
+    /// Creates an error without details. It omits the middle of a `message` of over 32 KiB.
     pub fn new(code: ErrorCode, message: impl Into<String>) -> Self {
-        Self { code, message: message.into(), details: None, needs_new_plan: false }
+        let mut message = message.into();
+        if message.len() > MAX_MESSAGE_BYTES {
+            let kept_bytes = MAX_MESSAGE_BYTES / 4;
+            let start = message.floor_char_boundary(kept_bytes);
+            let end = message.ceil_char_boundary(message.len() - kept_bytes);
+            let (prefix, suffix) = (&message[..start], &message[end..]);
+            message = format!("{prefix}[{} bytes omitted]{suffix}", end - start);
+        }
+        Self { code, message, details: None, needs_new_plan: false }
     }
 
-    /// Attaches a machine-readable JSON object.
+    /// Attaches a machine-readable JSON object, without its fields that are strings of over 32 KiB.
+    /// Its largest fields are omitted too while it has over 6 MiB.
     #[must_use]
-    pub fn with_details(mut self, details: serde_json::Value) -> Self {
+    pub fn with_details(mut self, mut details: serde_json::Value) -> Self {
+        if let Some(fields) = details.as_object_mut() {
+            fields.retain(|_, value| value.as_str().is_none_or(|it| it.len() <= MAX_MESSAGE_BYTES));
+            let sizes = fields.iter().map(|(name, value)| (value.to_string().len(), name.clone()));
+            let mut sizes: Vec<_> = sizes.collect();
+            sizes.sort_unstable();
+            let mut total_bytes = 0;
+            for (byte_count, name) in sizes {
+                total_bytes += byte_count + name.len();
+                if total_bytes > MAX_DETAIL_BYTES {
+                    fields.remove(&name);
+                }
+            }
+        }
         self.details = Some(details.to_string());
         self
     }

@@ -157,6 +157,14 @@ impl Job {
         self.branch.submit(Request::Maintenance(operation)).await.map(drop)
     }
 
+    /// Like [`set_progress`](Self::set_progress), but returns once the head has `phase`. It fails
+    /// unless the job is open.
+    pub(crate) async fn publish_phase(&self, phase: &str, timeout: Duration) -> Result<()> {
+        let progress = JobProgress { phase: phase.to_owned(), ..JobProgress::default() };
+        *self.progress.lock() = Some(progress.clone());
+        self.branch.renew_job(self.id(), timeout, Some(progress)).await
+    }
+
     /// Closes a job that makes no commit.
     pub async fn succeed(&self, result: Bytes) -> Result<()> {
         check_length("the result of the job", result.len(), MAX_RESULT_BYTES)?;
@@ -189,6 +197,11 @@ impl Branch {
         let stored = self.0.peers.read_shared_head().await?;
         if let Some(job) = stored.as_ref().and_then(|stored| stored.head.state.control.find_job(id))
         {
+            if self.is_in_backup().await? {
+                let error =
+                    Error::new(ErrorCode::Unavailable, "the job is not part of this backup");
+                return Ok(JobStatus { state: JobState::Failed(error), ..describe_open_job(job) });
+            }
             if job.deadline_ms >= self.store().estimate_clock_ms() {
                 return Ok(describe_open_job(job));
             }
@@ -228,7 +241,8 @@ impl Branch {
         }
     }
 
-    /// Aborts a job unless it has ended, and then fences its write ID.
+    /// Aborts a job unless it has ended, and then fences its write ID. It is a `Conflict` if the job
+    /// is a backup that has begun to publish.
     pub async fn abort_job(&self, id: JobId) -> Result<()> {
         self.submit(Request::Job(JobOperation::Cancel(id))).await.map(drop)
     }

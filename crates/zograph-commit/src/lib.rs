@@ -12,7 +12,7 @@
 //! | `error`, `observable`, `flow`, `statistics`, `transport` | Basic types |
 //! | `format`, `name` | The stored objects and their keys |
 //! | `state`, `evaluator` | Snapshots and transactions: the result of applying the log |
-//! | `identity`, `options`, `context` | What the branches of a node share |
+//! | `identity`, `retired_names`, `options`, `context` | What the branches of a node share |
 //! | `operations` | The kinds of request, and how each is decided |
 //! | `heads` | The head tracker: reads, checks and upgrades heads |
 //! | `peer` | Calls other processes; the failure detector |
@@ -54,6 +54,7 @@ mod peer_handler;
 mod pins;
 mod reader;
 mod retention;
+mod retired_names;
 mod routing;
 mod state;
 mod statistics;

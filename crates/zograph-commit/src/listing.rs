@@ -6,6 +6,7 @@ use futures::future::try_join_all;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::heads::read_head_once;
+use crate::identity::publication::Completion;
 use crate::name::{HEAD_PREFIX, LIST_PAGE_SIZE, MARKER_PREFIX, list_names};
 use crate::{BranchName, Error, ErrorCode, Node, Result};
 
@@ -72,6 +73,10 @@ impl Node {
         after: Option<&str>,
         limit: usize,
     ) -> Result<Vec<(BranchName, Option<Error>)>> {
+        if let Completion::Backup(_) = self.context.identity.copy_status.get_completion() {
+            // Completes a killed backup, whose new heads may not exist yet.
+            self.check_database().await?;
+        }
         let list = |prefix| list_names(self.store(), prefix, after, limit);
         let (heads, mut markers) = futures::try_join!(list(HEAD_PREFIX), list(MARKER_PREFIX))?;
         let head_keys: BTreeSet<_> = heads.iter().map(BranchName::head_key).collect();

@@ -100,7 +100,7 @@ impl BranchName {
 
     /// The prefix of all intents of the branch.
     pub fn format_intent_prefix(&self) -> String {
-        format!("intents/{}/", self.owner)
+        format_intent_prefix(self.owner)
     }
 
     /// The key of intent `number` of `epoch`. It is predictable, so a takeover needs no listing.
@@ -124,6 +124,10 @@ impl fmt::Display for BranchName {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str(&self.text)
     }
+}
+
+pub(crate) fn format_intent_prefix(owner: OwnerId) -> String {
+    format!("intents/{owner}/")
 }
 
 /// The largest page of a store's listing.

@@ -11,7 +11,7 @@ use axum::response::Response;
 use zograph::{Database, ReadRequest};
 use zograph_commit::format::Role;
 use zograph_commit::{Error, MAIN_BRANCH, NodeOptions, Result, Transport};
-use zograph_store::Store;
+use zograph_store::{Store, StoreError};
 
 use crate::access::Authenticator;
 use crate::http::admission::{Admission, Usage};
@@ -124,7 +124,13 @@ impl Service {
     async fn start(&self) -> Result<bool> {
         let store = self.get_database().store();
         let (check, has_main) = tokio::join!(store.check_put_conditions(), self.preload_main());
-        check.map_err(Error::from_open_failure)?;
+        match check {
+            // The store of a backup may be full just when the backup is needed.
+            Err(error)
+                if !matches!(error, StoreError::Configuration { .. })
+                    && self.get_database().node().defer_store_check() => {}
+            check => check.map_err(Error::from_open_failure)?,
+        }
         has_main
     }
 

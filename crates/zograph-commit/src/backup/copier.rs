@@ -1,6 +1,6 @@
 //! Copies the immutable objects that one head reaches, after checking their checksums.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -11,12 +11,15 @@ use tokio::sync::{OnceCell, Semaphore};
 use zograph_store::{ObjectInfo, Store, StoreError, read_format_version};
 use zograph_table::{FileId, OwnerId, StoredFile};
 
+use super::uploader::Uploader;
 use crate::collection::{
-    IntentSet, RetainedRange, Roots, format_file_prefix, get_intent_order, parse_intent_key,
+    IntentId, IntentSet, IntentSizes, RetainedRange, Roots, format_file_prefix, parse_intent_key,
     scan_pages,
 };
-use crate::format::{CheckpointRef, IntentRef, StoredHead};
-use crate::{Branch, Error, Node, Result};
+use crate::format::{CheckpointRef, PinHolder, StoredHead};
+use crate::name::format_intent_prefix;
+use crate::retired_names::{NameUse, find_name_use};
+use crate::{BranchName, Error, Node, Result};
 
 /// The buffer is reserved in these units, so that it also bounds the number of small transfers.
 const BUFFER_UNIT_BYTES: u64 = 1 << 20;
@@ -26,21 +29,33 @@ const MAX_CONCURRENT_RUNS: usize = 64;
 const MAX_CONCURRENT_FILES: usize = 16;
 const MAX_CONCURRENT_INTENTS: usize = 512;
 
-/// The size, by nonce, of each file of one owner that the destination has or is being sent.
-type FileSizes = Mutex<BTreeMap<u64, Option<u64>>>;
+/// The files of one owner that the destination has or is being sent, by nonce.
+type FileStates = Mutex<BTreeMap<u64, FileState>>;
+
+#[derive(Clone, Copy, PartialEq)]
+enum FileState {
+    Missing,
+    /// Holds the size in the destination.
+    Listed(u64),
+    Claimed,
+}
 
 enum Transfer {
     File(StoredFile),
-    Checkpoint(FileId),
+    /// No reference to a checkpoint has its size, so it is read to be compared.
+    Checkpoint(FileId, FileState),
     Intent(ObjectInfo),
 }
 
 pub(super) struct Copier {
     source: Node,
     destination: Store,
+    uploader: Uploader,
     buffer_units: Semaphore,
     max_unit_count: u32,
-    listings: Mutex<BTreeMap<OwnerId, Arc<OnceCell<FileSizes>>>>,
+    listings: Mutex<BTreeMap<OwnerId, Arc<OnceCell<FileStates>>>>,
+    /// The holders of the pins of the copied branches.
+    holder_names: Mutex<BTreeSet<String>>,
     copied_object_count: AtomicU64,
     copied_bytes: AtomicU64,
 }
@@ -50,10 +65,12 @@ impl Copier {
         let max_unit_count = (buffer_bytes / BUFFER_UNIT_BYTES).clamp(1, 1 << 20) as u32;
         Self {
             source,
+            uploader: Uploader::new(destination.clone()),
             destination,
             buffer_units: Semaphore::new(max_unit_count as usize),
             max_unit_count,
             listings: Mutex::default(),
+            holder_names: Mutex::default(),
             copied_object_count: AtomicU64::new(0),
             copied_bytes: AtomicU64::new(0),
         }
@@ -75,6 +92,10 @@ impl Copier {
         copied: Option<CheckpointRef>,
     ) -> Result<()> {
         let mut roots = Roots::load(&self.source.get_branch(&name)?, stored).await?;
+        self.holder_names.lock().extend(roots.pins.iter().filter_map(|pin| match &pin.holder {
+            PinHolder::Branch { name, .. } => Some(name.clone()),
+            _ => None,
+        }));
         copied.inspect(|checkpoint| roots.exclude_ranges_before(checkpoint));
         let copy_files = roots.scan_ranges().map_ok(|range| self.copy_files(&roots, range));
         let copy_files = copy_files.try_buffer_unordered(MAX_CONCURRENT_RANGES).try_collect::<()>();
@@ -83,9 +104,10 @@ impl Copier {
 
     async fn copy_files(self: &Arc<Self>, roots: &Roots, range: RetainedRange) -> Result<()> {
         let copy_file = |file: StoredFile| async move {
-            match self.claim_file(file.id(), Some(file.byte_count())).await? {
-                true => self.start_transfer(Transfer::File(file)).await,
-                false => Ok(()),
+            match self.claim_file(file.id()).await? {
+                FileState::Claimed => Ok(()),
+                FileState::Listed(size) if size == file.byte_count() => Ok(()),
+                _ => self.start_transfer(Transfer::File(file)).await,
             }
         };
         let copy_run = |run| async move {
@@ -97,60 +119,87 @@ impl Copier {
             runs.map(copy_run).buffer_unordered(MAX_CONCURRENT_RUNS).try_collect::<()>().await
         };
         let copy_checkpoint = async {
-            match range.base {
-                Some(base) if self.claim_file(base.file, None).await? => {
-                    self.start_transfer(Transfer::Checkpoint(base.file)).await
-                }
-                _ => Ok(()),
+            let Some(base) = range.base else { return Ok(()) };
+            match self.claim_file(base.file).await? {
+                FileState::Claimed => Ok(()),
+                state => self.start_transfer(Transfer::Checkpoint(base.file, state)).await,
             }
         };
         futures::try_join!(copy_runs, copy_checkpoint).map(drop)
     }
 
-    /// Returns whether the caller must copy `file`.
-    async fn claim_file(&self, file: FileId, byte_count: Option<u64>) -> Result<bool> {
+    /// Returns the state of `file` before this claim.
+    async fn claim_file(&self, file: FileId) -> Result<FileState> {
         let listing = self.listings.lock().entry(file.owner).or_default().clone();
-        let mut sizes = listing.get_or_try_init(|| self.list_files(file.owner)).await?.lock();
-        let listed = sizes.insert(file.nonce, byte_count);
-        Ok(listed.is_none_or(|listed| byte_count.is_some() && listed != byte_count))
+        let mut states = listing.get_or_try_init(|| self.list_files(file.owner)).await?.lock();
+        Ok(states.insert(file.nonce, FileState::Claimed).unwrap_or(FileState::Missing))
     }
 
-    async fn list_files(&self, owner: OwnerId) -> Result<FileSizes> {
+    async fn list_files(&self, owner: OwnerId) -> Result<FileStates> {
         let mut pages = scan_pages(&self.destination, format_file_prefix(owner), None, |_| false);
-        let mut sizes = BTreeMap::new();
+        let mut states = BTreeMap::new();
         while let Some(page) = pages.try_next().await? {
-            let parse = |it: &ObjectInfo| Some((FileId::parse_key(&it.key)?.nonce, Some(it.size)));
-            sizes.extend(page.iter().filter_map(parse));
+            states.extend(page.iter().filter_map(|object| {
+                Some((FileId::parse_key(&object.key)?.nonce, FileState::Listed(object.size)))
+            }));
         }
-        Ok(Mutex::new(sizes))
+        Ok(Mutex::new(states))
     }
 
     /// The listing of the source supplies the sizes, which the buffer needs in advance.
     async fn copy_intents(self: &Arc<Self>, roots: &Roots) -> Result<()> {
-        let (branch, mut missing) = (&roots.branch, IntentSet::default());
-        let (mut ranges, mut first) = (roots.scan_ranges(), None);
+        let (branch, mut needed) = (&roots.branch, IntentSet::default());
+        let mut ranges = roots.scan_ranges();
         while let Some(range) = ranges.try_next().await? {
-            first = first.or(range.intents.list_references().next());
-            range.intents.list_references().for_each(|it| missing.insert(get_intent_order(it)));
+            range.intents.list_references().for_each(|intent| needed.insert(intent.into()));
         }
-        let Some(first) = first else { return Ok(()) };
-        let mut pages = scan_intents(&self.destination, branch, first, &missing);
-        while let Some(page) = pages.try_next().await? {
-            for object in &page {
-                take_intent(branch, &mut missing, object);
-            }
+        let mut sizes = IntentSizes::default();
+        let mut objects = scan_intents(&self.destination, branch.name(), &needed);
+        while let Some((intent, object)) = objects.try_next().await? {
+            sizes.insert(intent, object.size);
         }
-        let pages = scan_intents(self.source.store(), branch, first, &missing);
-        let objects = pages.map_ok(|page| stream::iter(page).map(Ok::<_, Error>)).try_flatten();
-        objects
-            .try_filter(|object| std::future::ready(take_intent(branch, &mut missing, object)))
-            .map_ok(|object| self.start_transfer(Transfer::Intent(object)))
+        scan_intents(self.source.store(), branch.name(), &needed)
+            .try_filter(|&(intent, ObjectInfo { size, .. })| {
+                let is_outdated = sizes.differs(intent, size);
+                sizes.insert(intent, size);
+                std::future::ready(is_outdated)
+            })
+            .map_ok(|(_, object)| self.start_transfer(Transfer::Intent(object)))
             .try_buffer_unordered(MAX_CONCURRENT_INTENTS)
             .try_collect::<()>()
             .await?;
-        let Some((sequence, number)) = missing.get_first() else { return Ok(()) };
-        let reason = format!("intent {number} of the epoch with sequence {sequence} is missing");
-        Err(StoreError::damaged(branch.name().format_intent_prefix(), reason).into())
+        let Some(lost) = needed.list_intents().find(|&intent| !sizes.contains(intent)) else {
+            return Ok(());
+        };
+        let key = branch.name().format_intent_key(lost.get_epoch(), lost.number);
+        Err(StoreError::damaged(key, "it is missing or empty").into())
+    }
+
+    /// Copies one intent of each given-up branch whose files or pins the copied branches have, so
+    /// that its name gets no head in the copy either. `names` are those of all heads of the backup.
+    pub(super) async fn copy_retired_names(self: &Arc<Self>, names: Vec<BranchName>) -> Result<()> {
+        let store = self.source.store();
+        let mut owners: BTreeSet<_> = self.listings.lock().keys().copied().collect();
+        let mut holder_names = std::mem::take(&mut *self.holder_names.lock());
+        for name in &names {
+            owners.remove(&name.owner());
+            holder_names.remove(name.as_str());
+        }
+        for name in holder_names {
+            // In this order, because a fork takes its pin before its branch has a head.
+            let branch = self.source.get_branch(&name)?;
+            if let NameUse::Used = find_name_use(store, branch.name()).await?
+                && branch.read_head().await?.is_none()
+            {
+                owners.insert(branch.name().owner());
+            }
+        }
+        for owner in owners {
+            for object in store.list_page(&format_intent_prefix(owner), None, 1).await? {
+                self.start_transfer(Transfer::Intent(object)).await?;
+            }
+        }
+        Ok(())
     }
 
     /// Dropping the result cancels the transfer.
@@ -164,7 +213,7 @@ impl Copier {
     async fn transfer_object(self: Arc<Self>, transfer: Transfer) -> Result<()> {
         let (key, expected_bytes) = match &transfer {
             Transfer::File(file) => (file.id().to_key(), file.byte_count()),
-            Transfer::Checkpoint(file) => (file.to_key(), BUFFER_UNIT_BYTES),
+            Transfer::Checkpoint(file, _) => (file.to_key(), BUFFER_UNIT_BYTES),
             Transfer::Intent(object) => (object.key.clone(), object.size),
         };
         let unit_count = expected_bytes.div_ceil(BUFFER_UNIT_BYTES).min(self.max_unit_count.into());
@@ -172,14 +221,18 @@ impl Copier {
         let store = self.source.store();
         let bytes: Bytes = match &transfer {
             Transfer::File(file) => self.source.tables().read_stored_file(file).await?,
-            Transfer::Checkpoint(_) => store.get(&key).await?.bytes,
+            Transfer::Checkpoint(..) => store.get(&key).await?.bytes,
             Transfer::Intent(object) => store.get_range(&key, 0..object.size).await?,
         };
         if !matches!(transfer, Transfer::File(_)) {
             read_format_version(&key, &bytes)?;
         }
         let byte_count = bytes.len() as u64;
-        self.destination.put_immutable(&key, bytes).await?;
+        if matches!(transfer, Transfer::Checkpoint(_, state) if state == FileState::Listed(byte_count))
+        {
+            return Ok(());
+        }
+        self.uploader.put_object(&key, bytes).await?;
         self.copied_object_count.fetch_add(1, Ordering::Relaxed);
         self.copied_bytes.fetch_add(byte_count, Ordering::Relaxed);
         Ok(())
@@ -191,25 +244,51 @@ impl Copier {
     }
 }
 
-/// Removes the intent in `object` from `intents`, and returns whether it was there.
-fn take_intent(branch: &Branch, intents: &mut IntentSet, object: &ObjectInfo) -> bool {
-    parse_intent_key(branch, &object.key).is_some_and(|intent| intents.remove(intent))
-}
-
-/// Lists at least those intents in `store` that are from `first` to the last of `intents`.
+/// Lists those of `intents` that `store` has.
 fn scan_intents<'a>(
     store: &'a Store,
-    branch: &'a Branch,
-    first: IntentRef,
-    intents: &IntentSet,
-) -> stream::BoxStream<'a, Result<Vec<ObjectInfo>>> {
-    let Some(last) = intents.get_last() else {
-        return stream::empty().boxed();
-    };
+    name: &'a BranchName,
+    intents: &'a IntentSet,
+) -> stream::BoxStream<'a, Result<(IntentId, ObjectInfo)>> {
+    // The log is not in this order: an intent whose put is slow is repeated under a higher number.
+    let (first, last) = (intents.list_intents().next(), intents.list_intents().next_back());
+    let Some(first) = first else { return stream::empty().boxed() };
     let is_complete = move |page: &[ObjectInfo]| {
-        page.last().and_then(|object| parse_intent_key(branch, &object.key)) > Some(last)
+        page.last().and_then(|object| parse_intent_key(name, &object.key)) > last
+    };
+    let select_intent = move |object: ObjectInfo| {
+        let intent = parse_intent_key(name, &object.key).filter(|it| intents.contains(*it))?;
+        Some(Ok::<_, Error>((intent, object)))
     };
     // A proper prefix of the name of `first`, which therefore follows it.
-    let min_name = format!("{}-{:011}", first.epoch, first.number / 10);
-    scan_pages(store, branch.name().format_intent_prefix(), Some(min_name), is_complete)
+    let min_name = format!("{}-{:011}", first.get_epoch(), first.number / 10);
+    scan_pages(store, name.format_intent_prefix(), Some(min_name), is_complete)
+        .map_ok(move |page| stream::iter(page.into_iter().filter_map(select_intent)))
+        .try_flatten()
+        .boxed()
+}
+
+#[cfg(test)]
+mod tests {
+    use zograph_store::Runtime;
+
+    use super::*;
+    use crate::format::Epoch;
+
+    #[tokio::test(start_paused = true)]
+    async fn intents_are_listed_from_the_lowest_number() {
+        let (store, name) =
+            (Store::in_memory(Runtime::seeded(1)), BranchName::new("main").unwrap());
+        let (epoch, mut needed) = (Epoch { sequence: 1, nonce: 1 }, IntentSet::default());
+        // More than one page, of which a listing skips the part before its first name.
+        for number in 0..1200 {
+            store.put_immutable(&name.format_intent_key(epoch, number), "x".into()).await.unwrap();
+        }
+        for number in [1150, 1101, 1102] {
+            needed.insert(IntentId::new(epoch, number));
+        }
+        let numbers = scan_intents(&store, &name, &needed).map_ok(|(intent, _)| intent.number);
+        let numbers: BTreeSet<_> = numbers.try_collect().await.unwrap();
+        assert_eq!(numbers, BTreeSet::from([1101, 1102, 1150]));
+    }
 }

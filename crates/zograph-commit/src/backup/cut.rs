@@ -1,17 +1,19 @@
 //! Chooses one head of every branch, such that together they form a valid database.
 //!
-//! A branch depends on another only through a fork or a merge, whose pin on the source is published
-//! before its commit. So the heads are valid together if each such commit in them has its pin in them.
+//! A branch depends on another only through a fork or a merge, which pins its source first. That
+//! gives two dependencies: the commit needs the pin, and a later deletion of the source needs the
+//! commit, which may by then hold the only copy of the source's changes.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use tokio::sync::OnceCell;
 
 use super::{MAX_CONCURRENT_BRANCHES, MAX_CONCURRENT_HEADS};
 use crate::collection::Roots;
 use crate::format::{StoredHead, WriteRecord};
-use crate::{BranchName, Error, ErrorCode, Node, PinHolder, Result};
+use crate::{BranchName, Error, ErrorCode, MAIN_BRANCH, Node, Pin, PinHolder, Result};
 
 /// A round fails only if a whole fork or merge fits between the reads of two heads.
 const MAX_ROUNDS: usize = 64;
@@ -19,19 +21,41 @@ const MAX_ROUNDS: usize = 64;
 /// The head of each branch name.
 pub(super) type Cut = BTreeMap<String, Arc<StoredHead>>;
 
+/// Three consecutive states of the database, none of which need be valid.
+struct Round<'a> {
+    node: &'a Node,
+    /// Was read before `cut`, which therefore has all that it depends on.
+    earlier: &'a Cut,
+    cut: &'a Cut,
+    /// Has all that the heads of `cut` depend on, except those taken from `later` itself.
+    later: &'a Cut,
+}
+
 /// No collector may release the pin of a committed write meanwhile.
 pub(super) async fn read_cut(node: &Node) -> Result<Cut> {
-    let (mut cut, mut busy_names) = (read_heads(node, &BTreeSet::new()).await?, BTreeSet::new());
+    let earlier = read_heads(node, &BTreeSet::new()).await?;
+    let mut cut = read_heads(node, &BTreeSet::new()).await?;
+    if cut.keys().all(|name| get_version(&cut, name) == get_version(&earlier, name)) {
+        return Ok(cut);
+    }
+    let mut advanced_names = BTreeSet::new();
     for _ in 0..MAX_ROUNDS {
-        let later = read_heads(node, &busy_names).await?;
-        let is_changed = |name: &&String| get_position(&later, name) != get_position(&cut, name);
-        busy_names = later.keys().filter(is_changed).cloned().collect();
-        let checks = stream::iter(busy_names.clone()).map(|name| lacks_pin(node, &cut, name));
-        let checks = checks.buffer_unordered(MAX_CONCURRENT_BRANCHES);
-        if !checks.try_any(std::future::ready).await? {
+        let later = read_heads(node, &advanced_names).await?;
+        let mut is_valid = true;
+        // Only the heads that lack something advance: any other would add dependencies of its own.
+        loop {
+            let round = Round { node, earlier: &earlier, cut: &cut, later: &later };
+            let names = round.list_outdated_names().await?;
+            if names.is_empty() {
+                break;
+            }
+            cut.extend(names.iter().map(|name| (name.clone(), later[name].clone())));
+            advanced_names.extend(names);
+            is_valid = false;
+        }
+        if is_valid {
             return Ok(cut);
         }
-        cut = later;
     }
     let message = "forks and merges commit faster than the heads of all branches can be read";
     Err(Error::new(ErrorCode::Unavailable, message))
@@ -39,6 +63,10 @@ pub(super) async fn read_cut(node: &Node) -> Result<Cut> {
 
 fn get_position(cut: &Cut, name: &str) -> u64 {
     cut.get(name).map_or(0, |stored| stored.head.state.position)
+}
+
+fn get_version(cut: &Cut, name: &str) -> u64 {
+    cut.get(name).map_or(0, |stored| stored.head.state.version)
 }
 
 /// Reads the heads of `busy_names` last, and so close together.
@@ -52,24 +80,60 @@ async fn read_heads(node: &Node, busy_names: &BTreeSet<String>) -> Result<Cut> {
     stream::iter(names).map(read_head).buffer_unordered(MAX_CONCURRENT_HEADS).try_collect().await
 }
 
-/// Whether `source` has a pin that is not in `cut`, although the commit that holds it is.
-async fn lacks_pin(node: &Node, cut: &Cut, source: String) -> Result<bool> {
-    let branch = &node.get_branch(&source)?;
-    let list_cut_pins = async {
-        let Some(stored) = cut.get(&source) else { return Ok(BTreeSet::new()) };
-        Ok(Roots::load(branch, stored.clone()).await?.pins.iter().map(|pin| pin.nonce).collect())
-    };
-    let list_latest_pins = branch.read_system_trees(|it| async move { it.list_all_pins().await });
-    let (cut_nonces, pins) = futures::try_join!(list_cut_pins, list_latest_pins)?;
-    for pin in pins.into_iter().filter(|pin| !cut_nonces.contains(&pin.nonce)) {
-        if let PinHolder::Branch { name, write_id } = pin.holder
-            && let Some(holder) = cut.get(&name)
-            && let Some(WriteRecord::Committed { version, .. }) =
-                node.get_branch(&name)?.find_write(&write_id).await?
-            && version <= holder.head.state.version
-        {
-            return Ok(true);
-        }
+impl Round<'_> {
+    /// Returns the branches whose head in `cut` lacks something that another depends on, and whose
+    /// head in `later` is newer.
+    async fn list_outdated_names(&self) -> Result<Vec<String>> {
+        let checks = stream::iter(self.later.keys().cloned()).map(|name| self.check_source(name));
+        checks.buffer_unordered(MAX_CONCURRENT_BRANCHES).try_concat().await
     }
-    Ok(false)
+
+    /// Returns the outdated ones among `source` and the holders of its pins.
+    async fn check_source(&self, source: String) -> Result<Vec<String>> {
+        let has_changed = get_position(self.later, &source) > get_position(self.cut, &source);
+        let deletion_position = self.find_possible_deletion(&source);
+        if !has_changed && deletion_position.is_none() {
+            return Ok(Vec::new());
+        }
+        let branch = &self.node.get_branch(&source)?;
+        let pins = branch.read_system_trees(|it| async move { it.list_all_pins().await }).await?;
+        let cut_nonces = OnceCell::new();
+        let list_cut_nonces = || async {
+            let Some(stored) = self.cut.get(&source) else { return Ok(BTreeSet::new()) };
+            let pins = Roots::load(branch, stored.clone()).await?.pins;
+            Ok::<_, Error>(pins.iter().map(|pin| pin.nonce).collect())
+        };
+        let (source, cut_nonces) = (&source, &cut_nonces);
+        let check_pin = |pin: Pin| async move {
+            let PinHolder::Branch { name, write_id } = pin.holder else { return Ok(None) };
+            let [earlier, current, later] =
+                [self.earlier, self.cut, self.later].map(|cut| get_version(cut, &name));
+            let may_lack_pin = has_changed
+                && current > earlier
+                && !cut_nonces.get_or_try_init(list_cut_nonces).await?.contains(&pin.nonce);
+            let may_lack_commit =
+                later > current && deletion_position.is_some_and(|it| it > pin.position);
+            if !may_lack_pin && !may_lack_commit {
+                return Ok(None);
+            }
+            Ok::<_, Error>(match self.node.get_branch(&name)?.find_write(&write_id).await? {
+                Some(WriteRecord::Committed { version, .. }) if version <= current => {
+                    may_lack_pin.then(|| source.clone())
+                }
+                Some(WriteRecord::Committed { version, .. }) if version <= later => {
+                    may_lack_commit.then_some(name)
+                }
+                _ => None,
+            })
+        };
+        let checks = stream::iter(pins).map(check_pin).buffer_unordered(MAX_CONCURRENT_BRANCHES);
+        checks.try_filter_map(|name| std::future::ready(Ok(name))).try_collect().await
+    }
+
+    /// If the head of `name` in `cut` may have a deletion that `earlier` lacks, returns a position
+    /// that no such deletion follows. The branch may have been created again since.
+    fn find_possible_deletion(&self, name: &str) -> Option<u64> {
+        let revision = self.cut.get(name)?.head.state.control.revision;
+        (name != MAIN_BRANCH && revision > get_position(self.earlier, name)).then_some(revision)
+    }
 }

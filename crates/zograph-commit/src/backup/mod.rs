@@ -1,18 +1,22 @@
 //! Backups: a copy of the whole database in another store.
 //!
-//! 1. A job on `main` defers every collection's deletions for as long as it sends heartbeats.
+//! 1. A job on `main` makes collections defer their deletions for as long as it sends heartbeats.
 //! 2. `cut` reads one head of every branch, such that together they form a valid database.
-//! 3. `copier` copies the objects that those heads reach and that the destination lacks.
-//! 4. `identity::publication` replaces all heads of the destination with one swap.
-//! 5. The objects that no later backup can need are deleted from the destination.
+//! 3. `destination` checks that those heads continue the ones that they will replace.
+//! 4. `copier` copies the objects that they reach and that the destination lacks.
+//! 5. `identity::publication` replaces all heads of the destination with one swap.
+//! 6. The objects that no later backup can need are deleted from the destination.
 //!
 //! See `journal/backup.md`.
 
 mod copier;
 mod cut;
+mod destination;
+mod uploader;
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -22,12 +26,15 @@ use tokio::time::sleep;
 use zograph_store::{Store, encode_object, read_format_version};
 
 use crate::collection::{Roots, delete_unreachable_objects};
-use crate::format::{Bounds, DatabaseId, Head, StoredHead};
+use crate::format::{Bounds, DatabaseId, OpenJob};
 use crate::identity::publication::{
-    self, Phase, Replacement, State, hash_content, read_optional_object,
+    self, Completion, Phase, Replacement, State, hash_content, read_optional_object,
 };
-use crate::name::HEAD_PREFIX;
 use crate::name::list_names;
+use crate::operations::{BACKUP_JOB_KIND, PUBLICATION_PHASE};
+use crate::retired_names::{
+    UNPUBLISHED_NAME_PREFIX, declare_unpublished_name, format_unpublished_name_key,
+};
 use crate::{
     Branch, BranchName, Error, ErrorCode, Job, JobRequest, JobState, MAIN_BRANCH, Node,
     NodeOptions, Result, reserve_database_id,
@@ -35,7 +42,7 @@ use crate::{
 use copier::Copier;
 use cut::Cut;
 
-const BACKUP_JOB_KIND: &str = "backup";
+const COPY_PHASE: &str = "copy branches";
 
 /// A killed backup defers collections for this long.
 const JOB_TIMEOUT: Duration = Duration::from_secs(10);
@@ -43,8 +50,14 @@ const JOB_TIMEOUT: Duration = Duration::from_secs(10);
 /// The server's list of tokens. A copy without it would be open to every local user.
 pub const TOKENS_KEY: &str = "access/tokens";
 
+/// Holds the state that a backup has published, once it has also cleaned up. Unless that is the
+/// destination's state, the next backup relies on nothing that earlier ones have copied or deleted.
+const LAST_BACKUP_KEY: &str = "last-backup";
+
 /// Each attempt keeps what the earlier ones have copied.
 const MAX_ATTEMPTS: u32 = 5;
+/// How often one attempt continues from later heads because an object has been collected.
+const MAX_COLLECTED_OBJECT_COUNT: usize = 16;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 const MAX_CONCURRENT_BRANCHES: usize = 32;
@@ -83,22 +96,21 @@ impl Default for BackupOptions {
 struct Backup {
     source: Node,
     destination: Store,
+    destination_node: Node,
     copy_id: DatabaseId,
     options: BackupOptions,
     copier: Arc<Copier>,
-}
-
-/// A head in the destination. `head` is `None` if it is damaged.
-struct PreviousHead {
-    content_hash: u128,
-    head: Option<Head>,
+    may_have_published: AtomicBool,
 }
 
 /// The result of an attempt that has published `cut`.
 struct Published {
     state: State,
     cut: Cut,
-    changed_names: Vec<String>,
+    /// The branches whose objects it has looked for.
+    scanned_names: Vec<String>,
+    /// The hash of the object [`LAST_BACKUP_KEY`] before this backup.
+    last_backup_hash: Option<u128>,
 }
 
 fn create_refusal(reason: &str) -> Error {
@@ -132,10 +144,61 @@ impl Node {
             return Err(create_refusal("holds another database"));
         }
         let copier = Arc::new(Copier::new(self.clone(), destination.clone(), options.buffer_bytes));
-        let backup = Backup { source: self.clone(), destination, copy_id, options, copier };
+        let node_options =
+            NodeOptions { cache_bytes: DESTINATION_CACHE_BYTES, ..NodeOptions::default() };
+        let evaluator = self.context.evaluator.clone();
+        let backup = Backup {
+            source: self.clone(),
+            destination_node: Node::new(destination.clone(), evaluator, node_options),
+            destination,
+            copy_id,
+            options,
+            copier,
+            may_have_published: AtomicBool::new(false),
+        };
+        backup.run_to_end().await.map_err(|error| {
+            let is_unknown = error.code.is_fault() && error.code != ErrorCode::Damaged;
+            match is_unknown && backup.may_have_published.load(Relaxed) {
+                true => Error::new(ErrorCode::OutcomeUnknown, error.message),
+                false => error,
+            }
+        })
+    }
+
+    /// Returns the jobs of the running backups, after aborting those that have missed their
+    /// heartbeats, and a position of `main` that the job of every later backup follows.
+    pub(crate) async fn list_running_backups(&self) -> Result<(Vec<OpenJob>, u64)> {
+        let (main, mut jobs) = (self.get_branch(MAIN_BRANCH)?, Vec::new());
+        let Some(stored) = main.read_head().await? else { return Ok((jobs, 0)) };
+        for job in stored.head.state.control.jobs.iter().filter(|job| job.kind == BACKUP_JOB_KIND) {
+            if main.get_job(job.id).await?.state == JobState::Running {
+                jobs.push(job.clone());
+            }
+        }
+        Ok((jobs, stored.head.state.position))
+    }
+
+    pub(crate) async fn is_backup_reading_heads(&self) -> Result<bool> {
+        let has_heads =
+            |job: &OpenJob| [COPY_PHASE, PUBLICATION_PHASE].contains(&&*job.progress.phase);
+        Ok(!self.list_running_backups().await?.0.iter().all(has_heads))
+    }
+
+    /// If the database is a backup that nothing has written to, postpones the check of the store's put
+    /// conditions to the first write, and returns true. This node must have read a head.
+    pub fn defer_store_check(&self) -> bool {
+        let status = &self.context.identity.copy_status;
+        let is_backup = matches!(status.get_completion(), Completion::Backup(_));
+        status.is_store_unchecked.store(is_backup, Relaxed);
+        is_backup
+    }
+}
+
+impl Backup {
+    async fn run_to_end(&self) -> Result<BackupReport> {
         let mut attempt_count = 1;
         let published = loop {
-            match backup.run_attempt().await {
+            match self.run_attempt().await {
                 Err(error) if is_transient(&error) && attempt_count < MAX_ATTEMPTS => {
                     tracing::warn!(%error, "the backup continues from later heads");
                     sleep(RETRY_DELAY * attempt_count).await;
@@ -144,31 +207,13 @@ impl Node {
                 result => break result?,
             }
         };
-        let deleted_object_count =
-            backup.delete_expired_objects(&published).await.map_err(|error| {
-                let message = format!("the backup is complete, but its cleanup failed: {error}");
-                Error::new(error.code, message)
-            })?;
-        Ok(BackupReport { deleted_object_count, ..backup.create_report(&published) })
+        let deleted_object_count = self.clean_up(&published).await.map_err(|error| {
+            let message = format!("the backup is complete, but its cleanup failed: {error}");
+            Error::new(error.code, message)
+        })?;
+        Ok(BackupReport { deleted_object_count, ..self.create_report(&published) })
     }
 
-    /// Whether a backup is running, after aborting those that have missed their heartbeats.
-    ///
-    /// If not, every later backup reads heads that are at least as new as those read before this
-    /// call, and so needs nothing that a collector has found unreachable from them.
-    pub(crate) async fn is_backup_running(&self) -> Result<bool> {
-        let main = self.get_branch(MAIN_BRANCH)?;
-        let Some(stored) = main.read_head().await? else { return Ok(false) };
-        for job in stored.head.state.control.jobs.iter().filter(|job| job.kind == BACKUP_JOB_KIND) {
-            if main.get_job(job.id).await?.state == JobState::Running {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
-}
-
-impl Backup {
     async fn run_attempt(&self) -> Result<Published> {
         let state = publication::complete_publication(&self.destination).await?;
         if state.is_some_and(|state| state.phase == Phase::Detached) {
@@ -177,22 +222,45 @@ impl Backup {
         if let Some(source_state) = self.read_source_backup_state().await? {
             return self.copy_from_backup(state, source_state).await;
         }
-        let main = self.source.get_branch(MAIN_BRANCH)?;
-        let request = JobRequest { timeout: JOB_TIMEOUT, ..JobRequest::new(BACKUP_JOB_KIND) };
-        let job = main.open_maintenance_job(request).await?;
+        let job = self.open_job().await?;
         let work = async {
-            job.set_progress("read heads", 0, None);
-            let cut = cut::read_cut(&self.source).await?;
-            // Otherwise a collector may have released a pin between the reads of two heads.
-            match main.get_job(job.id()).await?.state {
-                JobState::Failed(cause) => Err(cause),
-                _ => self.copy_cut(state, cut, Some(&job)).await,
+            let mut result = self.read_protected_cut(&job).await;
+            let mut messages = BTreeSet::new();
+            loop {
+                match async { self.copy_cut(state, result?, Some(&job)).await }.await {
+                    // No later head reaches an object that was collected, so only damage repeats.
+                    Err(error)
+                        if error.code == ErrorCode::Damaged
+                            && messages.len() < MAX_COLLECTED_OBJECT_COUNT
+                            && messages.insert(error.message.clone()) => {}
+                    result => return result,
+                }
+                // `job` has told the collectors that it no longer reads heads.
+                let reader = self.open_job().await?;
+                result =
+                    reader.run_to_end(self.read_protected_cut(&reader), |_| Bytes::new()).await;
             }
         };
         let encode_report = |published: &Published| {
             Bytes::from(serde_json::to_vec(&self.create_report(published)).unwrap_or_default())
         };
         job.run_to_end(work, encode_report).await
+    }
+
+    async fn open_job(&self) -> Result<Job> {
+        let request = JobRequest { timeout: JOB_TIMEOUT, ..JobRequest::new(BACKUP_JOB_KIND) };
+        self.source.get_branch(MAIN_BRANCH)?.open_maintenance_job(request).await
+    }
+
+    /// `job` must not have left its first phase.
+    async fn read_protected_cut(&self, job: &Job) -> Result<Cut> {
+        job.set_progress("read heads", 0, None);
+        let cut = cut::read_cut(&self.source).await?;
+        // Otherwise a collector may have released a pin between the reads of two heads.
+        match job.branch().get_job(job.id()).await?.state {
+            JobState::Failed(cause) => Err(cause),
+            _ => Ok(cut),
+        }
     }
 
     /// Returns the state of the source if that is itself a backup that nothing has written to.
@@ -231,13 +299,13 @@ impl Backup {
         cut: Cut,
         job: Option<&Job>,
     ) -> Result<Published> {
-        let (previous, previous_tokens, tokens) = futures::try_join!(
-            self.read_previous_heads(),
-            read_optional_object(&self.destination, TOKENS_KEY),
+        let (previous, last_backup, previous_tokens_hash, tokens) = futures::try_join!(
+            self.read_previous_heads(state.is_some()),
+            read_optional_object(&self.destination, LAST_BACKUP_KEY),
+            self.read_tokens_hash(),
             read_optional_object(self.source.store(), TOKENS_KEY),
         )?;
         publication::check_state(&self.destination, state).await?;
-        let previous_tokens_hash = previous_tokens.map(|object| hash_content(&object.bytes));
         let is_unchanged = match state {
             Some(state) => previous_tokens_hash.is_none_or(|hash| Some(hash) == state.tokens_hash),
             None => previous.is_empty() && previous_tokens_hash.is_none(),
@@ -245,9 +313,15 @@ impl Backup {
         if !is_unchanged {
             return Err(create_written_error());
         }
-        self.check_continuity(&previous, &cut)?;
+        let mut copied_checkpoints = self.check_continuity(&previous, &cut).await?;
+        let last_backup_hash = last_backup.map(|object| hash_content(&object.bytes));
+        let scans_all = self.options.rescan
+            || last_backup_hash != state.map(|state| hash_content(&encode_object(&state)));
+        if scans_all {
+            copied_checkpoints.clear();
+        }
 
-        let (mut replacements, mut changed_names) = (Vec::new(), Vec::new());
+        let (mut replacements, mut scanned_names) = (Vec::new(), Vec::new());
         let tokens_hash = tokens.as_ref().map(|object| hash_content(&object.bytes));
         if let Some(tokens) = tokens.filter(|_| tokens_hash != previous_tokens_hash) {
             read_format_version(TOKENS_KEY, &tokens.bytes)?;
@@ -260,83 +334,85 @@ impl Backup {
         }
         for (name, stored) in &cut {
             let bytes = encode_object(&stored.head.to_copy(self.copy_id));
-            let old_hash = previous.get(name).map(|previous| previous.content_hash);
-            if self.options.rescan || old_hash != Some(hash_content(&bytes)) {
+            let old_hash = previous.get(name).and_then(|previous| previous.content_hash);
+            let is_replaced = self.options.rescan || old_hash != Some(hash_content(&bytes));
+            if is_replaced {
                 let key = BranchName::new(name)?.head_key().to_owned();
                 replacements.push(Replacement { key, old_hash, bytes });
-                changed_names.push(name.clone());
             }
+            scanned_names.extend((is_replaced || scans_all).then(|| name.clone()));
         }
 
         self.copier.forget_listings();
         let start_copy = |name: String| {
-            let head = previous.get(&name).and_then(|previous| previous.head.as_ref());
-            let copied = head.and_then(|head| head.state.control.checkpoint);
-            let copied = copied.filter(|_| !self.options.rescan);
-            let copy = self.copier.clone().copy_branch(name.clone(), cut[&name].clone(), copied);
-            self.source.store().runtime().spawn(copy)
+            // Nothing can write to a destination before its first backup is complete.
+            let is_new = state.is_some() && !previous.contains_key(&name);
+            let (copier, destination) = (self.copier.clone(), self.destination.clone());
+            let (stored, copied) = (cut[&name].clone(), copied_checkpoints.get(&name).copied());
+            self.source.store().runtime().spawn(async move {
+                if is_new {
+                    declare_unpublished_name(&destination, &name).await?;
+                }
+                copier.copy_branch(name, stored, copied).await
+            })
         };
-        let mut copies = stream::iter(changed_names.clone())
+        let mut copies = stream::iter(scanned_names.clone())
             .map(start_copy)
             .buffer_unordered(MAX_CONCURRENT_BRANCHES);
-        for completed_count in 0..changed_names.len() as u64 {
-            let total = Some(changed_names.len() as u64);
-            job.inspect(|job| job.set_progress("copy branches", completed_count, total));
+        for completed_count in 0..scanned_names.len() as u64 {
+            let total = Some(scanned_names.len() as u64);
+            job.inspect(|job| job.set_progress(COPY_PHASE, completed_count, total));
             copies.try_next().await?;
         }
         drop(copies);
-        job.inspect(|job| job.set_progress("publish heads", 0, None));
+        let names = cut.keys().map(|name| BranchName::new(name)).collect::<Result<_>>()?;
+        self.copier.copy_retired_names(names).await?;
+
+        if self.read_tokens_hash().await? != previous_tokens_hash {
+            publication::check_state(&self.destination, state).await?;
+            return Err(create_written_error());
+        }
+        if let Some(job) = job {
+            job.publish_phase(PUBLICATION_PHASE, JOB_TIMEOUT).await?;
+        }
+        self.may_have_published.store(true, Relaxed);
         let tokens_hash = tokens_hash.or(previous_tokens_hash);
         let state =
             publication::publish(&self.destination, state, replacements, tokens_hash).await?;
-        Ok(Published { state, cut, changed_names })
-    }
-
-    async fn read_previous_heads(&self) -> Result<BTreeMap<String, PreviousHead>> {
-        let read_head = |name: BranchName| async move {
-            let object = self.destination.get(name.head_key()).await?;
-            let content_hash = hash_content(&object.bytes);
-            let head = match StoredHead::decode(name.head_key(), object.bytes, object.etag) {
-                Err(zograph_store::StoreError::Damaged { .. }) => None,
-                stored => Some(stored?.head),
-            };
-            Ok::<_, Error>((name.to_string(), PreviousHead { content_hash, head }))
-        };
-        let names = list_names(&self.destination, HEAD_PREFIX, None, usize::MAX).await?;
-        stream::iter(names)
-            .map(read_head)
-            .buffer_unordered(MAX_CONCURRENT_HEADS)
-            .try_collect()
-            .await
-    }
-
-    /// A source that was restored by another tool keeps its ID, and may lack what the backup has.
-    fn check_continuity(&self, previous: &BTreeMap<String, PreviousHead>, cut: &Cut) -> Result<()> {
-        for (name, old) in previous.iter().filter_map(|(name, it)| Some((name, it.head.as_ref()?)))
-        {
-            let is_continued = cut.get(name).map(|stored| &stored.head).is_some_and(|new| {
-                old.database_id == self.copy_id
-                    && new.state.position >= old.state.position
-                    && new.state.version >= old.state.version
-                    && (new.sequence > old.sequence || new.to_copy(self.copy_id) == *old)
-                    && new.descends_from(old.sequence, old.epoch) != Some(false)
-            });
-            if !is_continued {
-                let reason =
-                    format!("has a history of branch {name:?} that the source does not continue");
-                return Err(create_refusal(&reason));
-            }
+        // A change of the tokens needs no swap of the state, and keeps them from being replaced.
+        if tokens_hash != previous_tokens_hash && self.read_tokens_hash().await? != tokens_hash {
+            publication::check_state(&self.destination, Some(state)).await?;
+            return Err(create_refusal(
+                "has been written to during this backup: it has the new branches but its own \
+                 tokens, and is now a database of its own",
+            ));
         }
-        Ok(())
+        Ok(Published { state, cut, scanned_names, last_backup_hash })
     }
 
-    /// Sweeps the destination as a collector would sweep the source. It uses the source's heads: in
-    /// those of the copy every epoch has ended, although a later backup may add intents to it.
+    async fn read_tokens_hash(&self) -> Result<Option<u128>> {
+        let tokens = read_optional_object(&self.destination, TOKENS_KEY).await?;
+        Ok(tokens.map(|object| hash_content(&object.bytes)))
+    }
+
+    /// Returns the number of expired objects.
+    async fn clean_up(&self, published: &Published) -> Result<u64> {
+        let names =
+            list_names(&self.destination, UNPUBLISHED_NAME_PREFIX, None, usize::MAX).await?;
+        let names = names.iter().map(BranchName::as_str);
+        let names = names.filter(|name| published.cut.contains_key(*name));
+        self.destination.delete(names.map(format_unpublished_name_key).collect()).await?;
+        let object_count = self.delete_expired_objects(published).await?;
+        let (old_hash, bytes) = (published.last_backup_hash, encode_object(&published.state));
+        Replacement { key: LAST_BACKUP_KEY.to_owned(), old_hash, bytes }
+            .apply(&self.destination)
+            .await?;
+        Ok(object_count)
+    }
+
+    /// Sweeps the destination as a collector would sweep the source.
     async fn delete_expired_objects(&self, published: &Published) -> Result<u64> {
-        let options =
-            NodeOptions { cache_bytes: DESTINATION_CACHE_BYTES, ..NodeOptions::default() };
-        let evaluator = self.source.context.evaluator.clone();
-        let node = &Node::new(self.destination.clone(), evaluator, options);
+        let node = &self.destination_node;
         let sweep_branch = |name: String| async move {
             let (branch, stored): (Branch, _) = (node.get_branch(&name)?, &published.cut[&name]);
             if stored.head.state.control.bounds == Bounds::default() {
@@ -344,7 +420,7 @@ impl Backup {
             }
             delete_unreachable_objects(&Roots::load(&branch, stored.clone()).await?).await
         };
-        let counts = stream::iter(published.changed_names.clone()).map(sweep_branch);
+        let counts = stream::iter(published.scanned_names.clone()).map(sweep_branch);
         let counts = counts.buffer_unordered(MAX_CONCURRENT_BRANCHES);
         match counts.try_fold(0, |sum, count| async move { Ok::<_, Error>(sum + count) }).await {
             // A later backup, or a collector of the copy, has deleted what these heads reach.

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::TryStreamExt;
+use tokio::time::timeout;
 use zograph_store::ObjectInfo;
 use zograph_table::{FileId, FileKind};
 
@@ -16,6 +17,8 @@ use crate::{Branch, Pin, Result, Snapshot};
 
 /// `Last-Modified` is truncated to a second, so an object may be this much newer than it says.
 const TIMESTAMP_RESOLUTION: Duration = Duration::from_secs(1);
+
+const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// The store's present time and a branch's retention.
 #[derive(Clone, Copy)]
@@ -65,7 +68,7 @@ impl Collector {
             self.node.resolve_retention(roots.snapshot.read_retention().await?).await?.period;
         let cutoff = Cutoff { now_ms: self.now_ms, retention };
         let idle_version = cutoff.is_old(observation.modified_ms).then_some(observation.version);
-        let old_files = list_old_files(branch, cutoff).await?;
+        let old_files = list_old_files(roots, cutoff).await?;
         let expired_pins = roots.pins.iter();
         let expired_pins =
             expired_pins.filter(|pin| pin.expires_at_ms.is_some_and(|time| time <= self.now_ms));
@@ -98,7 +101,8 @@ async fn prepare_expiry(Roots { branch, snapshot, .. }: &Roots) -> Result<bool> 
     }
     let needs_checkpoint = has_superseded_states_in_tail(&snapshot);
     if needs_checkpoint {
-        branch.checkpoint().await?;
+        // The older segments expire without it, and the store may have no space until they have.
+        timeout(CHECKPOINT_TIMEOUT, branch.checkpoint()).await.unwrap_or(Ok(()))?;
     }
     Ok(is_busy || needs_checkpoint)
 }
@@ -110,14 +114,18 @@ fn has_superseded_states_in_tail(snapshot: &Snapshot) -> bool {
         || !snapshot.layout.added_runs.is_empty()
 }
 
-async fn list_old_files(branch: &Branch, cutoff: Cutoff) -> Result<OldFiles> {
+/// Ignores the files with a sequence that the head has yet to reach. A restore or an interrupted
+/// backup has left them, so their age says nothing about this history.
+async fn list_old_files(roots: &Roots, cutoff: Cutoff) -> Result<OldFiles> {
+    let (branch, max_sequence) = (&roots.branch, roots.stored.head.get_file_sequence());
     let is_recent = |page: &[ObjectInfo]| page.iter().all(|it| !cutoff.is_old(it.modified_ms));
     let mut pages =
         scan_pages(branch.store(), format_file_prefix(branch.name().owner()), None, is_recent);
     let mut old_files = OldFiles::default();
     while let Some(mut page) = pages.try_next().await? {
         page.retain(|object| cutoff.is_old(object.modified_ms));
-        for file in page.iter().filter_map(|object| FileId::parse_key(&object.key)) {
+        let files = page.iter().filter_map(|object| FileId::parse_key(&object.key));
+        for file in files.filter(|file| file.sequence <= max_sequence) {
             old_files.sequence_limit =
                 old_files.sequence_limit.max(file.sequence.saturating_add(1));
             if file.kind == FileKind::Checkpoint {

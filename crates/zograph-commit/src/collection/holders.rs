@@ -51,7 +51,7 @@ impl Collector {
             return Ok(());
         }
         let unused = retry_while_changing(holder, || self.find_unused_pins(holder, &pins)).await?;
-        if unused.is_empty() || self.is_deferred_by_backup().await? {
+        if unused.is_empty() || self.is_release_deferred().await? {
             return Ok(());
         }
         for held in unused {
@@ -79,6 +79,12 @@ impl Collector {
                 Err(error) if error.code == ErrorCode::WriteInProgress => return Ok(()),
                 // Unlike a client's status call, this step waits for room in the queue.
                 Err(error) if error.code == ErrorCode::Throttled && Instant::now() < deadline => {}
+                // The holder was lost and given up. Its forks may need the pin, which stays.
+                Err(error)
+                    if error.code == ErrorCode::Damaged && holder.read_head().await?.is_none() =>
+                {
+                    return Ok(());
+                }
                 result => return result.map(drop),
             }
             sleep(THROTTLING_DELAY).await;

@@ -7,6 +7,8 @@
 //!
 //! Every step is safe on its own, so any number of collectors may run, pause or crash.
 
+mod continuity;
+mod deferral;
 mod expiry;
 mod holders;
 mod intent_set;
@@ -25,7 +27,7 @@ use parking_lot::Mutex;
 use zograph_store::StoreError;
 use zograph_table::OwnerId;
 
-pub(crate) use intent_set::{IntentSet, get_intent_order};
+pub(crate) use intent_set::{IntentId, IntentSet, IntentSizes};
 pub use inventory::{Inventory, PinPolicy, ReadableVersions};
 pub(crate) use listing::scan_pages;
 pub(crate) use roots::{RetainedRange, Roots};
@@ -33,9 +35,8 @@ pub(crate) use sweep::{delete_unreachable_objects, parse_intent_key};
 
 use crate::format::{Bounds, StoredHead};
 use crate::listing::{BranchQueue, MAX_CONCURRENT_BRANCHES};
-use crate::{
-    Branch, COLLECTION_JOB_KIND, Error, ErrorCode, Job, JobRequest, MAIN_BRANCH, Node, Pin, Result,
-};
+use crate::{Branch, COLLECTION_JOB_KIND, Error, ErrorCode, Job, JobRequest, Node, Pin, Result};
+use deferral::Deferrals;
 use holders::HeldPin;
 
 const MAX_CONCURRENT_RELEASES: usize = 256;
@@ -105,12 +106,14 @@ struct State {
     released_pin_nonces: BTreeSet<u64>,
     /// The bounds that a dry run would have raised.
     planned_bounds: BTreeMap<OwnerId, Bounds>,
+    deferrals: Deferrals,
     /// The first error of each branch. No later step touches such a branch.
     failures: BTreeMap<String, Error>,
 }
 
 #[derive(Clone, Copy)]
 enum Step {
+    ResumeSweep,
     Expire,
     ReleaseHeldPins,
     Sweep,
@@ -194,7 +197,11 @@ impl Collector {
             Some(name) => BTreeSet::from([name.to_owned()]),
             None => self.list_names().await?,
         };
-        self.run_step(Step::Expire, &names, job).await;
+        let [deferred_names, frozen_names] = self.read_deferrals(&names).await?;
+        self.run_step(Step::ResumeSweep, &deferred_names, job).await;
+        self.state.lock().report.deferred_branch_count += frozen_names.len() as u64;
+        let expiring_names = &names - &frozen_names;
+        self.run_step(Step::Expire, &expiring_names, job).await;
         let policy_result = self.release_unneeded_pins(name, job).await;
         if name.is_none() {
             // Fencing an abandoned fork gives it a head, under which its files can be collected.
@@ -202,10 +209,13 @@ impl Collector {
             self.run_step(Step::Expire, &new_names, job).await;
             self.run_step(Step::Sweep, &new_names, job).await;
         }
-        self.run_step(Step::Sweep, &names, job).await;
+        self.run_step(Step::Sweep, &expiring_names, job).await;
         let probes = self.node.store().list_abandoned_probes(self.now_ms).await?;
-        let main = self.node.get_branch(MAIN_BRANCH)?;
-        self.delete_objects(&main, probes, |report| &mut report.deleted_temporary_count).await?;
+        if !self.options.dry_run && !probes.is_empty() {
+            self.node.check_database().await?;
+            self.node.store().delete(probes.iter().map(|it| it.key.clone()).collect()).await?;
+        }
+        self.count_deleted_objects(&probes, |report| &mut report.deleted_temporary_count);
         let state = self.state.lock();
         let Some((name, error)) = state.failures.first_key_value() else {
             policy_result.map_err(|error| {
@@ -252,7 +262,7 @@ impl Collector {
         let phase = match step {
             Step::Expire => "expire branches",
             Step::ReleaseHeldPins => "release pins of branches",
-            Step::Sweep => "sweep branches",
+            Step::ResumeSweep | Step::Sweep => "sweep branches",
         };
         let run = |name: String| async move {
             let has_failed = self.state.lock().failures.contains_key(&name);
@@ -273,7 +283,7 @@ impl Collector {
         let _permit = match step {
             // This step leaves each branch with a checkpoint, and so with few rows in memory.
             Step::Expire => self.branch_queue.wait_for_memory(&self.node, name).await,
-            Step::ReleaseHeldPins | Step::Sweep => None,
+            Step::ResumeSweep | Step::ReleaseHeldPins | Step::Sweep => None,
         };
         let branch = &self.node.get_branch(name)?;
         match step {
@@ -283,6 +293,7 @@ impl Collector {
                 Ok(())
             }
             Step::ReleaseHeldPins => self.release_held_pins(branch).await,
+            Step::ResumeSweep => retry_while_changing(branch, || self.resume_sweep(branch)).await,
             Step::Sweep => retry_while_changing(branch, || self.sweep_branch(branch)).await,
         }
     }
@@ -317,11 +328,6 @@ impl Collector {
                 roots.snapshot.get_control().compute_raised_bounds(planned.unwrap_or_default());
         }
         Ok(roots)
-    }
-
-    /// Whether what has been found unreachable before this call must stay. A dry run counts it.
-    async fn is_deferred_by_backup(&self) -> Result<bool> {
-        Ok(!self.options.dry_run && self.node.is_backup_running().await?)
     }
 
     fn is_released(&self, pin: &Pin) -> bool {

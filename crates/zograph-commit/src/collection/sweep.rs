@@ -2,15 +2,15 @@
 
 use futures::stream::{BoxStream, select};
 use futures::{StreamExt, TryStreamExt};
-use zograph_store::ObjectInfo;
+use zograph_store::{ObjectInfo, StoreError};
 use zograph_table::{FileId, KeyRange};
 
-use super::intent_set::{IntentOrder, IntentSet, get_intent_order};
+use super::intent_set::{IntentId, IntentSet};
 use super::listing::scan_pages;
 use super::roots::{Roots, get_base_position, select_segments_after};
 use super::{CollectionReport, Collector, format_file_prefix};
 use crate::format::{Epoch, Head, Role, Segment, encode_void_marker};
-use crate::{Branch, Result};
+use crate::{Branch, BranchName, Result};
 
 const MAX_SEGMENTS_PER_REQUEST: usize = 1000;
 
@@ -23,7 +23,7 @@ struct Marks {
     file_nonces: Vec<u64>,
     intents: IntentSet,
     /// The first intent that the bounds retain.
-    first_retained_intent: Option<IntentOrder>,
+    first_retained_intent: Option<IntentId>,
 }
 
 impl Marks {
@@ -38,7 +38,7 @@ impl Marks {
             if marks.file_nonces.len() > distinct_count * 2 {
                 distinct_count = marks.sort_nonces();
             }
-            for intent in range.intents.list_references().map(get_intent_order) {
+            for intent in range.intents.list_references().map(IntentId::from) {
                 marks.intents.insert(intent);
                 if range.max_version == u64::MAX {
                     marks.first_retained_intent.get_or_insert(intent);
@@ -75,8 +75,8 @@ impl Marks {
     /// Unpublished intents beyond the first pages wait until the log around them expires, which
     /// saves listing the millions that are retained. Void markers stay forever: the delayed put of a
     /// replaced committer would otherwise succeed, and it would acknowledge a commit that is undone.
-    fn scan_unreachable_intents<'a>(&'a self, roots: &'a Roots) -> Pages<'a> {
-        let parse = move |object: &ObjectInfo| parse_intent_key(&roots.branch, &object.key);
+    fn scan_unreachable_intents<'a>(&'a self, roots: &'a Roots, is_copy: bool) -> Pages<'a> {
+        let parse = move |object: &ObjectInfo| parse_intent_key(roots.branch.name(), &object.key);
         let is_recent = move |page: &[ObjectInfo]| {
             let last = page.last().and_then(parse);
             last.zip(self.first_retained_intent).is_some_and(|(last, first)| last >= first)
@@ -84,7 +84,8 @@ impl Marks {
         let void_marker_size = encode_void_marker().len() as u64;
         let is_unreachable = move |object: &ObjectInfo| {
             parse(object).filter(|_| object.size != void_marker_size).is_some_and(|intent| {
-                is_intent_decided(&roots.stored.head, intent) && !self.intents.contains(intent)
+                is_intent_decided(&roots.stored.head, intent, is_copy)
+                    && !self.intents.contains(intent)
             })
         };
         let prefix = roots.branch.name().format_intent_prefix();
@@ -93,25 +94,33 @@ impl Marks {
     }
 }
 
-/// Deletes the files and intents that no head from that of `roots` on can reach, and counts them.
+/// Deletes the files and intents of a copy that no head from that of `roots` on can reach, and
+/// counts them.
 pub(crate) async fn delete_unreachable_objects(roots: &Roots) -> Result<u64> {
     let (marks, mut object_count) = (Marks::collect(roots).await?, 0);
     let mut pages =
-        select(marks.scan_unreachable_files(roots), marks.scan_unreachable_intents(roots));
+        select(marks.scan_unreachable_files(roots), marks.scan_unreachable_intents(roots, true));
     while let Some(page) = pages.try_next().await? {
         object_count += page.len() as u64;
-        delete_from_same_history(&roots.branch, page).await?;
+        delete_from_same_history(roots, &page).await?;
     }
     Ok(object_count)
 }
 
 /// Reads the head first, which fails if the database was replaced while this process was paused.
-async fn delete_from_same_history(branch: &Branch, objects: Vec<ObjectInfo>) -> Result<()> {
-    if !objects.is_empty() {
-        branch.0.heads.read_head().await?;
-        branch.store().delete(objects.into_iter().map(|object| object.key).collect()).await?;
+async fn delete_from_same_history(roots: &Roots, objects: &[ObjectInfo]) -> Result<()> {
+    if objects.is_empty() {
+        return Ok(());
     }
-    Ok(())
+    let Roots { branch, stored, .. } = roots;
+    branch.0.heads.read_head().await?;
+    if !branch.0.heads.guard.is_trusted(stored)
+        && !Roots::read_without_pins(branch).await?.continues_head(&stored.head).await?
+    {
+        let reason = "it does not continue the history that is being collected";
+        return Err(StoreError::damaged(branch.name().head_key(), reason).into());
+    }
+    Ok(branch.store().delete(objects.iter().map(|object| object.key.clone()).collect()).await?)
 }
 
 fn parse_epoch(text: &str) -> Option<Epoch> {
@@ -120,10 +129,10 @@ fn parse_epoch(text: &str) -> Option<Epoch> {
 }
 
 /// `None` for a key that no committer writes.
-pub(crate) fn parse_intent_key(branch: &Branch, key: &str) -> Option<IntentOrder> {
+pub(crate) fn parse_intent_key(name: &BranchName, key: &str) -> Option<IntentId> {
     let (epoch, number) = key.rsplit_once('/')?.1.rsplit_once('-')?;
     let (epoch, number) = (parse_epoch(epoch)?, number.parse().ok()?);
-    (branch.name().format_intent_key(epoch, number) == key).then_some((epoch.sequence, number))
+    (name.format_intent_key(epoch, number) == key).then_some(IntentId::new(epoch, number))
 }
 
 /// `None` for a key that no sender writes.
@@ -139,10 +148,12 @@ fn has_epoch_ended(head: &Head, epoch_sequence: u64) -> bool {
         || (epoch_sequence == head.epoch.sequence && matches!(head.role, Role::Vacant { .. }))
 }
 
-/// Whether no later head can publish the intent, neither by its committer nor by a takeover.
-fn is_intent_decided(head: &Head, (sequence, number): IntentOrder) -> bool {
-    has_epoch_ended(head, sequence)
-        || (sequence == head.epoch.sequence && number < head.next_intent_number)
+/// Whether no later head can publish the intent, neither by its committer nor by a takeover. The
+/// head of a copy never has a committer, although a later backup may add intents of its epoch.
+fn is_intent_decided(head: &Head, intent: IntentId, is_copy: bool) -> bool {
+    intent.epoch_sequence < head.epoch.sequence
+        || (!is_copy && has_epoch_ended(head, intent.epoch_sequence))
+        || (intent.get_epoch() == head.epoch && intent.number < head.next_intent_number)
 }
 
 impl Collector {
@@ -157,17 +168,26 @@ impl Collector {
             roots = self.read_roots(branch).await?;
         }
         let (marks, is_deferred) =
-            futures::try_join!(Marks::collect(&roots), self.is_deferred_by_backup())?;
+            futures::try_join!(Marks::collect(&roots), self.defer_sweep(branch))?;
         if is_deferred {
-            self.state.lock().report.deferred_branch_count += 1;
             return Ok(());
         }
+        self.delete_unmarked_objects(&roots, &marks).await
+    }
+
+    /// Deletes what the sweep of an earlier collection has left because a backup was running.
+    pub(super) async fn resume_sweep(&self, branch: &Branch) -> Result<()> {
+        let roots = self.read_roots(branch).await?;
+        self.delete_unmarked_objects(&roots, &Marks::collect(&roots).await?).await
+    }
+
+    async fn delete_unmarked_objects(&self, roots: &Roots, marks: &Marks) -> Result<()> {
         let (files, intents) =
-            (marks.scan_unreachable_files(&roots), marks.scan_unreachable_intents(&roots));
+            (marks.scan_unreachable_files(roots), marks.scan_unreachable_intents(roots, false));
         futures::try_join!(
-            self.delete_pages(branch, files, |report| &mut report.deleted_file_count),
-            self.delete_pages(branch, intents, |report| &mut report.deleted_intent_count),
-            self.sweep_submissions(&roots),
+            self.delete_pages(roots, files, |report| &mut report.deleted_file_count),
+            self.delete_pages(roots, intents, |report| &mut report.deleted_intent_count),
+            self.sweep_submissions(roots),
         )?;
         Ok(())
     }
@@ -201,36 +221,41 @@ impl Collector {
             let epoch = parse_submission_key(&roots.branch, &object.key);
             epoch.is_some_and(|epoch| has_epoch_ended(&roots.stored.head, epoch.sequence))
         });
-        self.delete_objects(&roots.branch, objects, |report| &mut report.deleted_temporary_count)
-            .await
+        self.delete_objects(roots, &objects, |report| &mut report.deleted_temporary_count).await
     }
 
     async fn delete_pages(
         &self,
-        branch: &Branch,
+        roots: &Roots,
         mut pages: Pages<'_>,
         select_counter: fn(&mut CollectionReport) -> &mut u64,
     ) -> Result<()> {
         while let Some(page) = pages.try_next().await? {
-            self.delete_objects(branch, page, select_counter).await?;
+            self.delete_objects(roots, &page, select_counter).await?;
         }
         Ok(())
     }
 
-    pub(super) async fn delete_objects(
+    async fn delete_objects(
         &self,
-        branch: &Branch,
-        objects: Vec<ObjectInfo>,
+        roots: &Roots,
+        objects: &[ObjectInfo],
         select_counter: fn(&mut CollectionReport) -> &mut u64,
     ) -> Result<()> {
-        let object_count = objects.len() as u64;
-        let byte_count: u64 = objects.iter().map(|object| object.size).sum();
         if !self.options.dry_run {
-            delete_from_same_history(branch, objects).await?;
+            delete_from_same_history(roots, objects).await?;
         }
-        let report = &mut self.state.lock().report;
-        *select_counter(report) += object_count;
-        report.deleted_bytes += byte_count;
+        self.count_deleted_objects(objects, select_counter);
         Ok(())
+    }
+
+    pub(super) fn count_deleted_objects(
+        &self,
+        objects: &[ObjectInfo],
+        select_counter: fn(&mut CollectionReport) -> &mut u64,
+    ) {
+        let report = &mut self.state.lock().report;
+        *select_counter(report) += objects.len() as u64;
+        report.deleted_bytes += objects.iter().map(|object| object.size).sum::<u64>();
     }
 }

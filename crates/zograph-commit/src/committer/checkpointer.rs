@@ -57,7 +57,10 @@ pub(super) async fn take_checkpoint(committer: Arc<Committer>) {
 async fn flush_memtables(committer: &Committer, sealed: &Snapshot) -> Result<Flush> {
     let stored =
         committer.heads.get_latest().ok_or_else(|| committer.scope.create_not_found_error())?;
-    let namer = FileNamer { owner: committer.scope.name().owner(), sequence: stored.head.sequence };
+    let namer = FileNamer {
+        owner: committer.scope.name().owner(),
+        sequence: stored.head.get_file_sequence(),
+    };
     Ok(Flush { trees: sealed.flush_trees(&namer, |_| true).await?, namer })
 }
 

@@ -198,7 +198,7 @@ pub(super) async fn evaluate_request(
         evaluation.advance_base(&committer, &request).await;
     }
     if is_spilled && evaluation.validity == Validity::Valid {
-        let spill = spill::spill_rows(&committer, &mut evaluation.record);
+        let spill = spill::spill_rows(&committer, &mut evaluation.record, &evaluation.base);
         match Box::pin(timeout_at(deadline, spill)).await {
             Ok(Ok(())) => evaluation.meter.release_memory(),
             Ok(Err(error)) => evaluation.decline(error),

@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
+use tokio::time::sleep;
 use zograph_table::{FileNamer, KeyRange, Layer, Run, RunId, TreeId};
 
 use super::Committer;
@@ -30,6 +32,8 @@ const ROWS_PER_TOMBSTONE: u64 = 16;
 
 /// A fork rewrites its source's runs only if a tree has more layers than this.
 const MAX_INHERITED_LAYERS: usize = 32;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Adjacent runs of one tree that are worth merging.
 pub(super) struct MergePlan {
@@ -80,6 +84,33 @@ pub(super) fn plan_merges(
     plans.collect()
 }
 
+impl Committer {
+    /// Waits for the merges that the runs of this epoch have made due. An exiting committer
+    /// abandons large ones, and a branch that only short-lived processes write has no other to do them.
+    pub(crate) async fn finish_own_merges(&self) {
+        let is_own = |run: &Run| {
+            // The process may have named its files just before it claimed the role.
+            run.owner() == self.scope.name().owner()
+                && run.min_file_sequence() + 1 >= self.epoch.sequence
+        };
+        let is_due = |plan: &MergePlan| plan.runs.iter().any(is_own);
+        let wait_for_merges = async {
+            while !self.is_contended()
+                && let Some(published) = self.view.get_published()
+                && plan_merges(self, &published.snapshot, &BTreeSet::new()).iter().any(is_due)
+            {
+                sleep(POLL_INTERVAL).await;
+            }
+        };
+        // After a failed merge, the committer ends as an idle one does.
+        tokio::select! {
+            biased;
+            () = self.wait_for_end() => {}
+            () = wait_for_merges => {}
+        }
+    }
+}
+
 /// The size of `run` in rows, where a wide row counts as several. Otherwise a run of many MiB would
 /// count as small, and be rewritten, and retained, every few checkpoints.
 fn weigh_run(run: &Run) -> u64 {
@@ -114,7 +145,7 @@ fn choose_runs_with_tombstones(
 }
 
 pub(super) async fn run_merge(committer: &Arc<Committer>, plan: &MergePlan) -> Result<()> {
-    let file_sequence = committer.heads.get_latest().map_or(0, |stored| stored.head.sequence);
+    let file_sequence = committer.heads.get_latest().map_or(0, |it| it.head.get_file_sequence());
     let namer = FileNamer { owner: committer.scope.name().owner(), sequence: file_sequence };
     // Two ranges at a time leave the other cores to commits.
     let tables = &committer.scope.context.tables;

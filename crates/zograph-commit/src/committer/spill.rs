@@ -6,11 +6,16 @@ use std::sync::Arc;
 use zograph_table::{FileNamer, HashedRow, Memtable};
 
 use super::Committer;
-use crate::format::{BulkEdit, CATALOG_TREE, Changes, Edit, Record};
+use crate::format::{BulkEdit, CATALOG_TREE, Changes, Edit, LogState, Record};
 use crate::{Counter, Result};
 
-/// Replaces the rows of each tree that holds a large part of `record` by a bulk edit.
-pub(super) async fn spill_rows(committer: &Committer, record: &mut Record) -> Result<()> {
+/// Replaces the rows of each tree that holds a large part of `record` by a bulk edit. `base` is
+/// the state at which the evaluation is valid.
+pub(super) async fn spill_rows(
+    committer: &Committer,
+    record: &mut Record,
+    base: &LogState,
+) -> Result<()> {
     let context = &committer.scope.context;
     committer.scope.increment_counter(Counter::SpilledCommits);
     let min_bytes = context.options.max_logged_commit_bytes / 64;
@@ -20,9 +25,10 @@ pub(super) async fn spill_rows(committer: &Committer, record: &mut Record) -> Re
     let trees: Vec<_> = spilled.iter().map(|changes| changes.tree).collect();
     let build_memtables = move || spilled.iter().map(build_memtable).collect::<Result<Vec<_>>>();
     let memtables = committer.scope.runtime().run_blocking(build_memtables).await?;
-    // No bounds that the evaluation has seen exceed this sequence, and a later change of the bounds
-    // invalidates the evaluation. So the collector has not fenced the files off when they commit.
+    // A later change of the bounds invalidates the evaluation, so the collector has not fenced the
+    // files off when they commit.
     let sequence = committer.heads.get_latest().map_or(0, |stored| stored.head.sequence);
+    let sequence = sequence.max(base.control.bounds.min_file_sequence);
     let namer = FileNamer { owner: committer.scope.name().owner(), sequence };
     for (tree, run) in trees.into_iter().zip(context.tables.flush(&namer, memtables).await?) {
         let edit = run.map(|run| BulkEdit { tree, runs: vec![run], is_replacement: false });

@@ -238,6 +238,12 @@ impl Head {
         self.epoch == epoch && matches!(self.role, Role::Held { .. })
     }
 
+    /// The sequence in the names of new files. Earlier releases could raise the bound above the
+    /// sequence of the head.
+    pub(crate) fn get_file_sequence(&self) -> u64 {
+        self.sequence.max(self.state.control.bounds.min_file_sequence)
+    }
+
     /// The last position of the staged intents, if there are any.
     pub(crate) fn get_staged_position(&self) -> Option<u64> {
         self.staged.iter().map(|intent| intent.last_position).max()

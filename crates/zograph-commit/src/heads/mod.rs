@@ -282,13 +282,18 @@ impl HeadTracker {
 
     /// Reads the head from the store at once, and records it.
     pub(crate) async fn fetch_head(self: Arc<Self>, is_hedged: bool) -> Result<()> {
-        let copy_status = &self.scope.context.identity.copy_status;
-        let was_complete = copy_status.is_complete();
-        let mut result = self.fetch_and_observe_head(is_hedged).await;
-        if result.is_ok() && !was_complete && self.is_in_copy() {
-            Box::pin(copy_status.complete_backup(self.scope.store())).await?;
-            result = self.fetch_and_observe_head(is_hedged).await;
-        }
+        let (copy_status, store) = (&self.scope.context.identity.copy_status, self.scope.store());
+        let result = loop {
+            let completion = copy_status.get_completion();
+            let (result, is_current) = futures::join!(
+                self.fetch_and_observe_head(is_hedged),
+                completion.is_current(store)
+            );
+            if result.is_err() || !self.is_in_copy() || is_current? {
+                break result;
+            }
+            Box::pin(copy_status.complete_backup(store, completion)).await?;
+        };
         self.check_head_integrity().inspect_err(|_| {
             // Ends the local committer, and every wait for another one.
             self.latest.send_if_modified(|latest| latest.take().is_some());

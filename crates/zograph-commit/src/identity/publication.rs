@@ -5,10 +5,13 @@
 //! process then opens the copy completes the replacement. The first process that writes to the copy
 //! *detaches* it by a swap of the same state, so it never interleaves with a backup.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::OnceCell;
+use tokio::sync::{Mutex as AsyncMutex, OnceCell};
 use tokio::time::sleep;
 use xxhash_rust::xxh3::xxh3_128;
 use zograph_store::{Object, Store, StoreError, SwapOutcome, decode_object, encode_object};
@@ -62,32 +65,64 @@ pub(crate) struct Replacement {
 /// What one process has done for a database that a backup created.
 #[derive(Default)]
 pub(crate) struct CopyStatus {
-    completion: OnceCell<()>,
+    completion: Mutex<Completion>,
+    /// Held by the one task that completes a backup.
+    completion_lock: AsyncMutex<()>,
     detachment: OnceCell<()>,
+    /// Whether the store has yet to pass the check of its put conditions.
+    pub(crate) is_store_unchecked: AtomicBool,
+}
+
+/// The last backup that a process knows to have replaced all its heads.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum Completion {
+    #[default]
+    Unknown,
+    Backup(State),
+    /// No backup can follow.
+    Final,
+}
+
+impl Completion {
+    /// Whether no later backup had committed before this call. A head that is read meanwhile then
+    /// precedes no backup of which any process has seen a part.
+    pub(crate) async fn is_current(self, store: &Store) -> Result<bool> {
+        match self {
+            Self::Backup(state) => Ok(Box::pin(read_state(store)).await? == Some(state)),
+            completion => Ok(completion == Self::Final),
+        }
+    }
 }
 
 impl CopyStatus {
-    /// Whether no head that is read from now on precedes the last backup committed before this
-    /// process started.
-    pub(crate) fn is_complete(&self) -> bool {
-        self.completion.initialized()
+    pub(crate) fn get_completion(&self) -> Completion {
+        *self.completion.lock()
     }
 
-    /// Completes the last backup, whose process may have been killed.
-    pub(crate) async fn complete_backup(&self, store: &Store) -> Result<()> {
-        let complete = async || complete_publication(store).await.map(drop);
-        self.completion.get_or_try_init(complete).await.copied()
+    /// Replaces `outdated` after completing the last backup, whose process may have been killed.
+    pub(crate) async fn complete_backup(&self, store: &Store, outdated: Completion) -> Result<()> {
+        let _guard = self.completion_lock.lock().await;
+        if self.get_completion() == outdated {
+            let state = complete_publication(store).await?;
+            let state = state.filter(|state| state.phase != Phase::Detached);
+            *self.completion.lock() = state.map_or(Completion::Final, Completion::Backup);
+        }
+        Ok(())
     }
 
     /// Ends the series of backups. It must precede this process's first swap of a head.
     pub(crate) async fn detach_copy(&self, store: &Store) -> Result<()> {
         let detach = async || {
+            if self.is_store_unchecked.load(Relaxed) {
+                store.check_put_conditions().await?;
+            }
             while let Some(state) =
                 complete_publication(store).await?.filter(|it| it.phase != Phase::Detached)
             {
                 replace_state(store, Some(state), State { phase: Phase::Detached, ..state })
                     .await?;
             }
+            *self.completion.lock() = Completion::Final;
             Ok(())
         };
         self.detachment.get_or_try_init(detach).await.copied()
@@ -240,7 +275,7 @@ async fn replace_state(store: &Store, old: Option<State>, new: State) -> Result<
 
 impl Replacement {
     /// Returns whether the object has the new contents. If not, it has neither those nor the old.
-    async fn apply(&self, store: &Store) -> Result<bool> {
+    pub(crate) async fn apply(&self, store: &Store) -> Result<bool> {
         for try_index in 0..MAX_SWAP_TRIES {
             let object = read_optional_object(store, &self.key).await?;
             if object.as_ref().is_some_and(|object| object.bytes == self.bytes) {

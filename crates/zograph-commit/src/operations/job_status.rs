@@ -12,6 +12,12 @@ use crate::{BranchName, Error, ErrorCode, Result};
 /// bounds that the collection raises, and so must publish no file.
 pub const COLLECTION_JOB_KIND: &str = "gc";
 
+pub(crate) const BACKUP_JOB_KIND: &str = "backup";
+
+/// The last phase of a backup. Its effect is in another store, where no refusal of the committer can
+/// prevent it, so the job cannot be cancelled in this phase.
+pub(crate) const PUBLICATION_PHASE: &str = "publish heads";
+
 /// What a job will do.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct JobRequest {

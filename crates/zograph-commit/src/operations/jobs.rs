@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{JobRequest, JobState, JobStatus};
+use super::{BACKUP_JOB_KIND, JobRequest, JobState, JobStatus, PUBLICATION_PHASE};
 use crate::context::BranchScope;
 use crate::format::{
     Edit, JOB_TREE, JobId, JobProgress, OpenJob, SETTING_TREE, WRITE_ID_TREE, WriteRecord,
@@ -57,12 +57,20 @@ impl JobOperation {
             }
             Self::Renew { id, timeout_ms, progress } => {
                 let job = require_open_job(transaction, *id).await?;
-                let progress = progress.clone().unwrap_or(job.progress);
+                // A delayed heartbeat must not make the job cancellable again.
+                let progress = progress.clone().filter(|_| !is_publishing(transaction, &job));
+                let progress = progress.unwrap_or(job.progress);
                 let deadline_ms = now_ms.saturating_add(*timeout_ms);
                 transaction.edits.push(Edit::RenewJob { id: *id, deadline_ms, progress });
             }
             Self::Close { id, state } => close_job(transaction, *id, state.clone()),
             Self::Cancel(id) => {
+                let job = transaction.snapshot().get_control().find_job(*id).cloned();
+                if let Some(job) = job.filter(|job| is_publishing(transaction, job)) {
+                    let obstruction = "is publishing, and can no longer be cancelled";
+                    displace_job(scope, transaction, &job, now_ms, obstruction)
+                        .map_err(|error| Error::new(ErrorCode::Conflict, error.message))?;
+                }
                 if transaction.snapshot().get_control().find_job(*id).is_some()
                     && let Some(write_id) =
                         transaction.get(SETTING_TREE, &encode_write_id_key(*id)).await?
@@ -84,6 +92,15 @@ impl JobOperation {
         }
         Ok(Bytes::new())
     }
+}
+
+fn is_publishing(transaction: &Transaction, job: &OpenJob) -> bool {
+    if job.kind != BACKUP_JOB_KIND {
+        return false;
+    }
+    // A heartbeat changes the phase without invalidating other evaluations.
+    transaction.watch_position();
+    job.progress.phase == PUBLICATION_PHASE
 }
 
 /// The key of an open job's write ID, of which the head has only the hash.

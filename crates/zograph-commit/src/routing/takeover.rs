@@ -16,6 +16,7 @@ use crate::context::REQUEST_TIMEOUT;
 use crate::format::{Epoch, Head, Role, StagedIntent, StoredHead};
 use crate::heads::Recovery;
 use crate::peer::{FailureDetector, PeerRequest};
+use crate::retired_names::{self, NameUse};
 use crate::{Counter, Error, ErrorCode, Result};
 
 const MAX_SWAP_TRIES: u32 = 12;
@@ -75,6 +76,15 @@ impl Router {
             Box::pin(self.scope.context.identity.copy_status.detach_copy(self.scope.store()))
                 .await?;
         }
+        let name_use = match observed.is_none() && !self.heads.is_main() {
+            true => retired_names::find_name_use(self.scope.store(), self.scope.name()).await?,
+            false => NameUse::Unused,
+        };
+        if let NameUse::Used = name_use {
+            let error = retired_names::create_retired_name_error(self.scope.name());
+            // Another process may have created the head since it was read.
+            return self.heads.read_head().await?.map(|_| None).ok_or(error);
+        }
         let mut head = match &observed {
             Some(stored) => stored.head.clone(),
             None => Head::new(self.heads.choose_database_id()?),
@@ -121,6 +131,11 @@ impl Router {
             self.scope.increment_counter(Counter::FailedSwaps);
             return Ok(None);
         };
+        if let NameUse::Unpublished = name_use {
+            let store = self.scope.store().clone();
+            let key = retired_names::format_unpublished_name_key(self.scope.name().as_str());
+            self.scope.runtime().spawn(async move { drop(store.delete(vec![key]).await) }).detach();
+        }
         if stored.head.state.position == 0 {
             // Overlaps the first intent. The publisher waits for it, and repeats a failed put.
             let (heads, stored) = (self.heads.clone(), stored.clone());

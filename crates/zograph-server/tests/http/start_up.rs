@@ -44,3 +44,25 @@ async fn store_that_ignores_put_conditions_gets_no_database() {
     sleep(Duration::from_secs(1)).await;
     assert!(backend.objects.copy_objects().is_empty());
 }
+
+#[tokio::test(start_paused = true)]
+async fn backup_can_be_read_but_not_written_while_the_check_of_its_store_fails() {
+    let (source, copy) = (DelayedBackend::create(false), DelayedBackend::create(false));
+    let writer = open_service(&source, 1).await.unwrap();
+    let destination = Store::new(copy.clone(), Runtime::seeded(2));
+    writer.get_database().back_up(destination, Default::default()).await.unwrap();
+    for backend in [&source, &copy] {
+        backend.set_failing_prefix(Some("probes/"));
+    }
+    assert!(open_service(&source, 3).await.is_err());
+
+    let service = open_service(&copy, 4).await.unwrap();
+    let database = service.get_database();
+    assert!(database.verify(Default::default()).await.unwrap().problems.is_empty());
+    database.back_up(Store::in_memory(Runtime::seeded(5)), Default::default()).await.unwrap();
+    let commit: CommitRequest =
+        serde_json::from_value(json!({"mutations": [build_file_table()]})).unwrap();
+    assert!(database.commit(commit.clone()).await.is_err());
+    copy.set_failing_prefix(None);
+    assert_eq!(database.commit(commit).await.unwrap().version, 2);
+}

@@ -231,6 +231,11 @@ impl SimulatedStore {
         self.memory.copy_objects().into_keys().collect()
     }
 
+    /// Returns every object, without a request.
+    pub fn copy_objects(&self) -> BTreeMap<String, Object> {
+        self.memory.copy_objects()
+    }
+
     fn plan_request(&self, request: &StoreRequest<'_>) -> Plan {
         let fault = {
             let mut state = self.state.lock();

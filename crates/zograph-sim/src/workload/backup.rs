@@ -1,20 +1,24 @@
 //! Backups that run during the workload, to a second store with faults of its own.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use tokio::time::timeout;
-use zograph::maintenance::{BackupOptions, VerifyRequest};
-use zograph::{Database, ErrorCode, LogRequest, MAIN_BRANCH, Result};
+use zograph::maintenance::{BackupOptions, CollectRequest, SetRetentionRequest, VerifyRequest};
+use zograph::{Database, ErrorCode, LogRequest, MAIN_BRANCH, Result, Store};
+use zograph_store::Object;
 
-use super::{BRANCHES, Session};
+use super::{BRANCHES, Change, Request, Session};
 use crate::environment::StoreFault;
+
+const PROMOTION_TIMEOUT: Duration = Duration::from_secs(3600);
 
 /// The latest version of each branch name in the copy.
 pub(super) type CopiedVersions = BTreeMap<&'static str, u64>;
 
 impl Session {
     /// Runs one backup, which may be killed, and checks whatever the destination then holds.
-    pub(super) async fn run_backup(&self) {
+    pub async fn run_backup(&self) {
         let Ok(mut min_versions) = self.copied_versions.try_lock() else { return };
         let (cluster, random) = (&self.cluster, self.random());
         let (simulator, server) = (&cluster.simulator, cluster.start_batch_process());
@@ -56,11 +60,67 @@ impl Session {
             Ok(Ok(Ok(versions))) => *min_versions = versions,
             outcome => return simulator.report_violation(format!("the copy gives {outcome:?}")),
         }
+        self.check_deletions(&min_versions);
+        if name == "Killed" {
+            let objects = cluster.backup_store.copy_objects();
+            let promotion = reader.call(|database| promote_copy(database, objects));
+            match timeout(PROMOTION_TIMEOUT, promotion).await {
+                Ok(Ok(Ok(problems))) if problems.is_empty() => {}
+                outcome => simulator.report_violation(format!("a promotion gives {outcome:?}")),
+            }
+        }
         // The check of the history compares these rows with the model.
         for (&branch, &version) in min_versions.iter().filter(|(_, version)| **version > 0) {
             self.read(&reader, branch, Some(version), None).await;
         }
     }
+
+    /// A copy that has the deletion of a branch must have the earlier forks and merges of it.
+    fn check_deletions(&self, versions: &CopiedVersions) {
+        let commits = self.filter_calls(|call| {
+            let Request::Write { change, .. } = &call.request else { return None };
+            let version = call.outcome.as_ref()?.1.as_ref().ok()?.get_version()?;
+            let time_ms = self.cluster.store.get_publication_time_ms(call.branch, version)?;
+            Some((call.branch, change.clone(), version <= versions[call.branch], time_ms))
+        });
+        let deletions = commits
+            .iter()
+            .filter(|(_, change, is_copied, _)| *is_copied && *change == Change::Delete);
+        for (deleted, _, _, deletion_time_ms) in deletions {
+            for (branch, change, is_copied, time_ms) in &commits {
+                if let Change::Fork { source, .. } | Change::Merge { source, .. } = change
+                    && source == deleted
+                    && time_ms < deletion_time_ms
+                    && !is_copied
+                {
+                    self.cluster.simulator.report_violation(format!(
+                        "the copy has {versions:?}, with a deletion of {deleted} but without the \
+                         earlier {change:?} of {branch}"
+                    ));
+                }
+            }
+        }
+    }
+}
+
+/// Makes a database of `objects`, which an interrupted backup has left, and maintains it. Returns
+/// the problems of its own backup.
+async fn promote_copy(reader: Database, objects: BTreeMap<String, Object>) -> Result<Vec<String>> {
+    let [store, destination] = [(); 2].map(|()| Store::in_memory(reader.store().runtime().clone()));
+    for (key, object) in objects {
+        store.put_immutable(&key, object.bytes).await?;
+    }
+    let open = |store| Database::new(store, reader.node().options().clone());
+    let promoted = open(store);
+    let retention =
+        SetRetentionRequest { branch: MAIN_BRANCH.into(), retention_s: Some(0), write_id: None };
+    promoted.set_retention(retention).await?;
+    promoted.collect_garbage(CollectRequest { all_branches: true, ..Default::default() }).await?;
+    promoted.node().get_branch(MAIN_BRANCH)?.checkpoint().await?;
+    promoted.node().back_up(destination.clone(), BackupOptions::default()).await?;
+    promoted.close().await;
+    let request = VerifyRequest { all_branches: true, ..VerifyRequest::default() };
+    Ok(open(destination).verify(request).await?.problems)
 }
 
 /// Returns the versions of the copy, or the promise that it breaks.

@@ -50,7 +50,9 @@ fn a_fork_creates_its_head_while_its_source_loads_and_has_no_record_before_its_p
         sleep(Duration::from_secs(10)).await;
         assert_eq!(server.call(|it| async move { it.has_main().await }).await.unwrap(), Ok(true));
         cluster.store.set_interceptor(|request| {
-            request.key.starts_with("intents/").then_some(StoreFault::Delay)
+            // The fork lists the intents of its own name, to tell whether that has had a head.
+            (request.key.starts_with("intents/") && request.operation != StoreOperation::List)
+                .then_some(StoreFault::Delay)
         });
         let version = cluster.store.get_published_version(MAIN_BRANCH);
         let change = Change::Fork { source: MAIN_BRANCH, version };

@@ -2,6 +2,7 @@
 
 #![allow(clippy::unwrap_used, reason = "helpers of tests may panic too")]
 
+mod backups;
 mod commits;
 mod expired_bases;
 mod forwarding;
@@ -17,3 +18,4 @@ mod seeds;
 mod staging;
 mod store_errors;
 mod timeouts;
+mod verification;

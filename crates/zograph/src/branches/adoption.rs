@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use zograph_commit::{ErrorCode, Pin, PinHolder, Result, Snapshot, Transaction};
+use zograph_commit::{Error, ErrorCode, Pin, PinHolder, Result, Snapshot, Transaction};
 use zograph_graph::{Schema, TableId};
 use zograph_table::{FileNamer, Run, TreeId};
 
@@ -87,6 +87,13 @@ impl Database {
         holder: &WriteOptions,
         work: impl Fn(Snapshot) -> F,
     ) -> Result<(SourcePin, F::Output)> {
+        let target = self.get_branch(&holder.branch)?;
+        if target.is_in_backup().await?
+            && let Ok(Some(_)) = target.find_write(holder.get_write_id()).await
+        {
+            // The caller replays the write instead. A pin would be a write to the backup.
+            return Err(Error::new(ErrorCode::Conflict, "the write ID is already decided"));
+        }
         let id = format!("branch/{}", self.generate_write_id());
         let holder = PinHolder::Branch {
             name: holder.branch.clone(),

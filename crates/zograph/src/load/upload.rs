@@ -1,9 +1,10 @@
 //! Loads whose inputs arrive in parts, through any servers.
 //!
-//! A part is an object named by the branch, the write ID and its own hash. No server keeps any
-//! state of an upload, and sending a part twice is harmless.
+//! A part is an object named by the branch, the write ID, its own hash and a nonce. No server keeps
+//! any state of an upload. A part that is sent twice is stored twice, because a collector may be
+//! about to delete the first object.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{Seek, Write};
 use std::sync::Arc;
@@ -153,6 +154,9 @@ impl UploadId {
 fn parse_part_id(object: &ObjectInfo) -> Option<PartId> {
     let parse_hash = |text: &str| text.parse::<PartId>().ok().filter(|id| id.to_string() == text);
     let (upload_hash, part_id) = object.key.strip_prefix(UPLOAD_PREFIX)?.split_once('/')?;
+    // Earlier releases stored parts without a nonce.
+    let (part_id, nonce) = part_id.split_once('-').unwrap_or((part_id, part_id));
+    parse_hash(nonce)?;
     parse_hash(upload_hash).and(parse_hash(part_id)).filter(|_| object.size <= PART_BYTES as u64)
 }
 
@@ -222,14 +226,18 @@ impl Database {
             return Err(Error::new(ErrorCode::LimitExceeded, message));
         }
         let part_id = PartId::from_content(&content);
-        self.store().put_immutable(&format!("{}{part_id}", upload.get_prefix()), content).await?;
+        let nonce = self.store().runtime().generate_u128();
+        let key = format!("{}{part_id}-{nonce:032x}", upload.get_prefix());
+        self.store().put_immutable(&key, content).await?;
         Ok(UploadedPart { part_id })
     }
 
     /// Lists the stored parts of `upload`, so that an interrupted client can skip them.
     pub async fn list_uploaded_parts(&self, upload: &UploadId) -> Result<UploadedParts> {
         let objects = self.store().list(&upload.get_prefix()).await?;
-        Ok(UploadedParts { part_ids: objects.iter().filter_map(parse_part_id).collect() })
+        let (part_ids, mut listed_ids) =
+            (objects.iter().filter_map(parse_part_id), BTreeSet::new());
+        Ok(UploadedParts { part_ids: part_ids.filter(|id| listed_ids.insert(*id)).collect() })
     }
 
     /// Deletes the stored parts of `upload`. A load that still needs them fails.
@@ -399,23 +407,35 @@ pub(super) fn stream_parts(
     upload: &UploadId,
     part_ids: Vec<PartId>,
 ) -> impl Stream<Item = Result<Bytes>> + Send + use<> {
-    let (task_store, prefix) = (store.clone(), upload.get_prefix());
-    let start_download = move |part_id: PartId| {
-        let (store, key) = (task_store.clone(), format!("{prefix}{part_id}"));
-        task_store.runtime().spawn(async move {
-            match store.get(&key).await {
-                Ok(part) if PartId::from_content(&part.bytes) == part_id => Ok(part.bytes),
-                Ok(_) => Err(StoreError::damaged(&key, "the part does not match its hash").into()),
-                Err(StoreError::NotFound { .. }) => {
-                    let message =
-                        format!("part {part_id} is not uploaded for this branch and write ID");
-                    Err(Error::new(ErrorCode::NotFound, message))
-                }
-                Err(error) => Err(error.into()),
-            }
-        })
+    let (store, prefix) = (store.clone(), upload.get_prefix());
+    let start_downloads = async move {
+        let mut objects = store.list(&prefix).await?;
+        // The newest object of each part is the last to expire.
+        objects.sort_by_key(|object| object.modified_ms);
+        let keys: BTreeMap<_, _> =
+            objects.into_iter().filter_map(|it| Some((parse_part_id(&it)?, it.key))).collect();
+        let start_download = move |part_id: PartId| {
+            store.runtime().spawn(download_part(
+                store.clone(),
+                part_id,
+                keys.get(&part_id).cloned(),
+            ))
+        };
+        Ok::<_, Error>(stream::iter(part_ids).map(start_download).buffered(DOWNLOAD_CONCURRENCY))
     };
-    stream::iter(part_ids).map(start_download).buffered(DOWNLOAD_CONCURRENCY)
+    stream::once(start_downloads).try_flatten()
+}
+
+async fn download_part(store: Store, part_id: PartId, key: Option<String>) -> Result<Bytes> {
+    let message = format!("part {part_id} is not uploaded for this branch and write ID");
+    let not_found = Error::new(ErrorCode::NotFound, message);
+    let Some(key) = key else { return Err(not_found) };
+    match store.get(&key).await {
+        Ok(part) if PartId::from_content(&part.bytes) == part_id => Ok(part.bytes),
+        Ok(_) => Err(StoreError::damaged(&key, "the part does not match its hash").into()),
+        Err(StoreError::NotFound { .. }) => Err(not_found),
+        Err(error) => Err(error.into()),
+    }
 }
 
 /// Appends the parts of each input to its file, and returns the files rewound.

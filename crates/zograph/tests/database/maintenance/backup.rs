@@ -16,10 +16,10 @@ use zograph_store::{Backend, encode_object};
 use super::fixture::{Cluster, EIGHT_DAYS, Process};
 use crate::harness::*;
 
-const RESCAN: BackupOptions = BackupOptions { rescan: true, buffer_bytes: 1 };
+pub(super) const RESCAN: BackupOptions = BackupOptions { rescan: true, buffer_bytes: 1 };
 
 /// Runs in `source`, and reaches the destination through the connection of `destination`.
-async fn run_backup(
+pub(super) async fn run_backup(
     source: &Process,
     destination: &Process,
     options: BackupOptions,
@@ -35,12 +35,12 @@ async fn run_backup(
         .await
 }
 
-async fn try_backup(source: &Cluster, destination: &Cluster) -> Result<BackupReport> {
+pub(super) async fn try_backup(source: &Cluster, destination: &Cluster) -> Result<BackupReport> {
     run_backup(&source.start_process(), &destination.start_process(), Default::default()).await
 }
 
 /// The log of each existing branch, and the rows of each of its readable versions.
-async fn dump_database(cluster: &Cluster) -> BTreeMap<String, Json> {
+pub(super) async fn dump_database(cluster: &Cluster) -> BTreeMap<String, Json> {
     let (process, mut dump) = (cluster.start_process(), BTreeMap::new());
     // The first request of every process that opens a database.
     assert!(process.database.has_main().await.unwrap());
@@ -63,7 +63,7 @@ async fn dump_database(cluster: &Cluster) -> BTreeMap<String, Json> {
 }
 
 /// Requires that the last fork or merge of each branch has its pin on its source.
-async fn assert_sources_are_pinned(cluster: &Cluster) {
+pub(super) async fn assert_sources_are_pinned(cluster: &Cluster) {
     let process = cluster.start_process();
     for branch in process.database.node().list_branches(None, 100).await.unwrap() {
         let log = process.database.get_log(parse(json!({"branch": branch.name}))).await.unwrap();
@@ -78,20 +78,20 @@ async fn assert_sources_are_pinned(cluster: &Cluster) {
     }
 }
 
-async fn merge(process: &Process, target: &str, source: &str) {
+pub(super) async fn merge(process: &Process, target: &str, source: &str) {
     let request = json!({"branch": target, "source": source, "on_conflict": "source"});
     process.database.merge_branch(parse(request)).await.unwrap();
 }
 
 /// Changes both branches so that neither new head is valid with the old head of the other.
-async fn merge_both_ways(writer: &Process, size: i64) {
+pub(super) async fn merge_both_ways(writer: &Process, size: i64) {
     for (target, source) in [("main", "fork"), ("fork", "main")] {
         writer.commit_fragment(source, upsert_files(source, 5, size)).await;
         merge(writer, target, source).await;
     }
 }
 
-async fn create_source(seed: u64) -> (Cluster, Process) {
+pub(super) async fn create_source(seed: u64) -> (Cluster, Process) {
     let (cluster, writer) = Cluster::create(seed).await;
     writer.commit_fragment("main", upsert_files("f", 20, 1)).await;
     writer.fork("fork", "main").await;

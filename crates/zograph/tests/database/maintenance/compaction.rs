@@ -8,6 +8,7 @@ use futures::future::join_all;
 use serde_json::json;
 use tokio::time::{Instant, sleep};
 use zograph::ErrorCode;
+use zograph::load::{Input, LoadContent, LoadRequest, Source};
 use zograph::maintenance::JobState;
 use zograph_commit::{CompactionOptions, CompactionReport, Result};
 
@@ -209,4 +210,50 @@ async fn background_merges_rewrite_wide_rows_a_logarithmic_number_of_times() {
     let table_bytes =
         writer.compact(json!({"table": "File", "drop_tombstones": true})).await.output_bytes;
     assert!(written_bytes as u64 <= 7 * table_bytes, "{written_bytes} bytes for {table_bytes}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn compactor_keeps_most_of_its_work_in_whatever_order_its_tasks_start() {
+    const ROWS_PER_COMMIT: usize = 9000;
+    let (cluster, writer) = Cluster::create(1).await;
+    for size in 0..3 {
+        for prefix in ["a", "b", "c", "d"] {
+            writer.commit("main", upsert_files(prefix, ROWS_PER_COMMIT, size)).await;
+        }
+        writer.get_branch("main").checkpoint().await.unwrap();
+    }
+    cluster.advance_time(Duration::ZERO).await;
+    let count_files = |cluster: &Cluster| cluster.list_keys(".parquet").len();
+    let (reference, start_count) = (cluster.clone_store().await, count_files(&cluster));
+    compact_in_units(&reference.start_process()).await.unwrap();
+    let output_count = count_files(&reference) - start_count;
+    assert!(output_count > 20, "{output_count} files");
+
+    let compactor = cluster.start_process();
+    compactor.reorder_tasks();
+    let mut compaction = Box::pin(compact_in_units(&compactor));
+    while count_files(&cluster) < start_count + output_count * 3 / 4 {
+        assert!(compactor.pause_during(1, &mut compaction).await);
+    }
+    cluster.advance_time(Duration::ZERO).await;
+    let report = compact_in_units(&cluster.start_process()).await.unwrap();
+    assert!(report.output.row_count < 3 * ROWS_PER_COMMIT as u64, "{report:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn exiting_process_finishes_the_large_merge_that_its_load_has_made_due() {
+    let (cluster, writer) = Cluster::create(1).await;
+    writer.database.close().await;
+    for load_index in 0..4 {
+        let paths = (0..510_000).map(|index| format!("{index:06}-{load_index}\n"));
+        let text: String = ["path\n".to_owned()].into_iter().chain(paths).collect();
+        let input = Input::new("rows.csv", Source::Reader(Box::new(std::io::Cursor::new(text))));
+        let content = LoadContent::Tables(vec![("File".to_owned(), input)], Default::default());
+        let process = cluster.start_process();
+        process.database.load(LoadRequest { content, ..Default::default() }).await.unwrap();
+        process.database.close().await;
+    }
+    let (_, snapshot) = cluster.start_process().get_branch("main").read_state().await.unwrap();
+    let schema = zograph_graph::Schema::read_snapshot(&snapshot).await.unwrap();
+    assert_eq!(snapshot.get_layers(schema.get_table("File").unwrap().get_primary_tree()).len(), 1);
 }

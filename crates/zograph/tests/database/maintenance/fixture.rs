@@ -3,15 +3,17 @@
 use std::collections::BTreeSet;
 use std::ops::{Deref, Range};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use serde_json::{Value as Json, json};
 use tokio::sync::watch;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until};
 use zograph::maintenance::{CollectResponse, CompactResponse, VerifyResponse};
 use zograph::{Database, ErrorCode, NodeOptions, Result, Runtime, Store};
 use zograph_commit::Branch;
@@ -36,6 +38,12 @@ struct Connection {
     request_budget: watch::Sender<u64>,
     /// Reads of keys that contain this text fail.
     failing_key_part: Mutex<Option<String>>,
+    /// Puts of files fail, as they do on a disk that is nearly full.
+    is_full: AtomicBool,
+    /// The rate that all puts share, and when the link has sent those so far.
+    link: Mutex<Option<(f64, Instant)>>,
+    /// Each task starts up to this many milliseconds late.
+    max_spawn_delay_ms: AtomicU64,
 }
 
 pub(super) struct Cluster {
@@ -51,7 +59,13 @@ pub(super) struct Process {
 
 impl Host for Connection {
     fn spawn(&self, task: BoxFuture<'static, ()>) {
-        self.host.spawn(task);
+        match self.max_spawn_delay_ms.load(Relaxed) {
+            0 => self.host.spawn(task),
+            max_delay_ms => {
+                let delay = Duration::from_millis(self.host.generate_u64() % max_delay_ms);
+                self.host.spawn(Box::pin(sleep(delay).then(|()| task)));
+            }
+        }
     }
 
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>) {
@@ -72,6 +86,19 @@ impl Connection {
         sleep(LATENCY).await;
         self.request_budget.subscribe().wait_for(|budget| *budget > 0).await.unwrap();
         self.request_budget.send_modify(|budget| *budget -= 1);
+    }
+
+    /// Takes turns with the other puts, as the packets of several connections do.
+    async fn send_body(&self, bytes: &Bytes) {
+        for packet in bytes.chunks(64 << 10) {
+            let send_time = self.link.lock().as_mut().map(|(bytes_per_second, free_at)| {
+                let duration = Duration::from_secs_f64(packet.len() as f64 / *bytes_per_second);
+                *free_at = Instant::now().max(*free_at) + duration;
+                *free_at
+            });
+            let Some(send_time) = send_time else { return };
+            sleep_until(send_time).await;
+        }
     }
 
     async fn admit_read(&self, key: &str) -> Result<(), StoreError> {
@@ -97,6 +124,10 @@ impl Backend for Connection {
 
     async fn put(&self, key: &str, bytes: Bytes) -> Result<(), StoreError> {
         self.admit_request().await;
+        self.send_body(&bytes).await;
+        if self.is_full.load(Relaxed) && key.starts_with("data/") {
+            return Err(StoreError::unavailable("no space left on device"));
+        }
         self.objects.put(key, bytes).await
     }
 
@@ -146,6 +177,26 @@ impl Cluster {
         Self::from_host(self.host.clone())
     }
 
+    /// Writes every object over those of `destination`, as a tool that deletes nothing would.
+    pub(super) async fn copy_objects_to(&self, destination: &Self) {
+        for (key, object) in self.objects.copy_objects() {
+            destination.objects.put(&key, object.bytes).await.unwrap();
+        }
+    }
+
+    pub(super) async fn clone_store(&self) -> Self {
+        let clone = self.create_empty_store();
+        self.copy_objects_to(&clone).await;
+        clone
+    }
+
+    /// Commits in a new process that then exits, which takes one epoch.
+    pub(super) async fn commit_in_new_epoch(&self, branch: &str, mutations: Json) {
+        let process = self.start_process();
+        process.commit(branch, mutations).await;
+        process.database.node().shut_down().await;
+    }
+
     fn connect(&self, clock_offset: Duration) -> (Store, Arc<Connection>) {
         let connection = Arc::new(Connection {
             host: self.host.clone(),
@@ -153,6 +204,9 @@ impl Cluster {
             clock_offset,
             request_budget: watch::Sender::new(u64::MAX),
             failing_key_part: Mutex::default(),
+            is_full: AtomicBool::new(false),
+            link: Mutex::default(),
+            max_spawn_delay_ms: AtomicU64::new(0),
         });
         (Store::new(connection.clone(), Runtime::new(connection.clone())), connection)
     }
@@ -246,6 +300,19 @@ impl Process {
 
     pub(super) fn fail_reads(&self, key_part: Option<&str>) {
         *self.connection.failing_key_part.lock() = key_part.map(str::to_owned);
+    }
+
+    pub(super) fn fail_file_puts(&self) {
+        self.connection.is_full.store(true, Relaxed);
+    }
+
+    pub(super) fn limit_put_rate(&self, bytes_per_second: f64) {
+        *self.connection.link.lock() = Some((bytes_per_second, Instant::now()));
+    }
+
+    /// Starts tasks out of order, as a scheduler with several threads does.
+    pub(super) fn reorder_tasks(&self) {
+        self.connection.max_spawn_delay_ms.store(10, Relaxed);
     }
 
     pub(super) fn get_branch(&self, name: &str) -> Branch {

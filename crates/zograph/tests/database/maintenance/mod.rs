@@ -1,11 +1,18 @@
 //! Compaction, retention, garbage collection and verification, on a paused clock.
 
 mod backup;
+mod backup_contents;
+mod backup_copies;
+mod backup_interference;
+mod backup_interruptions;
 mod collection;
 mod compaction;
 mod fixture;
 mod forks;
+mod leftovers;
+mod lost_branches;
 mod merge_bases;
 mod paused_merges;
+mod restored_stores;
 mod retention;
 mod verification;

@@ -1,0 +1,129 @@
+//! What the destination holds before a backup, and whether the source may replace it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use zograph_store::StoreError;
+
+use super::cut::Cut;
+use super::{Backup, MAX_CONCURRENT_BRANCHES, MAX_CONCURRENT_HEADS, create_refusal};
+use crate::collection::Roots;
+use crate::format::{CheckpointRef, StoredHead};
+use crate::identity::publication::{hash_content, read_optional_object};
+use crate::name::{HEAD_PREFIX, MARKER_PREFIX, list_names};
+use crate::{BranchName, Error, ErrorCode, Result};
+
+/// The head of a name that the destination has had.
+pub(super) struct PreviousHead {
+    /// `None` if the head is lost.
+    pub(super) content_hash: Option<u128>,
+    /// `None` if the head is lost or damaged.
+    stored: Option<Arc<StoredHead>>,
+}
+
+pub(super) type PreviousHeads = BTreeMap<String, PreviousHead>;
+
+/// The checkpoint of each branch before which the destination has all that the source's head reaches.
+pub(super) type CopiedCheckpoints = BTreeMap<String, CheckpointRef>;
+
+impl Backup {
+    /// Before the first backup, only `main` has a marker, which reserves the database's ID.
+    pub(super) async fn read_previous_heads(&self, has_backup: bool) -> Result<PreviousHeads> {
+        let read_head = |name: BranchName| async move {
+            let object = read_optional_object(&self.destination, name.head_key()).await?;
+            let content_hash = object.as_ref().map(|object| hash_content(&object.bytes));
+            let stored = object.map(|it| StoredHead::decode(name.head_key(), it.bytes, it.etag));
+            let stored = match stored.transpose() {
+                Err(StoreError::Damaged { .. }) => None,
+                stored => stored?.map(Arc::new),
+            };
+            Ok::<_, Error>((name.to_string(), PreviousHead { content_hash, stored }))
+        };
+        let list = |prefix| list_names(&self.destination, prefix, None, usize::MAX);
+        let (mut names, markers) = futures::try_join!(list(HEAD_PREFIX), list(MARKER_PREFIX))?;
+        names.extend(markers.into_iter().filter(|_| has_backup));
+        names.sort_unstable_by(|left, right| left.as_str().cmp(right.as_str()));
+        names.dedup();
+        stream::iter(names)
+            .map(read_head)
+            .buffer_unordered(MAX_CONCURRENT_HEADS)
+            .try_collect()
+            .await
+    }
+
+    /// Fails unless `cut` continues every head of the destination. A source that was restored by
+    /// another tool keeps its ID, and may lack what the backup has.
+    pub(super) async fn check_continuity(
+        &self,
+        previous: &PreviousHeads,
+        cut: &Cut,
+    ) -> Result<CopiedCheckpoints> {
+        let check_branch = |name: String| async move {
+            let checkpoint = self.check_branch(&name, &previous[&name], cut.get(&name)).await?;
+            Ok::<_, Error>(checkpoint.map(|checkpoint| (name, checkpoint)))
+        };
+        let checks = stream::iter(previous.keys().cloned()).map(check_branch);
+        let checks = checks.buffer_unordered(MAX_CONCURRENT_BRANCHES);
+        checks.try_filter_map(|entry| std::future::ready(Ok(entry))).try_collect().await
+    }
+
+    /// Returns the branch's entry of [`CopiedCheckpoints`].
+    async fn check_branch(
+        &self,
+        name: &str,
+        previous: &PreviousHead,
+        new: Option<&Arc<StoredHead>>,
+    ) -> Result<Option<CheckpointRef>> {
+        let create_error = || {
+            let reason = "that the source does not continue";
+            create_refusal(&format!("has a history of branch {name:?} {reason}"))
+        };
+        let new_stored = new.ok_or_else(create_error)?;
+        let Some(old_stored) = &previous.stored else {
+            let message = format!(
+                "the head of branch {name:?} in the destination is missing or damaged, so its \
+                 history cannot be compared with the source's; `rescan` (--rescan) replaces it"
+            );
+            let error = Error::new(ErrorCode::Damaged, message);
+            return if self.options.rescan { Ok(None) } else { Err(error) };
+        };
+        let (old, new) = (&old_stored.head, &new_stored.head);
+        let has_advanced = old.database_id == self.copy_id
+            && new.state.position >= old.state.position
+            && new.state.version >= old.state.version
+            && (new.sequence > old.sequence || new.to_copy(self.copy_id) == *old);
+        match new.descends_from(old.sequence, old.epoch) {
+            Some(true) if has_advanced => Ok(old.state.control.checkpoint),
+            // Only the last commit may be left to compare, and checkpoints after it can differ.
+            None if has_advanced && self.compare_logs(name, old_stored, new_stored).await? => {
+                Ok(None)
+            }
+            _ => Err(create_error()),
+        }
+    }
+
+    /// Whether the source's log at `new` continues the destination's at `old`.
+    async fn compare_logs(
+        &self,
+        name: &str,
+        old: &Arc<StoredHead>,
+        new: &Arc<StoredHead>,
+    ) -> Result<bool> {
+        let roots = Roots::load(&self.source.get_branch(name)?, new.clone()).await?;
+        if !roots.continues_head(&old.head).await? {
+            return Ok(false);
+        }
+        // Commit times alone do not differ between two histories whose clock stood still.
+        let version = old.head.state.version;
+        let read_old_entry = async {
+            let branch = self.destination_node.get_branch(name)?;
+            Roots::load(&branch, old.clone()).await?.find_log_entry(version).await
+        };
+        match read_old_entry.await {
+            // This backup may be the repair.
+            Err(error) if error.code == ErrorCode::Damaged => Ok(true),
+            entry => Ok(entry? == roots.find_log_entry(version).await?),
+        }
+    }
+}

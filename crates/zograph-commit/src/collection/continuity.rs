@@ -1,0 +1,28 @@
+//! Tells whether a branch continues an earlier head after more epochs than a head names.
+
+use super::Roots;
+use crate::Result;
+use crate::format::{Head, LOG_TREE, LogEntry, LogState};
+
+impl Roots {
+    /// Whether this history has the last record of `old`, or if that has expired, its last commit.
+    pub(crate) async fn continues_head(&self, old: &Head) -> Result<bool> {
+        let LogState { position, version, time_ms, .. } = old.state;
+        let (last, next) =
+            futures::try_join!(self.find_log_entry(version), self.find_log_entry(version + 1))?;
+        let has_last_commit = position <= self.snapshot.position()
+            && last.map_or(version == 0, |it| it.time_ms == time_ms && it.position <= position)
+            && next.is_none_or(|next| next.position > position);
+        if !has_last_commit || position <= self.bounds.min_position {
+            return Ok(has_last_commit);
+        }
+        // One process writes all records of an epoch, so they are one history.
+        let range = self.locate_pin(version, position - 1).await?;
+        let intent = range.intents.list_references().find(|it| it.last_position >= position);
+        Ok(intent.map(|it| it.epoch) == old.intents.list_references().last().map(|it| it.epoch))
+    }
+
+    pub(crate) async fn find_log_entry(&self, version: u64) -> Result<Option<LogEntry>> {
+        self.snapshot.get_row(LOG_TREE, &LogEntry::encode_key(version)).await
+    }
+}

@@ -1,0 +1,77 @@
+//! Uses of a backup that leave it ready for the next one.
+
+use std::time::Duration;
+
+use serde_json::json;
+use tokio::time::{sleep, timeout};
+use zograph::ErrorCode;
+
+use super::backup::*;
+use super::fixture::Cluster;
+use crate::harness::*;
+
+#[tokio::test(start_paused = true)]
+async fn status_calls_replays_and_listings_of_jobs_do_not_write_to_a_backup() {
+    let (source, writer) = Cluster::create(1).await;
+    let commit = |size| parse(json!({"write_id": "w", "mutations": [upsert_file("a", size)]}));
+    let fork = || parse(json!({"branch": "fork", "write_id": "f"}));
+    let version = writer.database.commit(commit(1)).await.unwrap().version;
+    writer.database.create_branch(fork()).await.unwrap();
+    writer.get_branch("main").resolve_write("fenced", false).await.unwrap();
+    let destination = source.create_empty_store();
+    try_backup(&source, &destination).await.unwrap();
+    destination.advance_time(Duration::ZERO).await;
+
+    let copy = destination.start_process();
+    assert_eq!(copy.get_branch("main").resolve_write("w", false).await.unwrap(), Some(version));
+    assert_eq!(copy.get_branch("main").resolve_write("fenced", false).await.unwrap(), None);
+    let replay = copy.database.commit(commit(1)).await.unwrap();
+    assert_eq!((replay.version, replay.replayed), (version, true));
+    assert!(copy.database.create_branch(fork()).await.unwrap().replayed);
+    assert_error(copy.database.commit(commit(2)).await, ErrorCode::WriteIdReused, "write_id");
+    assert!(copy.database.list_jobs(Default::default()).await.unwrap().jobs.is_empty());
+    try_backup(&source, &destination).await.unwrap();
+
+    // This answer is a fence, which only the copy has.
+    assert_eq!(copy.get_branch("main").resolve_write("unused", false).await.unwrap(), None);
+    assert_error(try_backup(&source, &destination).await, ErrorCode::Conflict, "written to");
+}
+
+#[tokio::test(start_paused = true)]
+async fn paused_backup_of_a_backup_deletes_nothing_of_a_later_one() {
+    for request_count in (1..).step_by(2) {
+        let (source, writer) = Cluster::create(request_count).await;
+        writer.set_retention("main", 0).await;
+        writer.collect_all().await;
+        let (onsite, offsite) = (source.create_empty_store(), source.create_empty_store());
+        try_backup(&source, &onsite).await.unwrap();
+        let (process, connection) = (onsite.start_process(), offsite.start_process());
+        let mut backup = Box::pin(run_backup(&process, &connection, Default::default()));
+        let back_up_twice = async {
+            if !connection.pause_during(request_count, &mut backup).await {
+                return false;
+            }
+            try_backup(&source, &onsite).await.unwrap();
+            try_backup(&onsite, &offsite).await.unwrap();
+            true
+        };
+        // Keeps `main` in one epoch.
+        let write = async {
+            for size in 0.. {
+                writer.commit("main", json!([upsert_file("a", size)])).await;
+                sleep(Duration::from_millis(500)).await;
+            }
+        };
+        let is_paused = tokio::select! {
+            biased;
+            is_paused = back_up_twice => is_paused,
+            () = write => unreachable!(),
+        };
+        if !is_paused {
+            break;
+        }
+        connection.resume();
+        timeout(Duration::from_secs(600), backup).await.unwrap().unwrap();
+        offsite.assert_undamaged().await;
+    }
+}

@@ -1,0 +1,107 @@
+//! Backups that are cancelled, killed or raced at each of their requests to the destination.
+
+use std::time::Duration;
+
+use serde_json::json;
+use zograph::ErrorCode;
+use zograph_commit::TOKENS_KEY;
+use zograph_store::{Backend, encode_object};
+
+use super::backup::*;
+use super::fixture::{Cluster, Process};
+use crate::harness::*;
+
+/// Returns a source, its writer, and a backup that lacks the last commit, which adds the file `new`.
+async fn create_outdated_backup(seed: u64) -> (Cluster, Process, Cluster) {
+    let (source, writer) = Cluster::create(seed).await;
+    source.objects.put(TOKENS_KEY, encode_object("first")).await.unwrap();
+    let destination = source.create_empty_store();
+    try_backup(&source, &destination).await.unwrap();
+    writer.commit("main", json!([upsert_file("new", 1)])).await;
+    (source, writer, destination)
+}
+
+async fn has_new_file(process: &Process, branch: &str) -> bool {
+    !process.get_file(branch, "new").await.is_null()
+}
+
+#[tokio::test(start_paused = true)]
+async fn backup_either_is_cancelled_or_publishes() {
+    let mut outcome_counts = [0; 2];
+    for request_count in 1.. {
+        let (source, writer, destination) = create_outdated_backup(request_count).await;
+        let (process, connection) = (source.start_process(), destination.start_process());
+        let mut backup = Box::pin(run_backup(&process, &connection, Default::default()));
+        if !connection.pause_during(request_count, &mut backup).await {
+            break;
+        }
+        let jobs = writer.database.list_jobs(Default::default()).await.unwrap().jobs;
+        let Some(job) = jobs.first() else { continue };
+        let cancellation = writer.database.cancel_job(&job.job_id).await;
+        let is_cancelled = cancellation.is_ok_and(|job| to_json(job)["state"] == "failed");
+        connection.resume();
+        assert_eq!(backup.await.is_err(), is_cancelled, "request {request_count}");
+        assert_eq!(has_new_file(&destination.start_process(), "main").await, !is_cancelled);
+        outcome_counts[usize::from(is_cancelled)] += 1;
+    }
+    assert!(outcome_counts.iter().all(|count| *count > 0), "{outcome_counts:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn backup_fails_if_a_change_of_the_tokens_of_the_copy_keeps_it_from_replacing_them() {
+    for request_count in 1.. {
+        let (source, _writer, destination) = create_outdated_backup(request_count).await;
+        source.objects.put(TOKENS_KEY, encode_object("revoked")).await.unwrap();
+        let (process, connection) = (source.start_process(), destination.start_process());
+        let mut backup = Box::pin(run_backup(&process, &connection, Default::default()));
+        connection.pause_during(request_count, &mut backup).await;
+        if destination.objects.get(TOKENS_KEY).await.unwrap().bytes != encode_object("first") {
+            break;
+        }
+        destination.objects.put(TOKENS_KEY, encode_object("first, and another")).await.unwrap();
+        connection.resume();
+        assert_error(backup.await, ErrorCode::Conflict, "written to");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn running_reader_of_the_copy_sees_all_of_a_killed_backup_or_none() {
+    for request_count in 1.. {
+        let (source, writer, destination) = create_outdated_backup(request_count).await;
+        writer.fork("feature", "main").await;
+        let reader = destination.start_process();
+        assert!(!has_new_file(&reader, "main").await);
+        let (process, connection) = (source.start_process(), destination.start_process());
+        let backup = run_backup(&process, &connection, Default::default());
+        if !connection.pause_during(request_count, backup).await {
+            break;
+        }
+        process.pause();
+        let has_feature = reader.read(json!({"branch": "feature", "requests": []})).await.is_ok();
+        assert_eq!(has_new_file(&reader, "main").await, has_feature, "request {request_count}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn next_backup_deletes_the_expired_objects_that_a_killed_one_has_left() {
+    for request_count in (1..).step_by(2) {
+        let (source, writer) = Cluster::create(request_count).await;
+        writer.fork("scratch", "main").await;
+        writer.commit_fragment("scratch", upsert_files("f", 20, 1)).await;
+        let destination = source.create_empty_store();
+        try_backup(&source, &destination).await.unwrap();
+        writer.delete_branch("scratch").await;
+        writer.set_retention("scratch", 0).await;
+        writer.collect_all().await;
+        source.advance_time(Duration::ZERO).await;
+        let (process, connection) = (source.start_process(), destination.start_process());
+        let backup = run_backup(&process, &connection, Default::default());
+        if !connection.pause_during(request_count, backup).await {
+            break;
+        }
+        process.pause();
+        try_backup(&source, &destination).await.unwrap();
+        let left_keys = &destination.list_keys("data/") - &source.list_keys("data/");
+        assert!(left_keys.is_empty(), "request {request_count}: {left_keys:?}");
+    }
+}

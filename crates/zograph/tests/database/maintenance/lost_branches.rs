@@ -1,0 +1,80 @@
+//! Branches whose lost head an operator has given up by deleting their marker.
+
+use std::time::Duration;
+
+use serde_json::json;
+use zograph::ErrorCode;
+use zograph_store::Backend;
+
+use super::backup::{run_backup, try_backup};
+use super::fixture::{Cluster, EIGHT_DAYS};
+use crate::harness::*;
+
+/// `hotfix` is a fork of the given-up `release`, and reads files of `main` under the pin of `release`.
+async fn give_up_release(has_own_files: bool) -> (Cluster, Rows) {
+    let (cluster, writer) = Cluster::create(1).await;
+    writer.commit_fragment("main", upsert_files("main", 20, 1)).await;
+    writer.fork("release", "main").await;
+    if has_own_files {
+        writer.commit_fragment("release", upsert_files("release", 20, 1)).await;
+    }
+    writer.fork("hotfix", "release").await;
+    writer.commit("main", upsert_files("main", 20, 2)).await;
+    writer.compact(json!({})).await;
+    let rows = writer.dump("hotfix", None).await;
+    cluster.advance_time(Duration::ZERO).await;
+    let keys = ["heads/release", "branch-names/release"].map(str::to_owned);
+    cluster.objects.delete(&keys).await.unwrap();
+    (cluster, rows)
+}
+
+async fn assert_name_stays_unused(cluster: &Cluster, expected_rows: &Rows) {
+    let process = cluster.start_process();
+    let status = process.get_branch("release").resolve_write("any", false).await;
+    assert_error(status, ErrorCode::Damaged, "given up");
+    let creation = process.database.create_branch(parse(json!({"branch": "release"}))).await;
+    assert_error(creation, ErrorCode::Damaged, "given up");
+    for _ in 0..3 {
+        cluster.advance_time(EIGHT_DAYS).await;
+        process.collect_all().await;
+    }
+    assert!(cluster.list_keys("heads/release").is_empty());
+    assert_eq!(cluster.start_process().dump("hotfix", None).await, *expected_rows);
+    cluster.assert_undamaged().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_call_creates_a_head_for_a_name_that_was_given_up() {
+    for has_own_files in [true, false] {
+        let (cluster, rows) = give_up_release(has_own_files).await;
+        assert_name_stays_unused(&cluster, &rows).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn name_that_was_given_up_stays_unused_in_a_restored_backup() {
+    for has_own_files in [true, false] {
+        let (source, rows) = give_up_release(has_own_files).await;
+        let (copy, restored) = (source.create_empty_store(), source.create_empty_store());
+        try_backup(&source, &copy).await.unwrap();
+        try_backup(&copy, &restored).await.unwrap();
+        assert_name_stays_unused(&restored, &rows).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn objects_of_an_interrupted_backup_leave_their_name_free_in_the_copy() {
+    let (source, writer) = Cluster::create(1).await;
+    let destination = source.create_empty_store();
+    try_backup(&source, &destination).await.unwrap();
+    writer.fork("feature", "main").await;
+    let owner = writer.get_branch("feature").name().owner();
+    let (process, connection) = (source.start_process(), destination.start_process());
+    let mut backup = Box::pin(run_backup(&process, &connection, Default::default()));
+    while destination.list_keys(&format!("intents/{owner}")).is_empty() {
+        assert!(connection.pause_during(1, &mut backup).await);
+    }
+    process.pause();
+    destination.start_process().fork("feature", "main").await;
+    destination.assert_undamaged().await;
+}

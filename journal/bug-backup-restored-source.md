@@ -1,0 +1,14 @@
+# A backup of a restored source destroyed the copy
+
+- **Found by:** A model tester of backups and maintenance.
+- **How it showed:** The source was put back by another tool and took 40 commits from the command line. `backup` exited
+  with 0, and the copy had neither history.
+- **Cause:** A head names 32 earlier epochs, and "cannot tell" counted as "continues". A damaged head of the destination
+  was not compared at all, and a paused collector deleted after the same doubt.
+- **Fix:** In doubt, the source's log must have the copy's last commit, and its retained history must hold the copy's
+  last record in the same epoch. All objects of that branch are then looked for. A lost or damaged head of the copy
+  fails the backup unless `--rescan` is given. The collector makes the same comparison before it deletes.
+- **Cost:** Two loads of such a branch. If the source has expired that history, a restore that has lost only tags, pins
+  or settings since the last commit is not noticed.
+- **Test:** `backup_follows_its_source_through_many_epochs_but_not_through_a_restore`,
+  `backup_refuses_a_source_that_has_lost_only_a_tag`, `damaged_or_lost_head_of_the_copy_is_replaced_only_by_a_rescan`.

@@ -1,5 +1,7 @@
 //! Binding of the patterns that a query matches.
 
+use std::collections::HashSet;
+
 use super::{Binder, Variable, reject_unsupported};
 use crate::catalog::TableSet;
 use crate::error::{Reason, Result};
@@ -191,7 +193,13 @@ impl Binder<'_> {
                     "a parameter cannot be the properties to match; write {name: $map.name}",
                 );
             };
+            let mut names = HashSet::new();
             for (key, value) in entries {
+                // A map keeps the last value, so `MERGE` would never match what it creates.
+                if !names.insert(&key.text) {
+                    let message = format!("the pattern has the property {:?} twice", key.text);
+                    return Reason::UnexpectedSyntax.fail_at(key.span, message);
+                }
                 let span = Span { end: value.span.end, ..key.span };
                 let variable = self.read_variable(subject.clone(), span);
                 let mut operands =

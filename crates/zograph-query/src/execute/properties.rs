@@ -63,9 +63,14 @@ impl<'a> Execution<'a> {
         if let Some(properties) = &element.properties {
             entries = self.load_entries(&self.evaluate(properties, row).await?).await?;
         }
-        if let Some((name, _)) = entries.iter().find(|(_, value)| is_merge && value.is_null()) {
-            return Reason::MergeReadOwnWrites
-                .fail(format!("MERGE cannot match or create the property {name:?} with null"));
+        let is_nan = |value: &Value| matches!(value, Value::Float(float) if float.is_nan());
+        let never_matches =
+            |value: &Value| value.is_null() || value.as_elements().iter().any(is_nan);
+        if let Some((name, _)) = entries.iter().find(|(_, value)| is_merge && never_matches(value))
+        {
+            return Reason::MergeReadOwnWrites.fail(format!(
+                "MERGE cannot match or create the property {name:?} with null or NaN"
+            ));
         }
         let endpoints = element
             .endpoints

@@ -62,3 +62,19 @@ async fn a_date_with_misplaced_separators_is_refused() {
         session.get_error(&format!("RETURN date('{text}')")).await;
     }
 }
+
+#[tokio::test]
+async fn a_merge_that_could_never_match_what_it_creates_is_refused() {
+    let mut session =
+        Session::create("CREATE NODE TABLE G(_id INT64 PRIMARY KEY, x DOUBLE);").await;
+    for (properties, cause) in [("x: 1, x: 2", "twice"), ("x: 0.0 / 0.0", "NaN")] {
+        let error = session.get_error(&format!("MERGE (:G {{{properties}}})")).await;
+        assert!(error.message.contains(cause), "{error}");
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "RETURN {node: n}.node.nmae")]
+async fn a_property_that_no_table_has_is_an_error_for_a_node_in_a_map() {
+    Session::create(SCRIPT).await.get_error("MATCH (n) RETURN {node: n}.node.nmae").await;
+}

@@ -115,3 +115,14 @@ async fn deleting_an_owner_deletes_its_rows() {
     let error = session.get_error("ALTER TABLE Symbol OWNED BY File VIA file").await;
     assert_eq!(error.code, ErrorCode::ConstraintViolation, "{error}");
 }
+
+#[tokio::test]
+#[should_panic(expected = "already exists")]
+async fn a_pair_can_be_added_for_a_new_table_with_the_former_name_of_another() {
+    Session::create(
+        "CREATE NODE TABLE N(id INT64 PRIMARY KEY); CREATE NODE TABLE M(id INT64 PRIMARY KEY);
+         CREATE REL TABLE R(FROM N TO N, FROM N TO M); ALTER TABLE M RENAME TO Old;
+         CREATE NODE TABLE M(id INT64 PRIMARY KEY); ALTER TABLE R ADD FROM N TO M;",
+    )
+    .await;
+}

@@ -26,12 +26,14 @@ enum Reply {
 }
 
 /// Gives its replies in order, and repeats the last. Probes are answered and not recorded. The client
-/// may copy any request, so a copy of a status call gets the same reply as the first.
+/// may copy any request several times, so status calls have a reply of their own, after which every
+/// other request gets a receipt.
 struct ScriptedServer {
     url: String,
     /// The path and the write ID of each request.
     requests: Arc<Mutex<Vec<(String, Value)>>>,
     replies: Arc<Mutex<VecDeque<Reply>>>,
+    status_reply: Arc<Mutex<Option<Reply>>>,
     /// The write IDs of earlier scripts, whose late copies are treated like probes.
     earlier_write_ids: Arc<Mutex<Vec<Value>>>,
     is_frozen: watch::Sender<bool>,
@@ -46,17 +48,20 @@ impl ScriptedServer {
         let earlier_write_ids = Arc::<Mutex<Vec<_>>>::default();
         let (script, ignored_ids) = (replies.clone(), earlier_write_ids.clone());
         let status_reply = Arc::<Mutex<Option<Reply>>>::default();
+        let status_script = status_reply.clone();
         let answer_request = move |uri: Uri, body: String| async move {
             let mut reply = Reply::Receipt;
             let body: Value = serde_json::from_str(&body).unwrap_or_default();
             if uri != "/readyz" && !ignored_ids.lock().contains(&body["write_id"]) {
                 recorded.lock().push((uri.path().to_owned(), body["write_id"].clone()));
                 let mut replies = script.lock();
-                let mut take_reply =
-                    || if replies.len() > 1 { replies.pop_front().unwrap() } else { replies[0] };
                 reply = match uri.path() {
-                    "/v1/write-status" => *status_reply.lock().get_or_insert_with(take_reply),
-                    _ => take_reply(),
+                    "/v1/write-status" => {
+                        *replies = [Reply::Receipt].into();
+                        status_script.lock().unwrap_or(Reply::Receipt)
+                    }
+                    _ if replies.len() > 1 => replies.pop_front().unwrap(),
+                    _ => replies[0],
                 };
             }
             receiver.wait_for(|is_frozen| !is_frozen).await.ok();
@@ -77,7 +82,7 @@ impl ScriptedServer {
         let url = format!("http://{}", listener.local_addr().unwrap());
         let router = axum::Router::new().fallback(answer_request);
         let task = Runtime::system().spawn(async { axum::serve(listener, router).await.unwrap() });
-        Self { url, requests, replies, earlier_write_ids, is_frozen, _task: task }
+        Self { url, requests, replies, status_reply, earlier_write_ids, is_frozen, _task: task }
     }
 
     /// Also forgets the earlier requests.
@@ -185,18 +190,21 @@ async fn a_refusal_is_not_final_while_a_copy_is_pending() {
         (Reply::Status("not_committed"), Err(ErrorCode::Conflict)),
         (Reply::Error(403, "forbidden"), Err(ErrorCode::OutcomeUnknown)),
     ] {
-        let script = [Reply::Never, conflict, status_reply, Reply::Receipt];
+        let script = [Reply::Never, conflict];
         let balancer = ScriptedServer::start(&[Reply::Receipt], false).await;
         let client = connect_client(&[&balancer]);
         for _ in 0..8 {
             send_commit(&client).await.unwrap();
         }
         balancer.replace_script(&script);
+        *balancer.status_reply.lock() = Some(status_reply);
         let result = send_commit(&client).await;
         assert_eq!(result.map(|receipt| receipt.version).map_err(|error| error.code), expected);
         let requests = balancer.requests.lock();
-        assert_eq!(requests[0], requests[1]);
-        assert_eq!(requests[2], ("/v1/write-status".to_owned(), requests[0].1.clone()));
+        // One attempt has up to four copies, and no second attempt precedes the status call.
+        let copy_count = requests.iter().take_while(|request| **request == requests[0]).count();
+        assert!((2..=4).contains(&copy_count), "{requests:?}");
+        assert_eq!(requests[copy_count], ("/v1/write-status".to_owned(), requests[0].1.clone()));
     }
 }
 

@@ -5,6 +5,8 @@
   `DELETE /v1/jobs/ID` answered `store_denied` for a job that it had cancelled.
 - **Cause.** Both handlers read the store again after their change, and returned the errors of those reads unchanged.
 - **Fix.** Such an error is `outcome_unknown`, with the write ID or the job's ID. A replay of the retention change repeats the later steps.
-  Tags and pins now take their answer from the committer's reply. An undecided opening of a job names its write ID too.
+  Tags and pins now take their answer from the committer's reply. An undecided opening of a job names its write ID too, and a failed
+  deletion of uploaded parts is `outcome_unknown`.
 - **Cost.** None.
-- **Tests.** `a_retention_change_is_not_refused_after_it_is_stored` and `job_cancellation_has_one_outcome`.
+- **Tests.** `a_retention_change_is_not_refused_after_it_is_stored`, `job_cancellation_has_one_outcome` and
+  `a_failed_deletion_of_uploaded_parts_has_an_unknown_outcome`.

@@ -245,7 +245,11 @@ impl Database {
         self.node().check_database().await?;
         let mut objects = self.store().list(&upload.get_prefix()).await?;
         objects.retain(|object| parse_part_id(object).is_some());
-        Ok(self.store().delete(objects.into_iter().map(|object| object.key).collect()).await?)
+        let deletion = self.store().delete(objects.into_iter().map(|object| object.key).collect());
+        deletion.await.map_err(|error| {
+            let message = format!("{error}; some parts may have been deleted");
+            Error::new(ErrorCode::OutcomeUnknown, message).with_details(serde_json::json!(upload))
+        })
     }
 
     /// Deletes the parts of all uploads that are older than seven days, and returns their number.

@@ -370,6 +370,22 @@ async fn a_retention_change_is_not_refused_after_it_is_stored() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_failed_deletion_of_uploaded_parts_has_an_unknown_outcome() {
+    let (upload, mut last_code) = (parse(json!({"write_id": WRITE_ID})), None);
+    for step in 0.. {
+        let fixture = Fixture::create(1).await;
+        fixture.observer.database.upload_part(&upload, "part".into()).await.unwrap();
+        let (database, _) = fixture.start_process(Some((Fault::Error, step)));
+        match database.delete_uploaded_parts(&upload).await {
+            Ok(()) => break,
+            Err(error) => last_code = Some(error.code),
+        }
+    }
+    // The last request is the deletion, which a store may apply although it reports an error.
+    assert_eq!(last_code, Some(ErrorCode::OutcomeUnknown));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_tag_replays_after_its_branch_is_deleted_and_its_id_fits_no_other_request() {
     let harness = Harness::create(1).await;
     let create_tag = |fields| harness.database.create_tag(parse(fields));

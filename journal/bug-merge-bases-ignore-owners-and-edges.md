@@ -8,4 +8,4 @@
   those is ambiguous. So is an owner declaration on which they conflict. Both models of the merge had the same fault for edges.
 - **Cost:** a merge, and each page of a diff, with several bases reads the changes that those made to edge and owned tables once
   more, and holds the keys of the changed owners in memory.
-- **Tests:** `schema_merges/several_bases.rs`: the two `opposite_resolutions_*` tests.
+- **Tests:** `schema_merges/several_bases.rs`: the three `opposite_resolutions_*` tests.

@@ -291,3 +291,13 @@ async fn collection_deletes_an_expired_fork_without_commits_of_its_own() {
     sleep(Duration::from_secs(20)).await;
     assert_eq!(collect_expired(&harness, false).await, json!([["scratch"], []]));
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "has unmerged commits")]
+async fn a_merge_into_an_own_fork_counts() {
+    let harness = Harness::create(1).await;
+    fork_and_commit(&harness, "feature", "main").await;
+    harness.fork("follow-up", "feature").await;
+    harness.merge("feature", "follow-up", "fail").await.unwrap();
+    delete_if_merged(&harness, "feature").await.unwrap();
+}

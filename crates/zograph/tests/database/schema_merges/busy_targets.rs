@@ -232,3 +232,27 @@ async fn rewritten_rows_with_equal_values_are_no_changes() {
     harness.database.restore_version(parse(json!({"version": version - 1}))).await.unwrap();
     assert_eq!(merge("empty").await, (0, Vec::new()));
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "counts identical rows")]
+async fn job_that_rewrites_a_table_counts_no_identical_rows() {
+    let harness = Harness::create(1).await;
+    harness.commit("main", upsert_files("f", JOB_ROW_COUNT, 1)).await;
+    harness.fork("work", "main").await;
+    harness.create_index("work", "File", "size").await.unwrap();
+    let response = harness.database.merge_branch(parse(json!({"source": "work"}))).await.unwrap();
+    assert_eq!(response.write.counts.unwrap().updated, 0, "the job counts identical rows");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "grows with the owners")]
+async fn plan_does_not_grow_with_the_owners_whose_rows_change() {
+    let (harness, observer) = create_observed_database().await;
+    harness.run_script("main", &create_base("")).await;
+    harness.fork("work", "main").await;
+    harness.commit("work", upsert_files("f", JOB_ROW_COUNT, 1)).await;
+    let paths = (0..JOB_ROW_COUNT).map(|index| format!("f{index:06}"));
+    harness.commit("work", paths.map(|path| upsert_symbol(&path, &path, 1)).collect()).await;
+    harness.merge("work", "main", "fail").await.unwrap();
+    assert!(observer.0.lock().unwrap()[0].0 < JOB_ROW_COUNT, "the plan grows with the owners");
+}

@@ -268,3 +268,11 @@ async fn concurrent_write_to_a_dropped_column_counts_as_a_conflict() {
     let scripts = [UNOWNED_TABLES, "ALTER TABLE File DROP size", "", update];
     check_concurrent_commit(scripts, json!({"on_conflict": "source"})).await;
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "delay")]
+async fn concurrent_commit_that_undoes_a_change_ends_its_conflict_with_a_drop() {
+    let deletion = "MATCH ()-[link:Links]->() DELETE link";
+    let scripts = [&create_base("s@a"), "DROP TABLE Links", &create_link("s"), deletion];
+    check_concurrent_commit(scripts, json!({"on_conflict": "target"})).await;
+}

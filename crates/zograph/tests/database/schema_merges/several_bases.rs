@@ -154,3 +154,15 @@ async fn renamed_index_conflicts_with_its_drop() {
     harness.merge("left", "right", "source").await.unwrap();
     harness.run_script("right", "DROP INDEX new").await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn opposite_resolutions_of_an_owner_deleted_without_the_declaration_conflict() {
+    let base = "CREATE NODE TABLE Symbol(id STRING PRIMARY KEY, file STRING);
+        CREATE (:File {path: 'a'}), (:Symbol {id: 's', file: 'a'})";
+    let declaration = "ALTER TABLE Symbol OWNED BY File VIA file";
+    let harness = diverge(base, declaration, "MATCH (f:File) DELETE f").await;
+    merge_crosswise(&harness).await;
+    harness.assert_conflict("fail", &[], "").await;
+    harness.assert_symbols("left", &[], "s@a").await;
+    harness.assert_symbols("right", &[], "").await;
+}

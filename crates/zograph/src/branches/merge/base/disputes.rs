@@ -191,13 +191,16 @@ impl MergedBase {
         paths: &[ChangePath],
         disputes: &mut Disputes,
     ) -> Result<()> {
+        // A base that does not declare the owners can have deleted one without its rows.
+        let Sides { source, target, .. } = self.create_merger(table.id)?.tables;
+        let has_new_owner = [source, target].iter().flatten().any(|it| it.owner != table.owner);
         let mut keys = self.scan_changed_keys(table.id, paths)?;
         while let Some(rows) = self.compare_page(table.id, &mut keys, disputes).await? {
             let mut references = BTreeMap::<TableId, BTreeMap<Bytes, Vec<&ComparedRow>>>::new();
             for row in rows.iter().filter(|row| row.merged.get_value().is_some()) {
                 let RowState { exists, owners, .. } = &row.state;
                 let mut nodes = Vec::new();
-                if owners.source != owners.target {
+                if owners.source != owners.target || has_new_owner {
                     nodes.extend(list_owners(table, &row.state));
                 }
                 if let Some(ends) = table.endpoints.filter(|_| exists.source != exists.target) {

@@ -313,7 +313,7 @@ impl Branch {
 
     async fn send_request(&self, request: Request) -> Result<Receipt, WriteError> {
         if (request.get_write_id().is_some() || matches!(request, Request::Status { .. }))
-            && self.is_in_backup().await.map_err(WriteError::Refused)?
+            && self.is_in_backup()
             && let Some(outcome) = Box::pin(self.replay_in_backup(&request)).await
         {
             return outcome.map_err(WriteError::Refused);
@@ -322,13 +322,9 @@ impl Branch {
     }
 
     /// Whether the database was a backup that nothing had written to at the last read of a head.
-    /// A committer would make it a database of its own.
-    pub async fn is_in_backup(&self) -> Result<bool> {
-        let identity = &self.0.scope.context.identity;
-        if identity.get_database_id().is_none() {
-            Box::pin(self.0.heads.read_head()).await?;
-        }
-        Ok(matches!(identity.copy_status.get_completion(), Completion::Backup(_)))
+    /// A committer would make it a database of its own. It makes no request.
+    pub fn is_in_backup(&self) -> bool {
+        matches!(self.0.scope.context.identity.copy_status.get_completion(), Completion::Backup(_))
     }
 
     /// Decides `request` without a committer, unless that would have an effect.
@@ -351,7 +347,7 @@ impl Branch {
     /// Takes the committer role if it is vacant, and creates the head if there is none, so that a
     /// write that is still being prepared need not wait for that.
     pub async fn claim_role(&self) -> Result<()> {
-        if self.is_in_backup().await? && self.0.heads.get_known_head()?.is_some() {
+        if self.is_in_backup() && self.0.heads.get_known_head()?.is_some() {
             // The write may be a replay, which needs no committer.
             return Ok(());
         }

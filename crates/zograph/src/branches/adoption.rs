@@ -88,7 +88,7 @@ impl Database {
         work: impl Fn(Snapshot) -> F,
     ) -> Result<(SourcePin, F::Output)> {
         let target = self.get_branch(&holder.branch)?;
-        if target.is_in_backup().await?
+        if target.is_in_backup()
             && let Ok(Some(_)) = target.find_write(holder.get_write_id()).await
         {
             // The caller replays the write instead. A pin would be a write to the backup.

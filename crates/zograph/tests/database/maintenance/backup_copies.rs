@@ -23,6 +23,8 @@ async fn status_calls_replays_and_listings_of_jobs_do_not_write_to_a_backup() {
     destination.advance_time(Duration::ZERO).await;
 
     let copy = destination.start_process();
+    // The first request of every process that opens a database.
+    assert!(copy.database.has_main().await.unwrap());
     assert_eq!(copy.get_branch("main").resolve_write("w", false).await.unwrap(), Some(version));
     assert_eq!(copy.get_branch("main").resolve_write("fenced", false).await.unwrap(), None);
     let replay = copy.database.commit(commit(1)).await.unwrap();

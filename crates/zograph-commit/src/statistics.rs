@@ -116,11 +116,17 @@ impl NodeStatistics {
 pub(crate) struct Counters {
     values: [AtomicU64; Counter::ALL.len()],
     batch_size_counts: [AtomicU64; BATCH_SIZE_BOUNDS.len()],
+    /// The number of branches whose memtables this process holds as their committer.
+    pub(crate) committer_count: AtomicU64,
 }
 
 impl Default for Counters {
     fn default() -> Self {
-        Self { values: std::array::from_fn(|_| 0.into()), batch_size_counts: Default::default() }
+        Self {
+            values: std::array::from_fn(|_| 0.into()),
+            batch_size_counts: Default::default(),
+            committer_count: 0.into(),
+        }
     }
 }
 

@@ -71,6 +71,7 @@ struct Maintenance {
 
 pub(super) async fn run_maintenance(committer: Arc<Committer>) {
     let has_backlog = committer.scope.context.options.address.is_some() && !committer.is_sparse;
+    committer.scope.context.counters.committer_count.fetch_add(1, Ordering::Relaxed);
     let mut maintenance = Maintenance {
         committer: committer.clone(),
         tasks: FuturesUnordered::new(),
@@ -104,6 +105,12 @@ pub(super) async fn run_maintenance(committer: Arc<Committer>) {
 pub(super) fn is_sparse(head: &Head, store: &Store) -> bool {
     let age = Duration::from_millis(store.estimate_clock_ms().saturating_sub(head.state.time_ms));
     head.state.control.is_live && age > IDLE_TIMEOUT
+}
+
+impl Drop for Maintenance {
+    fn drop(&mut self) {
+        self.committer.scope.context.counters.committer_count.fetch_sub(1, Ordering::Relaxed);
+    }
 }
 
 impl Maintenance {
@@ -154,6 +161,19 @@ impl Maintenance {
         memtable_bytes >= MIN_BURST_BYTES && memtable_bytes.abs_diff(start_bytes) < start_bytes / 32
     }
 
+    /// Returns the size of memtables that is due for a checkpoint while those of all branches exceed
+    /// their share of the budget. Writes are refused beyond twice that share, so some branch must
+    /// reach the result, however many there are: it is at most the mean size.
+    fn compute_short_memory_limit(&self) -> Option<u64> {
+        let context = &self.committer.scope.context;
+        let budget = context.tables.memory();
+        budget.exceeds_share(MemoryClass::Publication).then(|| {
+            let total_bytes = budget.get_used_bytes(MemoryClass::Publication) as u64;
+            let mean_bytes = total_bytes / context.counters.committer_count.load(Ordering::Relaxed);
+            mean_bytes.clamp(1, IDLE_TAIL_BYTES)
+        })
+    }
+
     fn schedule_checkpoint(&mut self, published: &Published, is_leaving: bool) {
         let intent_limit = self.committer.scope.context.options.checkpoint_intent_count;
         let (intent_limit, byte_limit) = match is_leaving {
@@ -165,8 +185,7 @@ impl Maintenance {
         let create_reservation = || budget.create_reservation(MemoryClass::Publication);
         let reservation = self.memtable_reservation.get_or_insert_with(create_reservation);
         reservation.force_resize(memtable_bytes as usize);
-        let is_memory_short = budget.exceeds_share(MemoryClass::Publication);
-        let byte_limit = if is_memory_short { IDLE_TAIL_BYTES } else { byte_limit };
+        let byte_limit = self.compute_short_memory_limit().unwrap_or(byte_limit);
         let control = published.snapshot.get_control();
         // A checkpoint's own records never justify the next one.
         let is_due = published.head.head.count_tail_intents() >= intent_limit.max(4)

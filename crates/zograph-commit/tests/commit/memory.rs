@@ -47,6 +47,28 @@ async fn branches_whose_memtables_are_large_only_together_are_checkpointed() -> 
     Ok(())
 }
 
+#[tokio::test(start_paused = true)]
+async fn small_memtables_of_many_branches_do_not_block_writes() -> Result<()> {
+    let (memory_bytes, cache_bytes) = (Some(48 << 20), 16 << 20);
+    let options = NodeOptions { memory_bytes, cache_bytes, ..NodeOptions::default() };
+    let cluster = Cluster::start(1, Profile::S3, 1, false, options).await?;
+    // No branch reaches 1 MiB, and together they write more than the budget of 24 MiB.
+    let fill_branch = async |branch_index: u64| {
+        let branch = cluster.get_node(0).get_branch(&format!("agent-{branch_index}"))?;
+        tokio::time::sleep(Duration::from_millis(branch_index * 20)).await;
+        branch.write(create_write("create", "create")).await?;
+        let mut commit_count = 0;
+        for _ in 0..16 {
+            let write = create_write(&commit_count.to_string(), "fill row 1 50000");
+            commit_count += u64::from(branch.write(write).await.is_ok());
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+        Result::<u64>::Ok(commit_count)
+    };
+    assert_eq!(try_join_all((0..50).map(fill_branch)).await?, [16; 50]);
+    Ok(())
+}
+
 /// Format 1 wrote batches of any size, but decoded only up to 1 GiB.
 #[test]
 fn a_batch_of_format_1_decodes_at_any_size() -> Result<()> {

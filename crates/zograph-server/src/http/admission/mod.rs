@@ -4,6 +4,7 @@
 //!
 //! - A client's other requests may hold no more than remains free. Alone it gets about half of the
 //!   capacity, and `n` busy clients get `1 / (n + 1)` each, so a share remains for a later one.
+//!   Clients that arrive in turn halve it, so of the last tenth each gets only a 128th.
 //! - Large requests get only three quarters of the memory, and never count against the share of
 //!   their client's small requests.
 //! - A request that does not fit, here or in the memory budget of the process, evicts transfers
@@ -24,6 +25,9 @@ use zograph_commit::{Error, ErrorCode, Result};
 
 /// A request that holds or has declared more is large.
 pub(crate) const MAX_SMALL_REQUEST_BYTES: usize = 256 << 10;
+
+/// In the last tenth of a capacity, a client may hold only what remains free divided by this.
+const SCARCE_SHARE_DIVISOR: usize = 128;
 
 /// The unit of fairness.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -132,6 +136,12 @@ fn classify_request(reserved_bytes: usize, declared_bytes: usize) -> SizeClass {
     }
 }
 
+/// Returns whether a client whose other requests hold `held` may raise the usage to `total`.
+fn is_within_share(held: usize, total: usize, capacity: usize) -> bool {
+    let Some(free) = capacity.checked_sub(total) else { return false };
+    held <= if free < capacity / 10 { free / SCARCE_SHARE_DIVISOR } else { free }
+}
+
 fn build_refusal(reason: std::fmt::Arguments<'_>) -> Error {
     Error::new(ErrorCode::Throttled, format!("the server is full: {reason}"))
 }
@@ -159,9 +169,10 @@ impl Table {
     fn has_memory(&self, client: &ClientId, old: Charge, new: Charge) -> bool {
         let (mut total, held) = (self.total, self.get_client_charge(client));
         total.replace_part(old, new);
-        let small_share = total.get_bytes() + held.small_bytes - old.small_bytes;
+        let held_small_bytes = held.small_bytes - old.small_bytes;
         let large_share = total.large_bytes + held.large_bytes - old.large_bytes;
-        (new.small_bytes <= old.small_bytes || small_share <= self.capacity.bytes)
+        (new.small_bytes <= old.small_bytes
+            || is_within_share(held_small_bytes, total.get_bytes(), self.capacity.bytes))
             && (new.large_bytes <= old.large_bytes
                 || (large_share <= self.large_capacity_bytes
                     && total.get_bytes() <= self.capacity.bytes))
@@ -277,7 +288,8 @@ impl Admission {
         let mut table = self.0.lock();
         loop {
             let held_count = table.get_client_charge(&client).request_count;
-            if held_count + table.total.request_count < table.capacity.request_count {
+            let total_count = table.total.request_count + 1;
+            if is_within_share(held_count, total_count, table.capacity.request_count) {
                 break;
             }
             if !table.evict_transfer(SizeClass::Small) && !table.evict_transfer(SizeClass::Large) {

@@ -40,6 +40,18 @@ fn busy_clients_leave_capacity_for_another() {
 }
 
 #[test]
+fn hundreds_of_greedy_clients_leave_capacity_for_another() {
+    for (capacity, bytes) in [
+        (Usage { request_count: 32_768, bytes: MIB }, 0),
+        (Usage { request_count: usize::MAX / 2, bytes: 512 * MIB }, 64 << 10),
+    ] {
+        let admission = create_admission(capacity);
+        let permits = Vec::from_iter((0..300).map(|index| fill_share(&admission, index, bytes)));
+        assert_eq!(permits.iter().position(Vec::is_empty), None);
+    }
+}
+
+#[test]
 fn large_requests_leave_a_share_for_small_ones_of_the_same_client() {
     let admission = create_admission(Usage { request_count: 1000, bytes: 64 * MIB });
     // It needs more than the capacity, so it runs alone among the large requests.

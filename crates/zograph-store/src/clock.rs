@@ -21,6 +21,8 @@ struct Estimate {
     /// The part of `store_us` that the store has reported, without any extrapolation.
     reported_ms: u64,
     distrusted_until_ms: u64,
+    /// How far the store's time may be ahead of `store_us`.
+    max_lag_us: u64,
 }
 
 impl Estimate {
@@ -44,8 +46,12 @@ impl Sample {
 
     /// Whether the store's time at the end of the request was certainly before `estimate`.
     fn refutes(self, estimate: Estimate) -> bool {
-        let max_ms = self.store_ms + RESOLUTION_MS + (self.end - self.start).as_millis() as u64;
-        estimate.extrapolate_us(self.end) / 1000 > max_ms
+        estimate.extrapolate_us(self.end) / 1000 > self.compute_max_ms()
+    }
+
+    /// Returns an upper bound of the store's time at the end of the request.
+    fn compute_max_ms(self) -> u64 {
+        self.store_ms + RESOLUTION_MS + (self.end - self.start).as_millis() as u64
     }
 
     /// Whether the monotonic clock explains the difference between this sample and `earlier`.
@@ -79,7 +85,9 @@ impl State {
             updated_at: now,
             reported_ms: store_ms,
             distrusted_until_ms: 0,
+            max_lag_us: 0,
         };
+        let mut max_us = sample.compute_max_ms().saturating_mul(1000);
         if let Some(previous) = self.estimate {
             if sample.refutes(previous) {
                 estimate.distrusted_until_ms = store_ms + DISTRUST_PERIOD_MS;
@@ -87,8 +95,13 @@ impl State {
                 estimate.store_us = estimate.store_us.max(previous.extrapolate_us(now));
                 estimate.reported_ms = store_ms.max(previous.reported_ms);
                 estimate.distrusted_until_ms = previous.distrusted_until_ms;
+                let previous_max_us = previous.extrapolate_us(now) + previous.max_lag_us;
+                if previous_max_us >= estimate.store_us {
+                    max_us = max_us.min(previous_max_us);
+                }
             }
         }
+        estimate.max_lag_us = max_us.saturating_sub(estimate.store_us);
         self.estimate = Some(estimate);
     }
 }
@@ -118,6 +131,8 @@ impl StoreClock {
         let (mut state, sample) = (self.0.lock(), Sample::new(store_ms, request_start));
         state.response = Some(sample);
         state.record_sample(sample);
+        // A file's time is not truncated to a second.
+        state.estimate.iter_mut().for_each(|estimate| estimate.max_lag_us = 0);
     }
 
     /// Records the modification time of an object whose put began at `put_start`.
@@ -145,6 +160,11 @@ impl StoreClock {
 
     pub(crate) fn estimate_ms(&self) -> Option<u64> {
         self.0.lock().estimate.map(|estimate| estimate.extrapolate_us(Instant::now()) / 1000)
+    }
+
+    /// Returns how far the store's time may be ahead of `estimate_ms`.
+    pub(crate) fn get_max_lag_ms(&self) -> u64 {
+        self.0.lock().estimate.map_or(0, |estimate| estimate.max_lag_us.div_ceil(1000))
     }
 
     /// Like `estimate_ms`, but it lags rather than rely on a monotonic clock that may be wrong.
@@ -192,6 +212,16 @@ mod tests {
                 );
             }
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_maximum_lag_covers_truncation_and_shrinks_with_more_samples() {
+        let (clock, mut store_ms) = (StoreClock::default(), START_MS + 527);
+        for _ in 0..8 {
+            poll_store(&clock, &mut store_ms, 250).await;
+            assert!(clock.estimate_ms().unwrap() + clock.get_max_lag_ms() >= store_ms);
+        }
+        assert_eq!(clock.get_max_lag_ms(), 250);
     }
 
     #[tokio::test(start_paused = true)]

@@ -254,6 +254,12 @@ impl Store {
         self.shared.clock.estimate_ms().unwrap_or_else(|| self.runtime().read_wall_clock_ms())
     }
 
+    /// Like [`Store::estimate_clock_ms`], but never behind the store's time. It may be ahead by a
+    /// second and the duration of a request.
+    pub fn estimate_max_clock_ms(&self) -> u64 {
+        self.estimate_clock_ms() + self.shared.clock.get_max_lag_ms()
+    }
+
     /// Like [`Store::estimate_clock_ms`], for a time that no later one may precede. Where this
     /// host's clocks are in doubt, it is the time of the store's last response.
     pub fn estimate_commit_time_ms(&self) -> u64 {

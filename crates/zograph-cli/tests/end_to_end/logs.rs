@@ -55,6 +55,8 @@ async fn slow_log_has_the_escaped_query_and_phases_that_add_up() {
     let write = "CREATE (:T {id: $id + '\nforged \u{1b}[2J'})";
     run_query(&text_server, &[write, "-p", "id=hidden-1"]).await.into_text();
     run_query(&json_server, &[write, "-p", "id=hidden-2"]).await.into_text();
+    run_query(&text_server, &[write, "-p", "id=hidden-1"]).await.assert_failure(3, "hidden-1");
+    run_query(&json_server, &[write, "-p", "id=hidden-2"]).await.assert_failure(3, "hidden-2");
     let endless = "UNWIND range(1, 1000000) AS a UNWIND range(1, 1000000) AS b RETURN sum(a + b)";
     run_query(&json_server, &[endless, "--timeout-ms", "200"]).await.assert_failure(2, "200ms");
     let endless_write =

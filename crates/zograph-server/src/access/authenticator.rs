@@ -5,11 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
-use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use zograph_commit::{Error, ErrorCode, Node, Result};
 
 use super::Principal;
-use super::tokens::{SecretHash, StoredTokens, hash_secret, read_tokens};
+use super::tokens::{SecretHash, StoredTokens, build_revoked_error, hash_secret};
 
 /// An older copy is never used, which bounds the delay of a revocation.
 const MAX_AGE: Duration = Duration::from_secs(5);
@@ -19,8 +19,33 @@ const REFRESH_INTERVAL: Duration = Duration::from_secs(2);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// Bounds the store requests that unknown secrets cause.
 const MIN_READ_INTERVAL: Duration = Duration::from_millis(250);
-/// After the copy has expired, requests without a token wait for a new one for this long in all.
-const MAX_ANONYMOUS_WAIT: Duration = Duration::from_secs(1);
+/// A longer put of the marker would let the copy expire. The next background read repeats it.
+const MARKER_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// What gives a request its rights.
+#[derive(Clone)]
+pub(crate) enum Credential {
+    /// Every right: `--allow-unauthenticated`, or a request of the process itself.
+    Unrestricted,
+    /// Every right until the database gets its first token.
+    Loopback,
+    Token(Arc<Principal>),
+}
+
+impl Credential {
+    pub(crate) fn get_principal(&self) -> Option<&Arc<Principal>> {
+        match self {
+            Self::Token(principal) => Some(principal),
+            Self::Unrestricted | Self::Loopback => None,
+        }
+    }
+}
+
+/// The error of a request that has no token and needs one for `reason`.
+pub(crate) fn build_missing_token_error(reason: &str) -> Error {
+    let message = format!("{reason}: send the header `Authorization: Bearer TOKEN`");
+    Error::new(ErrorCode::Unauthenticated, message)
+}
 
 /// Maps bearer secrets to principals.
 pub(crate) struct Authenticator {
@@ -42,8 +67,8 @@ struct Cache {
     request_time: Option<Instant>,
     /// Whether the database has had a token. Revoking the last one does not open it again.
     has_seen_token: bool,
-    /// When a request without a token first found the copy expired.
-    expiry_seen_at: Option<Instant>,
+    /// Whether the last read found tokens without their marker, as earlier releases store them.
+    needs_marker: bool,
 }
 
 impl Cache {
@@ -59,49 +84,59 @@ impl Authenticator {
 
     /// Returns the holder of `secret`. A token is valid as soon as its creation has returned.
     pub(crate) async fn authenticate(self: &Arc<Self>, secret: &str) -> Result<Arc<Principal>> {
-        let (hash, now) = (hash_secret(secret), Instant::now());
-        let find_entry = |cache: &Cache| cache.principals.get(&hash).cloned();
-        let mut entry = {
-            let cache = self.record_request(now);
-            find_entry(&cache).filter(|_| cache.is_fresh(now))
-        };
-        if entry.is_none() {
-            self.refresh_cache(now).await?;
-            entry = find_entry(&self.cache.lock());
-        }
-        let message = match entry {
-            Some((principal, expiry_ms))
-                if expiry_ms == u64::MAX || self.node.store().estimate_clock_ms() < expiry_ms =>
-            {
-                return Ok(principal);
-            }
-            Some((principal, _)) => format!("the bearer token {} has expired", principal.name),
-            None => "the bearer token is unknown or revoked".to_owned(),
-        };
-        Err(Error::new(ErrorCode::Unauthenticated, message))
+        self.find_principal(&hash_secret(secret)).await
     }
 
-    /// Returns whether a token has ever been created for the database.
-    ///
-    /// If the tokens cannot be read again, the answer is that of the last read: a store outage must
-    /// not end the metrics and the cached reads of a database that has no tokens.
-    pub(crate) async fn has_issued_token(self: &Arc<Self>) -> Result<bool> {
-        let now = Instant::now();
-        let deadline = {
-            let mut cache = self.record_request(now);
-            if cache.has_seen_token || cache.is_fresh(now) {
-                return Ok(cache.has_seen_token);
+    /// Fails unless `credential` is valid now. A request calls this again after each wait that its
+    /// client controls.
+    pub(crate) async fn check_credential(self: &Arc<Self>, credential: &Credential) -> Result<()> {
+        match credential {
+            Credential::Token(principal) => {
+                self.find_principal(&principal.secret_hash).await.map(drop)
             }
-            cache.read_time.map(|_| *cache.expiry_seen_at.get_or_insert(now) + MAX_ANONYMOUS_WAIT)
-        };
-        match deadline {
-            None => self.refresh_cache(now).await?,
-            Some(deadline) if now < deadline => {
-                _ = timeout_at(deadline, self.refresh_cache(now)).await
+            Credential::Loopback if self.has_issued_token().await? => {
+                Err(build_missing_token_error(
+                    "this server requires a token, because one was created for its database",
+                ))
             }
-            Some(_) => {}
+            Credential::Loopback | Credential::Unrestricted => Ok(()),
         }
-        Ok(self.has_seen_token())
+    }
+
+    async fn find_principal(self: &Arc<Self>, hash: &SecretHash) -> Result<Arc<Principal>> {
+        let (principal, expiry_ms) = loop {
+            let now = Instant::now();
+            {
+                let cache = self.record_request(now);
+                if let Some(entry) = cache.principals.get(hash).filter(|_| cache.is_fresh(now)) {
+                    break entry.clone();
+                }
+            }
+            self.refresh_cache(now).await?;
+            if !self.cache.lock().principals.contains_key(hash) {
+                return Err(build_revoked_error());
+            }
+        };
+        if expiry_ms != u64::MAX && self.node.store().estimate_max_clock_ms() >= expiry_ms {
+            let message = format!("the bearer token {} has expired", principal.name);
+            return Err(Error::new(ErrorCode::Unauthenticated, message));
+        }
+        Ok(principal)
+    }
+
+    /// Returns whether a token has ever been created for the database. Only a complete read that
+    /// started within `MAX_AGE` shows that none has.
+    async fn has_issued_token(self: &Arc<Self>) -> Result<bool> {
+        loop {
+            let now = Instant::now();
+            {
+                let cache = self.record_request(now);
+                if cache.has_seen_token || cache.is_fresh(now) {
+                    return Ok(cache.has_seen_token);
+                }
+            }
+            self.refresh_cache(now).await?;
+        }
     }
 
     /// Like `has_issued_token`, from the last read however old it is.
@@ -114,9 +149,14 @@ impl Authenticator {
         self.cache.lock().has_seen_token = true;
     }
 
-    /// Reads the tokens, so that the first request does not wait for them.
+    /// Reads the tokens, so that no request waits for them, and stores their marker if it is missing.
     pub(crate) async fn load_tokens(&self) -> Result<()> {
-        self.refresh_cache(Instant::now()).await
+        self.refresh_cache(Instant::now()).await?;
+        if self.cache.lock().needs_marker {
+            // A store that refuses puts must still serve reads.
+            _ = timeout(MARKER_TIMEOUT, self.node.store_token_marker()).await;
+        }
+        Ok(())
     }
 
     /// Keeps the background reads running, and returns the cache.
@@ -140,7 +180,7 @@ impl Authenticator {
             {
                 return;
             }
-            if let Err(error) = self.refresh_cache(Instant::now()).await {
+            if let Err(error) = self.load_tokens().await {
                 tracing::warn!(%error, "cannot read the tokens");
             }
         }
@@ -148,10 +188,12 @@ impl Authenticator {
 
     /// Changed tokens, or their absence, may be those of a database that has replaced this one.
     async fn read_own_tokens(&self) -> Result<StoredTokens> {
-        let tokens = read_tokens(self.node.store()).await?;
+        let (object, has_marker) = self.node.read_tokens_object().await?;
+        let tokens = StoredTokens::decode_optional(object.as_ref())?;
         if tokens != self.cache.lock().tokens {
             self.node.check_database().await?;
         }
+        self.cache.lock().needs_marker = object.is_some() && !has_marker;
         Ok(tokens)
     }
 
@@ -167,7 +209,7 @@ impl Authenticator {
         let result = self.read_own_tokens().await.map(|tokens| {
             let is_changed = tokens != self.cache.lock().tokens;
             let entries = tokens.by_name.values().map(|(hash, token)| {
-                let principal = Arc::new(Principal::new(&token.name, &token.grants));
+                let principal = Arc::new(Principal::new(&token.name, *hash, &token.grants));
                 (*hash, (principal, token.parse_expiry_ms()))
             });
             let principals = is_changed.then(|| entries.collect());
@@ -176,7 +218,7 @@ impl Authenticator {
             if let Some(principals) = principals {
                 (cache.principals, cache.tokens) = (principals, tokens);
             }
-            (cache.read_time, cache.expiry_seen_at) = (Some(start_time), None);
+            cache.read_time = Some(start_time);
         });
         *last_read = Some((start_time, result.clone()));
         result

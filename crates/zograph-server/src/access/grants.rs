@@ -7,6 +7,8 @@ use utoipa::ToSchema;
 use wildmatch::WildMatch;
 use zograph_commit::{Error, ErrorCode, Result};
 
+use super::tokens::SecretHash;
+
 /// What a caller may do on a branch. Each right includes the lower ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Right {
@@ -42,13 +44,14 @@ impl Grants {
 pub(crate) struct Principal {
     /// The token's name, which is the author of its commits.
     pub(crate) name: Arc<str>,
+    pub(super) secret_hash: SecretHash,
     patterns: Vec<(Right, WildMatch)>,
 }
 
 impl Principal {
-    pub(super) fn new(name: &str, grants: &Grants) -> Self {
+    pub(super) fn new(name: &str, secret_hash: SecretHash, grants: &Grants) -> Self {
         let patterns = grants.list_patterns().map(|(right, text)| (right, WildMatch::new(text)));
-        Self { name: name.into(), patterns: patterns.collect() }
+        Self { name: name.into(), secret_hash, patterns: patterns.collect() }
     }
 
     /// Returns whether the token has `right` on `branch`, or on every branch if that is `None`.
@@ -86,7 +89,7 @@ mod tests {
             write: vec!["agent/*".into()],
             admin: vec!["?".into()],
         };
-        let principal = Principal::new("agent", &grants);
+        let principal = Principal::new("agent", [0; 32], &grants);
         for (branch, expected) in [
             (Some("main"), Some(Right::Read)),
             (Some("main2"), None),

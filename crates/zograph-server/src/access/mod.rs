@@ -5,7 +5,7 @@ mod grants;
 mod stored_object;
 mod tokens;
 
-pub(crate) use authenticator::Authenticator;
+pub(crate) use authenticator::{Authenticator, Credential, build_missing_token_error};
 pub use grants::Grants;
 pub(crate) use grants::{Principal, Right};
 pub(crate) use stored_object::{read_optional_object, update_object};

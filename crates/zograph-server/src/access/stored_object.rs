@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tokio::time::sleep;
 use zograph_commit::{Error, ErrorCode, Result};
 use zograph_store::{
     ETag, Store, StoreError, SwapOutcome, compute_backoff, decode_object, encode_object,
@@ -36,37 +37,55 @@ pub(crate) async fn read_optional_object<T: StoredValue>(
     }
 }
 
-/// Stores `update(current value)` and returns it.
+/// Stores `update(current value, swap_base)` and returns it.
 ///
-/// A swap whose reply was lost may have been applied, so `update` must be idempotent.
+/// A swap that the store has not confirmed may have been applied, even one that it has rejected: an
+/// intermediary may have sent it twice. `swap_base` is then the value that it was to replace.
+pub(super) async fn update_object_once<T: StoredValue>(
+    store: &Store,
+    key: &str,
+    mut update: impl FnMut(Option<T>, Option<Option<&T>>) -> Result<T>,
+) -> Result<T> {
+    let (mut swap_base, mut cause) = (None::<Option<T>>, String::new());
+    // Each swap is followed by two reads. The first precedes the backoff, so that few later updates
+    // can hide the swap's outcome.
+    for read_index in 0..MAX_SWAP_ATTEMPTS * 2 {
+        let (current, etag) = match read_optional_object::<T>(store, key).await {
+            Ok(stored) => stored.unzip(),
+            Err(error) if swap_base.is_none() => return Err(error),
+            Err(error) => {
+                cause = format!(": {error}");
+                break;
+            }
+        };
+        let updated = update(current.clone(), swap_base.as_ref().map(Option::as_ref))?;
+        if current.as_ref() == Some(&updated) {
+            return Ok(updated);
+        }
+        // No value repeats, so a swap of a replaced value is never applied.
+        swap_base.take_if(|base| *base != current);
+        if read_index % 2 == 1 {
+            sleep(compute_backoff(store.runtime(), read_index / 2, MIN_BACKOFF, MAX_BACKOFF)).await;
+            continue;
+        }
+        match store.swap(key, encode_object(&updated), etag.as_ref()).await {
+            SwapOutcome::Applied(_) => return Ok(updated),
+            SwapOutcome::Rejected => {}
+            SwapOutcome::Throttled(error) | SwapOutcome::Unknown(error) => {
+                cause = format!(": {error}")
+            }
+        }
+        swap_base = Some(current);
+    }
+    let code = if swap_base.is_some() { ErrorCode::OutcomeUnknown } else { ErrorCode::Throttled };
+    Err(Error::new(code, format!("the store did not confirm the update of {key}{cause}")))
+}
+
+/// Stores `update(current value)` and returns it. `update` may be applied more than once.
 pub(crate) async fn update_object<T: StoredValue>(
     store: &Store,
     key: &str,
     mut update: impl FnMut(Option<T>) -> Result<T>,
 ) -> Result<T> {
-    // The error of the last swap that may still take effect.
-    let mut swap_error = None;
-    for attempt in 0..MAX_SWAP_ATTEMPTS {
-        let (current, etag) = match read_optional_object::<T>(store, key).await {
-            Ok(stored) => stored.unzip(),
-            Err(_) if swap_error.is_some() => break,
-            Err(error) => return Err(error),
-        };
-        let updated = update(current.clone())?;
-        if current.as_ref() == Some(&updated) {
-            return Ok(updated);
-        }
-        match store.swap(key, encode_object(&updated), etag.as_ref()).await {
-            SwapOutcome::Applied(_) => return Ok(updated),
-            SwapOutcome::Rejected => {}
-            SwapOutcome::Throttled(error) | SwapOutcome::Unknown(error) => swap_error = Some(error),
-        }
-        tokio::time::sleep(compute_backoff(store.runtime(), attempt, MIN_BACKOFF, MAX_BACKOFF))
-            .await;
-    }
-    let message = format!("the store did not confirm the update of {key}");
-    Err(match swap_error {
-        Some(error) => Error::new(ErrorCode::OutcomeUnknown, format!("{message}: {error}")),
-        None => Error::new(ErrorCode::Throttled, message),
-    })
+    update_object_once(store, key, |current, _| update(current)).await
 }

@@ -5,17 +5,18 @@ use std::collections::BTreeMap;
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
-use zograph_commit::{Error, ErrorCode, Result, TOKENS_KEY};
-use zograph_store::{Store, StoreError, decode_object, deserialize_counter, read_format_version};
+use zograph_commit::{Error, ErrorCode, Node, Result, TOKENS_KEY};
+use zograph_store::{Object, StoreError, decode_object, deserialize_counter, read_format_version};
 
-use super::stored_object::StoredValue;
-use super::{Grants, read_optional_object, update_object};
+use super::stored_object::{StoredValue, update_object_once};
+use super::{Grants, Principal};
 
 const MAX_TOKEN_COUNT: usize = 10_000;
 const MAX_NAME_BYTES: usize = 128;
 const MAX_PATTERN_COUNT: usize = 32;
 const MAX_PATTERN_BYTES: usize = 256;
 const MAX_LIFETIME_S: u64 = 100 * 365 * 86_400;
+const MAX_CLOCK_SKEW_MS: u64 = 60_000;
 
 /// A token without its secret.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -86,6 +87,10 @@ pub(super) fn hash_secret(secret: &str) -> SecretHash {
     blake3::hash(secret.as_bytes()).into()
 }
 
+pub(super) fn build_revoked_error() -> Error {
+    Error::new(ErrorCode::Unauthenticated, "the bearer token is unknown or revoked")
+}
+
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct StoredTokens {
     /// Makes every body distinct. ETags are content hashes, so with a repeated body a delayed put
@@ -98,6 +103,35 @@ pub(super) struct StoredTokens {
 impl StoredTokens {
     pub(super) fn has_been_edited(&self) -> bool {
         self.revision > 0
+    }
+
+    pub(super) fn decode_optional(object: Option<&Object>) -> Result<Self> {
+        let tokens = object.map(|object| Self::decode_bytes(TOKENS_KEY, &object.bytes));
+        Ok(tokens.transpose()?.unwrap_or_default())
+    }
+
+    fn contains_token(&self, name: &str, hash: &SecretHash) -> bool {
+        self.by_name.get(name).is_some_and(|(stored_hash, _)| stored_hash == hash)
+    }
+
+    /// Fails if the token of `caller` is revoked, which a server's copy may not show yet.
+    fn check_caller(&self, caller: Option<&Principal>) -> Result<()> {
+        let is_valid = caller.is_none_or(|it| self.contains_token(&it.name, &it.secret_hash));
+        if is_valid { Ok(()) } else { Err(build_revoked_error()) }
+    }
+
+    /// Returns whether a token may have been created and revoked since `base`. Each revision is one
+    /// creation or one revocation, so that takes two revisions that no difference accounts for.
+    fn may_hide_revocation(&self, base: &Self, now_ms: u64) -> bool {
+        let added =
+            self.by_name.iter().filter(|(name, (hash, _))| !base.contains_token(name, hash));
+        // A creation also removes expired tokens, by the clock estimate of another server.
+        let revoked = base.by_name.iter().filter(|(name, (hash, token))| {
+            !self.contains_token(name, hash)
+                && token.parse_expiry_ms() > now_ms.saturating_add(MAX_CLOCK_SKEW_MS)
+        });
+        let visible_count = (added.count() + revoked.count()) as u64;
+        self.revision.saturating_sub(base.revision) >= visible_count + 2
     }
 }
 
@@ -122,22 +156,31 @@ impl StoredValue for StoredTokens {
     }
 }
 
-pub(super) async fn read_tokens(store: &Store) -> Result<StoredTokens> {
-    let stored = read_optional_object(store, TOKENS_KEY).await?;
-    Ok(stored.map(|(tokens, _)| tokens).unwrap_or_default())
+async fn read_tokens(node: &Node) -> Result<StoredTokens> {
+    StoredTokens::decode_optional(node.read_tokens_object().await?.0.as_ref())
 }
 
-/// Applies `edit`, which returns whether it changed the tokens.
+/// Applies `edit`, which returns whether it changed the tokens. Its second argument is the base of
+/// a swap that may have been applied. `first_read` is an earlier result of [`read_tokens`].
 async fn edit_tokens(
-    store: &Store,
-    mut edit: impl FnMut(&mut StoredTokens) -> Result<bool>,
+    node: &Node,
+    first_read: &StoredTokens,
+    mut edit: impl FnMut(&mut StoredTokens, Option<&StoredTokens>) -> Result<bool>,
 ) -> Result<()> {
-    let update = |stored: Option<StoredTokens>| {
+    let (no_tokens, mut min_revision) = (StoredTokens::default(), first_read.revision);
+    let update = |stored: Option<StoredTokens>, swap_base: Option<Option<&StoredTokens>>| {
         let mut tokens = stored.unwrap_or_default();
-        tokens.revision += u64::from(edit(&mut tokens)?);
+        if tokens.revision < min_revision {
+            let code = swap_base.map_or(ErrorCode::Damaged, |_| ErrorCode::OutcomeUnknown);
+            let message = format!("the store has lost revision {min_revision} of {TOKENS_KEY}");
+            return Err(Error::new(code, message));
+        }
+        min_revision = tokens.revision;
+        let swap_base = swap_base.map(|base| base.unwrap_or(&no_tokens));
+        tokens.revision += u64::from(edit(&mut tokens, swap_base)?);
         Ok(tokens)
     };
-    update_object(store, TOKENS_KEY, update).await.map(drop)
+    update_object_once(node.store(), TOKENS_KEY, update).await.map(drop)
 }
 
 fn validate_request(request: &CreateTokenRequest) -> Result<()> {
@@ -164,26 +207,37 @@ fn validate_request(request: &CreateTokenRequest) -> Result<()> {
     Ok(())
 }
 
+/// Stores a new token at most once, unless the token of `caller` is revoked.
 pub(crate) async fn create_token(
-    store: &Store,
+    node: &Node,
+    caller: Option<&Principal>,
     request: CreateTokenRequest,
 ) -> Result<CreatedToken> {
     validate_request(&request)?;
     let CreateTokenRequest { name, grants, expires_in_s } = request;
     let secret = format!("zg_{}", hex::encode(rand::random::<[u8; 32]>()));
     let hash = hash_secret(&secret);
-    let now_ms = store.estimate_clock_ms();
+    let (object, has_marker) = node.read_tokens_object().await?;
+    let first_read = StoredTokens::decode_optional(object.as_ref())?;
+    let now_ms = node.store().estimate_max_clock_ms();
     let convert_time = |ms: u64| Timestamp::from_millisecond(ms as i64).unwrap_or(Timestamp::MAX);
     let created_at = format!("{:.0}", convert_time(now_ms));
     let expires_at =
         expires_in_s.map(|seconds| format!("{:.3}", convert_time(now_ms + seconds * 1000)));
     let token = Token { name: name.clone(), grants, created_at, expires_at };
-    edit_tokens(store, |StoredTokens { by_name, .. }| {
-        // An expired token stays listed until its name or its slot is needed.
-        let is_full = by_name.len() >= MAX_TOKEN_COUNT;
-        if by_name.get(&name).is_some_and(|(stored_hash, _)| *stored_hash == hash) {
+    edit_tokens(node, &first_read, |tokens, swap_base| {
+        if tokens.contains_token(&name, &hash) {
             return Ok(false);
         }
+        let latest_ms = node.store().estimate_max_clock_ms();
+        if swap_base.is_some_and(|base| tokens.may_hide_revocation(base, latest_ms)) {
+            let message = format!("token {name} was either not created, or created and revoked");
+            return Err(Error::new(ErrorCode::OutcomeUnknown, message));
+        }
+        tokens.check_caller(caller)?;
+        let by_name = &mut tokens.by_name;
+        // An expired token stays listed until its name or its slot is needed.
+        let is_full = by_name.len() >= MAX_TOKEN_COUNT;
         by_name.retain(|key, (_, token)| {
             !(is_full || *key == name) || now_ms < token.parse_expiry_ms()
         });
@@ -198,24 +252,40 @@ pub(crate) async fn create_token(
     })
     .await?;
     tracing::info!(name, "token created");
+    if !has_marker {
+        node.store_token_marker().await.map_err(|error| {
+            let message = format!("{error}; token {name} is stored: revoke it and create it again");
+            Error::new(ErrorCode::OutcomeUnknown, message)
+        })?;
+    }
     Ok(CreatedToken { name, secret })
 }
 
-/// Removes the token called `name` and returns it.
-pub(crate) async fn revoke_token(store: &Store, name: &str) -> Result<Token> {
-    let Some(revoked) = read_tokens(store).await?.by_name.remove(name) else {
+/// Removes the token called `name` and returns it, unless the token of `caller` is revoked.
+pub(crate) async fn revoke_token(
+    node: &Node,
+    caller: Option<&Principal>,
+    name: &str,
+) -> Result<Token> {
+    let first_read = read_tokens(node).await?;
+    first_read.check_caller(caller)?;
+    let Some((hash, token)) = first_read.by_name.get(name) else {
         return Err(Error::new(ErrorCode::NotFound, format!("token {name:.128} does not exist")));
     };
-    // A token that was created under the same name in the meantime stays valid.
-    edit_tokens(store, |tokens| {
-        Ok(tokens.by_name.get(name) == Some(&revoked) && tokens.by_name.remove(name).is_some())
+    edit_tokens(node, &first_read, |tokens, _| {
+        // A token that was created under the same name in the meantime stays valid.
+        if !tokens.contains_token(name, hash) {
+            return Ok(false);
+        }
+        tokens.check_caller(caller)?;
+        Ok(tokens.by_name.remove(name).is_some())
     })
     .await?;
     tracing::info!(name, "token revoked");
-    Ok(revoked.1)
+    Ok(token.clone())
 }
 
-pub(crate) async fn list_tokens(store: &Store) -> Result<TokenList> {
-    let tokens = read_tokens(store).await?.by_name.into_values().map(|(_, token)| token);
+pub(crate) async fn list_tokens(node: &Node) -> Result<TokenList> {
+    let tokens = read_tokens(node).await?.by_name.into_values().map(|(_, token)| token);
     Ok(TokenList { tokens: tokens.collect() })
 }

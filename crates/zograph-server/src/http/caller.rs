@@ -12,7 +12,7 @@ use zograph_commit::{Error, ErrorCode, Result};
 
 use super::admission::Permit;
 use super::error::ApiError;
-use crate::access::{Principal, Right};
+use crate::access::{Credential, Principal, Right};
 use crate::service::State;
 
 const MAX_LOGGED_QUERY_BYTES: usize = 4096;
@@ -28,8 +28,7 @@ pub(crate) struct Caller(Arc<Context>);
 
 struct Context {
     state: Arc<State>,
-    /// `None` has every right: a listener that requires no token, or the process itself.
-    principal: Option<Arc<Principal>>,
+    credential: Credential,
     permit: Arc<Permit>,
     may_have_effect: AtomicBool,
     has_large_body: AtomicBool,
@@ -46,15 +45,11 @@ pub(crate) struct WriteIdentity {
 }
 
 impl Caller {
-    pub(crate) fn new(
-        state: Arc<State>,
-        principal: Option<Arc<Principal>>,
-        permit: Permit,
-    ) -> Self {
+    pub(crate) fn new(state: Arc<State>, credential: Credential, permit: Permit) -> Self {
         let (may_have_effect, has_large_body, write, branch, query) = Default::default();
         Self(Arc::new(Context {
             state,
-            principal,
+            credential,
             permit: Arc::new(permit),
             may_have_effect,
             has_large_body,
@@ -112,18 +107,30 @@ impl Caller {
     /// checks no branch that a request names, so only a listing may use it directly.
     pub(crate) fn get_filtered_database(&self) -> Database {
         let database = &self.0.state.database;
-        let Some(principal) = self.0.principal.clone() else { return database.clone() };
+        let Some(principal) = self.0.credential.get_principal().cloned() else {
+            return database.clone();
+        };
         let database = database.with_author(principal.name.clone());
         database.with_read_filter(move |branch| principal.has_right(Right::Read, Some(branch)))
     }
 
-    /// Returns whether the caller has `right` on `branch`.
-    pub(crate) fn has_right(&self, right: Right, branch: &str) -> bool {
-        self.0.principal.as_ref().is_none_or(|principal| principal.has_right(right, Some(branch)))
+    /// Returns whether the caller has `right` on `branch`, or on every branch if that is `None`.
+    pub(crate) fn has_right(&self, right: Right, branch: Option<&str>) -> bool {
+        self.get_principal().is_none_or(|principal| principal.has_right(right, branch))
+    }
+
+    /// Returns `None` for a request without a token, which has every right.
+    pub(crate) fn get_principal(&self) -> Option<&Principal> {
+        self.0.credential.get_principal().map(Arc::as_ref)
+    }
+
+    /// Fails if the caller has lost its rights since the request's headers arrived.
+    pub(crate) async fn check_credential(&self) -> Result<()> {
+        self.0.state.authenticator.check_credential(&self.0.credential).await
     }
 
     fn authorize_scope(&self, right: Right, branch: Option<&str>) -> Result<Database> {
-        if let Some(principal) = &self.0.principal {
+        if let Some(principal) = self.get_principal() {
             principal.check_right(right, branch)?;
         }
         self.0.may_have_effect.fetch_or(right > Right::Read, Ordering::Relaxed);
@@ -135,7 +142,7 @@ impl Caller {
     }
 
     pub(crate) fn get_author(&self) -> Option<&str> {
-        self.0.principal.as_ref().map(|principal| &*principal.name)
+        self.get_principal().map(|principal| &*principal.name)
     }
 
     pub(crate) fn get_write(&self) -> Option<&WriteIdentity> {

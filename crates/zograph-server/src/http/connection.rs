@@ -5,13 +5,12 @@ use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
 use std::pin::pin;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::Request;
-use axum::http::header;
+use axum::http::{Version, header};
 use axum::response::{IntoResponse, Response};
 use hyper::body::Incoming;
 use hyper::service::service_fn;
@@ -24,6 +23,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
+use super::activity::Activity;
 use super::body::DrainingBody;
 use super::error::ApiError;
 use super::response_body::AbortSignal;
@@ -35,6 +35,9 @@ use crate::tls::{ChannelBinding, Stream, TlsIdentity};
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Longer than the idle timeouts of common clients and load balancers, so that they close first.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+/// After a GOAWAY, a client has this long to deliver the requests that it has already sent. One that
+/// does not read its idle connection never acknowledges the GOAWAY.
+const GOAWAY_TIMEOUT: Duration = Duration::from_secs(1);
 pub(super) const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Bounds the time spent on reconnections while clients want more connections than the limit.
 const EVICTION_INTERVAL: Duration = Duration::from_millis(1);
@@ -127,34 +130,43 @@ impl Frontend {
         close_token: CancellationToken,
     ) -> io::Result<()> {
         let (stream, binding) = accept_stream(socket, self.tls.as_ref()).await?;
-        let has_request = AtomicBool::new(false);
+        let (activity, http1_request) = (Activity::default(), OnceLock::new());
         let abort_signal = AbortSignal::default();
         let service = service_fn(|mut request: Request<Incoming>| {
-            has_request.store(true, Ordering::Relaxed);
+            let http2_request =
+                (request.version() == Version::HTTP_2).then(|| activity.start_request());
+            if http2_request.is_none() {
+                // From its first request on, hyper itself closes an idle HTTP/1.1 connection.
+                http1_request.get_or_init(|| activity.start_request());
+            }
             request.extensions_mut().insert(abort_signal.clone());
             let frontend = self.clone();
-            async move { Ok::<_, Infallible>(frontend.route_request(request, address, binding).await) }
+            async move {
+                let response = frontend.route_request(request, address, binding).await;
+                Ok::<_, Infallible>(match http2_request {
+                    Some(request) => request.attach_to_response(response),
+                    None => response,
+                })
+            }
         });
         let builder = self.configure_protocols();
         let mut connection =
             pin!(builder.serve_connection_with_upgrades(TokioIo::new(stream), service));
-        // hyper's own timeouts start only after it has detected the protocol.
-        let detect_silence = async {
-            sleep(IDLE_TIMEOUT).await;
-            if has_request.load(Ordering::Relaxed) {
-                std::future::pending::<()>().await;
-            }
-        };
         let serve = async {
             tokio::select! {
                 biased;
                 result = &mut connection => return result.map_err(io::Error::other),
-                () = detect_silence => return Err(io::ErrorKind::TimedOut.into()),
-                () = close_token.cancelled() => connection.as_mut().graceful_shutdown(),
+                () = activity.wait_until_idle(IDLE_TIMEOUT) => {}
+                () = close_token.cancelled() => {}
             }
+            connection.as_mut().graceful_shutdown();
             // A client that does not read its response would keep the connection forever.
             let close_timeout = self.service.get_state().limits.request_timeout * 2;
-            timeout(close_timeout, connection).await?.map_err(io::Error::other)
+            tokio::select! {
+                biased;
+                result = timeout(close_timeout, connection) => result?.map_err(io::Error::other),
+                () = activity.wait_until_idle(GOAWAY_TIMEOUT) => Ok(()),
+            }
         };
         tokio::select! {
             biased;

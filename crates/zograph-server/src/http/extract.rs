@@ -94,6 +94,7 @@ pub(crate) async fn read_body(caller: &Caller, mut body: Body) -> Result<Vec<u8>
             break;
         }
     }
+    caller.check_credential().await?;
     Ok(buffer)
 }
 

@@ -1,11 +1,13 @@
 //! What all routes share: connections, admission, the caller's rights, bodies and errors.
 
+mod activity;
 pub(crate) mod admission;
 pub(crate) mod body;
 pub(crate) mod caller;
 pub(crate) mod connection;
 pub(crate) mod error;
 pub(crate) mod extract;
+mod host;
 mod json_shape;
 pub(crate) mod openapi;
 pub(crate) mod pipeline;

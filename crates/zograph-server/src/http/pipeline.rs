@@ -7,11 +7,11 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use axum::Router;
+use axum::body::{Body, HttpBody};
 use axum::extract::Request;
-use axum::http::uri::Authority;
 use axum::http::{HeaderMap, Uri, header};
 use axum::response::{IntoResponse, Response};
-use futures::FutureExt;
+use futures::{FutureExt, TryStreamExt};
 use tokio::time::timeout;
 use tower::ServiceExt;
 use zograph::run_with_memory_budget;
@@ -21,10 +21,11 @@ use zograph_store::{Phase, RequestTimer};
 use super::admission::ClientId;
 use super::caller::Caller;
 use super::error::ApiError;
+use super::host::has_local_host;
 use super::response_body::reserve_response;
 use super::slow_log::convert_to_ms;
 use super::timeout::{is_timeout_error, mark_timeout_error, parse_timeout};
-use crate::access::Principal;
+use crate::access::{Credential, build_missing_token_error};
 use crate::service::{AnonymousAccess, State};
 
 /// Runs `request` from `remote_address` through `router`, within the request timeout.
@@ -43,13 +44,13 @@ pub(crate) async fn run_request(
     let own_timeout = own_timeout.filter(|&timeout| timeout < state.limits.request_timeout);
     let handle = async {
         parsed_timeout?;
-        let principal =
+        let credential =
             authenticate_request(state, request.headers(), &uri, remote_address).await?;
-        let client = match &principal {
+        let client = match credential.get_principal() {
             Some(principal) => ClientId::Token(principal.name.clone()),
             None => ClientId::Address(remote_address),
         };
-        let caller = Caller::new(state.clone(), principal, state.admission.admit_request(client)?);
+        let caller = Caller::new(state.clone(), credential, state.admission.admit_request(client)?);
         let permit = caller.get_permit().clone();
         let caller = admitted_caller.insert(caller);
         request.extensions_mut().insert(caller.clone());
@@ -60,7 +61,12 @@ pub(crate) async fn run_request(
         let mut handler =
             pin!(run_with_memory_budget(reserve_bytes, router.clone().oneshot(request)));
         let Ok(response) = poll_fn(|context| caller.run_step(|| handler.poll_unpin(context))).await;
-        Ok(response)
+        // A long poll returns rows that were committed long after its headers arrived. The outcome
+        // of a change is never withheld.
+        if !caller.may_have_effect() {
+            caller.check_credential().await?;
+        }
+        Ok(response.map(|body| check_streamed_chunks(caller, body)))
     };
     let request_timeout = own_timeout.unwrap_or(state.limits.request_timeout);
     let result = {
@@ -95,6 +101,7 @@ pub(crate) async fn run_request(
     let error = response.extensions().get::<Error>();
     state.metrics.record_request(&method, uri.path(), error.map(|error| error.code), duration);
     let write = admitted_caller.as_ref().and_then(Caller::get_write);
+    let error_code = error.map(|error| serde_json::json!(error.code));
     let get_phase_ms = |phase| convert_to_ms(times.get_duration(phase));
     // Text is recorded as `&str` and never with `%`, so that the text format escapes it.
     macro_rules! log_request {
@@ -117,7 +124,8 @@ pub(crate) async fn run_request(
                 author = admitted_caller.as_ref().and_then(Caller::get_author),
                 branch = admitted_caller.as_ref().and_then(Caller::get_branch),
                 write_id = write.map(|write| write.write_id.as_str()),
-                error = error.map(|error| error.message.as_str()),
+                error_code = error_code.as_ref().and_then(|code| code.as_str()),
+                error = error.and_then(get_loggable_message),
                 $($remainder)+
             )
         };
@@ -138,17 +146,38 @@ pub(crate) async fn run_request(
     response
 }
 
-/// Returns the holder of the request's token, or `None` for a permitted request without one.
+/// Returns the message of `error` if its cause is the state of a process or of the store. Any other
+/// may quote a parameter or a mutation, as may a panic and the cause of an unknown outcome.
+fn get_loggable_message(error: &Error) -> Option<&str> {
+    (error.code.is_fault() && error.code != ErrorCode::Internal).then_some(&error.message)
+}
+
+/// Aborts a streamed `body` at the first chunk for which `caller` has lost its rights.
+fn check_streamed_chunks(caller: &Caller, body: Body) -> Body {
+    if body.size_hint().exact().is_some() {
+        return body;
+    }
+    let caller = caller.clone();
+    Body::from_stream(body.into_data_stream().and_then(move |chunk| {
+        let caller = caller.clone();
+        async move { caller.check_credential().await.map(|()| chunk).map_err(axum::Error::new) }
+    }))
+}
+
 async fn authenticate_request(
     state: &State,
     headers: &HeaderMap,
     uri: &Uri,
     remote_address: Option<IpAddr>,
-) -> Result<Option<Arc<Principal>>> {
+) -> Result<Credential> {
     let reason = match headers.get(header::AUTHORIZATION) {
         Some(value) => match value.to_str().ok().and_then(|value| value.split_once(' ')) {
             Some((scheme, secret)) if scheme.eq_ignore_ascii_case("bearer") => {
-                return state.authenticator.authenticate(secret.trim()).await.map(Some);
+                return state
+                    .authenticator
+                    .authenticate(secret.trim())
+                    .await
+                    .map(Credential::Token);
             }
             _ => "the Authorization header has another scheme",
         },
@@ -163,27 +192,11 @@ async fn authenticate_request(
             "a Host other than localhost or an IP address requires --allow-unauthenticated or a token"
         }
         // A proxy can expose a loopback listener. This process itself has the store's credentials.
-        None if state.anonymous_access == AnonymousAccess::Local
-            && remote_address.is_some()
-            && state.authenticator.has_issued_token().await? =>
-        {
-            "this server requires a token, because one was created for its database"
+        None if state.anonymous_access == AnonymousAccess::Local && remote_address.is_some() => {
+            state.authenticator.check_credential(&Credential::Loopback).await?;
+            return Ok(Credential::Loopback);
         }
-        None => return Ok(None),
+        None => return Ok(Credential::Unrestricted),
     };
-    let message = format!("{reason}: send the header `Authorization: Bearer TOKEN`");
-    Err(Error::new(ErrorCode::Unauthenticated, message))
-}
-
-/// Returns whether the request names no host that DNS resolves. A web page that rebinds its own
-/// name to a loopback address sends that name, and no `Origin` with a GET.
-fn has_local_host(headers: &HeaderMap, uri: &Uri) -> bool {
-    let header =
-        headers.get(header::HOST).and_then(|host| Authority::try_from(host.as_bytes()).ok());
-    header.as_ref().or(uri.authority()).is_none_or(|authority| {
-        let host = authority.host();
-        host.starts_with('[')
-            || host.parse::<IpAddr>().is_ok()
-            || host.eq_ignore_ascii_case("localhost")
-    })
+    Err(build_missing_token_error(reason))
 }

@@ -60,7 +60,9 @@ async fn authorize_job(
     let branch = parse_job_branch(job_id).unwrap_or_else(|_| zograph::get_main_branch());
     let database = caller.authorize_branch(right, &branch)?;
     let job = database.get_job(job_id).await?;
-    if ADMIN_JOB_KINDS.contains(&job.kind.as_str()) && !caller.has_right(Right::Admin, &branch) {
+    if ADMIN_JOB_KINDS.contains(&job.kind.as_str())
+        && !caller.has_right(Right::Admin, Some(&branch))
+    {
         caller.authorize_branch(Right::Admin, &branch)?;
     }
     Ok((database, job))

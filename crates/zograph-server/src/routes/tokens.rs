@@ -16,7 +16,7 @@ async fn create_token(
 ) -> JsonResult<CreatedToken> {
     let database = caller.authorize_all_branches(Right::Admin)?;
     database.node().check_database().await?;
-    let token = access::create_token(database.store(), request).await?;
+    let token = access::create_token(database.node(), caller.get_principal(), request).await?;
     caller.get_state().authenticator.record_new_token();
     Ok(Json(token))
 }
@@ -26,7 +26,7 @@ async fn create_token(
     responses((status = 200, description = "The tokens", body = TokenList)))]
 async fn list_tokens(caller: Caller) -> JsonResult<TokenList> {
     let database = caller.authorize_all_branches(Right::Admin)?;
-    Ok(Json(access::list_tokens(database.store()).await?))
+    Ok(Json(access::list_tokens(database.node()).await?))
 }
 
 /// Revoke a token. Every server refuses it within 5 seconds.
@@ -38,5 +38,5 @@ async fn revoke_token(
 ) -> JsonResult<Token> {
     let database = caller.authorize_all_branches(Right::Admin)?;
     database.node().check_database().await?;
-    Ok(Json(access::revoke_token(database.store(), &request.name).await?))
+    Ok(Json(access::revoke_token(database.node(), caller.get_principal(), &request.name).await?))
 }

@@ -19,13 +19,25 @@ pub(crate) struct DelayedBackend {
     pub(crate) objects: MemoryBackend,
     ignores_conditions: bool,
     failing_prefix: Mutex<Option<&'static str>>,
+    false_swap_reply: Mutex<Option<(&'static str, Duration, SwapOutcome)>>,
 }
 
 impl DelayedBackend {
     pub(crate) fn create(ignores_conditions: bool) -> Arc<Self> {
         let clock = Runtime::seeded(0);
         let objects = MemoryBackend::new(move || clock.read_wall_clock_ms());
-        Arc::new(Self { objects, ignores_conditions, failing_prefix: Mutex::default() })
+        let (failing_prefix, false_swap_reply) = Default::default();
+        Arc::new(Self { objects, ignores_conditions, failing_prefix, false_swap_reply })
+    }
+
+    /// Applies the next swap of `key`, and answers it with `outcome` after `delay`.
+    pub(crate) fn replace_swap_reply(
+        &self,
+        key: &'static str,
+        delay: Duration,
+        outcome: SwapOutcome,
+    ) {
+        *self.false_swap_reply.lock() = Some((key, delay, outcome));
     }
 
     /// Fails every request for a key that starts with `prefix`.
@@ -70,7 +82,11 @@ impl Backend for DelayedBackend {
             let current = self.objects.get(key).await.ok().map(|object| object.etag);
             return self.objects.put_if(key, bytes, current.as_ref()).await;
         }
-        self.objects.put_if(key, bytes, expected).await
+        let outcome = self.objects.put_if(key, bytes, expected).await;
+        let false_reply = self.false_swap_reply.lock().take_if(|reply| reply.0 == key);
+        let Some((_, delay, false_outcome)) = false_reply else { return outcome };
+        sleep(delay).await;
+        false_outcome
     }
 
     async fn list_page(&self, prefix: &str, after: Option<&str>, limit: usize) -> Result<ListPage> {

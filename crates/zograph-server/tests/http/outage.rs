@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep};
 use zograph_emulator::{Emulator, EmulatorArguments, Faults, Outage, Profile};
-use zograph_server::{Server, ServerOptions, Service, ServiceOptions};
+use zograph_server::{AnonymousAccess, Server, ServerOptions, Service, ServiceOptions};
 use zograph_store::{Runtime, Store};
 
 use crate::backend::DelayedBackend;
@@ -62,20 +62,25 @@ async fn server_that_cannot_see_revocations_stops_accepting_tokens() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn loopback_listener_without_tokens_keeps_its_metrics_during_an_outage() {
-    let (service, backend) = open_service().await;
-    let get_metrics = async || {
-        let request = axum::http::Request::get("/metrics").body(Default::default()).unwrap();
-        service.answer_request(request, Some([127, 0, 0, 1].into())).await.status()
-    };
-    assert_eq!(get_metrics().await, 200);
-    backend.set_failing_prefix(Some(""));
-    sleep(Duration::from_secs(100)).await;
-    let start = Instant::now();
-    for _ in 0..10 {
+async fn only_an_unrestricted_listener_keeps_its_metrics_during_an_outage() {
+    for (anonymous_access, expected) in
+        [(AnonymousAccess::Local, 503), (AnonymousAccess::Unrestricted, 200)]
+    {
+        let backend = DelayedBackend::create(false);
+        let store = Store::new(backend.clone(), Runtime::seeded(1));
+        let options = ServiceOptions { anonymous_access, ..ServiceOptions::default() };
+        let service = Service::open(store, options).await.unwrap();
+        let get_metrics = async || {
+            let request = axum::http::Request::get("/metrics").body(Default::default()).unwrap();
+            service.answer_request(request, Some([127, 0, 0, 1].into())).await.status()
+        };
+        assert_eq!(get_metrics().await, 200);
+        backend.set_failing_prefix(Some(""));
+        sleep(Duration::from_secs(100)).await;
+        assert_eq!(get_metrics().await, expected);
+        backend.set_failing_prefix(None);
         assert_eq!(get_metrics().await, 200);
     }
-    assert_eq!(start.elapsed(), Duration::from_secs(1));
 }
 
 #[tokio::test(start_paused = true)]

@@ -2,13 +2,16 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
+use jiff::Timestamp;
 use proptest::prelude::*;
 use proptest::sample::Index;
 use serde_json::{Value, json};
+use zograph_emulator::{Emulator, EmulatorArguments, Profile};
 use zograph_server::{Service, ServiceOptions};
 use zograph_store::{Runtime, Store, encode_object_in_format};
 
-use crate::support::call_service;
+use crate::support::{call_service, create_s3_store, wait_until};
 
 const TOKENS_KEY: &str = "access/tokens";
 
@@ -31,7 +34,7 @@ async fn list_that_is_deleted_and_written_again_replaces_the_cached_one() {
     };
     let old_secret = create_reader(&service).await;
     assert_eq!(get_status(&old_secret).await, 200);
-    store.delete(vec![TOKENS_KEY.to_owned()]).await.unwrap();
+    store.delete(vec![TOKENS_KEY.to_owned(), "has-tokens".to_owned()]).await.unwrap();
     let new_secret = create_reader(&service).await;
     tokio::time::sleep(Duration::from_secs(5)).await;
     assert_eq!((get_status(&old_secret).await, get_status(&new_secret).await), (401, 200));
@@ -82,9 +85,34 @@ async fn token_expires_on_every_server_and_then_frees_its_name() {
         read_log(service).await.assert_error(401, "unauthenticated", "ci has expired");
     }
     let list = call_service(&other, "/v1/tokens", Value::Null, None).await.into_success();
-    assert!(list["tokens"][0]["expires_at"].as_str().unwrap().starts_with("2027-01-15T08:01:00."));
+    // The lifetime starts at the upper bound of a clock that is read in whole seconds.
+    assert_eq!(list["tokens"][0]["expires_at"], "2027-01-15T08:01:01.000Z");
     create_token(60).await.into_success();
     assert_eq!(read_log(&other).await.status, 401);
+}
+
+/// The emulator's clock is the wall clock, which its responses truncate to a second.
+#[tokio::test]
+async fn no_server_accepts_a_token_after_expires_at_although_its_clock_estimate_lags() {
+    let emulator =
+        Emulator::start(&EmulatorArguments::on_ephemeral_port(Profile::None)).await.unwrap();
+    let mut services = Vec::new();
+    for _ in 0..4 {
+        let store = create_s3_store(&emulator, "s3://zograph/database");
+        services.push(Service::open(store, ServiceOptions::default()).await.unwrap());
+    }
+    let request = json!({"name": "ci", "grants": {"read": ["*"]}, "expires_in_s": 1});
+    let created = call_service(&services[0], "/v1/tokens", request, None).await.into_success();
+    let read_log = async |service| {
+        call_service(service, "/v1/log", Value::Null, created["secret"].as_str()).await.status
+    };
+    // This caches the token, so no later response of the store improves an estimate.
+    join_all(services.iter().map(read_log)).await;
+    let list = call_service(&services[0], "/v1/tokens", Value::Null, None).await.into_success();
+    let expiry: Timestamp = list["tokens"][0]["expires_at"].as_str().unwrap().parse().unwrap();
+    // The margin covers the rounding to milliseconds.
+    wait_until(async || Timestamp::now() > expiry + Duration::from_millis(5)).await;
+    assert_eq!(join_all(services.iter().map(read_log)).await, [401; 4]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -83,6 +83,7 @@ impl Database {
         let branch_count = names.len() as u64;
         let mut results = stream::iter(names).map(start).buffer_unordered(MAX_CONCURRENT_BRANCHES);
         let (mut report, mut row_count) = (VerificationReport::default(), 0);
+        report.record_damage(self.node().read_tokens_object().await)?;
         for index in 0..branch_count {
             job.inspect(|job| job.set_progress("verify branches", index, Some(branch_count)));
             if let Some((branch_report, branch_row_count)) = results.next().await.transpose()? {

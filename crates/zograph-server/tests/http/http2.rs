@@ -1,0 +1,74 @@
+//! The end of HTTP/2 connections that have no request in flight.
+
+use std::time::Duration;
+
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::{advance, pause, resume, sleep, timeout};
+
+use crate::support::TestServer;
+
+const DATA_TYPE: u8 = 0;
+const HEADERS_TYPE: u8 = 1;
+const SETTINGS_TYPE: u8 = 4;
+const PING_TYPE: u8 = 6;
+const GOAWAY_TYPE: u8 = 7;
+const WINDOW_UPDATE_TYPE: u8 = 8;
+
+async fn write_frame(stream: &mut TcpStream, frame_type: u8, flags: u8, id: u32, payload: &[u8]) {
+    let length = (payload.len() as u32).to_be_bytes();
+    let frame = [&length[1..], &[frame_type, flags], &id.to_be_bytes(), payload].concat();
+    stream.write_all(&frame).await.unwrap();
+}
+
+/// Returns the type and the payload of the next frame.
+async fn read_frame(stream: &mut TcpStream) -> (u8, Vec<u8>) {
+    let mut head = [0; 9];
+    stream.read_exact(&mut head).await.unwrap();
+    let mut payload = vec![0; u32::from_be_bytes([0, head[0], head[1], head[2]]) as usize];
+    stream.read_exact(&mut payload).await.unwrap();
+    (head[3], payload)
+}
+
+/// Sends `GET /readyz` on a new connection, and reads frames up to one of `last_type`.
+async fn open_connection(server: &TestServer, settings: &[u8], last_type: u8) -> TcpStream {
+    let mut stream = TcpStream::connect(server.url.trim_start_matches("http://")).await.unwrap();
+    stream.write_all(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n").await.unwrap();
+    write_frame(&mut stream, SETTINGS_TYPE, 0, 0, settings).await;
+    write_frame(&mut stream, HEADERS_TYPE, 5, 1, b"\x82\x86\x04\x07/readyz\x01\x09localhost").await;
+    while read_frame(&mut stream).await.0 != last_type {}
+    stream
+}
+
+#[tokio::test]
+async fn idle_connection_is_closed_although_its_client_answers_pings() {
+    let server = TestServer::start().await;
+    let mut stream = open_connection(&server, &[], DATA_TYPE).await;
+    for elapsed_s in (10..=200).step_by(10) {
+        pause();
+        advance(Duration::from_secs(10)).await;
+        resume();
+        while timeout(Duration::from_millis(50), stream.peek(&mut [0])).await.is_ok() {
+            match read_frame(&mut stream).await {
+                (GOAWAY_TYPE, _) => return assert!(elapsed_s >= 100, "closed after {elapsed_s} s"),
+                (PING_TYPE, payload) => write_frame(&mut stream, PING_TYPE, 1, 0, &payload).await,
+                _ => {}
+            }
+        }
+    }
+    panic!("the connection is open after 200 s");
+}
+
+#[tokio::test]
+async fn exit_waits_for_an_unsent_response_but_not_for_an_idle_connection() {
+    let mut server = TestServer::start().await;
+    let _idle = open_connection(&server, &[], DATA_TYPE).await;
+    // An initial window of 1 byte holds back the rest of the body.
+    let mut busy = open_connection(&server, &[0, 4, 0, 0, 0, 1], DATA_TYPE).await;
+    server.stop_sender.take();
+    sleep(Duration::from_secs(2)).await;
+    write_frame(&mut busy, WINDOW_UPDATE_TYPE, 0, 1, &1000u32.to_be_bytes()).await;
+    while read_frame(&mut busy).await.0 != DATA_TYPE {}
+    // Waiting for the idle connection would take the request timeout of 24.5 s.
+    timeout(Duration::from_secs(15), &mut server.task).await.unwrap().unwrap();
+}

@@ -1,0 +1,262 @@
+//! The end of a caller's rights, under store faults and in open requests, on tokio's paused clock.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::{Body, to_bytes};
+use axum::http::Request;
+use axum::http::request::Builder;
+use serde_json::{Value, json};
+use tokio::time::sleep;
+use zograph_server::{Service, ServiceOptions, TIMEOUT_HEADER};
+use zograph_store::{Backend, Runtime, Store, StoreError, SwapOutcome};
+
+use crate::backend::DelayedBackend;
+use crate::support::{Reply, build_file_table, call_service, send_to_service};
+
+const TOKENS_KEY: &str = "access/tokens";
+/// The documented bound on the delay of a revocation.
+const REVOCATION_DELAY: Duration = Duration::from_secs(5);
+
+async fn open_service(backend: &Arc<DelayedBackend>, seed: u64) -> Service {
+    let store = Store::new(backend.clone(), Runtime::seeded(seed));
+    Service::open(store, ServiceOptions::default()).await.unwrap()
+}
+
+async fn open_two_services() -> (Arc<DelayedBackend>, Service, Service) {
+    let backend = DelayedBackend::create(false);
+    let (first, second) = (open_service(&backend, 1).await, open_service(&backend, 2).await);
+    (backend, first, second)
+}
+
+async fn request_token(service: &Service, name: &str, token: Option<&str>) -> Reply {
+    let request = json!({"name": name, "grants": {"admin": ["*"]}});
+    call_service(service, "/v1/tokens", request, token).await
+}
+
+async fn create_token(service: &Service, name: &str) -> String {
+    request_token(service, name, None).await.into_success()["secret"].as_str().unwrap().to_owned()
+}
+
+async fn revoke_token(service: &Service, name: &str) {
+    let request = Request::delete(format!("/v1/tokens?name={name}")).body(Body::empty());
+    send_to_service(service, request.unwrap()).await.into_success();
+}
+
+async fn list_token_names(service: &Service) -> Vec<String> {
+    let list = call_service(service, "/v1/tokens", Value::Null, None).await.into_success();
+    let tokens = list["tokens"].as_array().unwrap().iter();
+    tokens.map(|token| token["name"].as_str().unwrap().to_owned()).collect()
+}
+
+/// Returns the status of a request through a loopback listener.
+async fn send_from_loopback(service: &Service, request: Builder, body: Body) -> u16 {
+    let address = Some([127, 0, 0, 1].into());
+    service.answer_request(request.body(body).unwrap(), address).await.status().as_u16()
+}
+
+async fn read_anonymously(service: &Service) -> u16 {
+    send_from_loopback(service, Request::get("/v1/log"), Body::empty()).await
+}
+
+fn create_late_commit_body() -> Body {
+    Body::from_stream(futures::stream::once(async {
+        sleep(REVOCATION_DELAY * 2).await;
+        std::io::Result::Ok(r#"{"mutations": []}"#)
+    }))
+}
+
+async fn get_version(service: &Service) -> Value {
+    call_service(service, "/v1/tables", Value::Null, None).await.into_success()["version"].clone()
+}
+
+#[tokio::test(start_paused = true)]
+async fn cancelled_read_of_the_tokens_grants_no_right() {
+    let (_backend, first, second) = open_two_services().await;
+    assert_eq!(read_anonymously(&second).await, 200);
+    sleep(Duration::from_secs(100)).await;
+    create_token(&first, "root").await;
+    sleep(REVOCATION_DELAY).await;
+    let request = Request::get("/v1/log").header(TIMEOUT_HEADER, "1");
+    assert_eq!(send_from_loopback(&second, request, Body::empty()).await, 413);
+    sleep(Duration::from_millis(1200)).await;
+    assert_eq!(read_anonymously(&second).await, 401);
+}
+
+#[tokio::test(start_paused = true)]
+async fn failed_read_of_the_tokens_grants_no_right() {
+    let (backend, first, second) = open_two_services().await;
+    assert_eq!(read_anonymously(&second).await, 200);
+    create_token(&first, "root").await;
+    backend.set_failing_prefix(Some(TOKENS_KEY));
+    sleep(REVOCATION_DELAY).await;
+    assert_eq!(read_anonymously(&second).await, 503);
+}
+
+#[tokio::test(start_paused = true)]
+async fn host_is_local_only_if_it_parses_as_localhost_or_an_address() {
+    let service = open_service(&DelayedBackend::create(false), 1).await;
+    let read_log = async |uri: &str, hosts: &[&str]| {
+        let add_host = |request: Builder, host: &&str| request.header("host", host.as_bytes());
+        send_from_loopback(&service, hosts.iter().fold(Request::get(uri), add_host), Body::empty())
+            .await
+    };
+    for host in ["localhost", "LOCALHOST:80", "127.0.0.1", "127.0.0.1:80", "[::1]", "[::1]:80"] {
+        assert_eq!(read_log("/v1/log", &[host]).await, 200, "{host}");
+    }
+    for host in [
+        "a{b.example",
+        "é.example",
+        "[a.example]",
+        "a.example@localhost",
+        "localhost:a.example",
+        "",
+    ] {
+        assert_eq!(read_log("/v1/log", &[host]).await, 401, "{host}");
+    }
+    assert_eq!(read_log("/v1/log", &["localhost", "a.example"]).await, 401);
+    assert_eq!(read_log("http://a.example/v1/log", &["localhost"]).await, 401);
+}
+
+#[tokio::test(start_paused = true)]
+async fn lost_tokens_are_damage_also_if_an_earlier_release_created_them() {
+    for is_from_earlier_release in [false, true] {
+        let (backend, first, second) = open_two_services().await;
+        let secret = create_token(&first, "root").await;
+        if is_from_earlier_release {
+            backend.objects.delete(&["has-tokens".to_owned()]).await.unwrap();
+            call_service(&second, "/v1/log", Value::Null, Some(&secret)).await.into_success();
+            sleep(REVOCATION_DELAY).await;
+        }
+        backend.objects.delete(&[TOKENS_KEY.to_owned()]).await.unwrap();
+        let restarted = open_service(&backend, 3).await;
+        assert_eq!(read_anonymously(&restarted).await, 500);
+        request_token(&restarted, "other", None).await.assert_error(500, "damaged", TOKENS_KEY);
+    }
+}
+
+async fn list_verification_problems(service: &Service) -> String {
+    let request = serde_json::from_value(json!({})).unwrap();
+    service.get_database().verify(request).await.unwrap().problems.concat()
+}
+
+#[tokio::test(start_paused = true)]
+async fn verification_reports_damaged_and_lost_tokens() {
+    let (backend, service, _) = open_two_services().await;
+    create_token(&service, "root").await;
+    assert_eq!(list_verification_problems(&service).await, "");
+    let mut bytes = backend.objects.get(TOKENS_KEY).await.unwrap().bytes.to_vec();
+    bytes[20] ^= 1;
+    backend.objects.put(TOKENS_KEY, bytes.into()).await.unwrap();
+    assert!(list_verification_problems(&service).await.contains(TOKENS_KEY));
+    backend.objects.delete(&[TOKENS_KEY.to_owned()]).await.unwrap();
+    assert!(list_verification_problems(&service).await.contains(TOKENS_KEY));
+}
+
+#[tokio::test(start_paused = true)]
+async fn backup_that_has_lost_its_tokens_is_not_open() {
+    let (_backend, service, _) = open_two_services().await;
+    create_token(&service, "root").await;
+    let copy = DelayedBackend::create(false);
+    let destination = Store::new(copy.clone(), Runtime::seeded(3));
+    service.get_database().node().back_up(destination, Default::default()).await.unwrap();
+    copy.objects.delete(&[TOKENS_KEY.to_owned()]).await.unwrap();
+    assert_eq!(read_anonymously(&open_service(&copy, 4).await).await, 500);
+}
+
+/// The second is the reply to an intermediary's retry of a put that was applied.
+fn list_false_outcomes() -> [SwapOutcome; 2] {
+    [SwapOutcome::Unknown(StoreError::unavailable("timeout")), SwapOutcome::Rejected]
+}
+
+#[tokio::test(start_paused = true)]
+async fn creation_whose_reply_is_lost_does_not_undo_a_revocation() {
+    for outcome in list_false_outcomes() {
+        let (backend, first, second) = open_two_services().await;
+        backend.replace_swap_reply(TOKENS_KEY, Duration::from_secs(2), outcome);
+        let (reply, ()) = tokio::join!(request_token(&first, "agent", None), async {
+            sleep(Duration::from_secs(1)).await;
+            revoke_token(&second, "agent").await;
+        });
+        reply.assert_error(504, "outcome_unknown", "agent");
+        assert!(list_token_names(&second).await.is_empty());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn creation_whose_reply_is_lost_succeeds_if_the_token_is_stored() {
+    for outcome in list_false_outcomes() {
+        let (backend, first, second) = open_two_services().await;
+        backend.replace_swap_reply(TOKENS_KEY, Duration::from_secs(2), outcome);
+        tokio::join!(create_token(&first, "agent"), async {
+            sleep(Duration::from_secs(1)).await;
+            create_token(&second, "other").await;
+            revoke_token(&second, "other").await;
+        });
+        assert_eq!(list_token_names(&second).await, ["agent"]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_creations_and_revocations_all_succeed() {
+    let (_backend, first, second) = open_two_services().await;
+    let names = |prefix: &str| Vec::from_iter((0..8).map(|index| format!("{prefix}{index}")));
+    let (old_names, new_names) = (names("old"), names("new"));
+    futures::future::join_all(old_names.iter().map(|name| create_token(&first, name))).await;
+    tokio::join!(
+        futures::future::join_all(old_names.iter().map(|name| revoke_token(&first, name))),
+        futures::future::join_all(new_names.iter().map(|name| create_token(&second, name))),
+    );
+    assert_eq!(list_token_names(&first).await, new_names);
+}
+
+#[tokio::test(start_paused = true)]
+async fn revoked_token_creates_no_token_on_a_server_that_has_it_cached() {
+    let (_backend, first, second) = open_two_services().await;
+    let secret = create_token(&first, "agent").await;
+    call_service(&second, "/v1/log", Value::Null, Some(&secret)).await.into_success();
+    revoke_token(&first, "agent").await;
+    let reply = request_token(&second, "successor", Some(&secret)).await;
+    reply.assert_error(401, "unauthenticated", "revoked");
+}
+
+#[tokio::test(start_paused = true)]
+async fn revoked_token_completes_no_long_poll_late_body_or_stream() {
+    let service = open_service(&DelayedBackend::create(false), 1).await;
+    let commit = async |mutation: Value| {
+        let request = json!({"mutations": [mutation]});
+        call_service(&service, "/v1/commit", request, None).await.into_success()
+    };
+    commit(build_file_table()).await;
+    let authorization = format!("Bearer {}", create_token(&service, "agent").await);
+    let authorize = |request: Builder| request.header("authorization", &authorization);
+    let request = authorize(Request::get("/v1/table-stream?table=File")).body(Body::empty());
+    let stream = service.answer_request(request.unwrap(), None).await;
+    assert_eq!(stream.status(), 200);
+    let poll = authorize(Request::get("/v1/changes?after_version=2&wait_s=20"));
+    let late_commit = authorize(Request::post("/v1/commit"));
+    let (poll_status, commit_status, ()) = tokio::join!(
+        send_from_loopback(&service, poll, Body::empty()),
+        send_from_loopback(&service, late_commit, create_late_commit_body()),
+        async {
+            sleep(Duration::from_secs(1)).await;
+            revoke_token(&service, "agent").await;
+            sleep(REVOCATION_DELAY).await;
+            commit(json!({"op": "insert", "table": "File", "row": {"path": "a"}})).await;
+        }
+    );
+    assert_eq!((poll_status, commit_status, get_version(&service).await), (401, 401, json!(3)));
+    assert!(to_bytes(stream.into_body(), usize::MAX).await.is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn first_token_ends_the_rights_of_a_request_whose_body_is_late() {
+    let (_backend, first, second) = open_two_services().await;
+    let commit =
+        send_from_loopback(&second, Request::post("/v1/commit"), create_late_commit_body());
+    let (status, _) = tokio::join!(commit, async {
+        sleep(Duration::from_secs(1)).await;
+        create_token(&first, "root").await
+    });
+    assert_eq!((status, get_version(&first).await), (401, json!(1)));
+}

@@ -22,7 +22,7 @@
 //! | `followers` | Appoints followers, applies the log as one, and takes over as the standby |
 //! | `reader` | Resolves versions, and sends reads to followers |
 //! | `branch`, `peer_handler`, `node`, `listing` | The public handles |
-//! | `jobs`, `pins`, `retention`, `deletion_fence`, `compaction` | Long operations, and what must stay readable |
+//! | `jobs`, `pins`, `retention`, `deletion_fence`, `compaction`, `tokens` | Long operations, and what must stay readable |
 //! | `collection`, `verification`, `backup` | Deletes, checks and copies the retained objects |
 //!
 //! This crate knows nothing of graphs: an [`Evaluator`] gives payloads their meaning.
@@ -58,10 +58,11 @@ mod retired_names;
 mod routing;
 mod state;
 mod statistics;
+mod tokens;
 mod transport;
 mod verification;
 
-pub use backup::{BackupOptions, BackupReport, TOKENS_KEY};
+pub use backup::{BackupOptions, BackupReport};
 pub use branch::Branch;
 pub use collection::{
     CollectionOptions, CollectionReport, Collector, Inventory, PinPolicy, ReadableVersions,
@@ -91,5 +92,6 @@ pub use state::{
     HeldMemory, MAX_COMMIT_BYTES, Prefetcher, ScanPage, Snapshot, Transaction, WriteVisibility,
 };
 pub use statistics::{BATCH_SIZE_BOUNDS, Counter, FollowerInfo, NodeStatistics};
+pub use tokens::TOKENS_KEY;
 pub use transport::{Lane, Transport, TransportError};
 pub use verification::VerificationReport;

@@ -5,8 +5,6 @@
 //! branches that it may apply to. So either the collector reads the new retention, or its swap
 //! precedes the setter's answer, or that swap is refused.
 
-mod tokens;
-
 use std::time::Duration;
 
 use bytes::Bytes;

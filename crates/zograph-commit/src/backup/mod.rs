@@ -23,7 +23,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use tokio::time::sleep;
-use zograph_store::{Store, encode_object, read_format_version};
+use zograph_store::{Store, encode_object};
 
 use crate::collection::{Roots, delete_unreachable_objects};
 use crate::format::{Bounds, DatabaseId, OpenJob};
@@ -37,7 +37,7 @@ use crate::retired_names::{
 };
 use crate::{
     Branch, BranchName, Error, ErrorCode, Job, JobRequest, JobState, MAIN_BRANCH, Node,
-    NodeOptions, Result, reserve_database_id,
+    NodeOptions, Result, TOKENS_KEY, reserve_database_id,
 };
 use copier::Copier;
 use cut::Cut;
@@ -46,9 +46,6 @@ const COPY_PHASE: &str = "copy branches";
 
 /// A killed backup defers collections for this long.
 const JOB_TIMEOUT: Duration = Duration::from_secs(10);
-
-/// The server's list of tokens. A copy without it would be open to every local user.
-pub const TOKENS_KEY: &str = "access/tokens";
 
 /// Holds the state that a backup has published, once it has also cleaned up. Unless that is the
 /// destination's state, the next backup relies on nothing that earlier ones have copied or deleted.
@@ -299,11 +296,11 @@ impl Backup {
         cut: Cut,
         job: Option<&Job>,
     ) -> Result<Published> {
-        let (previous, last_backup, previous_tokens_hash, tokens) = futures::try_join!(
+        let (previous, last_backup, previous_tokens_hash, (tokens, _)) = futures::try_join!(
             self.read_previous_heads(state.is_some()),
             read_optional_object(&self.destination, LAST_BACKUP_KEY),
             self.read_tokens_hash(),
-            read_optional_object(self.source.store(), TOKENS_KEY),
+            self.source.read_tokens_object(),
         )?;
         publication::check_state(&self.destination, state).await?;
         let is_unchanged = match state {
@@ -324,7 +321,6 @@ impl Backup {
         let (mut replacements, mut scanned_names) = (Vec::new(), Vec::new());
         let tokens_hash = tokens.as_ref().map(|object| hash_content(&object.bytes));
         if let Some(tokens) = tokens.filter(|_| tokens_hash != previous_tokens_hash) {
-            read_format_version(TOKENS_KEY, &tokens.bytes)?;
             let key = TOKENS_KEY.to_owned();
             replacements.push(Replacement {
                 key,

@@ -151,6 +151,9 @@ async fn verification_reports_damaged_and_lost_tokens() {
     assert!(list_verification_problems(&service).await.contains(TOKENS_KEY));
     backend.objects.delete(&[TOKENS_KEY.to_owned()]).await.unwrap();
     assert!(list_verification_problems(&service).await.contains(TOKENS_KEY));
+    let destination = Store::in_memory(Runtime::seeded(3));
+    let result = service.get_database().node().back_up(destination, Default::default()).await;
+    assert_eq!(result.unwrap_err().code, zograph::ErrorCode::Damaged);
 }
 
 #[tokio::test(start_paused = true)]

@@ -8,7 +8,8 @@ use zograph_store::{Object, StoreError, encode_object, read_format_version};
 use crate::identity::publication::{complete_publication, read_optional_object};
 use crate::{Node, Result};
 
-const TOKENS_KEY: &str = "access/tokens";
+/// The server's list of tokens. A copy without it would be open to every local user.
+pub const TOKENS_KEY: &str = "access/tokens";
 
 /// Written after the first tokens. It is outside `access/`, so a loss of that prefix leaves it.
 const MARKER_KEY: &str = "has-tokens";

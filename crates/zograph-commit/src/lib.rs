@@ -83,7 +83,7 @@ pub use name::{BranchName, MAIN_BRANCH};
 pub use node::{Node, ReadHandler};
 pub use operations::{
     COLLECTION_JOB_KIND, ChangeId, JobRequest, JobState, JobStatus, MAX_RESULT_BYTES,
-    MAX_WRITE_ID_BYTES, Write, generate_write_id, validate_write_id,
+    MAX_WRITE_ID_BYTES, SINGLE_BRANCH_SUFFIX, Write, generate_write_id, validate_write_id,
 };
 pub use options::{NodeOptions, PublishOptions, ThreadPools};
 pub use reader::{Commit, ReadRoute};

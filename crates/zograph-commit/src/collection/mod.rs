@@ -35,7 +35,7 @@ pub(crate) use sweep::{delete_unreachable_objects, parse_intent_key};
 
 use crate::format::{Bounds, StoredHead};
 use crate::listing::{BranchQueue, MAX_CONCURRENT_BRANCHES};
-use crate::{Branch, COLLECTION_JOB_KIND, Error, ErrorCode, Job, JobRequest, Node, Pin, Result};
+use crate::{Branch, Error, ErrorCode, Job, JobRequest, Node, Pin, Result};
 use deferral::Deferrals;
 use holders::HeldPin;
 
@@ -178,11 +178,12 @@ impl Collector {
         Ok(Self { node, options, policy, now_ms, state, branch_queue })
     }
 
-    /// Opens a job on `branch` that can report this collection's progress.
-    pub async fn open_job(&self, branch: &Branch) -> Result<Job> {
+    /// Opens a job on `branch` that can report this collection's progress. `kind` must start with
+    /// [`COLLECTION_JOB_KIND`](crate::COLLECTION_JOB_KIND).
+    pub async fn open_job(&self, branch: &Branch, kind: &str) -> Result<Job> {
         // The job's own swaps would hide how long the branch has been idle.
         self.observe_head(branch).await?;
-        let request = JobRequest::new(COLLECTION_JOB_KIND);
+        let request = JobRequest::new(kind);
         branch.open_maintenance_job(JobRequest { creates_branch: true, ..request }).await
     }
 

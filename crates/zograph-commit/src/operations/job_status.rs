@@ -12,6 +12,9 @@ use crate::{BranchName, Error, ErrorCode, Result};
 /// bounds that the collection raises, and so must publish no file.
 pub const COLLECTION_JOB_KIND: &str = "gc";
 
+/// Ends the kind of a collection or a verification that covers only the job's own branch.
+pub const SINGLE_BRANCH_SUFFIX: &str = "-branch";
+
 pub(crate) const BACKUP_JOB_KIND: &str = "backup";
 
 /// The last phase of a backup. Its effect is in another store, where no refusal of the committer can

@@ -118,7 +118,9 @@ impl Control {
     }
 
     fn list_protected_jobs(&self) -> impl Iterator<Item = &OpenJob> {
-        self.jobs.iter().filter(|job| ![COLLECTION_JOB_KIND, EXPIRY_JOB_KIND].contains(&&*job.kind))
+        self.jobs
+            .iter()
+            .filter(|job| !job.kind.starts_with(COLLECTION_JOB_KIND) && job.kind != EXPIRY_JOB_KIND)
     }
 }
 

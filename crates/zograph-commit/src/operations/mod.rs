@@ -13,7 +13,7 @@ pub use changes::ChangeId;
 pub(crate) use changes::{Change, create_missing_pin_error};
 pub(crate) use expiry::{EXPIRY_JOB_KIND, ExpiryOperation, RETENTION_KEY};
 pub(crate) use job_status::{BACKUP_JOB_KIND, PUBLICATION_PHASE};
-pub use job_status::{COLLECTION_JOB_KIND, JobRequest, JobState, JobStatus};
+pub use job_status::{COLLECTION_JOB_KIND, JobRequest, JobState, JobStatus, SINGLE_BRANCH_SUFFIX};
 pub(crate) use jobs::JobOperation;
 pub(crate) use maintenance::{DELETION_FENCE_KEY, MaintenanceOperation, RewriteWriter};
 pub(crate) use pins::PinOperation;

@@ -21,10 +21,6 @@ const MAX_JOB_COUNT: usize = 16;
 /// The buffers of one job, besides those of its merges of runs.
 const JOB_MEMORY_BYTES: usize = 32 << 20;
 
-/// Jobs of these kinds need the admin right to start, and also to cancel or to read: their results
-/// may name rows of other branches.
-const ADMIN_JOB_KINDS: [&str; 3] = ["compact", "gc", "verify"];
-
 static JOB_PERMITS: LazyLock<Arc<Semaphore>> =
     LazyLock::new(|| Semaphore::new(MAX_JOB_COUNT).into());
 
@@ -50,6 +46,17 @@ fn authorize_admin(caller: &Caller, branch: &str, all_branches: bool) -> zograph
     }
 }
 
+/// Returns whether only an admin can start `job`. Reading or cancelling it needs the same right,
+/// since its result may name other branches and their rows.
+fn is_admin_job(job: &JobInfo) -> bool {
+    job.covers_all_branches || ["compact", "gc", "verify"].contains(&job.kind.as_str())
+}
+
+fn may_read_job(caller: &Caller, job: &JobInfo) -> bool {
+    let branch = (!job.covers_all_branches).then_some(job.branch.as_str());
+    !is_admin_job(job) || caller.has_right(Right::Admin, branch)
+}
+
 /// Checks `right` on the job's branch, and returns the job's status.
 async fn authorize_job(
     caller: &Caller,
@@ -60,10 +67,8 @@ async fn authorize_job(
     let branch = parse_job_branch(job_id).unwrap_or_else(|_| zograph::get_main_branch());
     let database = caller.authorize_branch(right, &branch)?;
     let job = database.get_job(job_id).await?;
-    if ADMIN_JOB_KINDS.contains(&job.kind.as_str())
-        && !caller.has_right(Right::Admin, Some(&branch))
-    {
-        caller.authorize_branch(Right::Admin, &branch)?;
+    if !may_read_job(caller, &job) {
+        authorize_admin(caller, &branch, job.covers_all_branches)?;
     }
     Ok((database, job))
 }
@@ -118,7 +123,7 @@ async fn start_verification(caller: Caller, Json(request): Json<VerifyRequest>) 
     spawn_job(&database, database.start_verification(request)).await
 }
 
-/// List the running jobs of a branch.
+/// List the running jobs of a branch that the token may read.
 #[utoipa::path(get, path = "/v1/jobs", params(BranchRequest),
     responses((status = 200, description = "The jobs", body = ListJobsResponse)))]
 async fn list_jobs(
@@ -126,7 +131,9 @@ async fn list_jobs(
     Query(request): Query<BranchRequest>,
 ) -> JsonResult<ListJobsResponse> {
     let database = caller.authorize_branch(Right::Read, &request.branch)?;
-    Ok(Json(database.list_jobs(request).await?))
+    let mut response = database.list_jobs(request).await?;
+    response.jobs.retain(|job| may_read_job(&caller, job));
+    Ok(Json(response))
 }
 
 /// Get the state, progress and result of a job that any process runs or has run.

@@ -175,6 +175,9 @@ pub struct JobInfo {
     pub result: Option<serde_json::Value>,
     /// Present once the job has failed.
     pub error: Option<JobError>,
+    /// Whether the job may work on other branches than `branch`. It is not part of the HTTP API.
+    #[serde(skip)]
+    pub covers_all_branches: bool,
 }
 
 /// The running jobs of a branch.

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use zograph_commit::{CollectionOptions, Collector, Result};
+use zograph_commit::{COLLECTION_JOB_KIND, CollectionOptions, Collector, Result};
 
-use super::jobs::encode_result;
+use super::jobs::{encode_result, format_job_kind};
 use super::{CollectRequest, CollectResponse, StartedJob};
 use crate::Database;
 
@@ -31,7 +31,8 @@ impl Database {
         let options = CollectionOptions { dry_run, ..CollectionOptions::default() };
         let collector =
             Collector::new(self.node().clone(), options, Arc::new(self.clone())).await?;
-        let job = collector.open_job(&branch).await?;
+        let kind = format_job_kind(COLLECTION_JOB_KIND, all_branches);
+        let job = collector.open_job(&branch, &kind).await?;
         Ok(StartedJob::new(job.format_id(), async move {
             let work = async {
                 let name = (!all_branches).then_some(name.as_str());

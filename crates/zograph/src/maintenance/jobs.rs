@@ -5,10 +5,19 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, try_join_all};
 use serde::Serialize;
 use zograph_commit::format::WriteRecord;
-use zograph_commit::{Branch, Error, ErrorCode, JobId, JobStatus, Result};
+use zograph_commit::{Branch, Error, ErrorCode, JobId, JobStatus, Result, SINGLE_BRANCH_SUFFIX};
 
 use super::{BranchRequest, JobError, JobInfo, JobProgress, JobState, ListJobsResponse};
 use crate::Database;
+
+/// The stored kinds of the jobs that work on all branches. Earlier releases stored `gc` and `verify`
+/// for one branch too, and recorded no scope.
+const ALL_BRANCHES_JOB_KINDS: [&str; 4] = ["backup", "expire", "gc", "verify"];
+
+/// Returns the kind to store for a collection or a verification.
+pub(super) fn format_job_kind(kind: &str, all_branches: bool) -> String {
+    format!("{kind}{}", if all_branches { "" } else { SINGLE_BRANCH_SUFFIX })
+}
 
 /// A job that every process can already see, and whose work has not begun.
 ///
@@ -56,16 +65,19 @@ pub fn parse_job_branch(job_id: &str) -> Result<String> {
 
 async fn describe_job(branch: &Branch, id: JobId, status: JobStatus) -> Result<JobInfo> {
     let zograph_commit::JobProgress { phase, completed, total } = status.progress;
+    let covers_all_branches = ALL_BRANCHES_JOB_KINDS.contains(&status.kind.as_str());
+    let kind = status.kind.strip_suffix(SINGLE_BRANCH_SUFFIX).unwrap_or(&status.kind);
     let mut info = JobInfo {
         job_id: id.to_text(branch.name()),
         branch: branch.name().to_string(),
-        kind: status.kind,
+        kind: kind.to_owned(),
         state: JobState::Running,
         progress: JobProgress { phase, completed, total },
         version: None,
         write_id: None,
         result: None,
         error: None,
+        covers_all_branches,
     };
     match status.state {
         zograph_commit::JobState::Running => {}

@@ -16,7 +16,7 @@ use zograph_graph::{Direction, Schema, TableId, TableSchema};
 use zograph_table::{Layer, RunVerifier};
 
 use super::graph_check::check_table;
-use super::jobs::encode_result;
+use super::jobs::{encode_result, format_job_kind};
 use super::{StartedJob, VerifyRequest, VerifyResponse};
 use crate::Database;
 
@@ -55,7 +55,8 @@ impl Database {
     ) -> Result<StartedJob<VerifyResponse>> {
         let (database, branch) = (self.clone(), self.get_branch(&request.branch)?);
         branch.read_state().await?;
-        let job_request = JobRequest { creates_branch: true, ..JobRequest::new("verify") };
+        let kind = format_job_kind("verify", request.all_branches);
+        let job_request = JobRequest { creates_branch: true, ..JobRequest::new(&kind) };
         let job = branch.open_maintenance_job(job_request).await?;
         Ok(StartedJob::new(job.format_id(), async move {
             job.run_to_end(database.verify_branches(request, Some(&job)), encode_result).await

@@ -68,6 +68,8 @@ impl Database {
         request: VerifyRequest,
         job: Option<&Job>,
     ) -> Result<VerifyResponse> {
+        let node = self.node().clone();
+        let tokens = self.store().runtime().spawn(async move { node.read_tokens_object().await });
         let mut names = vec![request.branch];
         if request.all_branches {
             let listed = self.node().list_branch_names(None, usize::MAX).await?;
@@ -84,7 +86,6 @@ impl Database {
         let branch_count = names.len() as u64;
         let mut results = stream::iter(names).map(start).buffer_unordered(MAX_CONCURRENT_BRANCHES);
         let (mut report, mut row_count) = (VerificationReport::default(), 0);
-        report.record_damage(self.node().read_tokens_object().await)?;
         for index in 0..branch_count {
             job.inspect(|job| job.set_progress("verify branches", index, Some(branch_count)));
             if let Some((branch_report, branch_row_count)) = results.next().await.transpose()? {
@@ -92,6 +93,7 @@ impl Database {
                 row_count += branch_row_count;
             }
         }
+        report.record_damage(tokens.await)?;
         let truncate = |problem: &String| problem.chars().take(MAX_PROBLEM_CHARACTERS).collect();
         Ok(VerifyResponse {
             branch_count,

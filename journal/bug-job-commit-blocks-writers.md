@@ -12,3 +12,4 @@
 - **Test:** `a_job_catches_up_by_itself_with_more_rows_than_its_commit_may_handle`,
   `rounds_of_catching_up_keep_the_counts_and_the_indexes_exact`, `jobs_land_after_a_deletion_of_wide_rows` in
   `crates/zograph/tests/database/queries/large_jobs.rs`.
+  Only the first fails without the fix. The fault with wide rows was shown only on real processes, with 1,500 rows of 900 KB.

@@ -10,3 +10,4 @@
 - **Cost:** An entity is 16 bytes larger.
 - **Test:** `the_match_of_a_job_does_not_read_its_writes`, `a_job_does_not_copy_its_lists_for_each_row` in
   `crates/zograph/tests/database/queries/update_jobs.rs`.
+  Without the fix, the second does not fail an assertion; it was still running after 60 s.

@@ -1,0 +1,174 @@
+"""Overload that is refused late or wrongly, or that delays other clients."""
+
+import asyncio
+import random
+import time
+
+import pytest
+
+from support import (
+    check_behavior,
+    compute_percentile,
+    count_late_or_failed,
+    count_outcomes,
+    create_key,
+    create_table,
+    create_upsert,
+    describe_responses,
+    map_concurrently,
+    require_status,
+    run_open_loop,
+    select_responses,
+    send_point_read,
+    send_small_commit,
+)
+
+SCAN_QUERY = (
+    "MATCH (item:Item) WHERE item.text CONTAINS 'abc' WITH count(*) AS total "
+    "CREATE (:Report {id: $id, total: total})"
+)
+ARITHMETIC_QUERY = (
+    "UNWIND range(1, $row_count) AS row "
+    "WITH sum(reduce(total = 0, term IN range(1, 10000) | total + term * row % 7)) AS total "
+)
+
+
+def send_query(server, query, headers=None, **parameters):
+    parameters = {"id": create_key(), **parameters}
+    return server.send_request("POST", "/v1/query", headers, query=query, parameters=parameters)
+
+
+async def measure_cpu_seconds(server, query, **parameters):
+    """Returns the CPU time of one warm run of `query`, which other processes hardly affect."""
+    start_cpu_s = 0
+    for run_index in range(6):
+        if run_index == 1:
+            start_cpu_s = server.read_cpu_seconds()
+        fields = {"query": query, "parameters": {"id": run_index, **parameters}}
+        await server.require_success("POST", "/v1/query", **fields)
+    return max(server.read_cpu_seconds() - start_cpu_s, 0.01) / 5
+
+
+async def calibrate_row_count(server, cpu_s):
+    """Returns the `row_count` for which ARITHMETIC_QUERY takes `cpu_s`."""
+    query = ARITHMETIC_QUERY + "RETURN total"
+    return max(1, int(50 * cpu_s / await measure_cpu_seconds(server, query, row_count=50)))
+
+
+async def prepare_scan_queries(cluster):
+    """Returns a server, and a rate of SCAN_QUERY that is five times its capacity."""
+    await cluster.start_emulator("s3")
+    await cluster.load_items(50_000)
+    server = await cluster.start_server(thread_count=1)
+    await server.commit_mutations(create_table("Report", total="int64"))
+    cpu_s = await measure_cpu_seconds(server, SCAN_QUERY.replace("CREATE", "MERGE"))
+    return server, (0.2 if cluster.is_control else 5) / cpu_s
+
+
+@pytest.mark.known_issue
+async def test_excess_write_queries_are_throttled(cluster):
+    server, rate = await prepare_scan_queries(cluster)
+    responses = await run_open_loop(rate, 15, lambda: send_query(server, SCAN_QUERY))
+    error_count = sum(response.outcome not in ("ok", "throttled") for response in responses)
+    check_behavior(error_count <= len(responses) / 50, describe_responses(responses))
+
+
+@pytest.mark.known_issue
+async def test_write_queries_do_not_delay_other_client(cluster):
+    server, rate = await prepare_scan_queries(cluster)
+    index = {"op": "create_index", "table": "Note", "name": "by_value", "columns": ["value"]}
+    await server.commit_mutations(create_table("Note", value="int64"), index)
+
+    async def create_authorization(name, headers=None):
+        fields = {"name": name, "grants": {"admin": ["*"]}, "headers": headers}
+        secret = require_status(await server.send_request("POST", "/v1/tokens", **fields))
+        return {"Authorization": f"Bearer {secret.body['secret']}"}
+
+    heavy_headers = await create_authorization("heavy")
+    light_headers = await create_authorization("light", heavy_headers)
+
+    def send_commit():
+        mutations = (create_upsert("Note", create_key(), value=1) for _ in range(400))
+        return server.send_commit(*mutations, headers=light_headers)
+
+    commits, _ = await asyncio.gather(
+        run_open_loop(5, 20, send_commit),
+        run_open_loop(rate, 20, lambda: send_query(server, SCAN_QUERY, heavy_headers)),
+    )
+    check_behavior(count_late_or_failed(commits, 3) == 0, describe_responses(commits))
+
+
+@pytest.mark.known_issue
+async def test_heavy_writes_are_refused_early(cluster):
+    cpu_s, load_factor = 0.5, 0.2 if cluster.is_control else 3
+    await cluster.start_emulator("s3")
+    server = await cluster.start_server(thread_count=1)
+    await server.commit_mutations(create_table("Report", total="int64"))
+    row_count = await calibrate_row_count(server, cpu_s)
+    query = ARITHMETIC_QUERY + "CREATE (:Report {id: $id, total: total})"
+    responses = await run_open_loop(
+        load_factor / cpu_s, 25, lambda: send_query(server, query, row_count=row_count)
+    )
+    refusals = [response for response in responses if response.outcome != "ok"]
+    check_behavior(compute_percentile(refusals, 0.5) <= 3, describe_responses(refusals))
+
+
+@pytest.mark.known_issue
+async def test_some_of_many_slow_reads_are_answered(cluster):
+    """One thread can answer about 20 of these queries within their time limit."""
+    client_count = 4 if cluster.is_control else 64
+    await cluster.start_emulator()
+    server = await cluster.start_server(thread_count=1)
+    row_count = await calibrate_row_count(server, 1)
+    query = ARITHMETIC_QUERY + "RETURN total"
+    responses = await map_concurrently(
+        lambda _: send_query(server, query, row_count=row_count), range(client_count), client_count
+    )
+    check_behavior(count_outcomes(responses)["ok"] >= 4, describe_responses(responses))
+
+
+@pytest.mark.known_issue(is_timing_dependent=True)
+async def test_large_answers_do_not_delay_commits(cluster):
+    """The promised ratio of the p99 is 1.5. The test allows 3, for the noise of a machine."""
+    row_count, step_s, duration_s = 100_000, 12, 30
+    await cluster.start_emulator("s3")
+    await cluster.load_items(row_count, 300)
+    servers = await cluster.start_servers(12, core_count=2)
+    await servers[0].commit_mutations(create_table("Other"))
+    scan = {"op": "scan", "table": "Item", "limit": 1 if cluster.is_control else 30_000}
+
+    def send_scan():
+        server = random.choice(servers)
+        return server.send_request("POST", "/v1/read", keeps_content=False, requests=[scan])
+
+    start_time = time.monotonic()
+    commits, _, _ = await asyncio.gather(
+        run_open_loop(100, duration_s, lambda: send_small_commit(servers, "Other")),
+        run_open_loop(200, duration_s, lambda: send_point_read(servers, row_count)),
+        run_open_loop(40, duration_s, send_scan, step_s),
+    )
+    earlier_commits = select_responses(commits, start_time + 3, start_time + step_s - 1)
+    later_commits = select_responses(commits, start_time + step_s + 4)
+    check_behavior(
+        compute_percentile(later_commits, 0.99) <= 3 * compute_percentile(earlier_commits, 0.99),
+        f"{describe_responses(later_commits)}; before: {describe_responses(earlier_commits)}",
+    )
+
+
+@pytest.mark.known_issue(is_timing_dependent=True)
+async def test_simultaneous_forks_do_not_delay_commits(cluster):
+    await cluster.start_emulator("s3")
+    servers = await cluster.start_servers(100, core_count=3)
+    await servers[0].commit_mutations(create_table("Item"))
+    earlier_commits = await run_open_loop(100, 6, lambda: send_small_commit(servers))
+
+    def create_fork(index):
+        return random.choice(servers).create_branch(f"fork-{index}")
+
+    concurrency = 4 if cluster.is_control else 1500
+    cluster.start_task(map_concurrently(create_fork, range(1500), concurrency))
+    commits = await run_open_loop(100, 15, lambda: send_small_commit(servers))
+    check_behavior(
+        compute_percentile(commits, 0.99) <= 3 * compute_percentile(earlier_commits[100:], 0.99),
+        f"{describe_responses(commits)}; before: {describe_responses(earlier_commits[100:])}",
+    )

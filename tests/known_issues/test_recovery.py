@@ -1,0 +1,295 @@
+"""Commits and reads that stall during or after a fault of a server or of the store."""
+
+import asyncio
+import contextlib
+import fcntl
+import itertools
+import os
+import random
+import subprocess
+import time
+
+import pytest
+
+from support import (
+    BINARY,
+    STORE_URL,
+    check_behavior,
+    count_late_or_failed,
+    create_table,
+    create_upsert,
+    describe_responses,
+    generate_base64,
+    map_concurrently,
+    run_open_loop,
+    select_responses,
+    send_point_read,
+    send_small_commit,
+    send_updates,
+    sum_metric,
+    wait_for_roles,
+    wait_until,
+)
+
+# After a fault ends, every server commits within this time.
+MAX_RECOVERY_S = 15
+MAX_FAILOVER_S = 3
+
+
+def kill_servers(servers, killed_servers):
+    for server in killed_servers:
+        servers.remove(server)
+        server.process.kill()
+
+
+async def fill_memtables(server, table_count):
+    """Writes 6 MB to each of `table_count` new tables, and creates the empty table `Item`."""
+    tables = [f"Table{index}" for index in range(table_count)]
+    await server.commit_mutations(*(create_table(it, content="bytes") for it in [*tables, "Item"]))
+
+    def write_rows(index):
+        table, keys = tables[index % table_count], range(index * 3, index * 3 + 3)
+        rows = (create_upsert(table, key, content=generate_base64(1_000_000)) for key in keys)
+        return server.commit_mutations(*rows)
+
+    await map_concurrently(write_rows, range(2 * table_count), 3)
+
+
+def start_writers(cluster, servers, writer_count):
+    """Returns a list that receives the time of each commit."""
+    commit_times = []
+
+    async def run_writer(server):
+        while True:
+            is_committed = (await send_small_commit([server])).outcome == "ok"
+            if is_committed:
+                commit_times.append(time.monotonic())
+            await asyncio.sleep(0.01 if is_committed else 1)
+
+    for server in itertools.islice(itertools.cycle(servers), writer_count):
+        cluster.start_task(run_writer(server))
+    return commit_times
+
+
+@pytest.mark.known_issue(is_timing_dependent=True)
+async def test_commits_continue_after_lost_checkpoint_put(cluster):
+    """The writers must fill the log, with 700 intents, before the put times out."""
+    emulator = await cluster.start_emulator("s3-express")
+    server = await cluster.start_server()
+    if not cluster.is_control:
+        await emulator.set_faults(outage="hang", key_contains=".parquet")
+    await fill_memtables(server, 12)
+
+    async def is_put_lost():
+        return cluster.is_control or any((await emulator.get_statistics())["fault_counts"].values())
+
+    await wait_until(is_put_lost)
+    await emulator.set_faults()
+    commit_times, start_time, gap_s = start_writers(cluster, [server], 8), time.monotonic(), 0
+    while gap_s <= MAX_RECOVERY_S and time.monotonic() < start_time + 60:
+        await asyncio.sleep(0.1)
+        gap_s = time.monotonic() - max(commit_times, default=start_time)
+    check_behavior(gap_s <= MAX_RECOVERY_S, f"no commit for {gap_s:.1f} s")
+
+
+@pytest.mark.known_issue(is_timing_dependent=True)
+async def test_store_only_servers_recover_from_checkpoint_backlog(cluster):
+    emulator = await cluster.start_emulator("s3")
+    options = [] if cluster.is_control else ["--store-only"]
+    servers = [await cluster.start_server(*options) for _ in range(3)]
+    await emulator.set_faults(outage="error", key_contains="database/data/")
+    await fill_memtables(servers[0], 22)
+    commit_times, start_time = start_writers(cluster, servers, 18), time.monotonic()
+
+    def compute_rate(first_time, duration_s):
+        return sum(0 <= it - first_time < duration_s for it in commit_times) / duration_s
+
+    async def is_log_full():
+        # A branch refuses commits once its log has 700 intents.
+        return time.monotonic() > min(start_time + 60, max(commit_times, default=start_time) + 2)
+
+    await wait_until(is_log_full)
+    await emulator.set_faults()
+    window_start_time, window_s = time.monotonic() + MAX_RECOVERY_S, 15
+    await asyncio.sleep(MAX_RECOVERY_S + window_s)
+    earlier_rate, rate = compute_rate(start_time, 10), compute_rate(window_start_time, window_s)
+    check_behavior(
+        rate >= earlier_rate / 4,
+        f"{rate:.0f} commits/s after the fault, {earlier_rate:.0f} before the backlog, "
+        f"{await sum_metric(servers, 'takeovers_total')} takeovers",
+    )
+
+
+def send_point_query(servers, row_count):
+    query = "MATCH (item:Item {id: $id}) RETURN item.text"
+    parameters = {"id": random.randrange(row_count)}
+    return random.choice(servers).send_request(
+        "POST", "/v1/query", query=query, parameters=parameters
+    )
+
+
+async def check_reads(servers, row_count):
+    """Checks 5 s of queries. A few may be late, since a failed follower delays reads briefly."""
+    responses = await run_open_loop(20, 5, lambda: send_point_query(servers, row_count))
+    is_correct = count_late_or_failed(responses, MAX_FAILOVER_S) <= 5
+    check_behavior(is_correct, f"queries of healthy servers: {describe_responses(responses)}")
+
+
+async def select_reading_follower(cluster, servers, row_count):
+    """Removes the follower that answers reads from `servers`, and keeps sending reads to them."""
+    cluster.start_task(run_open_loop(30, 600, lambda: send_point_read(servers, row_count)))
+    commits = cluster.start_task(run_open_loop(20, 600, lambda: send_small_commit(servers)))
+    await asyncio.sleep(6)
+    follower = (await wait_for_roles(servers, 2))[-1]
+    servers.remove(follower)
+    commits.cancel()
+    await asyncio.sleep(1)
+    return follower
+
+
+@pytest.mark.known_issue(is_timing_dependent=True)
+async def test_reads_avoid_follower_without_store(cluster):
+    row_count = 60_000
+    emulator = await cluster.start_emulator("s3")
+    await cluster.load_items(row_count, 200)
+    links = {}
+    for _ in range(6):
+        link = await cluster.start_link(emulator)
+        links[await cluster.start_server("--cache-mib", 2, store_port=link.port)] = link
+    servers = list(links)
+    follower = await select_reading_follower(cluster, servers, row_count)
+    if not cluster.is_control:
+        links[follower].is_up.clear()
+    await asyncio.sleep(MAX_RECOVERY_S)
+    await check_reads(servers, row_count)
+
+
+@pytest.mark.known_issue(is_timing_dependent=True)
+async def test_reads_avoid_follower_whose_log_blocks(cluster):
+    await cluster.start_emulator("s3-express")
+    await cluster.load_items(1000)
+    log_descriptors = {}
+    for _ in range(6):
+        read_descriptor, write_descriptor = os.pipe()
+        cluster.resources.callback(os.close, read_descriptor)
+        cluster.resources.callback(os.close, write_descriptor)
+        log_descriptors[await cluster.start_server(stderr=write_descriptor)] = write_descriptor
+    servers = list(log_descriptors)
+    follower = await select_reading_follower(cluster, servers, 1000)
+    cluster.start_task(run_open_loop(20, 600, lambda: send_small_commit(servers)))
+    if not cluster.is_control:
+        # Fills the pipe through a second descriptor, so that the server's writes still block.
+        path = f"/proc/self/fd/{log_descriptors[follower]}"
+        descriptor = os.open(path, os.O_WRONLY | os.O_NONBLOCK)
+        cluster.resources.callback(os.close, descriptor)
+        os.write(descriptor, bytes(fcntl.fcntl(descriptor, fcntl.F_GETPIPE_SZ)))
+    # Each of these requests is logged as slow.
+    query = "UNWIND range(1, 99999) AS a UNWIND range(1, 99999) AS b RETURN sum(a * b % 7)"
+    fields = {"headers": {"Zograph-Timeout-Ms": "1100"}, "query": query, "version": 2}
+    for _ in range(4):
+        cluster.start_task(follower.send_request("POST", "/v1/query", **fields))
+        await asyncio.sleep(1.3)
+    await asyncio.sleep(2)
+    await check_reads(servers, 1000)
+
+
+@pytest.mark.known_issue(is_timing_dependent=True)
+async def test_commits_continue_after_restart_of_all_servers_under_reads(cluster):
+    """The new servers get reads from their first instant. The control delays the reads by 8 s."""
+    row_count, duration_s = 500_000, 20
+    await cluster.start_emulator("s3")
+    await cluster.load_items(row_count)
+    servers = await cluster.start_servers(4)
+    await run_open_loop(100, 4, lambda: send_updates(servers, row_count))
+    kill_servers(servers, list(servers))
+    servers = await cluster.start_servers(100, "--cache-mib", 96, core_count=3)
+    read_delay_s = 8 if cluster.is_control else 0
+    commits, _ = await asyncio.gather(
+        run_open_loop(100, duration_s, lambda: send_updates(servers, row_count)),
+        run_open_loop(
+            1000, duration_s, lambda: send_point_read(servers, row_count, 8), read_delay_s
+        ),
+    )
+    check_behavior(count_late_or_failed(commits, 5) == 0, describe_responses(commits))
+
+
+@pytest.mark.known_issue(is_timing_dependent=True)
+async def test_failover_without_standbys_is_fast(cluster):
+    """The successor's cache is empty. The control kills only the committer."""
+    row_count, rate = 2_000_000, 650
+    await cluster.start_emulator("s3")
+    await cluster.load_items(row_count, 100)
+    servers = await cluster.start_servers(12, "--cache-mib", 512, core_count=2)
+    await run_open_loop(100, 15, lambda: send_updates(servers, row_count))
+    commits = cluster.start_task(run_open_loop(rate, 25, lambda: send_updates(servers, row_count)))
+    await asyncio.sleep(15)
+    role_holders = await wait_for_roles(servers, 1)
+    kill_servers(servers, role_holders[:1] if cluster.is_control else role_holders)
+    kill_time = time.monotonic()
+    responses = select_responses(await commits, kill_time)
+    check_behavior(
+        count_late_or_failed(responses, MAX_FAILOVER_S) == 0, describe_responses(responses)
+    )
+
+
+async def start_benchmark(cluster, servers, *options):
+    """Returns the process of `zograph-bench commits`, once it has begun to measure."""
+    process = await cluster.start_process(
+        *("commits", "--server-urls", ",".join(server.url for server in servers)),
+        *("--store-endpoint", cluster.environment["AWS_ENDPOINT_URL"], "--store", STORE_URL),
+        *("--generator-threads", 2, "--verify-row-limit", 100, "--warm-up", 0, *options),
+        binary=BINARY.with_name("zograph-bench"),
+        stdout=subprocess.DEVNULL,
+        stderr=subprocess.PIPE,
+    )
+    lines = []
+    async for line in process.stderr:
+        if b"measuring" in line:
+            return process
+        lines.append(line.decode())
+    # Exit code 2 is an error in the arguments. The others follow timeouts of an overloaded server.
+    error_class = RuntimeError if await process.wait() == 2 else TimeoutError
+    raise error_class(f"zograph-bench exited before it measured: {''.join(lines)}")
+
+
+async def start_servers_on_benchmark_graph(cluster, server_count, *options):
+    emulator = await cluster.start_emulator()
+    server = await cluster.start_server(thread_count=4)
+    process = await start_benchmark(cluster, [server], "--scale", 0.01, "--duration", 1)
+    await process.communicate()
+    await server.commit_mutations(create_table("Item"))
+    await server.stop_process()
+    await emulator.set_profile("s3")
+    return await cluster.start_servers(server_count, *options, core_count=2)
+
+
+@pytest.mark.known_issue(is_timing_dependent=True)
+async def test_high_rate_on_cold_caches_causes_no_takeover(cluster):
+    servers = await start_servers_on_benchmark_graph(cluster, 24, "--cache-mib", 32)
+    rate = 50 if cluster.is_control else 1000
+    await start_benchmark(cluster, servers, "--rate", rate, "--duration", 30)
+    responses = await run_open_loop(10, 30, lambda: send_small_commit(servers))
+    takeover_count = await sum_metric(servers, "takeovers_total")
+    check_behavior(
+        takeover_count <= 1 and all(it.outcome in ("ok", "throttled") for it in responses),
+        f"{takeover_count} takeovers, {describe_responses(responses)}",
+    )
+
+
+@pytest.mark.known_issue(is_timing_dependent=True)
+async def test_resends_after_failover_do_not_collapse_branch(cluster):
+    """The clients resend after 0.3 s, and in the control after 5 s."""
+    servers = await start_servers_on_benchmark_graph(cluster, 48)
+    options = ("--rate", 600, "--duration", 40)
+    warm_up_process = await start_benchmark(cluster, servers, *options)
+    await asyncio.sleep(10)
+    with contextlib.suppress(ProcessLookupError):
+        warm_up_process.kill()
+    resend_delay_s = 5 if cluster.is_control else 0.3
+    await start_benchmark(cluster, servers, *options, "--resend-delay", resend_delay_s)
+    await asyncio.sleep(5)
+    kill_servers(servers, await wait_for_roles(servers, 1))
+    await asyncio.sleep(MAX_RECOVERY_S)
+    responses = await run_open_loop(10, 10, lambda: send_small_commit(servers))
+    is_correct = count_late_or_failed(responses, 2) <= len(responses) / 10
+    check_behavior(is_correct, describe_responses(responses))

@@ -216,7 +216,7 @@ async def test_commits_continue_after_restart_of_all_servers_under_reads(cluster
 @pytest.mark.known_issue(is_timing_dependent=True)
 async def test_failover_without_standbys_is_fast(cluster):
     """The successor's cache is empty. The control kills only the committer."""
-    row_count, rate = 2_000_000, 650
+    row_count, rate = 2_000_000, 800
     await cluster.start_emulator("s3")
     await cluster.load_items(row_count, 100)
     servers = await cluster.start_servers(12, "--cache-mib", 512, core_count=2)

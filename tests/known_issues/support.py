@@ -301,12 +301,15 @@ class Cluster:
         link.port = listener.sockets[0].getsockname()[1]
         return link
 
-    async def start_store_proxy(self, emulator, intercept):
-        """Returns the port of an HTTP proxy. `intercept(method, headers)` may change `headers`."""
+    async def start_store_proxy(self, route_request):
+        """Returns the port of an HTTP proxy.
+
+        `route_request(method, headers)` returns the emulator, and may change `headers`.
+        """
 
         async def handle_request(request):
             body, headers = await request.read(), request.headers.copy()
-            intercept(request.method, headers)
+            emulator = route_request(request.method, headers)
             url = yarl.URL(emulator.url + request.raw_path, encoded=True)
             async with self.session.request(
                 request.method, url, data=body, headers=headers

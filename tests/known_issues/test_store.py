@@ -1,6 +1,8 @@
-"""Requests that never succeed on a healthy store, and stores that are wrongly accepted."""
+"""Requests that never succeed on a healthy store, and faulty stores that are not detected."""
 
+import asyncio
 import itertools
+import re
 
 import pytest
 
@@ -10,7 +12,9 @@ from support import (
     create_upsert,
     generate_base64,
     map_concurrently,
+    require_status,
     send_point_read,
+    send_small_commit,
 )
 
 
@@ -56,17 +60,55 @@ async def test_earlier_version_is_read_over_slow_link(cluster):
 @pytest.mark.known_issue
 async def test_store_with_rarely_ignored_conditions_is_refused(cluster):
     """The store ignores the condition of every 100th conditional put, and in the control of all."""
+    emulator = await cluster.start_emulator()
     put_numbers, period = itertools.count(1), 1 if cluster.is_control else 100
 
     def remove_condition(method, headers):
         for name in ("If-Match", "If-None-Match"):
             if method == "PUT" and name in headers and next(put_numbers) % period == 0:
                 del headers[name]
+        return emulator
 
-    store_port = await cluster.start_store_proxy(await cluster.start_emulator(), remove_condition)
+    store_port = await cluster.start_store_proxy(remove_condition)
     try:
         await cluster.start_server(store_port=store_port)
         message = "the server has started"
     except ChildProcessError as error:
         message = str(error)
     check_behavior("condition" in message, message)
+
+
+async def copy_objects(source, destination):
+    listing = require_status(await source.send_raw("GET", "/zograph?list-type=2"))
+    for key in re.findall(r"<Key>(.*?)</Key>", listing.content.decode()):
+        response = await source.send_raw("GET", f"/zograph/{key}")
+        if response.status != 404:
+            content = require_status(response).content
+            require_status(await destination.send_raw("PUT", f"/zograph/{key}", content))
+
+
+@pytest.mark.known_issue
+async def test_commit_is_not_lost_if_committer_is_redirected_to_copy(cluster):
+    """Only the committer's endpoint changes. The client's server still uses the original."""
+    copy = await cluster.start_emulator()
+    original = endpoint = await cluster.start_emulator()
+    store_port = await cluster.start_store_proxy(lambda *_: endpoint)
+    committer = await cluster.start_server(store_port=store_port)
+    server = await cluster.start_server()
+    await committer.commit_mutations(create_table("Item"))
+    for sender in [committer, server] * 3:
+        await sender.commit_mutations(create_upsert("Item", 0))
+    await asyncio.sleep(0.4)
+    await copy_objects(original, copy)
+    if not cluster.is_control:
+        endpoint = copy
+    acknowledged_count = sum([(await send_small_commit([server])).status == 200 for _ in range(3)])
+    reader = await cluster.start_server("--store-only")
+    body = await reader.require_success(
+        "POST", "/v1/query", query="MATCH (item:Item) WHERE item.id > 0 RETURN count(*)"
+    )
+    stored_count = body["rows"][0][0]
+    check_behavior(
+        stored_count >= acknowledged_count,
+        f"{acknowledged_count} commits are acknowledged, and the original has {stored_count}",
+    )

@@ -47,14 +47,13 @@ impl FormulaEscape {
         }
     }
 
-    /// Reverses [`Self::select_affixes`]. The writer quotes every field with the suffix, so in a
-    /// field for which `is_quoted` is false, the suffix is data.
-    pub(super) fn unescape_text(self, text: &str, is_quoted: bool) -> &str {
+    /// Reverses [`Self::select_affixes`].
+    pub(super) fn unescape_text(self, text: &str) -> &str {
         let Some(unprefixed) = text.strip_prefix('\'').filter(|_| !self.exact_text) else {
             return text;
         };
         match unprefixed.strip_suffix(ESCAPE_SUFFIX) {
-            Some(content) if is_quoted && self.select_affixes(content).is_some() => content,
+            Some(content) if self.select_affixes(content).is_some() => content,
             _ if self.escape_formulas && needs_apostrophe(unprefixed) => unprefixed,
             _ => text,
         }

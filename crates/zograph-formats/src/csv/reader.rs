@@ -83,8 +83,8 @@ impl Layout {
     }
 
     fn count_column_names(&self, fields: &[Field<'_>]) -> usize {
-        let find_column = |name| self.target.find_column(name);
-        let names = fields.iter().map(|field| self.unescape_text(field));
+        let find_column = |name| self.target.find_column(self.unescape_text(name));
+        let names = fields.iter().map(|field| &*field.text);
         names.filter_map(|name| find_column(name).or_else(|| find_column(name.trim()))).count()
     }
 
@@ -111,7 +111,7 @@ impl Layout {
                 quote_excerpt(line.trim_end()),
             )));
         }
-        let names = fields.iter().map(|field| self.unescape_text(field));
+        let names = fields.iter().map(|field| self.unescape_text(&field.text));
         let is_padded = |name: &&str| {
             self.target.find_column(name).is_none()
                 && self.target.find_column(name.trim()).is_some()
@@ -130,9 +130,9 @@ impl Layout {
         Ok(())
     }
 
-    fn unescape_text<'a>(&self, field: &'a Field<'_>) -> &'a str {
+    fn unescape_text<'a>(&self, text: &'a str) -> &'a str {
         let ReadOptions { escape_formulas, exact_text, .. } = self.target.options;
-        FormulaEscape { escape_formulas, exact_text }.unescape_text(&field.text, field.is_quoted)
+        FormulaEscape { escape_formulas, exact_text }.unescape_text(text)
     }
 
     /// Overwrites the columns of `row` that the file has. Returns false for a blank record.
@@ -181,7 +181,7 @@ impl Layout {
         let column = &table.columns[position];
         let is_string = column.column_type == ColumnType::Scalar(ScalarType::String);
         let is_bytes = column.column_type == ColumnType::Scalar(ScalarType::Bytes);
-        let text = self.unescape_text(field);
+        let text = self.unescape_text(&field.text);
         let text = if is_string { text } else { text.trim_ascii() };
         // Where null is not allowed, an empty field can only be the empty value. A key is the
         // exception: a blank cell there is far more often a mistake.

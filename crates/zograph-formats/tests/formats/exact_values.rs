@@ -104,10 +104,18 @@ fn concatenated_parquet_files_are_refused() {
     assert_eq!(rows[0][1], Value::Bytes(value));
 }
 
+/// A writer with minimal quoting drops the quotes that an export puts around an escaped value.
 #[test]
-fn an_unquoted_field_in_the_form_of_the_formula_escape_is_kept() {
+fn the_formula_escape_is_removed_with_or_without_quotes() {
     let rows = read_text(b"key,value\n1,'=1+1 \t\n2,\"'=1+1 \t\"\n", None).unwrap();
-    assert_eq!([&rows[0][1], &rows[1][1]], [&"'=1+1 \t".into(), &"=1+1".into()]);
+    assert_eq!([&rows[0][1], &rows[1][1]], [&"=1+1".into(), &"=1+1".into()]);
+}
+
+#[test]
+fn exact_text_keeps_a_field_in_the_form_of_the_formula_escape() {
+    let options = ReadOptions { exact_text: true, ..ReadOptions::default() };
+    let rows = read_values("string", b"key,value\n1,'=1+1 \t\n", options).unwrap();
+    assert_eq!(rows[0][1], "'=1+1 \t".into());
 }
 
 #[test]

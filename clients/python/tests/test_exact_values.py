@@ -44,7 +44,11 @@ def test_a_utc_offset_keeps_its_seconds(client, offset_s):
         ("timestamp", [BERLIN_TIME, pd.Timestamp("2024-06-01T10:00:00.000000123+02:00")]),
         ("timestamp", [BERLIN_TIME, 1_700_000_000]),
         ("date", [datetime.date(2024, 1, 1), BERLIN_TIME]),
+        ("date", [datetime.date(2024, 1, 1), NAIVE_TIME]),
+        ("date", [datetime.date(2024, 1, 1), BERLIN_TIME.normalize()]),
+        ("date", [datetime.date(2024, 1, 1), pd.Timestamp("2024-01-02T00:00:00.000000001")]),
         ("float64", [1.5, True]),
+        ("float64", [np.float16(1.5), 2]),
         ("bytes", [b"a", "YQ=="]),
         ("float64[]", [np.array([1.5]), [True]]),
         ("timestamp[]", [[BERLIN_TIME], [NAIVE_TIME]]),
@@ -64,6 +68,7 @@ def test_an_object_column_is_not_converted(client, column_type, values):
     ("column_type", "values", "expected"),
     [
         ("float64", [1.5, 2, np.float32(3), None], [1.5, 2, 3, None]),
+        ("date", [datetime.date(2023, 1, 1), NAIVE_TIME.normalize()], ["2023-01-01", "2024-01-01"]),
         ("string", ["a", np.nan, pd.NA], ["a", None, None]),
         ("int64[]", [np.array([1, 2]), (3,), []], [[1, 2], [3], []]),
         ("timestamp", [BERLIN_TIME, NAIVE_TIME], ["2024-01-01T09:00:00Z", "2024-01-01T10:00:00Z"]),
@@ -73,6 +78,23 @@ def test_an_exact_object_column_is_loaded(client, column_type, values, expected)
     create_table(client, column_type)
     client.load({"T": build_frame(values)}, file_options={"assume_utc": True})
     assert list_values(client) == expected
+
+
+@pytest.mark.parametrize("is_index", [False, True])
+def test_an_inexact_column_is_refused_only_if_the_table_has_it(client, is_index):
+    create_table(client, "float64")
+    frame = build_frame([1.5, True])
+
+    def load_frame(name):
+        source = frame.rename(columns={"value": name})
+        source = source.set_index(name) if is_index else source
+        client.load({"T": source}, file_options={"ignore_unknown_columns": True})
+
+    with pytest.raises(zograph.InvalidRequestError, match="values of different types"):
+        load_frame("VALUE")
+    assert list_values(client) == []
+    load_frame("other")
+    assert list_values(client) == [None, None]
 
 
 @pytest.mark.parametrize("values", ["[{a: 1}, {b: 2}, {}]", "[[1], [2.5]]", "[1, 'NaN']"])

@@ -9,6 +9,7 @@ from typing import IO, TYPE_CHECKING, Any
 import msgspec
 
 from ._json import NON_FINITE_FLOATS
+from .options import FileOptions
 
 if TYPE_CHECKING:
     import pandas as pd
@@ -186,15 +187,13 @@ def build_inferred_frame(
     return _assemble_frame(columns, itertools.starmap(build_series, enumerate(columns)))
 
 
-def write_parquet(source: Any, file: IO[bytes], assume_utc: bool) -> None:
+def write_parquet(source: Any, file: IO[bytes], options: FileOptions) -> None:
     """Writes a pandas DataFrame, or any object with `__arrow_c_stream__`, batch by batch."""
     pandas: Any = sys.modules.get("pandas")
     if pandas and isinstance(source, pandas.DataFrame):
-        from ._object_columns import check_object_columns
+        from ._object_columns import convert_frame
 
-        has_index = any(source.index.names)
-        check_object_columns(source, has_index, assume_utc)
-        source = pa.Table.from_pandas(source, preserve_index=has_index)
+        source = convert_frame(source, options)
     reader = pa.RecordBatchReader.from_stream(source)
     with pq.ParquetWriter(file, reader.schema, compression="zstd") as writer:
         for batch in reader:

@@ -68,7 +68,7 @@ def _open_source(source: Source, stack: contextlib.ExitStack, options: FileOptio
     if hasattr(source, "__arrow_c_stream__"):
         from . import _arrow
 
-        _arrow.write_parquet(source, file, options.get("assume_utc", False))
+        _arrow.write_parquet(source, file, options)
         options["format"] = "parquet"
     else:
         # A generator may yield one dictionary again and again, so each row is copied.

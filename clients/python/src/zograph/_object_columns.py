@@ -12,8 +12,10 @@ from typing import Any
 
 import numpy as np
 import pandas as pd
+import pyarrow as pa
 
 from . import errors
+from .options import FileOptions
 
 _LIST_TYPES = (list, tuple, set, np.ndarray)
 # A subclass precedes its base class.
@@ -39,10 +41,26 @@ def _list_elements(lists: list[Any]) -> Iterator[Any]:
         yield from items[:1] if isinstance(items, np.ndarray) and items.dtype != object else items
 
 
+def _is_midnight(value: Any) -> bool:
+    has_nanoseconds = getattr(value, "nanosecond", 0)
+    return value.utcoffset() is None and value.time() == datetime.time.min and not has_nanoseconds
+
+
+def _are_dates(values: list[Any]) -> bool:
+    """Returns whether pyarrow infers dates, as it does from the first value, and loses no time."""
+    timestamps = (value for value in values if isinstance(value, datetime.datetime))
+    return not isinstance(values[0], datetime.datetime) and all(map(_is_midnight, timestamps))
+
+
 def _find_problem(values: "pd.Series[Any]", assume_utc: bool) -> str | None:
     present = values.dropna().tolist()
     examples = dict(zip(map(type, present), present, strict=True))
     groups = {_find_type_group(value_type): value for value_type, value in examples.items()}
+    if groups.keys() == {(datetime.date,), (datetime.datetime,)} and _are_dates(present):
+        return None
+    # pyarrow infers `int64` for `float16` values among integers.
+    if np.float16 in examples and int in examples and float not in examples:
+        return f"float16 values among integers: {examples[np.float16]}, {examples[int]}"
     if len(groups) > 1:
         return f"values of different types: {', '.join(map(reprlib.repr, groups.values()))}"
     if _LIST_TYPES in groups:
@@ -57,8 +75,10 @@ def _find_problem(values: "pd.Series[Any]", assume_utc: bool) -> str | None:
     return None
 
 
-def check_object_columns(frame: pd.DataFrame, has_index: bool, assume_utc: bool) -> None:
-    """Raises `InvalidRequestError` for the first column that pyarrow cannot convert exactly."""
+def _iterate_problems(
+    frame: pd.DataFrame, has_index: bool, assume_utc: bool
+) -> Iterator[tuple[Any, str]]:
+    """Yields the name and the problem of each column that pyarrow cannot convert exactly."""
     levels = map(frame.index.get_level_values, range(frame.index.nlevels if has_index else 0))
     for name, values in [*frame.items(), *((level.name, level) for level in levels)]:
         if isinstance(values.dtype, pd.CategoricalDtype):
@@ -66,5 +86,30 @@ def check_object_columns(frame: pd.DataFrame, has_index: bool, assume_utc: bool)
         if values.dtype != object:
             continue
         if problem := _find_problem(pd.Series(values, dtype=object), assume_utc):
-            message = f"column {name!r} of the DataFrame has {problem}"
-            raise errors.InvalidRequestError(message, {"column": name})
+            yield name, problem
+
+
+def _create_column_error(name: Any, problem: str) -> errors.InvalidRequestError:
+    message = f"column {name!r} of the DataFrame has {problem}"
+    return errors.InvalidRequestError(message, {"column": name})
+
+
+def convert_frame(frame: pd.DataFrame, options: FileOptions) -> pa.Table:
+    """Converts `frame` to a table from which no load stores a value that pyarrow has changed."""
+    has_index = any(frame.index.names)
+    problems = list(_iterate_problems(frame, has_index, options.get("assume_utc", False)))
+    if problems and not options.get("ignore_unknown_columns"):
+        raise _create_column_error(*problems[0])
+    try:
+        table = pa.Table.from_pandas(frame, preserve_index=has_index)
+    except pa.ArrowException as error:
+        if problems:
+            raise _create_column_error(*problems[0]) from error
+        raise
+    for name, problem in problems:
+        if (index := table.schema.get_field_index(str(name))) < 0:
+            raise _create_column_error(name, problem)
+        # The server refuses a struct, quoting its field name, unless it ignores the column.
+        placeholder = pa.nulls(len(table), pa.struct([(problem, pa.int8())]))
+        table = table.set_column(index, str(name), placeholder)
+    return table

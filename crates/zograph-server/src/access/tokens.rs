@@ -120,18 +120,25 @@ impl StoredTokens {
         if is_valid { Ok(()) } else { Err(build_revoked_error()) }
     }
 
-    /// Returns whether a token may have been created and revoked since `base`. Each revision is one
-    /// creation or one revocation, so that takes two revisions that no difference accounts for.
-    fn may_hide_revocation(&self, base: &Self, now_ms: u64) -> bool {
+    /// Returns whether a token `new_name` may have been created and revoked since `base`. Each revision
+    /// is one creation or one revocation, so that takes two revisions that no difference accounts for.
+    fn may_hide_revocation(&self, base: &Self, new_name: &str, now_ms: u64) -> bool {
+        let revision_count = self.revision.saturating_sub(base.revision);
         let added =
             self.by_name.iter().filter(|(name, (hash, _))| !base.contains_token(name, hash));
-        // A creation also removes expired tokens, by the clock estimate of another server.
-        let revoked = base.by_name.iter().filter(|(name, (hash, token))| {
-            !self.contains_token(name, hash)
-                && token.parse_expiry_ms() > now_ms.saturating_add(MAX_CLOCK_SKEW_MS)
+        // A creation also removes an expired token whose name or slot it needs, by the clock estimate
+        // of another server.
+        let may_have_been_full =
+            revision_count >= MAX_TOKEN_COUNT.saturating_sub(base.by_name.len()) as u64;
+        let revoked = base.by_name.iter().filter(|&(name, (hash, token))| {
+            let may_be_replaced =
+                may_have_been_full || name == new_name || self.by_name.contains_key(name);
+            let may_have_expired =
+                || token.parse_expiry_ms() <= now_ms.saturating_add(MAX_CLOCK_SKEW_MS);
+            !(self.contains_token(name, hash) || (may_be_replaced && may_have_expired()))
         });
         let visible_count = (added.count() + revoked.count()) as u64;
-        self.revision.saturating_sub(base.revision) >= visible_count + 2
+        revision_count >= visible_count + 2
     }
 }
 
@@ -230,7 +237,7 @@ pub(crate) async fn create_token(
             return Ok(false);
         }
         let latest_ms = node.store().estimate_max_clock_ms();
-        if swap_base.is_some_and(|base| tokens.may_hide_revocation(base, latest_ms)) {
+        if swap_base.is_some_and(|base| tokens.may_hide_revocation(base, &name, latest_ms)) {
             let message = format!("token {name} was either not created, or created and revoked");
             return Err(Error::new(ErrorCode::OutcomeUnknown, message));
         }

@@ -20,14 +20,15 @@ pub(crate) struct DelayedBackend {
     ignores_conditions: bool,
     failing_prefix: Mutex<Option<&'static str>>,
     false_swap_reply: Mutex<Option<(&'static str, Duration, SwapOutcome)>>,
+    swap_delay: Mutex<Option<(&'static str, Duration)>>,
 }
 
 impl DelayedBackend {
     pub(crate) fn create(ignores_conditions: bool) -> Arc<Self> {
         let clock = Runtime::seeded(0);
         let objects = MemoryBackend::new(move || clock.read_wall_clock_ms());
-        let (failing_prefix, false_swap_reply) = Default::default();
-        Arc::new(Self { objects, ignores_conditions, failing_prefix, false_swap_reply })
+        let (failing_prefix, false_swap_reply, swap_delay) = Default::default();
+        Arc::new(Self { objects, ignores_conditions, failing_prefix, false_swap_reply, swap_delay })
     }
 
     /// Applies the next swap of `key`, and answers it with `outcome` after `delay`.
@@ -38,6 +39,11 @@ impl DelayedBackend {
         outcome: SwapOutcome,
     ) {
         *self.false_swap_reply.lock() = Some((key, delay, outcome));
+    }
+
+    /// Holds the next swap of `key` for `delay` before its condition is checked.
+    pub(crate) fn delay_next_swap(&self, key: &'static str, delay: Duration) {
+        *self.swap_delay.lock() = Some((key, delay));
     }
 
     /// Fails every request for a key that starts with `prefix`.
@@ -74,7 +80,8 @@ impl Backend for DelayedBackend {
     }
 
     async fn put_if(&self, key: &str, bytes: Bytes, expected: Option<&ETag>) -> SwapOutcome {
-        sleep(PUT_LATENCY).await;
+        let swap_delay = self.swap_delay.lock().take_if(|delay| delay.0 == key);
+        sleep(swap_delay.map_or(PUT_LATENCY, |(_, delay)| delay)).await;
         if self.check_key(key).is_err() {
             return SwapOutcome::Unknown(StoreError::unavailable("outage"));
         }

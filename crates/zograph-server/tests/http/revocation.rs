@@ -263,3 +263,42 @@ async fn first_token_ends_the_rights_of_a_request_whose_body_is_late() {
     });
     assert_eq!((status, get_version(&first).await), (401, json!(1)));
 }
+
+async fn create_expired_tokens(service: &Service, names: &[&str]) {
+    for name in names {
+        let request = json!({"name": name, "expires_in_s": 1});
+        call_service(service, "/v1/tokens", request, None).await.into_success();
+    }
+    sleep(Duration::from_secs(5)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn creation_succeeds_while_expired_tokens_are_revoked() {
+    let (backend, first, second) = open_two_services().await;
+    create_expired_tokens(&first, &["a", "b"]).await;
+    backend.delay_next_swap(TOKENS_KEY, Duration::from_millis(300));
+    let revoke_both = async {
+        sleep(Duration::from_millis(100)).await;
+        revoke_token(&second, "a").await;
+        revoke_token(&second, "b").await;
+    };
+    tokio::join!(create_token(&first, "agent"), revoke_both);
+    assert_eq!(list_token_names(&second).await, ["agent"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn replacement_of_an_expired_token_does_not_undo_a_revocation() {
+    for outcome in list_false_outcomes() {
+        let (backend, first, second) = open_two_services().await;
+        create_expired_tokens(&first, &["agent", "other"]).await;
+        backend.replace_swap_reply(TOKENS_KEY, Duration::from_millis(300), outcome);
+        let revoke_both = async {
+            sleep(Duration::from_millis(100)).await;
+            revoke_token(&second, "agent").await;
+            revoke_token(&second, "other").await;
+        };
+        let (reply, ()) = tokio::join!(request_token(&first, "agent", None), revoke_both);
+        reply.assert_error(504, "outcome_unknown", "agent");
+        assert_eq!(list_token_names(&second).await, [""; 0]);
+    }
+}

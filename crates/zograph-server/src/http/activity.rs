@@ -8,37 +8,67 @@ use axum::http::header;
 use axum::response::Response;
 use bytes::Bytes;
 use http_body_util::BodyExt;
+use parking_lot::Mutex;
 use tokio::sync::watch;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep_until, timeout};
 
-/// The number of [`ActiveRequest`]s.
-#[derive(Default)]
-pub(super) struct Activity(watch::Sender<usize>);
+/// Written bytes may still be in the kernel's send buffer, which discards them if the client sends a
+/// frame to a closed socket. They are assumed to leave at this rate, and within `MAX_DELIVERY_TIME`.
+const MIN_BYTES_PER_SECOND: f64 = 16_384.0;
+const MAX_DELIVERY_TIME: Duration = Duration::from_secs(30);
+
+/// The requests of one connection. Clones share them.
+#[derive(Clone, Default)]
+pub(super) struct Activity {
+    /// The number of [`ActiveRequest`]s.
+    request_count: watch::Sender<usize>,
+    /// When the client has received every written frame, even over a slow link.
+    delivery_time: Arc<Mutex<Option<Instant>>>,
+}
 
 /// Counts until it is dropped.
-pub(super) struct ActiveRequest(watch::Sender<usize>);
+pub(super) struct ActiveRequest(Activity);
 
 /// The connection drops a frame when it has written it, which may be after the body's end.
 struct ActiveFrame {
     bytes: Bytes,
-    _request: Arc<ActiveRequest>,
+    request: Arc<ActiveRequest>,
 }
 
 impl Activity {
     pub(super) fn start_request(&self) -> ActiveRequest {
-        self.0.send_modify(|count| *count += 1);
-        ActiveRequest(self.0.clone())
+        self.request_count.send_modify(|count| *count += 1);
+        ActiveRequest(self.clone())
     }
 
     /// Waits until no request has been in flight for `duration`, counted from this call.
     pub(super) async fn wait_until_idle(&self, duration: Duration) {
-        let mut count = self.0.subscribe();
+        let mut count = self.request_count.subscribe();
         loop {
             _ = count.wait_for(|count| *count == 0).await;
             if timeout(duration, count.changed()).await.is_err() {
                 return;
             }
         }
+    }
+
+    /// Like `wait_until_idle`, and also waits for the delivery of every written frame.
+    pub(super) async fn wait_until_delivered(&self, idle_duration: Duration) {
+        loop {
+            self.wait_until_idle(idle_duration).await;
+            let Some(delivery_time) = self.delivery_time.lock().filter(|&it| it > Instant::now())
+            else {
+                return;
+            };
+            sleep_until(delivery_time).await;
+        }
+    }
+
+    fn record_written_bytes(&self, byte_count: usize) {
+        let (now, mut delivery_time) = (Instant::now(), self.delivery_time.lock());
+        let start_time = delivery_time.map_or(now, |time| time.max(now));
+        let duration = Duration::from_secs_f64(byte_count as f64 / MIN_BYTES_PER_SECOND);
+        *delivery_time = Some((start_time + duration).min(now + MAX_DELIVERY_TIME));
     }
 }
 
@@ -51,14 +81,20 @@ impl ActiveRequest {
         }
         let request = Arc::new(self);
         let attach =
-            move |bytes| Bytes::from_owner(ActiveFrame { bytes, _request: request.clone() });
+            move |bytes| Bytes::from_owner(ActiveFrame { bytes, request: request.clone() });
         response.map(|body| Body::new(body.map_frame(move |frame| frame.map_data(&attach))))
     }
 }
 
 impl Drop for ActiveRequest {
     fn drop(&mut self) {
-        self.0.send_modify(|count| *count -= 1);
+        self.0.request_count.send_modify(|count| *count -= 1);
+    }
+}
+
+impl Drop for ActiveFrame {
+    fn drop(&mut self) {
+        self.request.0.record_written_bytes(self.bytes.len());
     }
 }
 

@@ -165,7 +165,7 @@ impl Frontend {
             tokio::select! {
                 biased;
                 result = timeout(close_timeout, connection) => result?.map_err(io::Error::other),
-                () = activity.wait_until_idle(GOAWAY_TIMEOUT) => Ok(()),
+                () = activity.wait_until_delivered(GOAWAY_TIMEOUT) => Ok(()),
             }
         };
         tokio::select! {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
+use tokio::net::{TcpSocket, TcpStream};
 use tokio::time::{advance, pause, resume, sleep, timeout};
 
 use crate::support::TestServer;
@@ -71,4 +71,52 @@ async fn exit_waits_for_an_unsent_response_but_not_for_an_idle_connection() {
     while read_frame(&mut busy).await.0 != DATA_TYPE {}
     // Waiting for the idle connection would take the request timeout of 24.5 s.
     timeout(Duration::from_secs(15), &mut server.task).await.unwrap().unwrap();
+}
+
+#[tokio::test]
+async fn exit_delivers_a_response_that_is_still_in_the_send_buffer() {
+    let mut server = TestServer::start().await;
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.set_recv_buffer_size(16 << 10).unwrap();
+    let address = server.url.trim_start_matches("http://").parse().unwrap();
+    let mut stream = socket.connect(address).await.unwrap();
+    stream.write_all(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n").await.unwrap();
+    // Both flow-control windows exceed the response, so only TCP holds it back.
+    let increment = (1u32 << 24).to_be_bytes();
+    write_frame(&mut stream, SETTINGS_TYPE, 0, 0, &[&[0, 4], &increment[..]].concat()).await;
+    write_frame(&mut stream, WINDOW_UPDATE_TYPE, 0, 0, &increment).await;
+    let headers = b"\x82\x86\x04\x0d/openapi.json\x01\x09localhost";
+    write_frame(&mut stream, HEADERS_TYPE, 5, 1, headers).await;
+    while read_frame(&mut stream).await.0 != HEADERS_TYPE {}
+    server.stop_sender.take();
+    sleep(Duration::from_secs(2)).await;
+    // A closed socket would answer this with a reset, and discard its send buffer.
+    write_frame(&mut stream, WINDOW_UPDATE_TYPE, 0, 0, &increment).await;
+    let mut body = Vec::new();
+    while serde_json::from_slice::<serde_json::Value>(&body).is_err() {
+        if let (DATA_TYPE, payload) = read_frame(&mut stream).await {
+            body.extend(payload);
+        }
+    }
+    drop(stream);
+    timeout(Duration::from_secs(15), &mut server.task).await.unwrap().unwrap();
+}
+
+/// A known issue: only the router removes the body, and `/readyz` and refusals precede it.
+#[tokio::test]
+#[should_panic(expected = "the response to HEAD has a body")]
+async fn response_to_head_has_no_body() {
+    let server = TestServer::start().await;
+    let mut stream = open_connection(&server, &[], DATA_TYPE).await;
+    let headers = b"\x02\x04HEAD\x86\x04\x07/readyz\x01\x09localhost";
+    write_frame(&mut stream, HEADERS_TYPE, 5, 3, headers).await;
+    while read_frame(&mut stream).await.0 != HEADERS_TYPE {}
+    write_frame(&mut stream, PING_TYPE, 0, 0, &[0; 8]).await;
+    loop {
+        match read_frame(&mut stream).await {
+            (PING_TYPE, _) => return,
+            (DATA_TYPE, body) => assert!(body.is_empty(), "the response to HEAD has a body"),
+            _ => {}
+        }
+    }
 }

@@ -302,3 +302,17 @@ async fn replacement_of_an_expired_token_does_not_undo_a_revocation() {
         assert_eq!(list_token_names(&second).await, [""; 0]);
     }
 }
+
+/// A known issue: the list does not record which tokens were created and revoked.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "either not created, or created and revoked")]
+async fn creation_succeeds_while_another_token_is_created_and_revoked() {
+    let (backend, first, second) = open_two_services().await;
+    backend.delay_next_swap(TOKENS_KEY, Duration::from_millis(300));
+    let create_and_revoke = async {
+        sleep(Duration::from_millis(100)).await;
+        create_token(&second, "other").await;
+        revoke_token(&second, "other").await;
+    };
+    tokio::join!(create_token(&first, "agent"), create_and_revoke);
+}

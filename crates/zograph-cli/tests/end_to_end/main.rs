@@ -19,6 +19,7 @@ mod mcp;
 mod memory;
 mod outcomes;
 mod queries;
+mod released_store;
 mod restarts;
 mod schemas;
 mod streams;

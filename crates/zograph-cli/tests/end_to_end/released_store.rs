@@ -1,0 +1,73 @@
+//! A store and its backup that the release of format 2 wrote; see `write.sh` of the fixture.
+
+use std::path::Path;
+use std::process::Stdio;
+
+use serde_json::{Value, json};
+use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::process::Command;
+use zograph_commit::format::StoredHead;
+use zograph_store::ETag;
+
+use crate::support::{Outcome, create_command, run_command};
+
+const FIXTURE: &str =
+    concat!(env!("CARGO_MANIFEST_DIR"), "/../zograph/tests/fixtures/format-2-operations/.");
+
+async fn run_on_store(store: &Path, arguments: &[&str]) -> Outcome {
+    run_command(create_command(arguments).arg("--json").arg("--store").arg(store), "").await
+}
+
+async fn query_rows(store: &Path, options: &[&str], text: &str) -> Value {
+    run_on_store(store, &[&["query", text], options].concat()).await.into_json()["rows"].take()
+}
+
+#[tokio::test]
+async fn a_store_with_a_killed_committer_and_job_opens_whole_and_continues_its_backup() {
+    let directory = tempfile::tempdir().unwrap();
+    let copy = Command::new("cp").args(["-R", FIXTURE]).arg(directory.path()).status().await;
+    assert!(copy.unwrap().success());
+    let [store, backup] = ["store", "backup"].map(|name| directory.path().join(name));
+    let read_head = |name| {
+        let bytes = std::fs::read(store.join("heads").join(name)).unwrap();
+        StoredHead::decode(name, bytes.into(), ETag(String::new())).unwrap().head
+    };
+    assert_eq!((read_head("main").state.version, read_head("main").staged.is_empty()), (5, false));
+    assert_eq!(read_head("loading").state.control.jobs.len(), 1);
+
+    let sizes = "MATCH (f:File) WHERE f.size > 1 RETURN f.path ORDER BY f.size";
+    assert_eq!(query_rows(&backup, &[], sizes).await, json!([["b"], ["c"]]));
+    assert_eq!(query_rows(&store, &[], sizes).await, json!([["b"], ["c"], ["d"]]));
+    assert_eq!(query_rows(&store, &["--tag", "v1"], sizes).await, json!([["b"], ["c"]]));
+    assert_eq!(run_on_store(&store, &["status", "staged"]).await.into_json()["version"], 6);
+    let status = run_on_store(&store, &["status", "killed", "-b", "loading"]).await;
+    assert!(status.stdout.contains("not_committed"), "{status:?}");
+    let calls = "MATCH ()-[c:Calls]->() RETURN c.file";
+    assert_eq!(query_rows(&store, &[], calls).await, json!([["c"]]));
+    run_on_store(&store, &["merge", "topic"]).await.into_json();
+    assert_eq!(query_rows(&store, &[], calls).await, json!([]));
+    run_on_store(&store, &["gc", "--all-branches"]).await.into_json();
+    run_on_store(&store, &["backup", backup.to_str().unwrap()]).await.into_json();
+
+    let secrets = std::fs::read_to_string(directory.path().join("secrets")).unwrap();
+    for store in [&store, &backup] {
+        assert_eq!(query_rows(store, &[], sizes).await, json!([["b"], ["d"]]));
+        assert_eq!(
+            run_on_store(store, &["pin", "list"]).await.into_json()["pins"][0]["version"],
+            5
+        );
+        let report = run_on_store(store, &["verify", "--all-branches"]).await.into_json();
+        assert_eq!(report["problems"], json!([]));
+        let mut serve = create_command(&["serve", "--listen", "127.0.0.1:0", "--store"]);
+        let mut server =
+            serve.arg(store).stdout(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
+        let mut lines = BufReader::new(server.stdout.take().unwrap()).lines();
+        let line = lines.next_line().await.unwrap().unwrap();
+        let url = line.strip_prefix("listening on ").unwrap();
+        for (secret, exit_code) in secrets.lines().zip([0, 5]) {
+            let mut command = create_command(&["tables", "--server", url, "--token", secret]);
+            let outcome = run_command(&mut command, "").await;
+            assert_eq!(outcome.exit_code, Some(exit_code), "{outcome:?}");
+        }
+    }
+}

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tokio::time::timeout;
 use zograph::maintenance::{BackupOptions, CollectRequest, SetRetentionRequest, VerifyRequest};
-use zograph::{Database, ErrorCode, LogRequest, MAIN_BRANCH, Result, Store};
+use zograph::{Database, ErrorCode, LogRequest, MAIN_BRANCH, NodeOptions, Result, Store};
 use zograph_store::Object;
 
 use super::{BRANCHES, Change, Request, Session};
@@ -110,7 +110,10 @@ async fn promote_copy(reader: Database, objects: BTreeMap<String, Object>) -> Re
     for (key, object) in objects {
         store.put_immutable(&key, object.bytes).await?;
     }
-    let open = |store| Database::new(store, reader.node().options().clone());
+    // With a seed's queue of one request, a job's heartbeat would get any of these calls throttled.
+    let max_pending_requests = NodeOptions::default().max_pending_requests;
+    let options = NodeOptions { max_pending_requests, ..reader.node().options().clone() };
+    let open = |store| Database::new(store, options.clone());
     let promoted = open(store);
     let retention =
         SetRetentionRequest { branch: MAIN_BRANCH.into(), retention_s: Some(0), write_id: None };

@@ -11,7 +11,8 @@ times froze, and `gc` deleted a branch that took a commit every second.
 and a probe decides; a commit waits up to 1 s for it. Idle branches expire by a probe's time.
 
 **Attempts.** Ignoring such a `Date` without waiting would date the first commit after a suspended host hours back. A tolerance of 2 s let a
-slowly drifting gateway put commit times 1.19 s behind in the test; with exact bounds, each probe corrects the offset until the two agree.
+slowly drifting gateway put commit times 1.19 s behind in the test; with exact bounds, each probe corrects the offset until the two agree. A probe whose get
+took 6 s left the offset wrong by that much, so a slow probe is repeated once the store is fast (`an_offset_from_a_slow_probe_is_measured_again`).
 
 **What remains.** Times that `88436a9` has stored in the future stay, and later commits of that branch get the same time until the clock passes it:
 a search by time needs their order.

@@ -8,7 +8,7 @@ acknowledged commits vanished, and `verify` passed.
 **Cause.** MinIO 2025-01-20 tests `If-Match` only if the key exists. S3 answers 404. The start-up check did not try a missing key.
 
 **Fix.** The check sends such a put. Unless the store rejects it, every `Store::swap` with an ETag first gets the object, and is not sent if that is
-missing or if the get began over 2 s earlier, as after a pause. That covers heads, tokens and a backup's state. Refusing the store would be
+missing or if the get took 2 s more than twice the previous one, as after a pause. A fixed 2 s stopped every commit on a slower store. That covers heads, tokens and a backup's state. Refusing the store would be
 complete, but would stop every user of that MinIO release.
 
 **What remains.** A put that has left the process, is delayed across a takeover, and arrives after the head is lost. Its response does not say

@@ -12,9 +12,12 @@ once for each connection, while a server whose requests all go to peers never re
 cannot have it. A server that calls peers also reads the committer's head and then its store's, every 10 s; an older head in the store is damage.
 Renewing the object every 10 s would do the same for 40 puts and deletes a second with 400 servers, instead of 40 gets.
 
-**What remains.** For up to 10 s after a redirection, and for the first write after an idle time, commits go to the database that the server opened.
-Only a put for each commit could tell sooner, since the two stores are equal until then.
+**Attempts.** One timer for the process checked only the branch that called first, so a server with eight branches kept committing in the original
+for over 45 s. Each branch now has its own.
 
-**Cost.** One get for each new peer connection. Servers of protocols 2 and 3 reach each other only through the store.
+**What remains.** For up to 10 s after a sender's redirection, and for its first write after an idle time, commits go to the original. If the committer
+is redirected, its senders acknowledge commits that only the copy has for that long, and then stop; that has an expected-failure test.
+
+**Cost.** One get for each new peer connection. Servers of `88436a9` must be stopped before new ones start.
 
 **Tests.** `peer_on_a_copy_that_has_the_callers_store_proof_gets_no_call`, `a_process_on_a_copy_stops_sending_writes_to_the_committer_of_the_original`.

@@ -7,15 +7,16 @@ object that did not exist.
 
 **Cause.** An ETag is a hash of the content, so the restored head matches. No conditional put can prevent that.
 
-**Fix.** The swap continues the restored history, so only its intents are missing. The committer puts them again after a swap that took over 250 ms,
-which is less than any restore.
+**Fix.** The swap continues the restored history, so only its intents are missing. If over 250 ms, which is less than any restore, lie between an
+intent's put and the head that names it, the committer looks for the intent and puts it again if it is missing.
 
 **Attempts.** That alone failed on real processes: the committer saw the head missing in mid-restore and stopped before its swap landed. It now waits
-for the responses of the swaps in flight.
+for the responses of the swaps in flight. Timing the swap alone missed a pause before it, and repeating each late put without looking first cost a
+reviewing model tester 14 to 24% of the large commits on a slow link.
 
 **What remains.** If the process is gone, or the commit refers to files that the restore deleted, the branch is `damaged` and needs the restore again. No
 process has those bytes any more.
 
-**Cost.** One put and one get for each intent of a slow swap, in the background.
+**Cost.** A get of one byte for each such intent, in the background.
 
 **Test.** `a_swap_that_outlasts_a_restore_leaves_its_commit_readable`.

@@ -11,6 +11,8 @@ acknowledged value, because the new commit with its fork's version number was ta
 it, and so does the lineage for each branch that a fork or merge descends from. A query stream already compares the rows that it skips.
 Comparing commit times instead needs no stored data, but times of two branches can be out of order by over 2 s.
 
+**Attempts.** Checking only the two merged branches let a merge from a new fork of the source pass, and erase the evidence. The merge bases are checked too.
+
 **What remains.** Cursors, forks and merges of `88436a9` have no ID, and are accepted as before. Nor has the cursor of a merge's conflicts.
 
 **Cost.** One lookup in the log for each cursor, fork and merge, and one more row in the lineage, which `88436a9` ignores.

@@ -54,6 +54,11 @@ impl Sample {
         self.store_ms + RESOLUTION_MS + (self.end - self.start).as_millis() as u64
     }
 
+    /// Whether `request_count` such requests take longer than the resolution.
+    fn is_slow(self, request_count: u64) -> bool {
+        (self.end - self.start).as_millis() as u64 * request_count > RESOLUTION_MS
+    }
+
     /// Whether the monotonic clock explains the difference between this sample and `earlier`.
     fn agrees_with(self, earlier: Self) -> bool {
         let min_ms = earlier.store_ms + (self.start - earlier.end).as_millis() as u64;
@@ -119,7 +124,12 @@ impl StoreClock {
         let store_ms = response_ms.saturating_add_signed(state.response_offset_ms);
         let sample = Sample::new(store_ms, request_start);
         state.is_contradicted = state.modification.is_some_and(|modification| {
-            !sample.agrees_with(modification) || state.estimate.is_some_and(|it| sample.refutes(it))
+            // The offset includes the delay of a slow probe, so a fast store gets another.
+            let is_offset_inexact =
+                state.response_offset_ms != 0 && modification.is_slow(1) && !sample.is_slow(4);
+            is_offset_inexact
+                || !sample.agrees_with(modification)
+                || state.estimate.is_some_and(|it| sample.refutes(it))
         });
         if !state.is_contradicted {
             state.record_sample(sample);
@@ -236,6 +246,22 @@ mod tests {
         assert_eq!(clock.estimate_commit_time_ms(), Some(START_MS));
         poll_store(&clock, &mut store_ms, 250).await;
         assert_eq!(clock.estimate_ms(), Some(START_MS));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_offset_from_a_slow_probe_is_measured_again() {
+        let (clock, mut gateway_ms) = (StoreClock::default(), START_MS + 60_000);
+        let put_start = Instant::now();
+        for _ in 0..24 {
+            poll_store(&clock, &mut gateway_ms, 250).await;
+        }
+        clock.record_modification_time(START_MS, put_start);
+        poll_store(&clock, &mut gateway_ms, 250).await;
+        assert!(clock.is_contradicted());
+        clock.record_modification_time(START_MS + 6000, Instant::now());
+        poll_store(&clock, &mut gateway_ms, 250).await;
+        assert!(!clock.is_contradicted());
+        assert_eq!(clock.estimate_commit_time_ms(), Some(START_MS + 6250));
     }
 
     #[tokio::test(start_paused = true)]

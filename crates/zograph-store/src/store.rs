@@ -32,6 +32,7 @@ const EARLY_HEDGE: (usize, f64) = (55, 1.1);
 const MAX_SPECULATIVE_GET_COUNT: usize = 16;
 
 /// An older get proves nothing about an object's existence, since the process may have been paused.
+/// Twice the duration of the previous such get is added, so that a slow store still gets puts.
 const MAX_EXISTENCE_CHECK_AGE: Duration = Duration::from_secs(2);
 
 /// A shared handle to an object store. Keys are relative paths of `[A-Za-z0-9._=/-]`.
@@ -50,6 +51,7 @@ pub(crate) struct Shared {
     pub(crate) condition_check: OnceCell<()>,
     /// Set if the store may apply a put with `If-Match` to a key that does not exist.
     pub(crate) matches_missing_keys: AtomicBool,
+    existence_check_time: parking_lot::Mutex<Duration>,
     gets: RequestSender,
     speculative_gets: Arc<Semaphore>,
     puts: RequestSender,
@@ -95,6 +97,7 @@ impl Store {
             clock_probe: Arc::default(),
             condition_check: OnceCell::new(),
             matches_missing_keys: AtomicBool::new(false),
+            existence_check_time: parking_lot::Mutex::default(),
             gets: create_sender("get", create_estimator(20, LATE_HEDGE), 512, is_hedged),
             speculative_gets: Arc::new(Semaphore::new(MAX_SPECULATIVE_GET_COUNT)),
             puts: create_sender("put", put_latency.clone(), 512, is_hedged),
@@ -196,11 +199,12 @@ impl Store {
             return SwapOutcome::Unknown(error);
         }
         let Shared { backend, swaps, matches_missing_keys, .. } = &*self.shared;
-        let mut checked_at = None;
+        let mut deadline = None;
         if expected.is_some() && matches_missing_keys.load(Ordering::Relaxed) {
-            checked_at = Some(Instant::now());
+            let (start, check_time) = (Instant::now(), &self.shared.existence_check_time);
+            deadline = Some(start + MAX_EXISTENCE_CHECK_AGE + *check_time.lock() * 2);
             match self.get_once(key).await {
-                Ok(_) => {}
+                Ok(_) => *check_time.lock() = start.elapsed(),
                 Err(StoreError::NotFound { .. }) => return SwapOutcome::Rejected,
                 Err(error) => return SwapOutcome::Unknown(error),
             }
@@ -208,9 +212,9 @@ impl Store {
         let size = TransferSize::from(bytes.len() as u64);
         let mut is_throttled = false;
         let request = async {
-            if checked_at.is_some_and(|time| time.elapsed() > MAX_EXISTENCE_CHECK_AGE) {
+            if deadline.is_some_and(|deadline| Instant::now() > deadline) {
                 return Err(StoreError::unavailable(format!(
-                    "the put of {key} was not sent: its get took over {MAX_EXISTENCE_CHECK_AGE:?}"
+                    "the put of {key} was not sent: the get before it was unusually slow"
                 )));
             }
             let outcome = backend.put_if(key, bytes, expected).await;

@@ -148,6 +148,11 @@ impl Database {
                 let commit = describe_commit(&branch, entry)?;
                 next = commit.get_parent(request.ancestors);
                 let is_creation = commit.kind == CommitKind::CreateBranch;
+                if let Some(parent) = next.as_ref().filter(|_| is_creation)
+                    && self.is_readable(&parent.branch)
+                {
+                    Box::pin(self.check_source(&branch, &parent.branch)).await?;
+                }
                 commits.push(commit);
                 if is_creation || byte_count >= MAX_RESPONSE_BYTES {
                     break;

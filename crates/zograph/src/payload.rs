@@ -23,6 +23,10 @@ pub(crate) enum PayloadKind {
     WithMetadata = 5,
 }
 
+/// Precedes the kind of a payload that a job or a fork has prepared. Such layouts are not
+/// self-describing, so this gets a new value, which no kind has, whenever a release changes one.
+const PLAN_LAYOUT: u8 = 6;
+
 impl PayloadKind {
     const ALL: [Self; 5] =
         [Self::Mutations, Self::Query, Self::Load, Self::Branches, Self::WithMetadata];
@@ -34,6 +38,11 @@ impl PayloadKind {
     /// Encodes `body` as a payload of this kind.
     pub(crate) fn encode_payload(self, body: &impl Serialize) -> Bytes {
         encode_row(&(self as u8, body))
+    }
+
+    /// Like [`Self::encode_payload`], for a body that only a committer of this release may decode.
+    pub(crate) fn encode_plan(self, body: &impl Serialize) -> Bytes {
+        encode_row(&(PLAN_LAYOUT, self as u8, body))
     }
 }
 
@@ -68,6 +77,8 @@ impl Evaluator for PayloadEvaluator {
             }
             _ => (None, payload),
         };
+        let is_plan = payload.first() == Some(&PLAN_LAYOUT);
+        let payload = &payload.slice(usize::from(is_plan)..);
         // The rarer kinds are boxed to keep the future of a small commit small.
         let result = match PayloadKind::find(payload) {
             Some(PayloadKind::Mutations) => {
@@ -75,17 +86,17 @@ impl Evaluator for PayloadEvaluator {
                 CommitDetails::new(CommitKind::Commit, tables).attach(transaction);
                 attach_counts(Bytes::new(), transaction).await?
             }
-            Some(PayloadKind::Query) => {
+            Some(PayloadKind::Query) if is_plan || query::is_statement(&payload[1..]) => {
                 let result = Box::pin(query::evaluate(payload.slice(1..), transaction)).await?;
                 attach_counts(result, transaction).await?
             }
-            Some(PayloadKind::Load) => {
+            Some(PayloadKind::Load) if is_plan => {
                 Box::pin(load::evaluate(payload.slice(1..), transaction)).await?
             }
-            Some(PayloadKind::Branches) => {
+            Some(PayloadKind::Branches) if is_plan => {
                 Box::pin(branches::evaluate(payload.slice(1..), transaction)).await?
             }
-            Some(PayloadKind::WithMetadata) | None => {
+            _ => {
                 let message = "the committer runs a release that does not know this kind of write";
                 return Err(Error::new(ErrorCode::InvalidRequest, message));
             }
@@ -97,5 +108,25 @@ impl Evaluator for PayloadEvaluator {
             transaction.extend_log_details(metadata);
         }
         Ok(result)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use zograph_commit::Snapshot;
+
+    use super::*;
+    use crate::{Database, NodeOptions, Runtime, Store};
+
+    #[tokio::test(start_paused = true)]
+    async fn a_plan_of_another_release_is_not_decoded() {
+        let database = Database::new(Store::in_memory(Runtime::seeded(1)), NodeOptions::default());
+        let snapshot = Snapshot::empty(database.node().tables().clone());
+        for kind in [PayloadKind::Query, PayloadKind::Load, PayloadKind::Branches] {
+            let mut transaction = Transaction::read_only(snapshot.clone());
+            let payload = kind.encode_payload(&[1_u8; 8]);
+            let error = PayloadEvaluator.evaluate(&payload, &mut transaction).await.unwrap_err();
+            assert!(error.message.contains("release"), "{error}");
+        }
     }
 }

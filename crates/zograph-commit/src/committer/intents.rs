@@ -87,6 +87,7 @@ enum PutState {
 struct StartedIntent {
     extent: StagedIntent,
     state: PutState,
+    started_at: Instant,
     time_ms: u64,
     batches: Vec<Arc<SharedBatch>>,
 }
@@ -456,30 +457,50 @@ impl IntentPipeline {
             extent.number = self.next_number;
         }
         self.next_number += 1;
-        let intent =
-            StartedIntent { extent, state: PutState::InFlight, time_ms, batches: shared_batches };
-        self.puts.push(self.spawn_put(&intent, byte_count > BLOCKING_BATCH_BYTES));
+        let intent = StartedIntent {
+            extent,
+            state: PutState::InFlight,
+            started_at: Instant::now(),
+            time_ms,
+            batches: shared_batches,
+        };
+        let put = self.create_put(&intent, byte_count > BLOCKING_BATCH_BYTES);
+        self.puts.push(committer.scope.runtime().spawn(put));
         self.intents.push(intent);
     }
 
-    /// Puts the unconfirmed intents that `head` confirms once more, in the background.
-    pub(super) fn repeat_confirmed_puts(&self, head: &Head) {
-        for intent in &self.intents {
+    /// Looks in the background for each intent that `head` confirms at least `min_age` after its put
+    /// started, and puts it again if it is missing.
+    pub(super) fn repair_confirmed_intents(&self, head: &Head, min_age: Duration) {
+        for intent in self.intents.iter().filter(|it| it.started_at.elapsed() >= min_age) {
             let reference = intent.to_reference(head.epoch);
             if head.intents.list_references().any(|it| it == reference) {
-                self.spawn_put(intent, true).detach();
+                let (scope, put) = (self.committer.scope.clone(), self.create_put(intent, true));
+                let repair = async move {
+                    let key = scope.name().format_intent_key(reference.epoch, reference.number);
+                    if let Err(StoreError::NotFound { .. }) =
+                        scope.store().get_range(&key, 0..1).await
+                    {
+                        put.await;
+                    }
+                };
+                self.committer.scope.runtime().spawn(repair).detach();
             }
         }
     }
 
-    fn spawn_put(&self, intent: &StartedIntent, is_large: bool) -> Task<(u64, bool)> {
+    fn create_put(
+        &self,
+        intent: &StartedIntent,
+        is_large: bool,
+    ) -> impl Future<Output = (u64, bool)> + use<> {
         let (committer, shared_batches) = (self.committer.clone(), intent.batches.clone());
         let (epoch, number, time_ms) = (committer.epoch, intent.extent.number, intent.time_ms);
         let encode = move || {
             let batches = shared_batches.iter().map(|shared| shared.get_encoded()).collect();
             encode_object(&Intent { epoch, number, time_ms, batches })
         };
-        self.committer.scope.runtime().spawn(async move {
+        async move {
             let body = if is_large {
                 committer.scope.runtime().run_blocking(encode).await
             } else {
@@ -490,6 +511,6 @@ impl IntentPipeline {
             let result =
                 result.inspect_err(|error| tracing::debug!(%error, "cannot put an intent"));
             (number, result.unwrap_or(false))
-        })
+        }
     }
 }

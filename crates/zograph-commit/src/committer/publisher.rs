@@ -33,9 +33,9 @@ const CONFIRMATION_DELAY: f64 = 0.5;
 /// The same for a lone request, whose confirmation the release of the role usually includes.
 const LONE_CONFIRMATION_DELAY: Duration = Duration::from_millis(250);
 
-/// A slower swap may have outlasted a restore of the store, which has put back the head that it
-/// replaces, with the same ETag, and has deleted the intents that it names.
-const SLOW_SWAP_TIME: Duration = Duration::from_millis(250);
+/// A restore of the store takes longer. One between an intent's put and its swap deletes the intent,
+/// and can put back the head that the swap replaces, with the same ETag.
+const MIN_RESTORE_TIME: Duration = Duration::from_millis(250);
 
 /// Every request of the epoch has timed out by then.
 const ABANDON_TIMEOUT: Duration = Duration::from_secs(30);
@@ -55,7 +55,7 @@ pub(super) enum EndReason {
     /// Every record is confirmed and the role is vacant.
     Released,
     Replaced,
-    /// The store has not applied a swap for a long time.
+    /// The store has not applied a swap, or has not accepted a batch, for a long time.
     Abandoned,
     /// The head in the store does not continue this epoch's.
     Damaged,
@@ -100,7 +100,10 @@ pub(super) async fn run_publisher(
     };
     loop {
         let now = Instant::now();
-        if publisher.swaps.get_round_start().is_some_and(|start| now > start + ABANDON_TIMEOUT) {
+        let position = publisher.published.head.state.position;
+        if publisher.swaps.get_round_start().is_some_and(|start| now > start + ABANDON_TIMEOUT)
+            || publisher.pipeline.get_age_after(position, now) > ABANDON_TIMEOUT
+        {
             return EndReason::Abandoned;
         }
         let wakeup = publisher.start_requests(now);
@@ -247,6 +250,13 @@ impl Publisher {
         if let Role::Held { generation, .. } = &mut self.next.role {
             *generation = self.committer.get_generation();
         }
+        // A read since may have found the same head under another ETag.
+        if let Some(latest) = self.committer.heads.get_latest()
+            && latest.etag != self.current.etag
+            && latest.bytes == self.current.bytes
+        {
+            self.current = latest;
+        }
         self.is_round_urgent = self.is_urgent();
         self.swaps.start_swap(self.current.clone(), self.next.clone(), self.is_round_urgent, now);
     }
@@ -258,7 +268,7 @@ impl Publisher {
             if let Some((sequence, SwapOutcome::Applied(_))) = response
                 && sequence == self.current.head.sequence
             {
-                self.pipeline.repeat_confirmed_puts(&self.next);
+                self.pipeline.repair_confirmed_intents(&self.next, Duration::ZERO);
             }
         }
     }
@@ -268,9 +278,7 @@ impl Publisher {
             return Some(EndReason::Replaced);
         }
         let previous = std::mem::replace(&mut self.current, stored.clone());
-        if self.swaps.get_round_start().is_some_and(|start| start.elapsed() > SLOW_SWAP_TIME) {
-            self.pipeline.repeat_confirmed_puts(&stored.head);
-        }
+        self.pipeline.repair_confirmed_intents(&stored.head, MIN_RESTORE_TIME);
         self.swaps.end_round();
         self.waiting_since = None;
         self.unconfirmed_since.take_if(|_| !self.pipeline.has_unused_reservation());

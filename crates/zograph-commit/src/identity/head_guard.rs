@@ -2,12 +2,17 @@
 
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use parking_lot::Mutex;
+use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Error;
 use crate::format::{Epoch, StoredHead};
+
+/// Bounds how long a process keeps using its peers after its endpoint has moved to another store.
+const STORE_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Default)]
 struct Fingerprint {
@@ -33,6 +38,7 @@ pub(crate) struct HeadGuard {
     newest: Mutex<Fingerprint>,
     min_trusted_sequence: AtomicU64,
     unconfirmed_commit: Mutex<Option<(u64, u64)>>,
+    next_store_check_at: Mutex<Option<Instant>>,
     /// Never cleared, because the caches may hold a history that the store no longer has.
     pub(crate) damage: OnceLock<Error>,
 }
@@ -46,6 +52,16 @@ impl HeadGuard {
     /// Whether the newest head is known to continue `stored`.
     pub(crate) fn is_trusted(&self, stored: &StoredHead) -> bool {
         stored.head.sequence >= self.min_trusted_sequence.load(Ordering::Relaxed)
+    }
+
+    /// Whether the caller should compare its store with a peer's now; true for one caller per interval.
+    pub(crate) fn begin_store_check(&self) -> bool {
+        let (mut next_check_at, now) = (self.next_store_check_at.lock(), Instant::now());
+        let is_due = now >= *next_check_at.get_or_insert(now + STORE_CHECK_INTERVAL);
+        if is_due {
+            *next_check_at = Some(now + STORE_CHECK_INTERVAL);
+        }
+        is_due
     }
 
     /// The version and time of a commit that this process has seen, if no head has shown since that

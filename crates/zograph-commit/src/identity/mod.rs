@@ -10,10 +10,8 @@ pub(crate) mod publication;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::time::Instant;
 use zograph_table::OwnerId;
 
 pub(crate) use head_guard::{Continuity, HeadGuard};
@@ -24,9 +22,6 @@ use publication::CopyStatus;
 use crate::format::DatabaseId;
 use crate::{BranchName, Error, ErrorCode};
 
-/// Bounds how long a process keeps using its peers after its endpoint has moved to another store.
-const STORE_CHECK_INTERVAL: Duration = Duration::from_secs(10);
-
 /// What a process knows of its database.
 #[derive(Default)]
 pub(crate) struct Identity {
@@ -35,23 +30,12 @@ pub(crate) struct Identity {
     /// Set once `main` belongs to another database, which stops every branch.
     pub(crate) replacement: OnceLock<Error>,
     guards: Mutex<BTreeMap<OwnerId, Arc<HeadGuard>>>,
-    next_store_check_at: Mutex<Option<Instant>>,
     pub(crate) copy_status: CopyStatus,
 }
 
 impl Identity {
     pub(crate) fn get_database_id(&self) -> Option<DatabaseId> {
         self.database_id.get().copied()
-    }
-
-    /// Whether the caller should compare its store with a peer's now; true for one caller per interval.
-    pub(crate) fn begin_store_check(&self) -> bool {
-        let (mut next_check_at, now) = (self.next_store_check_at.lock(), Instant::now());
-        let is_due = now >= *next_check_at.get_or_insert(now + STORE_CHECK_INTERVAL);
-        if is_due {
-            *next_check_at = Some(now + STORE_CHECK_INTERVAL);
-        }
-        is_due
     }
 
     pub(crate) fn get_guard(&self, name: &BranchName) -> Arc<HeadGuard> {

@@ -159,7 +159,7 @@ impl PeerClient {
     /// all go to peers would never notice.
     fn start_due_store_check(&self, head: &Head) {
         if self.has_remote_committer(head)
-            && self.scope.context.identity.begin_store_check()
+            && self.heads.guard.begin_store_check()
             && let Some(client) = self.this.upgrade()
         {
             let head = head.clone();

@@ -157,6 +157,8 @@ async fn a_swap_is_not_sent_long_after_its_check_of_existence() {
     let outcome = store.swap("head", "second".into(), Some(&etag)).await;
     assert!(matches!(outcome, SwapOutcome::Unknown(_)), "{outcome:?}");
     assert_eq!(store.get("head").await.unwrap().bytes, "first");
+    // A store that stays this slow gets the next swap.
+    assert_eq!(store.swap("head", "second".into(), Some(&etag)).await.check_definite(), Ok(true));
 }
 
 #[tokio::test(start_paused = true)]

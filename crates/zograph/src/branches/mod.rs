@@ -123,7 +123,7 @@ impl Database {
         pin: Option<adoption::SourcePin>,
         job: Option<&WriteJob>,
     ) -> Result<(WriteResponse, Bytes)> {
-        let payload = PayloadKind::Branches.encode_payload(payload);
+        let payload = PayloadKind::Branches.encode_plan(payload);
         let outcome = match job {
             Some(job) => job.publish_write(options, payload).await,
             None => self.submit_write(options.clone(), payload).await,

@@ -63,6 +63,24 @@ impl Database {
         Ok(())
     }
 
+    /// Fails if one of `sides` descends from a commit that the branch of one of `bases` no longer has.
+    pub(super) async fn check_bases(&self, bases: Vec<&State>, sides: [&State; 2]) -> Result<()> {
+        for base in bases {
+            for side in sides {
+                self.check_common_history([side, base]).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails if `branch` exists, and descends from a commit that `source` no longer has.
+    pub(crate) async fn check_source(&self, branch: &str, source: &str) -> Result<()> {
+        match self.open_state(branch, None).await {
+            Err(error) if error.code == ErrorCode::NotFound => Ok(()),
+            state => self.check_source_commit(&state?, source).await,
+        }
+    }
+
     async fn check_source_commit(&self, state: &State, source: &str) -> Result<()> {
         let Some((version, id)) = find_source_commit(state, source).await? else { return Ok(()) };
         if self.get_branch(source)?.find_commit_id(version).await? == Some(id) {

@@ -102,7 +102,7 @@ impl LoadWrite {
         payload: &LoadPayload,
         digest: [u8; 16],
     ) -> Result<(WriteOptions, Bytes)> {
-        let payload = PayloadKind::Load.encode_payload(&(encode_guards(&self.guards)?, payload));
+        let payload = PayloadKind::Load.encode_plan(&(encode_guards(&self.guards)?, payload));
         Ok((WriteOptions { digest, ..self.options.clone() }, payload))
     }
 

@@ -297,8 +297,7 @@ pub(super) async fn run_index_job(
     let mut snapshot = job.base().clone();
     for round in 0..MAX_CATCH_UP_ROUNDS {
         job.prepare_write(index.update_entries(job, &snapshot)).await?;
-        let payload =
-            PayloadKind::Query.encode_payload(&QueryPayload::Index(Box::new(index.clone())));
+        let payload = PayloadKind::Query.encode_plan(&QueryPayload::Index(Box::new(index.clone())));
         match job.publish_write(&options, payload).await.map_err(Error::from) {
             Err(error) if error.needs_new_plan() => {}
             outcome => return outcome,

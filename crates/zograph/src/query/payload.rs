@@ -122,6 +122,11 @@ impl StatementRequest<'_> {
     }
 }
 
+/// Whether `payload`, given without its first byte, is a result of [`encode_statement`].
+pub(crate) fn is_statement(payload: &[u8]) -> bool {
+    decode_statement(payload).is_ok()
+}
+
 /// Decodes the result of [`encode_statement`], given without its first byte.
 pub(super) fn decode_statement(payload: &[u8]) -> Result<StatementRequest<'_>> {
     let (statement, types_json, typed_results) = match decode_payload(payload)? {

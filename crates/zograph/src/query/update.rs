@@ -200,7 +200,7 @@ pub(super) async fn run_update_job(
         loop {
             commit_count += 1;
             let payload =
-                PayloadKind::Query.encode_payload(&QueryPayload::Update(Box::new(update.clone())));
+                PayloadKind::Query.encode_plan(&QueryPayload::Update(Box::new(update.clone())));
             match job.publish_write(&options, payload).await.map_err(Error::from) {
                 Err(error) if error.needs_new_plan() && commit_count < MAX_COMMIT_COUNT => {}
                 outcome => return outcome,

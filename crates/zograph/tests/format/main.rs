@@ -17,5 +17,6 @@ mod name_hashes;
 mod peers;
 mod process;
 mod restores;
+mod store_changes;
 mod upgrade;
 mod workload;

@@ -28,6 +28,10 @@ pub(crate) struct SharedStore {
     pub(crate) swap_lock: Arc<RwLock<()>>,
     /// Objects whose keys have this suffix cannot be read.
     pub(crate) denied_suffix: Arc<Mutex<Option<&'static str>>>,
+    /// Larger conditional puts fail.
+    pub(crate) max_object_bytes: usize,
+    /// Appended to every ETag, so changing it acts as a copy of each object onto itself.
+    pub(crate) etag_suffix: Arc<Mutex<&'static str>>,
 }
 
 /// One process's connection.
@@ -41,7 +45,7 @@ impl SharedStore {
     pub(crate) async fn create(seed: u64, objects: &Objects) -> Self {
         let (runtime, clock) = (Runtime::seeded(seed), Runtime::seeded(seed));
         let backend = Arc::new(MemoryBackend::new(move || clock.read_wall_clock_ms()));
-        let (pending_replacement, swap_lock, denied_suffix) = Default::default();
+        let (pending_replacement, swap_lock, denied_suffix, etag_suffix) = Default::default();
         let store = Self {
             objects: backend,
             runtime,
@@ -49,6 +53,8 @@ impl SharedStore {
             pending_replacement,
             swap_lock,
             denied_suffix,
+            max_object_bytes: usize::MAX,
+            etag_suffix,
         };
         store.replace_objects(objects).await;
         store
@@ -104,7 +110,9 @@ impl Backend for Connection {
         if self.store.denied_suffix.lock().is_some_and(|suffix| key.ends_with(suffix)) {
             return Err(StoreError::denied("injected denial"));
         }
-        objects.get(key).await
+        let mut object = objects.get(key).await?;
+        object.etag.0 += *self.store.etag_suffix.lock();
+        Ok(object)
     }
 
     async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Bytes> {
@@ -120,7 +128,16 @@ impl Backend for Connection {
         if key.starts_with("heads/") {
             drop(self.store.swap_lock.read().await);
         }
-        objects.put_if(key, bytes, expected).await
+        if bytes.len() > self.store.max_object_bytes {
+            return SwapOutcome::Unknown(StoreError::unavailable("no space left on device"));
+        }
+        let suffix = *self.store.etag_suffix.lock();
+        let expected =
+            expected.map(|ETag(tag)| ETag(tag.strip_suffix(suffix).unwrap_or("stale").to_owned()));
+        match objects.put_if(key, bytes, expected.as_ref()).await {
+            SwapOutcome::Applied(ETag(tag)) => SwapOutcome::Applied(ETag(tag + suffix)),
+            outcome => outcome,
+        }
     }
 
     async fn list_page(&self, prefix: &str, after: Option<&str>, limit: usize) -> Result<ListPage> {

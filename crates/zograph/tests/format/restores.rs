@@ -44,6 +44,10 @@ async fn the_first_read_of_a_cached_version_after_a_restore_is_damaged() {
         ("read", json!({"version": 5, "requests": [{"op": "scan", "table": "Item"}]})),
         ("query", json!({"version": 5, "query": "MATCH (n:Item) RETURN n.name"})),
         ("get_diff", json!({"from_version": 4, "to_version": 5})),
+        (
+            "merge_branch",
+            json!({"branch": "fork", "source": "main", "source_version": 5, "dry_run": true}),
+        ),
         ("get_row_history", json!({"version": 5, "table": "Item", "key": {"name": "x"}})),
     ] {
         let (store, old, copy) = create_copied_database().await;
@@ -118,10 +122,15 @@ async fn a_branch_that_descends_from_a_lost_commit_is_neither_merged_nor_compare
     let new = store.start_process();
     for name in ["next-a", "next-b"] {
         insert_row(&new, "main", name).await.unwrap();
+        send_call(&new, "create_branch", json!({"branch": name})).await.unwrap();
+        let log = json!({"branch": "grandchild", "ancestors": true});
+        assert_damaged(send_call(&new, "get_log", log).await, "left this branch behind");
         for branch in ["child", "grandchild", "merged"] {
             for (method, request) in [
                 ("merge_branch", json!({"source": branch})),
                 ("merge_branch", json!({"branch": branch, "source": "main"})),
+                ("merge_branch", json!({"branch": branch, "source": name})),
+                ("merge_branch", json!({"branch": name, "source": branch})),
                 ("get_diff", json!({"branch": branch})),
                 ("get_diff", json!({"from_branch": "main", "to_branch": branch})),
             ] {
@@ -189,17 +198,27 @@ async fn a_process_on_a_copy_stops_sending_writes_to_the_committer_of_the_origin
     let (store, ..) = create_copied_database().await;
     let copy = SharedStore::create(2, &Objects::new()).await;
     let [committer, sender] = connect_processes(&store, &copy);
+    let branches = ["main", "fork"];
     for name in ["first", "second"] {
-        insert_row(&committer, "main", name).await.unwrap();
+        for branch in branches {
+            insert_row(&committer, branch, name).await.unwrap();
+        }
     }
     copy.replace_objects(&store.copy_objects()).await;
-    insert_row(&sender, "main", "sent").await.unwrap();
-    assert!(scan_names(&committer, "main", Json::Null).await.unwrap().contains("sent"));
-    for index in 0..40 {
-        let _ = insert_row(&sender, "main", &index.to_string()).await;
+    for branch in branches {
+        insert_row(&sender, branch, "sent").await.unwrap();
+        assert!(scan_names(&committer, branch, Json::Null).await.unwrap().contains("sent"));
+    }
+    let start = tokio::time::Instant::now();
+    while start.elapsed() < Duration::from_secs(12) {
+        for branch in branches {
+            let _ = insert_row(&sender, branch, &format!("{:?}", start.elapsed())).await;
+        }
         sleep(Duration::from_millis(300)).await;
     }
-    assert_damaged(insert_row(&sender, "main", "late").await, "heads/main");
+    for branch in branches {
+        assert_damaged(insert_row(&sender, branch, "late").await, &format!("heads/{branch}"));
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -209,6 +209,7 @@ impl Database {
             self.open_diff_states(request, cursor.as_ref().map(|cursor| cursor.0)).await?;
         let versions = [old.revision.version, new.revision.version];
         self.check_common_history([&old, &new]).await?;
+        let old_side = old.clone();
         let (mut base, translator) = (None, &mut IdTranslator::default());
         new.translate_ids(translator);
         old.translate_ids(translator);
@@ -220,6 +221,7 @@ impl Database {
         let old = base.as_ref().map_or(&old as &dyn OldState, |base| base);
         let (states, old_states, mut paths) =
             (StatePair { old, new: &new }, old.list_states(), Vec::new());
+        self.check_bases(old_states.clone(), [&old_side, &new]).await?;
         for state in &old_states {
             paths.push(self.find_change_path(state, &new).await?);
         }

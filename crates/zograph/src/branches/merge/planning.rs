@@ -167,7 +167,7 @@ impl Merge {
         version: Option<u64>,
     ) -> Result<[(State, Ancestry); 2]> {
         let open_side = |branch, version| async move {
-            let state = self.database.open_state(branch, version).await?;
+            let state = self.database.open_requested_state(branch, version).await?;
             state.read_ancestry().await.map(|ancestry| (state, ancestry))
         };
         Ok(futures::try_join!(
@@ -221,6 +221,7 @@ impl Merge {
                 source.translate_ids(translator);
                 let common = known.intersect(&merged);
                 let base = self.open_base(name, *version, common, translator).await?;
+                database.check_bases(base.list_states(), [&target, &source]).await?;
                 let revision = source.revision.clone();
                 let mut states = MergeStates { base, source, target };
                 states.unify_added_objects(translator);

@@ -1,0 +1,15 @@
+# A committer decoded the plan of another release with its own layout
+
+**Found by** a model tester who reviewed the fixes of restores.
+
+**How it showed.** A merge between a server of `88436a9` and a newer one answered 400 `cannot decode the request: BadUtf8`. Nothing kept a shifted
+plan from decoding.
+
+**Cause.** Fixes changed the payloads of forks, merges, loads and jobs, and a request through the store has no protocol version.
+
+**Fix.** Those payloads start with a byte that names their layout, so each release refuses the other's by name. The kinds themselves keep their
+numbers, because the digests of committed write IDs include them.
+
+**Cost.** Servers of `88436a9` must be stopped before new ones start.
+
+**Test.** `a_plan_of_another_release_is_not_decoded`.

@@ -49,6 +49,11 @@ impl Changes {
         self.0.get(&table).is_some_and(|changes| changes.has_deletions)
     }
 
+    /// Returns whether a write of `entity` is recorded, and has not become unlisted since.
+    pub(super) fn is_listed(&self, entity: &Entity) -> bool {
+        self.0.get(&entity.table.position).is_some_and(|it| it.rows.contains_key(&entity.key))
+    }
+
     /// Records the new `row` of `entity`; `None` is a deletion.
     pub(super) fn record_row(&mut self, entity: &Entity, row: Option<Arc<EntityRow>>) {
         let changes = self.0.entry(entity.table.position).or_default();

@@ -342,6 +342,10 @@ impl<'a, 'g> Writer<'a, 'g> {
                 values[position] = value;
             }
         }
+        // One write makes the row count as updated. Each repetition would reserve it again.
+        if values == previous && self.changes.is_listed(entity) {
+            return Ok(());
+        }
         self.graph.overwrite_row(table, entity.key.clone(), &previous, &values).await?;
         self.record_row(entity, values, assignment.span)
     }

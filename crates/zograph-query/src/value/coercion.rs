@@ -55,13 +55,14 @@ impl Domain {
     }
 
     /// Returns whether `text` is evidently meant as a value of the domain: for an instant, whether
-    /// it starts with three numbers that have separators between them, as `2024-13-01` does.
+    /// it has the digits of a year, a month and a day, as `2024-13-01` has, and at most a time after.
     fn is_intended_by(self, text: &str) -> bool {
-        let is_number =
-            |it: &str| matches!(it.len(), 1..=4) && it.bytes().all(|it| it.is_ascii_digit());
-        let fields: Vec<_> =
-            text.split(['T', ' ']).take(1).flat_map(|it| it.splitn(3, ['-', '/'])).collect();
-        self == Self::Instant && fields.len() == 3 && fields.into_iter().all(is_number)
+        let (date, time) = text.split_once(['T', ' ']).unwrap_or((text, ""));
+        let count_digits = |it: &str| it.bytes().all(|it| it.is_ascii_digit()).then_some(it.len());
+        let lengths: Option<Vec<_>> = date.splitn(3, ['-', '/']).map(count_digits).collect();
+        self == Self::Instant
+            && matches!(lengths.as_deref(), Some([1 | 2 | 4, 1 | 2, 1 | 2] | [1 | 2, 1 | 2, 4]))
+            && time.bytes().next().is_none_or(|it| it.is_ascii_digit())
     }
 
     pub(crate) fn parse_text(self, text: &str) -> Result<Value> {

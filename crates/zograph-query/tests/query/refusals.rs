@@ -47,6 +47,20 @@ async fn an_invalid_date_is_an_error_against_a_property_with_several_types() {
 }
 
 #[tokio::test]
+async fn a_search_of_all_properties_finds_numbers_that_are_not_a_date() {
+    let mut session = Session::create(SCRIPT).await;
+    for text in ["555-123-4567", "123-45-6789", "2024-1000-1", "2024-01-05 notes", "1/2/3 Test"] {
+        session.get_rows(&format!("MERGE (t:Tag {{id: 7}}) SET t.name = '{text}'")).await;
+        let query = format!("MATCH (n) WHERE any(k IN keys(n) WHERE n[k] = '{text}') RETURN n.id");
+        assert_eq!(session.get_rows(&query).await, json!([[7]]));
+    }
+    for text in ["31/01/2024", "1/2/24", "2024-13-01T10:00", "2024-01-31 25:00"] {
+        let query = format!("MATCH (n) WHERE any(k IN keys(n) WHERE n[k] = '{text}') RETURN n.id");
+        assert!(session.get_error(&query).await.message.contains("not a date"), "{query}");
+    }
+}
+
+#[tokio::test]
 async fn a_count_of_a_union_needs_columns() {
     let mut session = Session::create(SCRIPT).await;
     let query = "RETURN COUNT { MATCH (:Change) UNION MATCH ()-->() }";

@@ -195,3 +195,16 @@ async fn the_values_of_one_set_are_evaluated_before_any_is_assigned() {
         assert_eq!(rows, json!([expected]), "{clauses}");
     }
 }
+
+#[tokio::test]
+async fn a_repeated_set_of_an_equal_value_needs_no_further_memory() {
+    let mut session = Session::create(&format!(
+        "CREATE NODE TABLE File(id INT64 PRIMARY KEY, generation INT64, text STRING);
+        CREATE (:File {{id: 1, text: '{}'}});",
+        "x".repeat(500_000)
+    ))
+    .await;
+    let query = "MATCH (f:File) UNWIND range(1, 600) AS i SET f.generation = i / 300
+        RETURN f.generation, count(*)";
+    assert_eq!(session.get_rows(query).await, json!([[2, 600]]));
+}

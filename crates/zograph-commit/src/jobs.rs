@@ -197,7 +197,7 @@ impl Branch {
         let stored = self.0.peers.read_shared_head().await?;
         if let Some(job) = stored.as_ref().and_then(|stored| stored.head.state.control.find_job(id))
         {
-            if self.is_in_backup() {
+            if self.0.scope.context.identity.copy_status.confirm_backup(self.store()).await? {
                 let error =
                     Error::new(ErrorCode::Unavailable, "the job is not part of this backup");
                 return Ok(JobStatus { state: JobState::Failed(error), ..describe_open_job(job) });

@@ -182,16 +182,20 @@ impl Node {
         join_all(refreshes).await.into_iter().collect()
     }
 
-    /// Finishes the accepted requests and gives up every committer role, so that other processes
-    /// need not wait for a timeout. Later writes only succeed through another committer. A process
-    /// without an address first finishes the merges that its own writes have made due.
-    pub async fn shut_down(&self) {
+    /// In a process without an address, waits for the merges that its own writes have made due,
+    /// which [`shut_down`](Self::shut_down) abandons if they are large.
+    pub async fn finish_own_merges(&self) {
         if self.context.options.address.is_none() {
             let branches = self.list_open_branches();
             let committers =
                 Vec::from_iter(branches.iter().filter_map(|it| it.0.router.role.get_committer()));
             join_all(committers.iter().map(|committer| committer.finish_own_merges())).await;
         }
+    }
+
+    /// Finishes the accepted requests and gives up every committer role, so that other processes
+    /// need not wait for a timeout. Later writes only succeed through another committer.
+    pub async fn shut_down(&self) {
         self.context.is_shut_down.store(true, Ordering::SeqCst);
         join_all(self.list_open_branches().iter().map(|branch| branch.0.router.release_role()))
             .await;

@@ -219,7 +219,7 @@ impl Server {
             );
         }
         // Peer connections stay open meanwhile, so that every forwarded write gets its answer.
-        frontend.service.close().await;
+        frontend.service.shut_down().await;
         if let Some(peers) = &frontend.peers {
             let _ = timeout(PEER_DRAIN_TIMEOUT, peers.shut_down()).await;
         }

@@ -200,9 +200,15 @@ impl Service {
         &self.state.database
     }
 
-    /// Gives up this process's committer roles, and deletes its temporary objects.
+    /// Like [`shut_down`](Self::shut_down), after the merges that a command's writes have made due.
     pub async fn close(&self) {
-        self.state.database.close().await;
+        self.state.database.node().finish_own_merges().await;
+        self.shut_down().await;
+    }
+
+    /// Gives up this process's committer roles, and deletes its temporary objects.
+    pub(crate) async fn shut_down(&self) {
+        self.state.database.node().shut_down().await;
         self.state.peer_secret.delete_store_proof().await;
     }
 

@@ -113,8 +113,10 @@ impl Database {
     }
 
     /// Gives up this process's committer roles, so that other processes need not wait for a
-    /// timeout. No acknowledged write depends on this call.
+    /// timeout. No acknowledged write depends on this call. A process without an address first
+    /// finishes the merges that its own writes have made due.
     pub async fn close(&self) {
+        self.node.finish_own_merges().await;
         self.node.shut_down().await;
     }
 

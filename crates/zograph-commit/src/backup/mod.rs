@@ -26,7 +26,7 @@ use tokio::time::sleep;
 use zograph_store::{Store, encode_object};
 
 use crate::collection::{Roots, delete_unreachable_objects};
-use crate::format::{Bounds, DatabaseId, OpenJob};
+use crate::format::{Bounds, DatabaseId, JobId, OpenJob};
 use crate::identity::publication::{
     self, Completion, Phase, Replacement, State, hash_content, read_optional_object,
 };
@@ -193,9 +193,9 @@ impl Node {
 
 impl Backup {
     async fn run_to_end(&self) -> Result<BackupReport> {
-        let mut attempt_count = 1;
+        let (mut attempt_count, mut job_id) = (1, None);
         let published = loop {
-            match self.run_attempt().await {
+            match self.run_attempt(&mut job_id).await {
                 Err(error) if is_transient(&error) && attempt_count < MAX_ATTEMPTS => {
                     tracing::warn!(%error, "the backup continues from later heads");
                     sleep(RETRY_DELAY * attempt_count).await;
@@ -211,7 +211,8 @@ impl Backup {
         Ok(BackupReport { deleted_object_count, ..self.create_report(&published) })
     }
 
-    async fn run_attempt(&self) -> Result<Published> {
+    /// `job_id` is that of the last attempt that has opened a job.
+    async fn run_attempt(&self, job_id: &mut Option<JobId>) -> Result<Published> {
         let state = publication::complete_publication(&self.destination).await?;
         if state.is_some_and(|state| state.phase == Phase::Detached) {
             return Err(create_written_error());
@@ -219,7 +220,11 @@ impl Backup {
         if let Some(source_state) = self.read_source_backup_state().await? {
             return self.copy_from_backup(state, source_state).await;
         }
+        if let Some(id) = *job_id {
+            self.check_not_cancelled(id).await?;
+        }
         let job = self.open_job().await?;
+        *job_id = Some(job.id());
         let work = async {
             let mut result = self.read_protected_cut(&job).await;
             let mut messages = BTreeSet::new();
@@ -242,6 +247,15 @@ impl Backup {
             Bytes::from(serde_json::to_vec(&self.create_report(published)).unwrap_or_default())
         };
         job.run_to_end(work, encode_report).await
+    }
+
+    /// An attempt may fail for another reason before a heartbeat finds its job cancelled.
+    async fn check_not_cancelled(&self, id: JobId) -> Result<()> {
+        match self.source.get_branch(MAIN_BRANCH)?.get_job(id).await.map(|status| status.state) {
+            Ok(JobState::Failed(cause)) if !is_transient(&cause) => Err(cause),
+            Err(error) if error.code != ErrorCode::NotFound => Err(error),
+            _ => Ok(()),
+        }
     }
 
     async fn open_job(&self) -> Result<Job> {

@@ -255,9 +255,9 @@ impl Maintenance {
             Event::MergeEnded(plan, result) => {
                 self.merge_counts[get_merge_slot(&plan)] -= 1;
                 self.busy_runs.retain(|id| plan.runs.iter().all(|run| run.id() != *id));
-                if let Err(error) = result.as_ref()
-                    && error.code != ErrorCode::Conflict
-                {
+                let error = result.err().filter(|error| error.code != ErrorCode::Conflict);
+                self.committer.has_merge_failed.store(error.is_some(), Ordering::Relaxed);
+                if let Some(error) = error {
                     tracing::warn!(branch = %self.committer.scope.name(), %error, "run merge failed");
                     self.next_merge_at = Instant::now() + MERGE_FAILURE_DELAY;
                 }

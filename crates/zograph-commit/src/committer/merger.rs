@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tokio::time::sleep;
@@ -87,6 +88,7 @@ pub(super) fn plan_merges(
 impl Committer {
     /// Waits for the merges that the runs of this epoch have made due. An exiting committer
     /// abandons large ones, and a branch that only short-lived processes write has no other to do them.
+    /// A failed merge ends the wait, because the store may stay full or unavailable.
     pub(crate) async fn finish_own_merges(&self) {
         let is_own = |run: &Run| {
             // The process may have named its files just before it claimed the role.
@@ -96,13 +98,13 @@ impl Committer {
         let is_due = |plan: &MergePlan| plan.runs.iter().any(is_own);
         let wait_for_merges = async {
             while !self.is_contended()
+                && !self.has_merge_failed.load(Ordering::Relaxed)
                 && let Some(published) = self.view.get_published()
                 && plan_merges(self, &published.snapshot, &BTreeSet::new()).iter().any(is_due)
             {
                 sleep(POLL_INTERVAL).await;
             }
         };
-        // After a failed merge, the committer ends as an idle one does.
         tokio::select! {
             biased;
             () = self.wait_for_end() => {}

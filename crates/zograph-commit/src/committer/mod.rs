@@ -31,7 +31,7 @@ mod tombstones;
 mod turns;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -86,6 +86,8 @@ pub(crate) struct Committer {
     pub(crate) recent_batches: Mutex<RecentBatches>,
     routes: Mutex<RouteMonitor>,
     unmerged_run_count: AtomicUsize,
+    /// Whether the last merge to end has failed.
+    has_merge_failed: AtomicBool,
     publisher_wakeup: Notify,
     maintenance_wakeup: Notify,
     has_ended: Observable<bool>,
@@ -122,6 +124,7 @@ impl Committer {
             recent_batches: Mutex::default(),
             routes: Mutex::new(RouteMonitor::new(stored.head.has_replies())),
             unmerged_run_count: AtomicUsize::new(0),
+            has_merge_failed: AtomicBool::new(false),
             publisher_wakeup: Notify::new(),
             maintenance_wakeup: Notify::new(),
             has_ended: Observable::new(false),

@@ -110,6 +110,18 @@ impl CopyStatus {
         Ok(())
     }
 
+    /// Whether nothing had written to the backup when this call began. A [`Completion`] alone can be
+    /// older than a head, which is read concurrently with the state or comes from a peer.
+    pub(crate) async fn confirm_backup(&self, store: &Store) -> Result<bool> {
+        while let completion @ Completion::Backup(_) = self.get_completion() {
+            if completion.is_current(store).await? {
+                return Ok(true);
+            }
+            Box::pin(self.complete_backup(store, completion)).await?;
+        }
+        Ok(false)
+    }
+
     /// Ends the series of backups. It must precede this process's first swap of a head.
     pub(crate) async fn detach_copy(&self, store: &Store) -> Result<()> {
         let detach = async || {

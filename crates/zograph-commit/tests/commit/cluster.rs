@@ -37,6 +37,8 @@ struct Shared {
     /// Nodes whose store requests, or whose messages, are silently lost.
     without_store: Mutex<BTreeSet<usize>>,
     without_peers: Mutex<BTreeSet<usize>>,
+    /// The delay before each get of a head, by node.
+    head_get_delays: Mutex<BTreeMap<usize, Duration>>,
     /// The nodes of one side reach each other and no other node.
     partition_sides: Mutex<Vec<Range<usize>>>,
     swaps: Mutex<SwapState>,
@@ -184,6 +186,18 @@ impl Cluster {
         has_peers: bool,
         options: NodeOptions,
     ) -> Result<Self> {
+        let cluster = Self::start_on_empty_store(seed, profile, node_count, has_peers, options);
+        cluster.get_main(0)?.write(create_write("create", "create")).await?;
+        Ok(cluster)
+    }
+
+    pub(crate) fn start_on_empty_store(
+        seed: u64,
+        profile: Profile,
+        node_count: usize,
+        has_peers: bool,
+        options: NodeOptions,
+    ) -> Self {
         let runtime = Runtime::seeded(seed);
         let clock = runtime.clone();
         let shared = Arc::new(Shared {
@@ -195,6 +209,7 @@ impl Cluster {
             nodes: Mutex::default(),
             without_store: Mutex::default(),
             without_peers: Mutex::default(),
+            head_get_delays: Mutex::default(),
             partition_sides: Mutex::default(),
             swaps: Mutex::default(),
             read_keys: Mutex::default(),
@@ -212,9 +227,7 @@ impl Cluster {
             let store = Store::new(connection, runtime.clone());
             shared.nodes.lock().push(Node::new(store, Arc::new(CounterEvaluator), options));
         }
-        let cluster = Self(shared);
-        cluster.get_main(0)?.write(create_write("create", "create")).await?;
-        Ok(cluster)
+        Self(shared)
     }
 
     pub(crate) fn get_node(&self, index: usize) -> Node {
@@ -237,6 +250,10 @@ impl Cluster {
     pub(crate) fn reconnect(&self, index: usize) {
         self.0.without_store.lock().remove(&index);
         self.0.without_peers.lock().remove(&index);
+    }
+
+    pub(crate) fn delay_head_gets(&self, index: usize, delay: Duration) {
+        self.0.head_get_delays.lock().insert(index, delay);
     }
 
     pub(crate) fn partition_peers(&self, side: Range<usize>) {
@@ -329,6 +346,10 @@ impl Shared {
 #[async_trait]
 impl Backend for Connection {
     async fn get(&self, key: &str) -> Result<Object, StoreError> {
+        let delay = self.shared.head_get_delays.lock().get(&self.index).copied();
+        if let Some(delay) = delay.filter(|_| key.starts_with("heads/")) {
+            sleep(delay).await;
+        }
         let key = key.to_owned();
         self.delay(self.shared.describe_get(&key), async move |shared| {
             if let Some(queue) = &mut *shared.get_queue.lock() {

@@ -1,11 +1,11 @@
-//! The error that the owner of an aborted job receives.
+//! The outcome that the owner and the observers of a job receive.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::time::sleep;
-use zograph_commit::{ErrorCode, JobRequest, NodeOptions, Result};
+use zograph_commit::{ErrorCode, JobRequest, JobState, NodeOptions, Result};
 use zograph_emulator::Profile;
 
 use crate::cluster::Cluster;
@@ -57,4 +57,23 @@ async fn job_that_misses_its_heartbeats_fails_with_unavailable() {
         }
     }
     assert_eq!(opened_states, BTreeSet::from([false, true]), "aborts before and after the opening");
+}
+
+#[tokio::test(start_paused = true)]
+async fn job_that_promotes_a_backup_during_a_slow_head_read_is_reported_as_running() {
+    let source = start_cluster(1).await.unwrap();
+    let copy = Cluster::start_on_empty_store(2, Profile::S3, 3, true, NodeOptions::default());
+    let destination = copy.get_node(2).store().clone();
+    source.get_node(0).back_up(destination, Default::default()).await.unwrap();
+    let (owner, observer) = (copy.get_main(0).unwrap(), copy.get_main(1).unwrap());
+    observer.read_head().await.unwrap();
+    assert!(observer.is_in_backup());
+
+    copy.delay_head_gets(1, Duration::from_secs(2));
+    let (job, head) =
+        tokio::join!(owner.open_maintenance_job(JobRequest::new("test")), observer.read_head());
+    let job = job.unwrap();
+    assert!(head.unwrap().unwrap().head.state.control.find_job(job.id()).is_some());
+    copy.delay_head_gets(1, Duration::ZERO);
+    assert_eq!(observer.get_job(job.id()).await.unwrap().state, JobState::Running);
 }

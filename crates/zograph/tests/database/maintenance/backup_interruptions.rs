@@ -48,6 +48,29 @@ async fn backup_either_is_cancelled_or_publishes() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn cancelled_backup_makes_no_further_attempt_after_another_has_overtaken_it() {
+    let mut cancellation_count = 0;
+    for request_count in 1.. {
+        let (source, writer, destination) = create_outdated_backup(request_count).await;
+        let (process, connection) = (source.start_process(), destination.start_process());
+        let mut backup = Box::pin(run_backup(&process, &connection, Default::default()));
+        if !connection.pause_during(request_count, &mut backup).await {
+            break;
+        }
+        let jobs = writer.database.list_jobs(Default::default()).await.unwrap().jobs;
+        let Some(job) = jobs.first() else { continue };
+        try_backup(&source, &destination).await.unwrap();
+        let cancellation = writer.database.cancel_job(&job.job_id).await;
+        if cancellation.is_ok_and(|job| to_json(job)["error"]["code"] == "conflict") {
+            connection.resume();
+            assert_error(backup.await, ErrorCode::Conflict, "cancelled");
+            cancellation_count += 1;
+        }
+    }
+    assert!(cancellation_count > 0);
+}
+
+#[tokio::test(start_paused = true)]
 async fn backup_fails_if_a_change_of_the_tokens_of_the_copy_keeps_it_from_replacing_them() {
     for request_count in 1.. {
         let (source, _writer, destination) = create_outdated_backup(request_count).await;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use serde_json::json;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use zograph::ErrorCode;
 use zograph::load::{Input, LoadContent, LoadRequest, Source};
 use zograph::maintenance::JobState;
@@ -256,4 +256,48 @@ async fn exiting_process_finishes_the_large_merge_that_its_load_has_made_due() {
     let (_, snapshot) = cluster.start_process().get_branch("main").read_state().await.unwrap();
     let schema = zograph_graph::Schema::read_snapshot(&snapshot).await.unwrap();
     assert_eq!(snapshot.get_layers(schema.get_table("File").unwrap().get_primary_tree()).len(), 1);
+}
+
+/// Returns a process whose last load has just made a merge due.
+async fn load_until_merge_is_due() -> Process {
+    let (_, process) = Cluster::create(1).await;
+    for load_index in 0..4 {
+        let paths = (0..20_000).map(|index| format!("{index:06}-{load_index}\n"));
+        let text: String = ["path\n".to_owned()].into_iter().chain(paths).collect();
+        let input = Input::new("rows.csv", Source::Reader(Box::new(std::io::Cursor::new(text))));
+        let content = LoadContent::Tables(vec![("File".to_owned(), input)], Default::default());
+        process.database.load(LoadRequest { content, ..Default::default() }).await.unwrap();
+    }
+    process
+}
+
+#[tokio::test(start_paused = true)]
+async fn process_exits_although_the_store_refuses_the_files_of_its_merge_and_checkpoint() {
+    let process = load_until_merge_is_due().await;
+    process.fail_file_puts();
+    for size in 0..20 {
+        process.commit("main", json!([upsert_file("a", size)])).await;
+    }
+    timeout(Duration::from_secs(60), process.database.close()).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn process_exits_whenever_the_store_stops_answering_during_its_merge() {
+    for request_count in 1.. {
+        let process = load_until_merge_is_due().await;
+        let mut close = Box::pin(process.database.close());
+        if !process.pause_during(request_count, &mut close).await {
+            assert!(request_count > 4, "no merge was due");
+            break;
+        }
+        let result = timeout(Duration::from_secs(300), close).await;
+        assert!(result.is_ok(), "no exit after {request_count} requests");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn shutdown_of_a_server_has_a_time_limit_although_its_merge_is_unfinished() {
+    let process = load_until_merge_is_due().await;
+    process.pause();
+    timeout(Duration::from_secs(11), process.database.node().shut_down()).await.unwrap();
 }

@@ -3,6 +3,7 @@
 import asyncio
 import base64
 import collections
+import collections.abc
 import contextlib
 import dataclasses
 import json
@@ -44,6 +45,16 @@ async def wait_until(is_done, interval_s=0.1):
         if await is_done():
             return
         await asyncio.sleep(interval_s)
+
+
+@dataclasses.dataclass
+class Request:
+    """A request that a proxy has received."""
+
+    method: str
+    path: str
+    headers: collections.abc.MutableMapping
+    body: bytes
 
 
 @dataclasses.dataclass
@@ -105,6 +116,15 @@ class Service:
         except (aiohttp.ClientError, TimeoutError) as error:
             status, chunks = None, [repr(error).encode()]
         return Response(status, b"".join(chunks), start_time, time.monotonic() - start_time)
+
+    async def forward_request(self, request):
+        """Returns the response that a proxy gives to `request`."""
+        url = yarl.URL(self.url + request.path, encoded=True)
+        async with self.session.request(
+            request.method, url, data=request.body, headers=request.headers
+        ) as response:
+            content = await response.read()
+        return aiohttp.web.Response(status=response.status, headers=response.headers, body=content)
 
     def send_request(self, method, path, headers=None, keeps_content=True, **fields):
         if method == "POST":
@@ -308,19 +328,19 @@ class Cluster:
         """
 
         async def handle_request(request):
+            return await route_request(request.method, request.headers).forward_request(request)
+
+        return await self.start_proxy(handle_request)
+
+    async def start_proxy(self, handle_request):
+        """Returns the port of an HTTP server that awaits `handle_request` with each `Request`."""
+
+        async def receive_request(request):
             body, headers = await request.read(), request.headers.copy()
-            emulator = route_request(request.method, headers)
-            url = yarl.URL(emulator.url + request.raw_path, encoded=True)
-            async with self.session.request(
-                request.method, url, data=body, headers=headers
-            ) as response:
-                content = await response.read()
-            return aiohttp.web.Response(
-                status=response.status, headers=response.headers, body=content
-            )
+            return await handle_request(Request(request.method, request.raw_path, headers, body))
 
         application = aiohttp.web.Application(client_max_size=1 << 30)
-        application.router.add_route("*", "/{path:.*}", handle_request)
+        application.router.add_route("*", "/{path:.*}", receive_request)
         runner = aiohttp.web.AppRunner(application, handler_cancellation=True)
         await runner.setup()
         self.resources.push_async_callback(runner.cleanup)

@@ -47,12 +47,13 @@ async def test_large_import_is_not_overruled_by_older_generation(cluster):
             if large_put_count == 2:
                 importer.process.send_signal(signal.SIGSTOP)
                 is_paused.set()
+        return emulator
 
     async def import_older_generation():
         guard = {"table": "File", "key": key, "less_than": {"generation": 4}}
         require_status(await send_import(server, 1, "older", [guard], generation=4))
 
-    store_port = await cluster.start_store_proxy(emulator, pause_at_first_fragment)
+    store_port = await cluster.start_store_proxy(pause_at_first_fragment)
     importer = await cluster.start_server(store_port=store_port)
     if cluster.is_control:
         await import_older_generation()

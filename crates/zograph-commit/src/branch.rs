@@ -336,7 +336,8 @@ impl Branch {
             }
             let receipt = decide_request(&self.0.scope, request, &mut transaction).await?;
             let has_effect = !transaction.edits.is_empty() || transaction.count_written_bytes() > 0;
-            Ok((!has_effect).then_some(receipt))
+            // The status of a change is `committed` without the fence that a committer adds to it.
+            Ok((!has_effect || receipt.version > 0).then_some(receipt))
         };
         match self.read_system_trees(replay).await {
             Err(error) if error.code == ErrorCode::NotFound => None,

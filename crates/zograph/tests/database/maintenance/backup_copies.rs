@@ -40,6 +40,21 @@ async fn status_calls_replays_and_listings_of_jobs_do_not_write_to_a_backup() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn status_call_of_a_change_does_not_write_to_a_backup() {
+    let (source, writer) = Cluster::create(1).await;
+    let request = parse(json!({"tag": "v1", "write_id": "tag"}));
+    let version = writer.database.create_tag(request).await.unwrap().version;
+    let destination = source.create_empty_store();
+    try_backup(&source, &destination).await.unwrap();
+    destination.advance_time(Duration::ZERO).await;
+
+    let copy = destination.start_process();
+    assert!(copy.database.has_main().await.unwrap());
+    assert_eq!(copy.get_branch("main").resolve_write("tag", false).await.unwrap(), Some(version));
+    try_backup(&source, &destination).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn paused_backup_of_a_backup_deletes_nothing_of_a_later_one() {
     for request_count in (1..).step_by(2) {
         let (source, writer) = Cluster::create(request_count).await;

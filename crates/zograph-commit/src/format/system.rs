@@ -19,7 +19,7 @@ pub const PIN_TREE: TreeId = TreeId(4);
 /// Holds the final status of each job, until the collector deletes it.
 pub const JOB_TREE: TreeId = TreeId(5);
 /// Holds the retention period, if the branch name has its own, the deletion fence, a
-/// [`ChangeRecord`] for each change, and the write ID of each open job.
+/// [`ChangeRecord`] for each change, and the write ID of each job that is open or may be restarted.
 pub const SETTING_TREE: TreeId = TreeId(6);
 /// The first user tree, reserved for the schema.
 pub const CATALOG_TREE: TreeId = TreeId(16);

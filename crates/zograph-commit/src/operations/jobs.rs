@@ -35,7 +35,8 @@ pub(crate) enum JobOperation {
     AbortIfOverdue(JobId),
     /// Deletes rows of [`JOB_TREE`] by key. A job is never opened again once its `Open` is answered.
     DeleteStatuses(Vec<Bytes>),
-    /// Aborts the job and fences its write ID, so that no copy of its request starts it again.
+    /// Aborts the job and fences its write ID, so that no copy of its request starts it again. A job
+    /// that has failed is fenced too if [`is_restartable`].
     Cancel(JobId),
 }
 
@@ -71,16 +72,22 @@ impl JobOperation {
                     displace_job(scope, transaction, &job, now_ms, obstruction)
                         .map_err(|error| Error::new(ErrorCode::Conflict, error.message))?;
                 }
-                if transaction.snapshot().get_control().find_job(*id).is_some()
-                    && let Some(write_id) =
-                        transaction.get(SETTING_TREE, &encode_write_id_key(*id)).await?
+                let key = encode_write_id_key(&id.encode_key());
+                if let Some(write_id) = transaction.get(SETTING_TREE, &key).await?
+                    && !transaction.contains(WRITE_ID_TREE, &write_id).await?
                 {
+                    // A later job may hold the ID of one that has failed.
+                    let text = String::from_utf8_lossy(&write_id);
+                    free_write_id(scope, transaction, &text, true, now_ms)?;
                     transaction.put(WRITE_ID_TREE, write_id, encode_row(&WriteRecord::Fenced));
                 }
                 abort_job(transaction, *id, ErrorCode::Conflict, "it was cancelled");
             }
             Self::DeleteStatuses(keys) => {
-                keys.iter().for_each(|key| transaction.delete(JOB_TREE, key.clone()));
+                for key in keys {
+                    transaction.delete(JOB_TREE, key.clone());
+                    transaction.delete(SETTING_TREE, encode_write_id_key(key));
+                }
             }
             Self::AbortIfOverdue(id) => {
                 transaction.watch_position();
@@ -103,9 +110,16 @@ fn is_publishing(transaction: &Transaction, job: &OpenJob) -> bool {
     job.progress.phase == PUBLICATION_PHASE
 }
 
-/// The key of an open job's write ID, of which the head has only the hash.
-fn encode_write_id_key(id: JobId) -> Bytes {
-    [b"job/", &id.encode_key()[..]].concat().into()
+/// The key of a job's write ID, of which the head has only the hash. The row exists while the job
+/// is open, and as long as its status if that [`is_restartable`].
+fn encode_write_id_key(job_key: &[u8]) -> Bytes {
+    [b"job/", job_key].concat().into()
+}
+
+/// Returns whether a client starts a write again by itself after its job has ended in `state`.
+fn is_restartable(state: &JobState) -> bool {
+    use ErrorCode::{Throttled, Unavailable};
+    matches!(state, JobState::Failed(Error { code: Throttled | Unavailable, .. }))
 }
 
 async fn open_job(
@@ -152,7 +166,8 @@ async fn open_job(
         return Err(Error::new(ErrorCode::Throttled, message));
     }
     if let Some(write_id) = &request.write_id {
-        transaction.put(SETTING_TREE, encode_write_id_key(id), write_id.clone().into());
+        let key = encode_write_id_key(&id.encode_key());
+        transaction.put(SETTING_TREE, key, write_id.clone().into());
     }
     transaction.edits.push(Edit::OpenJob(job));
     Ok(None)
@@ -178,8 +193,8 @@ pub(crate) fn close_job(transaction: &mut Transaction, id: JobId, state: JobStat
         transaction.edits.iter().any(|edit| matches!(edit, Edit::CloseJob(other) if *other == id));
     if let Some(job) = transaction.snapshot().get_control().find_job(id).filter(|_| !is_closing) {
         let status = JobStatus { kind: job.kind.clone(), state, progress: job.progress.clone() };
-        if job.write_id_hash.is_some() {
-            transaction.delete(SETTING_TREE, encode_write_id_key(id));
+        if job.write_id_hash.is_some() && !is_restartable(&status.state) {
+            transaction.delete(SETTING_TREE, encode_write_id_key(&id.encode_key()));
         }
         transaction.put(JOB_TREE, id.encode_key(), encode_row(&status));
         transaction.edits.push(Edit::CloseJob(id));

@@ -9,6 +9,7 @@ mod cluster;
 mod errors;
 mod http2;
 mod isolation;
+mod job_cancellation;
 mod job_rights;
 mod limits;
 mod operations;

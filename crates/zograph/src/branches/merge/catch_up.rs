@@ -8,7 +8,7 @@ use zograph_commit::{Branch, Error, Result, Snapshot, Transaction};
 use zograph_graph::{TableId, TableSchema, run_sorted_lookups};
 
 use super::{
-    apply::{MergePlan, create_changed_table_error},
+    apply::{MergePlan, create_changed_table_error, create_stale_plan_error},
     changes::{Change, SideChanges, TablePlan},
     conflicts::{Conflicts, Sides},
     decisions::RowId,
@@ -22,6 +22,10 @@ const MAX_UNCHECKED_ROW_COUNT: usize = 2_000;
 const MAX_ROUND_COUNT: usize = 8;
 /// If the concurrently changed units have more rows in one table, the merge is planned again.
 const MAX_REDECIDED_ROW_COUNT: usize = 20_000;
+/// The most bytes of changes in the plan of an inline merge, and of a job: three quarters of the
+/// limits of their payloads.
+const MAX_INLINE_CHANGE_BYTES: usize = 12 << 20;
+const MAX_JOB_CHANGE_BYTES: usize = 48 << 20;
 /// The key in the details of [`request_catch_up`].
 const CATCH_UP_KEY: &str = "needs_catch_up";
 
@@ -59,10 +63,23 @@ impl MergePlan {
             }
             self.add_deleted_rows(side, &deleted_rows).await?;
             self.add_concurrent_changes(&latest, &rows).await?;
+            self.check_change_bytes()?;
             self.redecide_units(side, [checked, &latest], &units).await?;
             self.apply_changes(&mut transaction, &rows).await?;
             self.checked_version = latest.version();
             *checked = latest;
+        }
+        Ok(())
+    }
+
+    /// Fails as a stale plan if its changes may exceed a payload. The next plan writes them as runs.
+    fn check_change_bytes(&self) -> Result<()> {
+        let changes = self.tables.iter().flat_map(|plan| &plan.changes);
+        let byte_count: usize = changes.map(|(key, change)| key.len() + change.count_bytes()).sum();
+        let limit =
+            if self.runs.is_some() { MAX_JOB_CHANGE_BYTES } else { MAX_INLINE_CHANGE_BYTES };
+        if byte_count > limit {
+            return Err(create_stale_plan_error("commits changed many of the merged rows"));
         }
         Ok(())
     }
@@ -179,6 +196,7 @@ impl MergePlan {
                 };
                 self.insert_change(plan, key.clone(), Change { resolved_count, ..change });
             }
+            self.check_change_bytes()?;
         }
         Ok(())
     }

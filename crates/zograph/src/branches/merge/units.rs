@@ -40,7 +40,7 @@ const RESOLVED_DROPS_ID: TableId = TableId(0);
 /// What the sides have done to the rows of one owner. The arrays are `[source, target]`.
 #[derive(Clone, Copy, Default)]
 pub(super) struct UnitChanges {
-    /// In the tables that both sides have.
+    /// In the tables that both sides have, without the rows whose merge base is unavailable.
     has_changed: [bool; 2],
     has_differences: bool,
     /// In a table that the other side lacks.
@@ -88,7 +88,8 @@ impl UnitChanges {
         let is_owned = row.owners.as_ref().map(|other| other.as_ref() == Some(owner));
         let flags = if is_on_both_sides { &mut self.has_changed } else { &mut self.has_added };
         for (side, is_owned_here) in [is_owned.source, is_owned.target].into_iter().enumerate() {
-            flags[side] |= row.is_changed[side] && (is_owned_here || is_owned.base);
+            flags[side] |=
+                row.is_changed[side] && !row.is_base_unknown && (is_owned_here || is_owned.base);
         }
         self.has_differences |=
             is_on_both_sides && row.differs && (is_owned.source || is_owned.target);
@@ -117,16 +118,23 @@ impl UnitChanges {
 
     /// Returns the reason why the unit conflicts if both sides have changed its unknown rows.
     pub(super) fn find_possible_conflict(self, owner: &RowState) -> Option<&'static str> {
-        Self { has_changed: [true; 2], ..self }
-            .find_conflict(owner)
-            .filter(|_| self.has_unknown_row)
+        let has_changed = self.has_changed.map(|it| it || self.has_unknown_row);
+        Self { has_changed, ..self }.describe_conflict(owner.exists, owner.has_conflict)
     }
 
-    /// Returns the reason why the unit conflicts, if it does.
+    /// Returns the reason why the unit conflicts, whichever side has changed its unknown rows.
     pub(super) fn find_conflict(self, owner: &RowState) -> Option<&'static str> {
+        self.describe_conflict(owner.exists, owner.has_conflict && !owner.is_base_unknown)
+    }
+
+    fn describe_conflict(
+        self,
+        owner_exists: Sides<bool>,
+        has_owner_conflict: bool,
+    ) -> Option<&'static str> {
         let is_extended =
             |side: usize| self.has_added[side] || self.has_changed[side] && self.has_differences;
-        match owner.exists {
+        match owner_exists {
             Sides { base: true, source: false, target: true } if is_extended(1) => {
                 Some("was deleted in the source, and its rows were changed in the target")
             }
@@ -137,7 +145,7 @@ impl UnitChanges {
             _ if self.has_changed == [true; 2] && self.has_differences => {
                 Some("owns rows that the two sides have changed differently")
             }
-            _ if self.has_changed != [false; 2] && owner.has_conflict => {
+            _ if self.has_changed != [false; 2] && has_owner_conflict => {
                 Some("has conflicting changes, and its rows were changed with it")
             }
             _ => None,

@@ -137,6 +137,37 @@ async fn job_does_not_name_a_table_whose_change_a_concurrent_commit_has_made() {
     assert_eq!(response.tables, ["File"]);
 }
 
+#[tokio::test(start_paused = true)]
+async fn merge_restores_a_unit_larger_than_a_payload_after_its_concurrent_deletion() {
+    const ROW_COUNT: usize = 80;
+    for filler_count in [1, JOB_ROW_COUNT] {
+        let harness = Harness::create_in(Cluster::new(1).connect().0).await;
+        let script = create_base("") + "ALTER TABLE Symbol ADD text STRING";
+        harness.run_script("main", &script).await;
+        for index in 0..ROW_COUNT {
+            let row = json!({"id": index.to_string(), "file": "a", "text": "x".repeat(500_000)});
+            harness.commit("main", json!([upsert("Symbol", row)])).await;
+        }
+        harness.fork("work", "main").await;
+        harness.commit("work", json!([upsert_symbol("new", "a", 1)])).await;
+        harness.commit("work", upsert_files("filler", filler_count, 1)).await;
+        let work = harness.database.node().get_branch("work").unwrap();
+        let deletion = async {
+            // The merge pins its source after it has decided the units.
+            while work.get_snapshot(None).await.unwrap().list_all_pins().await.unwrap().is_empty() {
+                sleep(Duration::from_millis(1)).await;
+            }
+            let mutation = json!({"op": "delete", "table": "File", "key": {"path": "a"}});
+            harness.commit("main", json!([mutation])).await
+        };
+        let peer = harness.open_peer().await;
+        let (merged, version) =
+            tokio::join!(biased; peer.merge("work", "main", "source"), deletion);
+        assert_eq!(merged.unwrap(), version + 1);
+        assert_eq!(harness.describe_symbols("main").await, harness.describe_symbols("work").await);
+    }
+}
+
 /// Delays each evaluation that is a job's, and records its payload size and whether it succeeded.
 #[derive(Default)]
 struct MergeObserver(Mutex<Vec<(usize, bool)>>);

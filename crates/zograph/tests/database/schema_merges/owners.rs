@@ -276,3 +276,15 @@ async fn concurrent_commit_that_undoes_a_change_ends_its_conflict_with_a_drop() 
     let scripts = [&create_base("s@a"), "DROP TABLE Links", &create_link("s"), deletion];
     check_concurrent_commit(scripts, json!({"on_conflict": "target"})).await;
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "accepts opposite resolutions")]
+async fn opposite_resolutions_under_both_names_of_a_table_are_refused() {
+    let update = |size| format!("MATCH (f:File) SET f.size = {size};");
+    let left = update(1) + "ALTER TABLE File RENAME TO Path";
+    let harness = diverge("CREATE (:File {path: 'a'})", &left, &update(2)).await;
+    let rules =
+        [json!({"table": "File", "take": "right"}), json!({"table": "Path", "take": "left"})];
+    let results = harness.merge_with("fail", &rules).await;
+    assert!(results.iter().all(Result::is_err), "the merge accepts opposite resolutions");
+}

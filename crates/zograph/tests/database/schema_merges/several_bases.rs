@@ -37,6 +37,17 @@ async fn opposite_resolutions_of_an_owner_or_a_dangling_edge_conflict() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn deleted_former_owner_of_a_moved_row_is_no_conflict_of_the_bases() {
+    let rename = "MATCH (s:Symbol) SET s.file = 'b'; MATCH (f:File {path: 'a'}) DELETE f";
+    let harness = diverge(&create_base("s@a"), rename, "CREATE (:File {path: 'c'})").await;
+    merge_crosswise(&harness).await;
+    harness.run_script("left", &delete_symbol("s")).await;
+    for on_conflict in ["fail", "right"] {
+        harness.assert_symbols(on_conflict, &[], "").await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn opposite_resolutions_of_an_owner_declaration_conflict() {
     let base = "CREATE NODE TABLE Symbol(id STRING PRIMARY KEY, head STRING, body STRING);
         CREATE INDEX by_head ON Symbol(head); CREATE INDEX by_body ON Symbol(body)";
@@ -79,6 +90,47 @@ async fn owner_whose_base_is_unavailable_needs_its_own_resolution() {
     harness.assert_conflict("right", &[], "merge base is unavailable").await;
     let rule = json!({"table": "File", "key": {"path": "a"}, "take": "left"});
     harness.assert_symbols("fail", &[rule], "s@a t@b u@a").await;
+}
+
+const SET_SIZE: &str = "MATCH (s:Symbol {id: 's'}) SET s.size";
+
+/// `left` updates `s` before each of nine crosswise merges, and runs `last_update` before the last.
+/// Each merge resolves a conflict, so the base of `s` is unavailable in the end.
+async fn exhaust_base_depth(last_update: &str) -> Harness {
+    let harness = diverge(&create_base("s@a t@a"), "", "").await;
+    for round in 0..9 {
+        harness.run_script("left", &format!("{SET_SIZE} = {round}")).await;
+        harness.run_script("left", if round == 8 { last_update } else { "" }).await;
+        for branch in ["left", "right"] {
+            let row = json!({"path": "c", "owner": branch});
+            harness.commit(branch, json!([upsert("File", row)])).await;
+        }
+        merge_crosswise(&harness).await;
+    }
+    harness.run_script("right", "MATCH (f:File {path: 'c'}) SET f.owner = 'left'").await;
+    harness
+}
+
+#[tokio::test(start_paused = true)]
+async fn possible_owner_conflict_of_the_bases_is_not_left_to_on_conflict() {
+    let harness = exhaust_base_depth(&create_symbols("u@a")).await;
+    harness.run_script("left", &delete_symbol("u")).await;
+    harness.assert_conflict("right", &[], "merge base is unavailable").await;
+    let rules = [
+        json!({"table": "File", "key": {"path": "a"}, "take": "left"}),
+        json!({"table": "Symbol", "key": {"id": "u"}, "take": "left"}),
+    ];
+    harness.assert_symbols("right", &rules, "s@a t@a").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn resolution_of_a_row_without_a_base_does_not_leave_its_owner_to_on_conflict() {
+    let harness = exhaust_base_depth("").await;
+    harness.run_script("left", &format!("{SET_SIZE} = 100; {}", create_symbols("u@a"))).await;
+    let mut rules = vec![json!({"table": "Symbol", "key": {"id": "s"}, "take": "left"})];
+    harness.assert_conflict("right", &rules, "merge base is unavailable").await;
+    rules.push(json!({"table": "File", "key": {"path": "a"}, "take": "left"}));
+    harness.assert_symbols("right", &rules, "s@a t@a u@a").await;
 }
 
 /// `right` changes an object that `main` replaces. `left` unifies the old object with the new one,

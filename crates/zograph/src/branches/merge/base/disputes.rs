@@ -1,7 +1,8 @@
 //! The units and references on which two merge bases conflict.
 //!
 //! Their resolution takes rows whole from one base, so every difference of the bases in those rows
-//! is ambiguous, even if only one base has changed the row.
+//! is ambiguous, even if only one base has changed the row. It is unknown if the conflict depends on
+//! a row whose base is unavailable.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -25,6 +26,13 @@ use crate::branches::{
 
 #[derive(Default)]
 pub(super) struct Disputes {
+    certain: DisputedRows,
+    /// If both bases have changed the rows whose own base is unavailable. Empty if that adds none.
+    possible: DisputedRows,
+}
+
+#[derive(Default)]
+struct DisputedRows {
     /// Owners, each with all its rows.
     units: BTreeSet<RowId>,
     rows: BTreeSet<RowId>,
@@ -43,7 +51,12 @@ impl BaseInputs {
         if !matches!(self.left, BaseValue::Known(_)) {
             (row.is_changed[1], row.differs) = (true, true);
         }
+        row.is_base_unknown |= self.left == BaseValue::Unknown;
         Ok(row)
+    }
+
+    fn merge_row(&self, merger: &RowMerger, key: &[u8], is_disputed: bool) -> Result<BaseValue> {
+        merger.merge_bases(key, &self.base, self.right.as_deref(), &self.left, is_disputed)
     }
 }
 
@@ -55,13 +68,24 @@ impl Disputes {
         key: &[u8],
         inputs: &BaseInputs,
     ) -> Result<BaseValue> {
+        let is_disputed = self.certain.contains_row(merger, key, inputs)?;
+        if !is_disputed && self.possible.contains_row(merger, key, inputs)? {
+            let right = inputs.right.as_deref();
+            return merger.merge_bases(key, &BaseValue::Unknown, right, &inputs.left, true);
+        }
+        inputs.merge_row(merger, key, is_disputed)
+    }
+}
+
+impl DisputedRows {
+    fn contains_row(&self, merger: &RowMerger, key: &[u8], inputs: &BaseInputs) -> Result<bool> {
         let id = (merger.result.id, Bytes::copy_from_slice(key));
         let mut is_disputed = self.rows.contains(&id) || self.units.contains(&id);
         if !is_disputed && !self.units.is_empty() && merger.result.owner.is_some() {
             let row = inputs.inspect_row(merger, key)?;
             is_disputed = list_owners(&merger.result, &row).any(|it| self.units.contains(&it));
         }
-        merger.merge_bases(key, &inputs.base, inputs.right.as_deref(), &inputs.left, is_disputed)
+        Ok(is_disputed)
     }
 
     fn count_entries(&self) -> usize {
@@ -92,13 +116,27 @@ impl MergedBase {
         for state in self.list_sides() {
             paths.extend(find_change_paths(&self.database, base, state).await?);
         }
-        disputes.units = self.find_conflicting_units(&paths).await?;
+        let [certain_units, possible_units] = self.find_conflicting_units(&paths).await?;
+        if possible_units != certain_units {
+            disputes.possible = self.find_disputed_rows(possible_units, &paths).await?;
+        }
+        disputes.certain = self.find_disputed_rows(certain_units, &paths).await?;
+        Ok(disputes)
+    }
+
+    /// Returns the conflicting `units` with the ends of all references that may dangle.
+    async fn find_disputed_rows(
+        &self,
+        units: BTreeSet<RowId>,
+        paths: &[ChangePath],
+    ) -> Result<DisputedRows> {
+        let mut disputes = DisputedRows { units, rows: BTreeSet::new() };
         // A unit that comes whole from one base can leave further references dangling.
         loop {
             let entry_count = disputes.count_entries();
             for table in self.schema.list_tables() {
                 if table.is_edge() || table.find_owner_column().is_some() {
-                    self.add_dangling_references(table, &paths, &mut disputes).await?;
+                    self.add_dangling_references(table, paths, &mut disputes).await?;
                 }
             }
             if disputes.count_entries() == entry_count || disputes.units.is_empty() {
@@ -128,7 +166,7 @@ impl MergedBase {
         &self,
         id: TableId,
         keys: &mut KeyScanner,
-        disputes: &Disputes,
+        disputes: &DisputedRows,
     ) -> Result<Option<Vec<ComparedRow>>> {
         let tables = Vec::from_iter(self.list_sides().into_iter().map(|state| (state, id)));
         let Some(page) = keys.read_batch(PAGE_KEY_COUNT, &tables).await? else { return Ok(None) };
@@ -137,8 +175,9 @@ impl MergedBase {
             let key = page.keys[index].clone();
             async move {
                 let inputs = self.read_inputs(merger, &key, &mut KnownValues::new()).await?;
-                let (state, merged) =
-                    (inputs.inspect_row(merger, &key)?, disputes.merge_row(merger, &key, &inputs)?);
+                let is_disputed = disputes.contains_row(merger, &key, &inputs)?;
+                let merged = inputs.merge_row(merger, &key, is_disputed)?;
+                let state = inputs.inspect_row(merger, &key)?;
                 Ok(ComparedRow { key, state, merged })
             }
         };
@@ -147,8 +186,10 @@ impl MergedBase {
         Ok(Some(rows))
     }
 
-    async fn find_conflicting_units(&self, paths: &[ChangePath]) -> Result<BTreeSet<RowId>> {
-        let (no_disputes, mut conflicting_units) = (&Disputes::default(), BTreeSet::new());
+    /// Returns the units that certainly conflict, and all that may.
+    async fn find_conflicting_units(&self, paths: &[ChangePath]) -> Result<[BTreeSet<RowId>; 2]> {
+        let no_disputes = &DisputedRows::default();
+        let (mut certain_units, mut possible_units) = (BTreeSet::new(), BTreeSet::new());
         let is_in_both = |id| {
             let Sides { source, target, .. } = &self.input_schemas;
             source.find_table_by_id(id).and(target.find_table_by_id(id)).is_some()
@@ -173,14 +214,16 @@ impl MergedBase {
             while let Some(owners) = self.compare_page(owner_id, &mut keys, no_disputes).await? {
                 for ComparedRow { key, state, .. } in owners {
                     let unit = units[&key];
-                    if unit.find_conflict(&state).or(unit.find_possible_conflict(&state)).is_some()
-                    {
-                        conflicting_units.insert((owner_id, key));
+                    if unit.find_conflict(&state).is_some() {
+                        certain_units.insert((owner_id, key.clone()));
+                    }
+                    if unit.find_possible_conflict(&state).is_some() {
+                        possible_units.insert((owner_id, key));
                     }
                 }
             }
         }
-        Ok(conflicting_units)
+        Ok([certain_units, possible_units])
     }
 
     /// Disputes both ends of each reference that one base has in `table` and whose node the merge
@@ -189,7 +232,7 @@ impl MergedBase {
         &self,
         table: &TableSchema,
         paths: &[ChangePath],
-        disputes: &mut Disputes,
+        disputes: &mut DisputedRows,
     ) -> Result<()> {
         // A base that does not declare the owners can have deleted one without its rows.
         let Sides { source, target, .. } = self.create_merger(table.id)?.tables;
@@ -201,7 +244,14 @@ impl MergedBase {
                 let RowState { exists, owners, .. } = &row.state;
                 let mut nodes = Vec::new();
                 if owners.source != owners.target || has_new_owner {
-                    nodes.extend(list_owners(table, &row.state));
+                    match &row.merged {
+                        // A row that one base has moved no longer needs its former owner.
+                        BaseValue::Known(Some(value)) => {
+                            let owner_key = table.extract_owner_key(&row.key, value)?;
+                            nodes.extend(table.owner.map(|owner| owner.table).zip(owner_key));
+                        }
+                        _ => nodes.extend(list_owners(table, &row.state)),
+                    }
                 }
                 if let Some(ends) = table.endpoints.filter(|_| exists.source != exists.target) {
                     let [from, to, _] = table.split_edge_key(Direction::Outgoing, &row.key)?;
@@ -233,7 +283,7 @@ impl MergedBase {
         Ok(())
     }
 
-    fn add_dispute(&self, table: &TableSchema, row: &ComparedRow, disputes: &mut Disputes) {
+    fn add_dispute(&self, table: &TableSchema, row: &ComparedRow, disputes: &mut DisputedRows) {
         let id = (table.id, Bytes::copy_from_slice(&row.key));
         disputes.units.extend(list_owners(table, &row.state));
         if self.schema.list_owned_tables(table.id).next().is_some() {

@@ -127,6 +127,7 @@ impl Merged {
     }
 
     /// A link of one of `bases` whose account the merge may lack is ambiguous, and so is the account.
+    /// Both are unknown if either is.
     fn mark_dangling_links(&mut self, bases: [&Tables; 2]) {
         let find_only_row =
             |table, key| bases[0].find_row(table, key).xor(bases[1].find_row(table, key));
@@ -136,7 +137,7 @@ impl Merged {
                 let is_missing = self.tables.find_row(account.0, account.1).is_none()
                     || self.get_ambiguity(account).contains(&None);
                 let is_unknown = [link, account].iter().any(|row| self.unknown_rows.contains(row));
-                if !is_missing || is_unknown || find_only_row(link.0, link.1).is_none() {
+                if !is_missing || find_only_row(link.0, link.1).is_none() {
                     continue;
                 }
                 for (table, key) in [link, account] {
@@ -145,6 +146,7 @@ impl Merged {
                     {
                         state.rows.entry(key).or_insert_with(|| state.schema.complete_row(row));
                         self.ambiguous_rows.entry((table, key)).or_default().insert(None);
+                        self.unknown_rows.extend(is_unknown.then_some((table, key)));
                     }
                 }
             }

@@ -94,14 +94,14 @@ async fn owner_whose_base_is_unavailable_needs_its_own_resolution() {
 
 const SET_SIZE: &str = "MATCH (s:Symbol {id: 's'}) SET s.size";
 
-/// `left` updates `s` before each of nine crosswise merges, and runs `last_update` before the last.
-/// Each merge resolves a conflict, so the base of `s` is unavailable in the end.
-async fn exhaust_base_depth(last_update: &str) -> Harness {
-    let harness = diverge(&create_base("s@a t@a"), "", "").await;
+/// `left` updates `s` before each of nine crosswise merges. Each merge resolves a conflict, so the
+/// base of `s` is unavailable in the end. `left` and `right` run `last_updates` before the last.
+async fn exhaust_base_depth(base: &str, last_updates: [&str; 2]) -> Harness {
+    let harness = diverge(base, "", "").await;
     for round in 0..9 {
         harness.run_script("left", &format!("{SET_SIZE} = {round}")).await;
-        harness.run_script("left", if round == 8 { last_update } else { "" }).await;
-        for branch in ["left", "right"] {
+        for (branch, update) in ["left", "right"].into_iter().zip(last_updates) {
+            harness.run_script(branch, if round == 8 { update } else { "" }).await;
             let row = json!({"path": "c", "owner": branch});
             harness.commit(branch, json!([upsert("File", row)])).await;
         }
@@ -113,7 +113,7 @@ async fn exhaust_base_depth(last_update: &str) -> Harness {
 
 #[tokio::test(start_paused = true)]
 async fn possible_owner_conflict_of_the_bases_is_not_left_to_on_conflict() {
-    let harness = exhaust_base_depth(&create_symbols("u@a")).await;
+    let harness = exhaust_base_depth(&create_base("s@a t@a"), [&create_symbols("u@a"), ""]).await;
     harness.run_script("left", &delete_symbol("u")).await;
     harness.assert_conflict("right", &[], "merge base is unavailable").await;
     let rules = [
@@ -125,12 +125,23 @@ async fn possible_owner_conflict_of_the_bases_is_not_left_to_on_conflict() {
 
 #[tokio::test(start_paused = true)]
 async fn resolution_of_a_row_without_a_base_does_not_leave_its_owner_to_on_conflict() {
-    let harness = exhaust_base_depth("").await;
+    let harness = exhaust_base_depth(&create_base("s@a t@a"), ["", ""]).await;
     harness.run_script("left", &format!("{SET_SIZE} = 100; {}", create_symbols("u@a"))).await;
     let mut rules = vec![json!({"table": "Symbol", "key": {"id": "s"}, "take": "left"})];
     harness.assert_conflict("right", &rules, "merge base is unavailable").await;
     rules.push(json!({"table": "File", "key": {"path": "a"}, "take": "left"}));
     harness.assert_symbols("right", &rules, "s@a t@a u@a").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn edge_whose_node_has_no_base_is_not_decided_silently() {
+    let base = "CREATE NODE TABLE Symbol(id STRING PRIMARY KEY, size INT64);
+        CREATE REL TABLE Links(FROM Symbol TO Symbol); CREATE (:Symbol {id: 's'})";
+    let harness = exhaust_base_depth(base, [&create_link("s"), &delete_symbol("s")]).await;
+    let mut rules = vec![json!({"table": "Symbol", "key": {"id": "s"}, "take": "left"})];
+    harness.assert_conflict("left", &rules, "merge base is unavailable").await;
+    rules.push(json!({"table": "Links", "key": {"from": "s", "to": "s"}, "take": "left"}));
+    harness.assert_symbols("left", &rules, "s>s s@").await;
 }
 
 /// `right` changes an object that `main` replaces. `left` unifies the old object with the new one,

@@ -36,6 +36,10 @@ struct DisputedRows {
     /// Owners, each with all its rows.
     units: BTreeSet<RowId>,
     rows: BTreeSet<RowId>,
+    /// Some reference may dangle, depending on an unavailable base.
+    has_unknown_reference: bool,
+    /// Such references count as dangling.
+    includes_unknown_references: bool,
 }
 
 /// Lists the owners of `row` in the two bases.
@@ -100,6 +104,16 @@ struct ComparedRow {
     merged: BaseValue,
 }
 
+impl ComparedRow {
+    fn may_be_missing(&self) -> bool {
+        match &self.merged {
+            BaseValue::Known(value) => value.is_none(),
+            BaseValue::Ambiguous { may_be_absent, .. } => *may_be_absent,
+            BaseValue::Unknown => !(self.state.exists.source && self.state.exists.target),
+        }
+    }
+}
+
 impl MergedBase {
     /// Returns whether a row of `table` can be part of a unit or a reference.
     pub(super) fn may_have_disputes(&self, table: &TableSchema) -> bool {
@@ -117,30 +131,33 @@ impl MergedBase {
             paths.extend(find_change_paths(&self.database, base, state).await?);
         }
         let [certain_units, possible_units] = self.find_conflicting_units(&paths).await?;
-        if possible_units != certain_units {
-            disputes.possible = self.find_disputed_rows(possible_units, &paths).await?;
+        let has_unknown_unit = possible_units != certain_units;
+        disputes.certain.units = certain_units;
+        self.add_disputed_references(&paths, &mut disputes.certain).await?;
+        if has_unknown_unit || disputes.certain.has_unknown_reference {
+            disputes.possible.units = possible_units;
+            disputes.possible.includes_unknown_references = true;
+            self.add_disputed_references(&paths, &mut disputes.possible).await?;
         }
-        disputes.certain = self.find_disputed_rows(certain_units, &paths).await?;
         Ok(disputes)
     }
 
-    /// Returns the conflicting `units` with the ends of all references that may dangle.
-    async fn find_disputed_rows(
+    /// Adds the ends of the dangling references of all tables to `disputes`.
+    async fn add_disputed_references(
         &self,
-        units: BTreeSet<RowId>,
         paths: &[ChangePath],
-    ) -> Result<DisputedRows> {
-        let mut disputes = DisputedRows { units, rows: BTreeSet::new() };
+        disputes: &mut DisputedRows,
+    ) -> Result<()> {
         // A unit that comes whole from one base can leave further references dangling.
         loop {
             let entry_count = disputes.count_entries();
             for table in self.schema.list_tables() {
                 if table.is_edge() || table.find_owner_column().is_some() {
-                    self.add_dangling_references(table, paths, &mut disputes).await?;
+                    self.add_dangling_references(table, paths, disputes).await?;
                 }
             }
             if disputes.count_entries() == entry_count || disputes.units.is_empty() {
-                return Ok(disputes);
+                return Ok(());
             }
         }
     }
@@ -240,7 +257,7 @@ impl MergedBase {
         let mut keys = self.scan_changed_keys(table.id, paths)?;
         while let Some(rows) = self.compare_page(table.id, &mut keys, disputes).await? {
             let mut references = BTreeMap::<TableId, BTreeMap<Bytes, Vec<&ComparedRow>>>::new();
-            for row in rows.iter().filter(|row| row.merged.get_value().is_some()) {
+            for row in rows.iter().filter(|row| row.merged != BaseValue::Known(None)) {
                 let RowState { exists, owners, .. } = &row.state;
                 let mut nodes = Vec::new();
                 if owners.source != owners.target || has_new_owner {
@@ -268,14 +285,16 @@ impl MergedBase {
                 let Some(node_table) = self.schema.find_table_by_id(id) else { continue };
                 let mut keys = KeyScanner::from_keys(references.keys().cloned());
                 while let Some(nodes) = self.compare_page(id, &mut keys, disputes).await? {
-                    let is_missing = |node: &&ComparedRow| {
-                        node.merged == BaseValue::Known(None) || node.merged.may_be_absent()
-                    };
-                    for node in nodes.iter().filter(is_missing) {
-                        self.add_dispute(node_table, node, disputes);
-                        references[&node.key]
-                            .iter()
-                            .for_each(|row| self.add_dispute(table, row, disputes));
+                    for node in nodes.iter().filter(|node| node.may_be_missing()) {
+                        for row in &references[&node.key] {
+                            let is_unknown =
+                                [node, row].iter().any(|it| it.merged == BaseValue::Unknown);
+                            disputes.has_unknown_reference |= is_unknown;
+                            if !is_unknown || disputes.includes_unknown_references {
+                                self.add_dispute(node_table, node, disputes);
+                                self.add_dispute(table, row, disputes);
+                            }
+                        }
                     }
                 }
             }

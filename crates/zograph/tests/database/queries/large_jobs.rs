@@ -38,9 +38,23 @@ async fn create_rows(memory_mib: u64, row_count: usize, step: usize, statement: 
 }
 
 async fn add_rows(database: &Database, row_count: usize, step: usize, statement: &str) {
+    add_wide_rows(database, row_count, step, statement, 0).await;
+}
+
+/// Like [`add_rows`], with the parameter `$text` of `text_length` bytes. As a literal, it would make
+/// the statement wait for the process's compilation permits, and time out at once in virtual time
+/// while other tests hold them.
+async fn add_wide_rows(
+    database: &Database,
+    row_count: usize,
+    step: usize,
+    statement: &str,
+    text_length: usize,
+) {
     for start in (0..row_count).step_by(step) {
-        let text = format!("UNWIND range({start}, {start} + {step} - 1) AS i {statement}");
-        get_rows(database, &text).await;
+        let query = format!("UNWIND range({start}, {start} + {step} - 1) AS i {statement}");
+        let request = QueryRequest::new(&query).with_parameter("text", "x".repeat(text_length));
+        database.query(request).await.unwrap_or_else(|error| panic!("{query}: {error}"));
     }
 }
 
@@ -110,10 +124,9 @@ async fn a_job_does_not_copy_its_lists_for_each_row() {
 
 #[tokio::test(start_paused = true)]
 async fn a_job_updates_wide_rows_that_it_finds_through_an_index() {
-    let statement = format!("CREATE (:N {{id: i, v: 1, s: '{}'}})", "x".repeat(150_000));
     let database = create_rows(512, 0, 1, "").await;
     get_rows(&database, "CREATE INDEX ON N(v)").await;
-    add_rows(&database, 1_000, 50, &statement).await;
+    add_wide_rows(&database, 1_000, 50, "CREATE (:N {id: i, v: 1, s: $text})", 150_000).await;
     let response = run_statement(&database, "main", "MATCH (n:N {v: 1}) SET n.s = 'x'", true).await;
     assert_eq!(response.unwrap().counts.unwrap().updated, 1_000);
 }
@@ -156,29 +169,27 @@ async fn a_job_detaches_a_hub_that_an_earlier_clause_has_deleted() {
 
 #[tokio::test(start_paused = true)]
 async fn a_job_detaches_a_hub_whose_tombstones_exceed_the_size_of_a_commit() {
-    let name = "x".repeat(3_000);
-    let database = create_rows(2_048, 1, 1, &format!("CREATE (:Named {{name: '{name}'}})")).await;
+    let database = create_rows(2_048, 0, 1, "").await;
+    add_wide_rows(&database, 1, 1, "CREATE (:Named {name: $text})", 3_000).await;
     run_script(
         &database,
         "CREATE INDEX ON Uses(a); CREATE INDEX ON Uses(b); CREATE INDEX ON Uses(c);",
     )
     .await;
-    let hub = format!("MATCH (h:Named {{name: '{name}'}})");
-    let statement =
-        format!("{hub} CREATE (h)-[:Uses {{a: 1, b: 1, c: 1}}]->(:Named {{name: toString(i)}})");
-    add_rows(&database, 18_000, 1_000, &statement).await;
-    let response = run_statement(&database, "main", &format!("{hub} DETACH DELETE h"), true).await;
+    let statement = "MATCH (h:Named {name: $text})
+        CREATE (h)-[:Uses {a: 1, b: 1, c: 1}]->(:Named {name: toString(i)})";
+    add_wide_rows(&database, 18_000, 1_000, statement, 3_000).await;
+    let text = "MATCH (h:Named) WHERE h.name STARTS WITH 'x' DETACH DELETE h";
+    let response = run_statement(&database, "main", text, true).await;
     assert_eq!(response.unwrap().counts.unwrap().deleted, 18_001);
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_job_does_not_keep_the_keys_of_nodes_whose_edges_it_deletes_next() {
     let database = create_rows(256, 1, 1, "CREATE (:Named {name: 'hub'})").await;
-    let statement = format!(
-        "MATCH (h:Named {{name: 'hub'}}) CREATE (:Named {{name: i + '{}', v: 1}})-[:Uses]->(h)",
-        "x".repeat(4_000)
-    );
-    add_rows(&database, 30_000, 250, &statement).await;
+    let statement =
+        "MATCH (h:Named {name: 'hub'}) CREATE (:Named {name: i + $text, v: 1})-[:Uses]->(h)";
+    add_wide_rows(&database, 30_000, 250, statement, 4_000).await;
     let text = "MATCH (n:Named)-[r]->() DELETE n, r";
     let response = run_statement(&database, "main", text, true).await.unwrap();
     assert_eq!(response.counts.unwrap().deleted, 60_000);
@@ -222,10 +233,9 @@ async fn a_job_catches_up_by_itself_with_more_rows_than_its_commit_may_handle() 
     let writer = open_database(&cluster, 256).await;
     run_script(&writer, SCHEMA).await;
     add_rows(&writer, 6_000, 6_000, "CREATE (:N {id: i})").await;
-    let statement = format!("MATCH (n:N {{id: i}}) SET n.s = '{}'", "x".repeat(3_000));
     let change_rows = async {
         let clock = get_rows(&writer, "MATCH (n:N {id: 0}) SET n.v = 0 RETURN timestamp()").await;
-        add_rows(&writer, 6_000, 1_000, &statement).await;
+        add_wide_rows(&writer, 6_000, 1_000, "MATCH (n:N {id: i}) SET n.s = $text", 3_000).await;
         clock[0][0].as_i64().unwrap()
     };
     let text = "MATCH (n:N) SET n.v = timestamp()";
@@ -260,13 +270,13 @@ async fn an_index_build_lands_beside_large_commits() {
 
 #[tokio::test(start_paused = true)]
 async fn jobs_land_after_a_deletion_of_wide_rows() {
-    let statement = format!("CREATE (:N {{id: -1 - i, v: 1, s: '{}'}})", "x".repeat(500_000));
+    let statement = "CREATE (:N {id: -1 - i, v: 1, s: $text})";
     for text in ["MATCH (n:N) SET n.v = 2", "CREATE INDEX ON N(v)"] {
         let cluster = Cluster::new(1);
         let writer = Harness { database: open_database(&cluster, 512).await };
         run_script(&writer.database, SCHEMA).await;
         add_rows(&writer.database, 12_000, 12_000, "CREATE (:N {id: i, v: 1})").await;
-        add_rows(&writer.database, 400, 20, &statement).await;
+        add_wide_rows(&writer.database, 400, 20, statement, 500_000).await;
         let delete = |id: i64| json!({"op": "delete", "table": "N", "key": {"id": id}});
         let delete_rows = writer.commit("main", (-400..0).map(delete).collect());
         let (response, deletion_version) =
@@ -280,8 +290,7 @@ async fn a_write_prefetches_more_rows_than_one_window_holds() {
     let cluster = Cluster::new(1);
     let database = open_database(&cluster, 2_048).await;
     run_script(&database, SCHEMA).await;
-    add_rows(&database, 1_000, 100, &format!("CREATE (:N {{id: i, s: '{}'}})", "x".repeat(80_000)))
-        .await;
+    add_wide_rows(&database, 1_000, 100, "CREATE (:N {id: i, s: $text})", 80_000).await;
     database.close().await;
     let database = open_database(&cluster, 2_048).await;
     let text = "UNWIND range(0, 999) AS i MERGE (n:N {id: i * 7 % 1000}) RETURN sum(size(n.s))";

@@ -13,7 +13,8 @@ cannot have it. A server that calls peers also reads the committer's head and th
 Renewing the object every 10 s would do the same for 40 puts and deletes a second with 400 servers, instead of 40 gets.
 
 **Attempts.** One timer for the process checked only the branch that called first, so a server with eight branches kept committing in the original
-for over 45 s. Each branch now has its own.
+for over 45 s. Each branch now has its own. That allowed 10 s more for each new branch, so after one mismatch a first use is checked at once.
+Checking every first use added gets when hundreds of servers load a branch, and three fault tests failed.
 
 **What remains.** For up to 10 s after a sender's redirection, and for its first write after an idle time, commits go to the original. If the committer
 is redirected, its senders acknowledge commits that only the copy has for that long, and then stop; that has an expected-failure test.

@@ -12,6 +12,8 @@ it, and so does the lineage for each branch that a fork or merge descends from. 
 Comparing commit times instead needs no stored data, but times of two branches can be out of order by over 2 s.
 
 **Attempts.** Checking only the two merged branches let a merge from a new fork of the source pass, and erase the evidence. The merge bases are checked too.
+A merge of an earlier incarnation of a name replaced the ID of the later commit, so an ID is never lowered. A log with `ancestors` first checked
+each branch's latest state, which refused a healthy fork; it checks the state at the fork.
 
 **What remains.** Cursors, forks and merges of `88436a9` have no ID, and are accepted as before. Nor has the cursor of a merge's conflicts.
 

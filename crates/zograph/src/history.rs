@@ -151,7 +151,7 @@ impl Database {
                 if let Some(parent) = next.as_ref().filter(|_| is_creation)
                     && self.is_readable(&parent.branch)
                 {
-                    Box::pin(self.check_source(&branch, &parent.branch)).await?;
+                    Box::pin(self.check_fork(&branch, commit.version, &parent.branch)).await?;
                 }
                 commits.push(commit);
                 if is_creation || byte_count >= MAX_RESPONSE_BYTES {
@@ -177,7 +177,12 @@ impl Database {
         if !self.is_readable(&revision.branch) {
             return Ok(CursorCommits::default());
         }
-        CursorCommits::read(&[(&self.get_branch(&revision.branch)?, revision.version)]).await
+        match CursorCommits::read(&[(&self.get_branch(&revision.branch)?, revision.version)]).await
+        {
+            // The branch was given up, which the next page reports.
+            Err(error) if error.code == ErrorCode::NotFound => Ok(CursorCommits::default()),
+            commits => commits,
+        }
     }
 
     /// Checks the result of [`Self::read_cursor_revision`]. The caller handles an unreadable branch.

@@ -55,9 +55,11 @@ impl HeadGuard {
     }
 
     /// Whether the caller should compare its store with a peer's now; true for one caller per interval.
-    pub(crate) fn begin_store_check(&self) -> bool {
+    /// With `has_mismatch`, the first interval is empty.
+    pub(crate) fn begin_store_check(&self, has_mismatch: bool) -> bool {
         let (mut next_check_at, now) = (self.next_store_check_at.lock(), Instant::now());
-        let is_due = now >= *next_check_at.get_or_insert(now + STORE_CHECK_INTERVAL);
+        let first_check_at = if has_mismatch { now } else { now + STORE_CHECK_INTERVAL };
+        let is_due = now >= *next_check_at.get_or_insert(first_check_at);
         if is_due {
             *next_check_at = Some(now + STORE_CHECK_INTERVAL);
         }

@@ -9,6 +9,7 @@ mod markers;
 pub(crate) mod publication;
 
 use std::collections::BTreeMap;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
@@ -30,6 +31,8 @@ pub(crate) struct Identity {
     /// Set once `main` belongs to another database, which stops every branch.
     pub(crate) replacement: OnceLock<Error>,
     guards: Mutex<BTreeMap<OwnerId, Arc<HeadGuard>>>,
+    /// Set once the store has had another head of some branch than its committer.
+    pub(crate) has_store_mismatch: AtomicBool,
     pub(crate) copy_status: CopyStatus,
 }
 

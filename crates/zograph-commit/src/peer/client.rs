@@ -1,5 +1,6 @@
 //! Calls the other processes of one branch, and tracks whether its committer answers.
 
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
@@ -158,8 +159,9 @@ impl PeerClient {
     /// The second is older if the store's endpoint now leads to a copy, which a process whose requests
     /// all go to peers would never notice.
     fn start_due_store_check(&self, head: &Head) {
+        let has_mismatch = self.scope.context.identity.has_store_mismatch.load(Ordering::Relaxed);
         if self.has_remote_committer(head)
-            && self.heads.guard.begin_store_check()
+            && self.heads.guard.begin_store_check(has_mismatch)
             && let Some(client) = self.this.upgrade()
         {
             let head = head.clone();
@@ -167,6 +169,9 @@ impl PeerClient {
                 let _ = timeout(PING_TIMEOUT, client.request_head(&head, false)).await;
                 // Not coalesced, because it must start after that answer.
                 let _ = client.heads.clone().fetch_head(false).await;
+                if client.heads.check_head_integrity().is_err() {
+                    client.scope.context.identity.has_store_mismatch.store(true, Ordering::Relaxed);
+                }
             };
             self.scope.runtime().spawn(check).detach();
         }

@@ -36,14 +36,19 @@ async fn find_source_commit(state: &State, branch: &str) -> Result<Option<(u64, 
 }
 
 impl Database {
-    /// Sets the commit ID of each of `updates`, which add `source` and its ancestors to an ancestry.
+    /// Sets the commit ID of each of `updates`, which add `source` and its ancestors to `target`.
     pub(super) async fn identify_ancestors(
         &self,
         source: &State,
+        target: &State,
         updates: &mut [AncestorUpdate],
     ) -> Result<()> {
         for update in updates {
             let (branch, version) = (&update.incarnation.branch, update.ancestor.version);
+            // An earlier incarnation of the name must not replace the ID of a later commit.
+            if find_source_commit(target, branch).await?.is_some_and(|it| it.0 > version) {
+                continue;
+            }
             update.commit_id = match *branch == source.revision.branch {
                 true => self.get_branch(branch)?.find_commit_id(version).await?,
                 false => (find_source_commit(source, branch).await?)
@@ -73,11 +78,17 @@ impl Database {
         Ok(())
     }
 
-    /// Fails if `branch` exists, and descends from a commit that `source` no longer has.
-    pub(crate) async fn check_source(&self, branch: &str, source: &str) -> Result<()> {
-        match self.open_state(branch, None).await {
-            Err(error) if error.code == ErrorCode::NotFound => Ok(()),
-            state => self.check_source_commit(&state?, source).await,
+    /// Fails if `branch` was forked at `version`, which is retained, from a commit that `source` no
+    /// longer has.
+    pub(crate) async fn check_fork(&self, branch: &str, version: u64, source: &str) -> Result<()> {
+        let check = async {
+            self.check_source_commit(&self.open_state(branch, Some(version)).await?, source).await
+        };
+        match check.await {
+            Err(error) if matches!(error.code, ErrorCode::NotFound | ErrorCode::VersionExpired) => {
+                Ok(())
+            }
+            result => result,
         }
     }
 

@@ -110,6 +110,7 @@ async fn a_branch_that_descends_from_a_lost_commit_is_neither_merged_nor_compare
         ("create_branch", json!({"branch": "merged", "source_version": 4})),
         ("merge_branch", json!({"branch": "merged", "source": "child"})),
         ("create_branch", json!({"branch": "earlier", "source_version": 4})),
+        ("create_branch", json!({"branch": "healthy", "source": "merged", "source_version": 1})),
     ] {
         send_call(&old, method, request).await.unwrap();
     }
@@ -138,9 +139,48 @@ async fn a_branch_that_descends_from_a_lost_commit_is_neither_merged_nor_compare
             }
         }
     }
+    send_call(&new, "get_log", json!({"branch": "healthy", "ancestors": true})).await.unwrap();
     send_call(&new, "merge_branch", json!({"source": "earlier"})).await.unwrap();
     let expected = ["kept", "next-a", "next-b", "old-a", "old-b"].map(str::to_owned);
     assert_eq!(scan_names(&new, "main", Json::Null).await.unwrap(), BTreeSet::from(expected));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_merge_of_an_earlier_incarnation_does_not_hide_a_lost_commit() {
+    let (store, old, _) = create_copied_database().await;
+    for (method, request) in [
+        ("create_branch", json!({"branch": "early", "source": "fork"})),
+        ("delete_branch", json!({"branch": "fork"})),
+        ("create_branch", json!({"branch": "fork"})),
+    ] {
+        send_call(&old, method, request).await.unwrap();
+    }
+    sleep(IDLE_DELAY).await;
+    let copy = store.copy_objects();
+    insert_row(&old, "fork", "lost").await.unwrap();
+    send_call(&old, "create_branch", json!({"branch": "child", "source": "fork"})).await.unwrap();
+    send_call(&old, "merge_branch", json!({"branch": "child", "source": "early"})).await.unwrap();
+    sleep(IDLE_DELAY).await;
+    let mut objects = store.copy_objects();
+    objects.extend(copy);
+    store.replace_objects(&objects).await;
+    let new = store.start_process();
+    insert_row(&new, "fork", "next").await.unwrap();
+    let merge = json!({"branch": "fork", "source": "child"});
+    assert_damaged(send_call(&new, "merge_branch", merge).await, "left this branch behind");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_log_page_can_end_before_a_source_that_was_given_up() {
+    let (store, old, _) = create_copied_database().await;
+    send_call(&old, "create_branch", json!({"branch": "child", "source": "fork"})).await.unwrap();
+    sleep(IDLE_DELAY).await;
+    let mut objects = store.copy_objects();
+    objects.retain(|key, _| !["heads/fork", "branch-names/fork"].contains(&key.as_str()));
+    store.replace_objects(&objects).await;
+    let request = json!({"branch": "child", "ancestors": true, "limit": 1});
+    let page = send_call(&store.start_process(), "get_log", request).await.unwrap();
+    assert_eq!(page["commits"][0]["source"], "fork");
 }
 
 #[tokio::test(start_paused = true)]
@@ -198,9 +238,10 @@ async fn a_process_on_a_copy_stops_sending_writes_to_the_committer_of_the_origin
     let (store, ..) = create_copied_database().await;
     let copy = SharedStore::create(2, &Objects::new()).await;
     let [committer, sender] = connect_processes(&store, &copy);
+    send_call(&committer, "create_branch", json!({"branch": "unused"})).await.unwrap();
     let branches = ["main", "fork"];
     for name in ["first", "second"] {
-        for branch in branches {
+        for branch in ["main", "fork", "unused"] {
             insert_row(&committer, branch, name).await.unwrap();
         }
     }
@@ -211,12 +252,17 @@ async fn a_process_on_a_copy_stops_sending_writes_to_the_committer_of_the_origin
     }
     let start = tokio::time::Instant::now();
     while start.elapsed() < Duration::from_secs(12) {
+        let name = format!("{:?}", start.elapsed());
         for branch in branches {
-            let _ = insert_row(&sender, branch, &format!("{:?}", start.elapsed())).await;
+            let _ = insert_row(&sender, branch, &name).await;
         }
+        insert_row(&committer, "unused", &name).await.unwrap();
         sleep(Duration::from_millis(300)).await;
     }
-    for branch in branches {
+    // The first call on another branch now starts its check.
+    let _ = insert_row(&sender, "unused", "sent").await;
+    sleep(Duration::from_millis(300)).await;
+    for branch in ["main", "fork", "unused"] {
         assert_damaged(insert_row(&sender, branch, "late").await, &format!("heads/{branch}"));
     }
 }

@@ -216,7 +216,7 @@ impl Merge {
                     self.open_sides(name, *version).await?;
                 let mut updates = known.list_updates(&merged);
                 database.check_common_history([&target, &source]).await?;
-                database.identify_ancestors(&source, &mut updates).await?;
+                database.identify_ancestors(&source, &target, &mut updates).await?;
                 target.translate_ids(translator);
                 source.translate_ids(translator);
                 let common = known.intersect(&merged);

@@ -38,7 +38,7 @@ a test against a scripted server. None was observed on S3 itself, which was not 
 | `object_store` accepts 304 for a false `If-None-Match`; we called it `Unknown` | `Rejected` |
 | Without `s3:ListBucket`, a missing key is a bare 403 | The error names the permission |
 
-One remains: `object_store` fails a whole listing page that holds a key with `//` or a control character.
+`object_store` also fails a whole listing page that holds a key with `//` or a control character, so `s3/xml.rs` removes such keys first.
 zograph writes no such key, and the error names it, but collection stops until it is removed.
 
 A request costs 46 µs of CPU (three runs of 100,000 against the emulator without latency: 4.56 to

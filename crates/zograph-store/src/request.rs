@@ -18,7 +18,8 @@ use crate::error_log::ErrorLog;
 use crate::latency::LatencyEstimator;
 use crate::probe::PROBE_PREFIX;
 use crate::{
-    OperationStatistics, Result, Runtime, StoreError, TransferSize, compute_backoff, run_hedged,
+    OperationStatistics, Result, Runtime, StoreError, TransferProgress, TransferSize,
+    compute_backoff, run_hedged,
 };
 
 /// The timeout of an empty request. Transfer time at `TIMEOUT_BYTES_PER_SECOND` is added.
@@ -32,10 +33,13 @@ pub(crate) const BASE_BACKOFF: Duration = Duration::from_millis(10);
 pub(crate) const MAX_BACKOFF: Duration = Duration::from_secs(1);
 /// Larger requests are left out of the latency estimate.
 const MAX_SAMPLED_BYTES: u64 = 256 << 10;
-/// Larger requests are bulk transfers. They are not hedged, and they have their own concurrency
-/// limit so that a load or a compaction cannot queue ahead of commits and point reads.
+/// Larger requests are bulk transfers. They are hedged only when they stall, and they have their own
+/// concurrency limit so that a load or a compaction cannot queue ahead of commits and point reads.
 const MAX_INTERACTIVE_BYTES: u64 = 4 << 20;
 const MAX_BULK_IN_FLIGHT: usize = 64;
+/// A bulk transfer has stalled if it makes no progress for this long.
+const STALL_TIMEOUT: Duration = Duration::from_secs(8);
+const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Sends the requests of one operation, and holds what it has learned from them.
 pub(crate) struct RequestSender {
@@ -100,7 +104,9 @@ impl RequestSender {
         let start = Instant::now();
         let mut backoff_index = 0;
         loop {
-            let error = match self.send_hedged(key, size, &create_request).await {
+            let progress = TransferProgress::default();
+            let attempts = self.send_hedged(key, size, &progress, &create_request);
+            let error = match Box::pin(progress.track_call(attempts)).await {
                 Ok(result) => return result,
                 Err(error) => error,
             };
@@ -135,36 +141,57 @@ impl RequestSender {
     }
 
     /// Like `send_attempt`, with hedges after 1, 2, 4, 8... times the hedge delay.
+    ///
+    /// A bulk transfer gets one hedge at a time, whenever `progress` has stalled. Its first attempt
+    /// continues, because a proxy may have buffered the content and still be sending it.
     async fn send_hedged<T, F: Future<Output = Result<T>>>(
         &self,
         key: &str,
         size: &TransferSize,
+        progress: &TransferProgress,
         create_request: &impl Fn() -> F,
     ) -> Result<Result<T>> {
         let start = Instant::now();
-        let start_attempt = || self.send_attempt(key, size, create_request());
-        let is_hedged = || self.is_hedged && size.get_bytes() <= MAX_INTERACTIVE_BYTES;
-        let result = if is_hedged() {
+        let start_attempt = |ends_at_stall: bool| {
+            let request = create_request();
+            self.send_attempt(key, size, async move {
+                tokio::select! {
+                    biased;
+                    result = request => result,
+                    error = wait_for_stall(key, progress), if ends_at_stall => Err(error),
+                }
+            })
+        };
+        // A get may learn its size after it has started.
+        let is_bulk = || size.get_bytes() > MAX_INTERACTIVE_BYTES;
+        let result = if self.is_hedged {
             let base_delay = self.latency.get_hedge_delay();
             let compute_delay = || {
                 base_delay
                     + Duration::from_secs_f64(size.get_bytes() as f64 / HEDGE_BYTES_PER_SECOND)
             };
-            let (delay, mut interval_count) = (compute_delay(), 0u32);
+            let mut interval_count = 0u32;
             let start_hedge = |_| {
-                // A get may have learned its size since it started.
-                if !is_hedged() || start.elapsed() < compute_delay() {
+                if is_bulk() {
+                    // One interval after the stall, so that the previous hedge has ended.
+                    let has_stalled =
+                        progress.get_idle_time() >= Some(STALL_TIMEOUT + STALL_CHECK_INTERVAL);
+                    return (has_stalled && self.try_acquire_retry()).then(|| start_attempt(true));
+                }
+                if start.elapsed() < compute_delay() {
                     return None;
                 }
                 interval_count += 1;
-                (interval_count.is_power_of_two() && self.try_acquire_hedge()).then(start_attempt)
+                (interval_count.is_power_of_two() && self.try_acquire_hedge())
+                    .then(|| start_attempt(false))
             };
+            let delay = if is_bulk() { STALL_CHECK_INTERVAL } else { compute_delay() };
             // Without a common timeout, each late hedge would extend the call by its own.
-            let attempts = run_hedged(start_attempt(), delay, start_hedge).map(Ok);
+            let attempts = run_hedged(start_attempt(false), delay, start_hedge).map(Ok);
             let result = run_with_timeout(key, size, attempts).await;
             result.inspect_err(|error| self.errors.record_error(error))??
         } else {
-            start_attempt().await?
+            start_attempt(false).await?
         };
         // Timing the winner alone would drop the slow samples and pull the hedge delay down.
         self.record_latency(size, start);
@@ -258,4 +285,13 @@ async fn run_with_timeout<T>(
             return Err(StoreError::unavailable(message));
         }
     }
+}
+
+/// Returns the error of a request that has started, once `progress` has stalled.
+async fn wait_for_stall(key: &str, progress: &TransferProgress) -> StoreError {
+    progress.record_progress();
+    while let Some(idle_time) = progress.get_idle_time().filter(|time| *time < STALL_TIMEOUT) {
+        sleep(STALL_TIMEOUT - idle_time).await;
+    }
+    StoreError::unavailable(format!("the transfer of {key} made no progress for {STALL_TIMEOUT:?}"))
 }

@@ -9,9 +9,12 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, UNIX_EPOCH};
 
 use async_trait::async_trait;
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
 use object_store::ClientOptions;
 use object_store::client::{
-    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
+    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse,
+    HttpResponseBody, HttpService,
 };
 use tokio::runtime;
 use tokio::time::Instant;
@@ -21,7 +24,7 @@ use super::xml::{
     SUCCESSFUL_DELETION, find_element, is_complete_deletion, is_complete_listing,
     remove_foreign_objects,
 };
-use crate::{Result, StoreClock, StoreError};
+use crate::{Result, StoreClock, StoreError, TransferProgress};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// A put on a connection that the server is closing has an unknown outcome, so the client closes
@@ -31,6 +34,8 @@ const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 /// commits and one for heavy evaluations, and a swap must not wait for the threads of the others.
 const POOL_COUNT: usize = 3;
 const MAX_MESSAGE_CHARACTERS: usize = 300;
+/// A request with a larger body reports the progress of its upload, after each part of this size.
+const UPLOAD_PART_BYTES: usize = 256 << 10;
 
 /// A response with a status other than 2xx, or a batch delete whose 200 response has an error.
 #[derive(Debug, thiserror::Error)]
@@ -124,6 +129,31 @@ fn parse_response_time(response: &HttpResponse) -> Option<u64> {
     Some(time.duration_since(UNIX_EPOCH).ok()?.as_millis() as u64)
 }
 
+/// Sends `request`, and records progress whenever the connection takes another part of its body.
+async fn upload_in_parts(
+    client: &reqwest::Client,
+    request: HttpRequest,
+) -> Result<HttpResponse, HttpError> {
+    let convert_error = |error| HttpError::new(HttpErrorKind::Request, error);
+    let (progress, (mut head, body)) = (TransferProgress::start_transfer(), request.into_parts());
+    // Without this header a stream is sent with chunked encoding, which S3 refuses.
+    head.headers.insert(reqwest::header::CONTENT_LENGTH, body.content_length().into());
+    let chunks: Vec<Bytes> = HttpResponseBody::new(body).bytes_stream().try_collect().await?;
+    let parts = chunks.into_iter().flat_map(|mut chunk| {
+        std::iter::from_fn(move || {
+            (!chunk.is_empty()).then(|| chunk.split_to(chunk.len().min(UPLOAD_PART_BYTES)))
+        })
+    });
+    let parts = stream::iter(parts).inspect(move |_| progress.record_progress());
+    let request = (client.request(head.method, head.uri.to_string()).headers(head.headers))
+        .body(reqwest::Body::wrap_stream(parts.map(Ok::<_, HttpError>)));
+    let received = request.send().await.map_err(convert_error)?;
+    let (status, headers) = (received.status(), received.headers().clone());
+    let mut response = HttpResponse::new(received.bytes().await.map_err(convert_error)?.into());
+    (*response.status_mut(), *response.headers_mut()) = (status, headers);
+    Ok(response)
+}
+
 fn read_certificates(path: &str) -> Result<Vec<reqwest::Certificate>, Box<dyn Error>> {
     Ok(reqwest::Certificate::from_pem_bundle(&std::fs::read(path)?)?)
 }
@@ -142,7 +172,10 @@ impl HttpService for SingleRequestClient {
         // Requests for credentials use this client too, and have no such header.
         let is_store_request = request.headers().contains_key("x-amz-content-sha256");
         let request_start = Instant::now();
-        let response = self.select_pool().call(request).await?;
+        let response = match request.body().content_length() > UPLOAD_PART_BYTES {
+            true => upload_in_parts(self.select_pool(), request).await?,
+            false => self.select_pool().call(request).await?,
+        };
         if is_store_request && let Some(response_ms) = parse_response_time(&response) {
             self.clock.record_response_time(response_ms, request_start);
         }

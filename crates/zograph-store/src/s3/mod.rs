@@ -24,7 +24,7 @@ use crate::backend::{MAX_KEYS_PER_REQUEST, check_range};
 use crate::key::is_valid_key;
 use crate::{
     Backend, ETag, ListPage, Object, ObjectInfo, Result, StoreClock, StoreError, StoreOptions,
-    SwapOutcome, TransferSize, UnorderedLister,
+    SwapOutcome, TransferProgress, TransferSize, UnorderedLister,
 };
 
 /// Limits the allocation that a `Content-Length` header alone can cause.
@@ -140,6 +140,7 @@ impl S3Backend {
         size: &TransferSize,
     ) -> Result<(ObjectMeta, Bytes)> {
         let convert_error = |error| self.convert_error("GET", key, &error);
+        let progress = TransferProgress::start_transfer();
         let options = GetOptions { range: range.clone().map(Into::into), ..GetOptions::default() };
         let response =
             self.client.get_opts(&self.build_path(key)?, options).await.map_err(convert_error)?;
@@ -153,6 +154,7 @@ impl S3Backend {
         let mut content = Vec::with_capacity(expected_size.min(MAX_RESERVED_BYTES) as usize);
         let mut chunks = response.into_stream();
         while let Some(chunk) = chunks.try_next().await.map_err(convert_error)? {
+            progress.record_progress();
             content.extend_from_slice(&chunk);
         }
         if content.len() as u64 != expected_size {

@@ -11,3 +11,4 @@ mod probe;
 mod requests;
 mod runtime;
 mod s3;
+mod stalls;

@@ -1,0 +1,39 @@
+//! Tells a transfer that is slow from one that has stopped.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+tokio::task_local! {
+    static PROGRESS: TransferProgress;
+}
+
+/// When the requests of one call last sent or received a part of their content.
+#[derive(Clone, Default)]
+pub struct TransferProgress(Arc<Mutex<Option<Instant>>>);
+
+impl TransferProgress {
+    /// Runs `call`, whose backend then reports to this value.
+    pub fn track_call<F: Future>(&self, call: F) -> impl Future<Output = F::Output> + use<F> {
+        PROGRESS.scope(self.clone(), call)
+    }
+
+    /// For a backend: records the start of a transfer, and returns the value of the current call.
+    pub fn start_transfer() -> Self {
+        let progress = PROGRESS.try_with(Self::clone).unwrap_or_default();
+        progress.record_progress();
+        progress
+    }
+
+    /// For a backend: records that a part of the content has been transferred.
+    pub fn record_progress(&self) {
+        *self.0.lock() = Some(Instant::now());
+    }
+
+    /// Returns the time since the last progress; `None` if the backend has reported none.
+    pub fn get_idle_time(&self) -> Option<Duration> {
+        self.0.lock().map(|time| time.elapsed())
+    }
+}

@@ -49,6 +49,9 @@ const MAX_HEDGE_AGE: Duration = Duration::from_millis(500);
 
 const MAX_REPEAT_DELAY: Duration = Duration::from_secs(2);
 
+/// While puts fail, heartbeats stop. After an outage, one must succeed before the stall timeout.
+const MAX_FAILURE_REPEAT_DELAY: Duration = Duration::from_millis(250);
+
 const MAX_CONSECUTIVE_FAILURES: u32 = 4;
 
 struct SharedBatch {
@@ -239,6 +242,10 @@ impl IntentPipeline {
         });
         if next_batch_at.take_if(|time| *time <= now).is_some() {
             self.close_batch(now);
+        }
+        if self.is_failing() {
+            let max_time = now + MAX_FAILURE_REPEAT_DELAY;
+            self.batches.iter_mut().for_each(|it| it.repeat_at = it.repeat_at.min(max_time));
         }
         let is_put_due = |batch: &UnconfirmedBatch| !batch.is_durable && batch.repeat_at <= now;
         while let Some(last_index) = self.batches.iter().rposition(is_put_due) {

@@ -247,10 +247,8 @@ impl FailureDetector {
         if is_fast && let Some(Probes { fast_count: 0, last_latency, .. }) = watch.probes {
             // The store has only now recovered, so the committer has not had its chance yet.
             watch.stall_start = match (last_latency, self.observer) {
-                // Its retries have backed off during the outage.
-                (None, _) => now + (now - watch.stall_start).min(STALL_TIMEOUT * 2),
                 // One slow put may be chance, and does not repeat the whole wait.
-                (_, Observer::Sender { stagger }) if !self.is_standby() => {
+                (Some(_), Observer::Sender { stagger }) if !self.is_standby() => {
                     watch.stall_start.max(now.checked_sub(stagger + BASE_TIMEOUT).unwrap_or(now))
                 }
                 _ => watch.stall_start.max(now),
@@ -333,6 +331,11 @@ impl FailureDetector {
 
     pub(crate) fn is_standby(&self) -> bool {
         self.heartbeat.is_some()
+    }
+
+    /// Whether the peer has ever answered.
+    pub(crate) fn has_responded(&self) -> bool {
+        self.has_responded
     }
 
     /// Whether the peer has probably exited, or has lost its role.
@@ -522,8 +525,8 @@ mod tests {
             (&[(400, fast), (750, fast)], 790, Health::Reachable),
             (&[(400, fast), (750, fast)], 800, Health::Failed),
             (&[(400, fast), (750, failed)], 9000, Health::Reachable),
-            (&[(400, failed), (3000, fast), (3100, fast)], 5300, Health::Reachable),
-            (&[(400, failed), (3000, fast), (5300, fast)], 5400, Health::Failed),
+            (&[(400, failed), (3000, fast), (3100, fast)], 3700, Health::Reachable),
+            (&[(400, failed), (3000, fast), (3700, fast)], 3800, Health::Failed),
             // A store that stays slow lengthens the timeout, and does not prevent the verdict.
             (&[(800, slow), (2000, slow), (3700, slow)], 3790, Health::Reachable),
             (&[(800, slow), (2000, slow), (3700, slow)], 3800, Health::Failed),

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import fcntl
-import itertools
 import os
 import random
 import subprocess
@@ -17,10 +16,7 @@ from support import (
     check_behavior,
     count_late_or_failed,
     create_table,
-    create_upsert,
     describe_responses,
-    generate_base64,
-    map_concurrently,
     run_open_loop,
     select_responses,
     send_point_read,
@@ -28,7 +24,6 @@ from support import (
     send_updates,
     sum_metric,
     wait_for_roles,
-    wait_until,
 )
 
 # After a fault ends, every server commits within this time.
@@ -40,84 +35,6 @@ def kill_servers(servers, killed_servers):
     for server in killed_servers:
         servers.remove(server)
         server.process.kill()
-
-
-async def fill_memtables(server, table_count):
-    """Writes 6 MB to each of `table_count` new tables, and creates the empty table `Item`."""
-    tables = [f"Table{index}" for index in range(table_count)]
-    await server.commit_mutations(*(create_table(it, content="bytes") for it in [*tables, "Item"]))
-
-    def write_rows(index):
-        table, keys = tables[index % table_count], range(index * 3, index * 3 + 3)
-        rows = (create_upsert(table, key, content=generate_base64(1_000_000)) for key in keys)
-        return server.commit_mutations(*rows)
-
-    await map_concurrently(write_rows, range(2 * table_count), 3)
-
-
-def start_writers(cluster, servers, writer_count):
-    """Returns a list that receives the time of each commit."""
-    commit_times = []
-
-    async def run_writer(server):
-        while True:
-            is_committed = (await send_small_commit([server])).outcome == "ok"
-            if is_committed:
-                commit_times.append(time.monotonic())
-            await asyncio.sleep(0.01 if is_committed else 1)
-
-    for server in itertools.islice(itertools.cycle(servers), writer_count):
-        cluster.start_task(run_writer(server))
-    return commit_times
-
-
-@pytest.mark.known_issue(is_timing_dependent=True)
-async def test_commits_continue_after_lost_checkpoint_put(cluster):
-    """The writers must fill the log, with 700 intents, before the put times out."""
-    emulator = await cluster.start_emulator("s3-express")
-    server = await cluster.start_server()
-    if not cluster.is_control:
-        await emulator.set_faults(outage="hang", key_contains=".parquet")
-    await fill_memtables(server, 12)
-
-    async def is_put_lost():
-        return cluster.is_control or any((await emulator.get_statistics())["fault_counts"].values())
-
-    await wait_until(is_put_lost)
-    await emulator.set_faults()
-    commit_times, start_time, gap_s = start_writers(cluster, [server], 8), time.monotonic(), 0
-    while gap_s <= MAX_RECOVERY_S and time.monotonic() < start_time + 60:
-        await asyncio.sleep(0.1)
-        gap_s = time.monotonic() - max(commit_times, default=start_time)
-    check_behavior(gap_s <= MAX_RECOVERY_S, f"no commit for {gap_s:.1f} s")
-
-
-@pytest.mark.known_issue(is_timing_dependent=True)
-async def test_store_only_servers_recover_from_checkpoint_backlog(cluster):
-    emulator = await cluster.start_emulator("s3")
-    options = [] if cluster.is_control else ["--store-only"]
-    servers = [await cluster.start_server(*options) for _ in range(3)]
-    await emulator.set_faults(outage="error", key_contains="database/data/")
-    await fill_memtables(servers[0], 22)
-    commit_times, start_time = start_writers(cluster, servers, 18), time.monotonic()
-
-    def compute_rate(first_time, duration_s):
-        return sum(0 <= it - first_time < duration_s for it in commit_times) / duration_s
-
-    async def is_log_full():
-        # A branch refuses commits once its log has 700 intents.
-        return time.monotonic() > min(start_time + 60, max(commit_times, default=start_time) + 2)
-
-    await wait_until(is_log_full)
-    await emulator.set_faults()
-    window_start_time, window_s = time.monotonic() + MAX_RECOVERY_S, 15
-    await asyncio.sleep(MAX_RECOVERY_S + window_s)
-    earlier_rate, rate = compute_rate(start_time, 10), compute_rate(window_start_time, window_s)
-    check_behavior(
-        rate >= earlier_rate / 4,
-        f"{rate:.0f} commits/s after the fault, {earlier_rate:.0f} before the backlog, "
-        f"{await sum_metric(servers, 'takeovers_total')} takeovers",
-    )
 
 
 def send_point_query(servers, row_count):

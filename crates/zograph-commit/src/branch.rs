@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use tokio::time::{sleep, timeout};
-use zograph_store::{Runtime, Store};
+use tokio::time::{Instant, sleep, timeout};
+use zograph_store::{Runtime, Store, decode_object};
 use zograph_table::FileNamer;
 
 use crate::context::{BranchScope, Context, REQUEST_TIMEOUT};
@@ -32,6 +32,10 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// A checkpoint is requested again after this many reads of the head.
 const POLLS_PER_CHECKPOINT_REQUEST: usize = 25;
+
+/// A checkpoint that still fails after this time is an error. A collection stops waiting earlier,
+/// and continues without one.
+const CHECKPOINT_RETRY_DURATION: Duration = Duration::from_secs(21);
 
 /// One process's components for one branch name, each of which uses only those before it. All their
 /// state is a cache.
@@ -248,12 +252,19 @@ impl Branch {
         state.control.is_live && version.is_none_or(|version| versions.contains(&version))
     }
 
-    /// Returns once a checkpoint holds every commit acknowledged before this call.
+    /// Returns once a checkpoint holds every commit acknowledged before this call, or with the
+    /// error that keeps the committer from storing it.
     pub async fn checkpoint(&self) -> Result<()> {
-        let mut first_position = None;
+        let (start, mut first_position) = (Instant::now(), None);
         loop {
             // Repeated, because the request alone does not keep a committer alive.
-            self.submit(Request::Maintenance(MaintenanceOperation::RequestCheckpoint)).await?;
+            let request = Request::Maintenance(MaintenanceOperation::RequestCheckpoint);
+            let encoded_error = self.submit(request).await?.result;
+            if !encoded_error.is_empty() && start.elapsed() > CHECKPOINT_RETRY_DURATION {
+                let cause: Error = decode_object("checkpoint error", &encoded_error)?;
+                let message = format!("cannot store a checkpoint: {}", cause.message);
+                return Err(Error::new(cause.code, message));
+            }
             for _ in 0..POLLS_PER_CHECKPOINT_REQUEST {
                 let stored =
                     self.read_head().await?.ok_or_else(|| self.create_not_found_error())?;

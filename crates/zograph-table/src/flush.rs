@@ -25,6 +25,17 @@ impl TableStore {
         namer: &FileNamer,
         memtables: Vec<(Arc<Memtable>, u64)>,
     ) -> Result<Vec<Option<Run>>> {
+        self.delete_output_on_error(|tables| async move {
+            tables.write_memtables(namer, memtables).await
+        })
+        .await
+    }
+
+    async fn write_memtables(
+        &self,
+        namer: &FileNamer,
+        memtables: Vec<FlushInput>,
+    ) -> Result<Vec<Option<Run>>> {
         let (small, large): (Vec<_>, Vec<_>) = (memtables.into_iter().enumerate())
             .partition(|(_, (memtable, _))| memtable.get_byte_count() <= MAX_PACKED_MEMTABLE_BYTES);
         let cache_fill_bytes = self.get_cache_fill_bytes() / large.len().max(1) as u64;

@@ -19,6 +19,7 @@ mod memory;
 mod memory_budget;
 mod memtable;
 mod merge;
+mod partial_output;
 mod response_cache;
 mod run;
 mod scan;

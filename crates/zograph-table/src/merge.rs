@@ -99,6 +99,20 @@ impl TableStore {
         parallelism: usize,
     ) -> Result<Option<Run>> {
         let tombstones = tombstones.into();
+        self.delete_output_on_error(|tables| async move {
+            tables.write_merged_run(namer, runs, range, tombstones, parallelism).await
+        })
+        .await
+    }
+
+    async fn write_merged_run(
+        &self,
+        namer: &FileNamer,
+        runs: &[Run],
+        range: KeyRange,
+        tombstones: TombstonePolicy,
+        parallelism: usize,
+    ) -> Result<Option<Run>> {
         let row_count: u64 = runs.iter().map(Run::row_count).sum();
         let stored_bytes: u64 = runs.iter().map(Run::stored_bytes).sum();
         let fragment_rows = self.0.options.fragment_rows;

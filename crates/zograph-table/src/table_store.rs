@@ -9,6 +9,7 @@ use zograph_store::{Runtime, Store, decode_object};
 use crate::cache::{Cache, CacheFill, Cacheable, Load, Promise};
 use crate::format::{Block, BlockHandle, BloomFilter, Extent, FileSlice, Fragment, FragmentIndex};
 use crate::memory::{Handover, MIN_COUNTED_BLOCK_BYTES, choose_row_class};
+use crate::partial_output::UploadedKeys;
 use crate::run::{Manifest, ManifestLocation};
 use crate::{
     CacheStatistics, DiskCache, FileId, MemoryBudget, MemoryClass, Result, Run,
@@ -67,7 +68,7 @@ pub(crate) struct TableStoreState {
 
 /// Reads and writes runs in a [`Store`] through one bounded cache. Clones share the cache.
 #[derive(Clone)]
-pub struct TableStore(pub(crate) Arc<TableStoreState>);
+pub struct TableStore(pub(crate) Arc<TableStoreState>, pub(crate) Option<UploadedKeys>);
 
 impl TableStore {
     /// Uses at most `cache_bytes` for rows, blocks, filters, indexes, manifests and responses.
@@ -93,7 +94,10 @@ impl TableStore {
             options.memory_bytes.unwrap_or_else(|| compute_default_memory_bytes(cache_bytes));
         let memory = MemoryBudget::for_process(memory_bytes, cache_bytes);
         let extension = OnceLock::new();
-        Self(Arc::new(TableStoreState { store, cache, disk_cache, options, memory, extension }))
+        Self(
+            Arc::new(TableStoreState { store, cache, disk_cache, options, memory, extension }),
+            None,
+        )
     }
 
     /// Returns the value that a higher layer keeps with these tables, such as a cache of what it

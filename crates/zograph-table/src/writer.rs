@@ -149,7 +149,11 @@ impl TableStore {
     }
 
     pub(crate) async fn upload_file(&self, file: FinishedFile) -> Result<()> {
-        self.store().put_immutable(&file.file.to_key(), file.bytes).await?;
+        let key = file.file.to_key();
+        if let Some(uploaded_keys) = &self.1 {
+            uploaded_keys.lock().push(key.clone());
+        }
+        self.store().put_immutable(&key, file.bytes).await?;
         self.0.cache.fill(file.cache_fill);
         Ok(())
     }

@@ -14,7 +14,7 @@ use super::Committer;
 use crate::format::{Checkpoint, CheckpointRef, CheckpointTree, Segment};
 use crate::operations::MaintenanceOperation;
 use crate::operations::Request;
-use crate::{Counter, Result, Snapshot};
+use crate::{Counter, Receipt, Result, Snapshot};
 
 const BASE_BACKOFF: Duration = Duration::from_millis(100);
 const MAX_BACKOFF: Duration = Duration::from_secs(5);
@@ -39,19 +39,36 @@ pub(super) async fn take_checkpoint(committer: Arc<Committer>) {
         return;
     };
     for retry_index in 0.. {
-        match async { write_checkpoint(&committer, &sealed, flush?).await }.await {
-            Ok(()) => break,
-            Err(error) => {
-                tracing::warn!(branch = %committer.scope.name(), %error, "checkpoint failed")
-            }
-        }
+        let result = match &flush {
+            Ok(flush) => write_checkpoint(&committer, &sealed, flush).await,
+            Err(error) => Err(error.clone()),
+        };
+        *committer.checkpoint_error.lock() = result.clone().err();
+        let Err(error) = result else { break };
+        tracing::warn!(branch = %committer.scope.name(), %error, "checkpoint failed");
         sleep(compute_backoff(committer.scope.runtime(), retry_index, BASE_BACKOFF, MAX_BACKOFF))
             .await;
-        flush = flush_memtables(&committer, &sealed).await;
+        // Stored runs serve the next try too, unless the collector has fenced them off.
+        let bounds = committer.heads.get_latest().map(|it| it.head.state.control.bounds);
+        let min_sequence = bounds.map_or(0, |bounds| bounds.min_file_sequence);
+        if !flush.as_ref().is_ok_and(|flush| flush.namer.sequence >= min_sequence) {
+            flush = flush_memtables(&committer, &sealed).await;
+        }
     }
     committer.scope.increment_counter(Counter::Checkpoints);
     // Usually the last reference to the memtables, and freeing them takes tens of milliseconds.
     committer.scope.runtime().run_blocking(move || drop(sealed)).await;
+}
+
+impl Committer {
+    /// Makes the error of a failing checkpoint the result of a request for a checkpoint.
+    pub(super) fn report_checkpoint_error(&self, request: &Request, receipt: &mut Receipt) {
+        if let Request::Maintenance(MaintenanceOperation::RequestCheckpoint) = request
+            && let Some(error) = &*self.checkpoint_error.lock()
+        {
+            receipt.result = encode_object(error);
+        }
+    }
 }
 
 async fn flush_memtables(committer: &Committer, sealed: &Snapshot) -> Result<Flush> {
@@ -69,7 +86,7 @@ async fn flush_memtables(committer: &Committer, sealed: &Snapshot) -> Result<Flu
 async fn write_checkpoint(
     committer: &Arc<Committer>,
     sealed: &Snapshot,
-    flush: Flush,
+    flush: &Flush,
 ) -> Result<()> {
     let Flush { namer, trees } = flush;
     // The collector keeps only the intents that a stored head has confirmed.
@@ -84,7 +101,8 @@ async fn write_checkpoint(
     }
     let file = namer.generate(committer.scope.runtime(), FileKind::Checkpoint);
     let dropped_version = sealed.layout.dropped_version;
-    let checkpoint = Checkpoint { state: sealed.state.clone(), trees, dropped_version };
+    let checkpoint =
+        Checkpoint { state: sealed.state.clone(), trees: trees.clone(), dropped_version };
     committer.scope.store().put_immutable(&file.to_key(), encode_object(&checkpoint)).await?;
     let control = sealed.get_control();
     let segment = Box::new(Segment {

@@ -5,8 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
 use zograph_store::{ObjectInfo, StoreError, Task, decode_object};
 
 use super::Committer;
@@ -14,7 +15,7 @@ use super::admission::Admission;
 use super::sequencer::Input;
 use crate::Counter;
 use crate::flow::SizeClass;
-use crate::format::{AttemptId, Reply};
+use crate::format::{AttemptId, Reply, ShortReply};
 use crate::operations::Attempt;
 
 /// A listing is billed like a put, so the inbox is listed slowly until it is used.
@@ -39,6 +40,17 @@ const SEEN_KEY_RETENTION: Duration = Duration::from_secs(3);
 /// A committer that cannot list for this long gives up the role, rather than starve submitters.
 const LIST_FAILURE_TIMEOUT: Duration = Duration::from_secs(8);
 
+/// Waiting processes have seen a claim within this time. Their submissions have been received
+/// after `SUBMISSION_PUT_COUNT` more median put latencies.
+const CLAIM_DISCOVERY_TIME: Duration = Duration::from_millis(400);
+const SUBMISSION_PUT_COUNT: u32 = 6;
+
+/// An exiting process waits at most this long for its last listing and the submissions in it.
+const LAST_LISTING_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// More than a head holds. The submitters of further replies send again.
+const MAX_UNLOGGED_REPLY_COUNT: usize = 2048;
+
 enum Event {
     Listed(Result<Vec<ObjectInfo>, StoreError>),
     /// The key, and whether it needs no further get.
@@ -60,13 +72,14 @@ struct Inbox {
 
 pub(super) async fn run_inbox(committer: Arc<Committer>) {
     let start = Instant::now();
+    let last_submission = committer.inherits_store_senders().then_some(start);
     let mut inbox = Inbox {
         committer,
         requests: FuturesUnordered::new(),
         start,
         listing_count: 0,
         last_listing_success: start,
-        last_submission: None,
+        last_submission,
         seen_keys: BTreeSet::new(),
         received_keys: Vec::new(),
         deleted_keys: VecDeque::new(),
@@ -90,6 +103,33 @@ pub(super) async fn run_inbox(committer: Arc<Committer>) {
                 }
             }
         }
+    }
+}
+
+/// Waits until the processes that wait for this epoch, which began at `epoch_start`, have had
+/// their requests admitted. If a process served only itself, one of many would win each claim, and
+/// a request would wait for as long as its process loses.
+pub(super) async fn serve_waiting_processes(committer: Arc<Committer>, epoch_start: Instant) {
+    let has_waiters = || committer.had_store_senders || committer.is_contended();
+    let store = committer.scope.store();
+    let receive_submissions = async {
+        let prefix = committer.scope.name().format_inbox_prefix(committer.epoch);
+        let objects = store.list(&prefix).await.unwrap_or_default().into_iter();
+        join_all(objects.map(|object| receive_submission(committer.clone(), object.key))).await
+    };
+    if !has_waiters() {
+        let _ = timeout(LAST_LISTING_TIMEOUT, receive_submissions).await;
+    }
+    if has_waiters() {
+        let submission_time = store.get_median_put_latency() * SUBMISSION_PUT_COUNT;
+        sleep_until(epoch_start + CLAIM_DISCOVERY_TIME + submission_time).await;
+    }
+}
+
+impl Committer {
+    /// Whether processes are expected to submit requests through the store from the start.
+    fn inherits_store_senders(&self) -> bool {
+        self.had_store_senders && self.scope.context.options.address.is_none()
     }
 }
 
@@ -200,8 +240,16 @@ fn admit_submission(committer: &Arc<Committer>, attempt: Attempt) {
     }
 }
 
+/// Delivers a settled `reply`. A refusal must arrive even if the log is full: a submitter that sees
+/// no new head replaces the committer, which aborts the checkpoint that would end the refusals.
 fn echo_reply(committer: &Committer, id: AttemptId, reply: Reply) {
-    if !committer.attempts.lock().is_backlogged(SizeClass::Small) {
+    if let Some(short_reply) = ShortReply::from_reply(&reply) {
+        let mut replies = committer.unlogged_replies.lock();
+        if replies.len() < MAX_UNLOGGED_REPLY_COUNT {
+            replies.push((id.get_tag(), short_reply));
+        }
+        committer.publisher_wakeup.notify_one();
+    } else if !committer.attempts.lock().is_backlogged(SizeClass::Small) {
         // If the queue is full, the submitter sends again.
         let _ = committer.light_inputs.try_send(Input::Echo(id, reply));
     }

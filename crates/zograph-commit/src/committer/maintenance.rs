@@ -5,14 +5,14 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use tokio::time::{Instant, sleep};
 use zograph_store::{Store, Task};
 use zograph_table::{MemoryClass, Reservation, Run, RunId};
 
 use super::merger::{MergePlan, plan_merges, run_merge};
-use super::{Committer, checkpointer};
+use super::{Committer, checkpointer, inbox};
 use crate::format::{Head, JobId};
 use crate::log::Published;
 use crate::operations::JobOperation;
@@ -49,10 +49,21 @@ enum Event {
     CheckpointTaken,
     MergeEnded(MergePlan, Result<()>),
     JobChecked(JobId),
+    WaitersServed,
+}
+
+/// The exit of a process without an address, which others reach only through the store.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum ExitStage {
+    NotStarted,
+    ServingWaiters,
+    WaitersServed,
 }
 
 struct Maintenance {
     committer: Arc<Committer>,
+    epoch_start: Instant,
+    exit_stage: ExitStage,
     tasks: FuturesUnordered<Task<Event>>,
     is_checkpointing: bool,
     busy_runs: BTreeSet<RunId>,
@@ -74,6 +85,8 @@ pub(super) async fn run_maintenance(committer: Arc<Committer>) {
     committer.scope.context.counters.committer_count.fetch_add(1, Ordering::Relaxed);
     let mut maintenance = Maintenance {
         committer: committer.clone(),
+        epoch_start: Instant::now(),
+        exit_stage: ExitStage::NotStarted,
         tasks: FuturesUnordered::new(),
         is_checkpointing: false,
         busy_runs: BTreeSet::new(),
@@ -125,11 +138,21 @@ impl Maintenance {
 
     /// Starts the work that is due, and returns whether to give up the role.
     fn schedule(&mut self, published: &Published) -> bool {
-        let committer = &self.committer;
+        let committer = self.committer.clone();
         let is_exiting = committer.scope.context.is_shut_down.load(Ordering::SeqCst);
-        if is_exiting && committer.is_contended() {
+        let has_address = committer.scope.context.options.address.is_some();
+        if is_exiting && has_address && committer.is_contended() {
             // The successor will do the remaining work, and other processes are waiting.
             return true;
+        }
+        if is_exiting && !has_address && self.exit_stage == ExitStage::NotStarted {
+            self.exit_stage = ExitStage::ServingWaiters;
+            let service = inbox::serve_waiting_processes(committer.clone(), self.epoch_start);
+            self.start_task(service.map(|()| Event::WaitersServed));
+        } else if is_exiting && committer.is_contended() {
+            // The successor may exit as soon, so the work that has started is finished. Further
+            // work would be due for as long as other processes write.
+            return self.is_ready_to_exit();
         }
         let (is_idle, pending_count) = {
             let attempts = committer.attempts.lock();
@@ -140,12 +163,18 @@ impl Maintenance {
         self.schedule_merges(published, is_exiting);
         self.schedule_aborts(published);
         if is_exiting {
-            return !self.is_checkpointing && self.merge_counts[0] == 0;
+            return self.is_ready_to_exit();
         }
         is_idle
             && !self.committer.routes.lock().has_read_demand()
             && pending_count == 0
             && self.tasks.is_empty()
+    }
+
+    fn is_ready_to_exit(&self) -> bool {
+        self.exit_stage != ExitStage::ServingWaiters
+            && !self.is_checkpointing
+            && self.merge_counts[0] == 0
     }
 
     fn start_task(&mut self, task: impl Future<Output = Event> + Send + 'static) {
@@ -251,6 +280,7 @@ impl Maintenance {
     fn handle_event(&mut self, event: Event) {
         match event {
             Event::CheckpointTaken => self.is_checkpointing = false,
+            Event::WaitersServed => self.exit_stage = ExitStage::WaitersServed,
             Event::JobChecked(id) => drop(self.overdue_jobs.remove(&id)),
             Event::MergeEnded(plan, result) => {
                 self.merge_counts[get_merge_slot(&plan)] -= 1;

@@ -43,7 +43,7 @@ pub(crate) use tombstones::{create_tombstone_policy, get_max_version};
 
 use crate::context::BranchScope;
 use crate::flow::{Credit, Demand, SenderId, SizeClass};
-use crate::format::{AttemptId, Reply};
+use crate::format::{AttemptId, Reply, ShortReply};
 use crate::format::{Epoch, StoredHead};
 use crate::heads::HeadTracker;
 use crate::log::View;
@@ -71,6 +71,8 @@ pub(crate) struct Committer {
     epoch: Epoch,
     /// Whether the branch had had no commit for an idle timeout when the epoch began.
     is_sparse: bool,
+    /// Whether the previous committer had requests through the store.
+    had_store_senders: bool,
     attempts: Mutex<AttemptTable>,
     fairness: Mutex<Fairness>,
     next_ticket: AtomicU64,
@@ -83,6 +85,10 @@ pub(crate) struct Committer {
     speculative: watch::Sender<Option<Snapshot>>,
     /// Takes the state at the next seal to the checkpointer.
     seal_sender: Mutex<Option<oneshot::Sender<Snapshot>>>,
+    /// Why the latest try of the running checkpoint has failed.
+    checkpoint_error: Mutex<Option<Error>>,
+    /// Settled replies for the next head, each with the tag of an attempt that came through the store.
+    unlogged_replies: Mutex<Vec<(u64, ShortReply)>>,
     pub(crate) recent_batches: Mutex<RecentBatches>,
     routes: Mutex<RouteMonitor>,
     unmerged_run_count: AtomicUsize,
@@ -108,6 +114,7 @@ impl Committer {
         let committer = Arc::new(Self {
             epoch: stored.head.epoch,
             is_sparse: maintenance::is_sparse(&stored.head, &context.store),
+            had_store_senders: stored.head.has_replies(),
             attempts: Mutex::new(AttemptTable::new(
                 max_pending_count,
                 thread_count,
@@ -121,6 +128,8 @@ impl Committer {
             sequencing_since: Mutex::default(),
             speculative: watch::Sender::new(None),
             seal_sender: Mutex::default(),
+            checkpoint_error: Mutex::default(),
+            unlogged_replies: Mutex::default(),
             recent_batches: Mutex::default(),
             routes: Mutex::new(RouteMonitor::new(stored.head.has_replies())),
             unmerged_run_count: AtomicUsize::new(0),
@@ -132,6 +141,10 @@ impl Committer {
             heads,
             view,
         });
+        committer
+            .attempts
+            .lock()
+            .set_backlog_ratio(publisher::compute_backlog_ratio(&stored.head, 0));
         // The tasks that it spawns inherit its thread pool.
         context
             .pools

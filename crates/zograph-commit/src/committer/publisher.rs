@@ -79,6 +79,12 @@ struct Publisher {
     is_round_urgent: bool,
 }
 
+/// The log since the checkpoint of `head`, as a share of its limit.
+pub(super) fn compute_backlog_ratio(head: &Head, memtable_bytes: u64) -> f64 {
+    let intent_ratio = head.count_tail_intents() as f64 / MAX_TAIL_INTENTS as f64;
+    intent_ratio.max(memtable_bytes as f64 / MAX_MEMTABLE_BYTES as f64)
+}
+
 pub(super) async fn run_publisher(
     committer: Arc<Committer>,
     stored: Arc<StoredHead>,
@@ -236,7 +242,8 @@ impl Publisher {
             (self.committer.count_pending() > 0).then(|| self.waiting_since.unwrap_or(now));
         // A heartbeat claims that requests can commit, so it stops if the sequencer or the puts do.
         let sequencing_since = *self.committer.sequencing_since.lock();
-        self.waiting_since.is_some_and(|start| now >= start + HEARTBEAT_INTERVAL)
+        let is_due = self.waiting_since.is_some_and(|start| now >= start + HEARTBEAT_INTERVAL);
+        (is_due || !self.committer.unlogged_replies.lock().is_empty())
             && sequencing_since.is_none_or(|start| now < start + HEARTBEAT_INTERVAL)
             && !self.pipeline.is_failing()
     }
@@ -247,6 +254,10 @@ impl Publisher {
             self.next.staged = self.pipeline.list_staged_intents(&self.next);
         }
         self.next.sequence = self.current.head.sequence + 1;
+        // An earlier swap of the round may win, and no further round would then be due.
+        if self.swaps.get_round_start().is_none() {
+            self.next.append_replies(std::mem::take(&mut self.committer.unlogged_replies.lock()));
+        }
         if let Role::Held { generation, .. } = &mut self.next.role {
             *generation = self.committer.get_generation();
         }
@@ -319,9 +330,8 @@ impl Publisher {
         for batch in self.pipeline.list_encoded_batches(&positions) {
             committer.recent_batches.lock().push_batch(batch);
         }
-        let intent_ratio = head.head.count_tail_intents() as f64 / MAX_TAIL_INTENTS as f64;
-        let byte_ratio = snapshot.layout.count_memtable_bytes() as f64 / MAX_MEMTABLE_BYTES as f64;
-        committer.attempts.lock().set_backlog_ratio(intent_ratio.max(byte_ratio));
+        let ratio = compute_backlog_ratio(&head.head, snapshot.layout.count_memtable_bytes());
+        committer.attempts.lock().set_backlog_ratio(ratio);
         if !head.is_stored() {
             committer.heads.observe_acknowledged(head.clone());
         }

@@ -256,7 +256,7 @@ impl Sequencer {
             Ok(receipt) if receipt.replayed => {
                 self.committer.scope.increment_counter(Counter::Replays)
             }
-            Ok(_) => {}
+            Ok(receipt) => self.committer.report_checkpoint_error(&queued.request, receipt),
             Err(error) => {
                 assert!(
                     record.commit.is_none() && record.changes.is_empty(),

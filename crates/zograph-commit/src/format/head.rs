@@ -74,6 +74,26 @@ pub(crate) enum ShortReply {
     CommittedWithResult { version: u64, packed_result: u64 },
 }
 
+impl ShortReply {
+    /// The form of `reply` that needs no record, if it has one.
+    pub(crate) fn from_reply(reply: &Reply) -> Option<Self> {
+        match reply {
+            &Reply::Decided(Ok(Receipt { version, replayed: false, ref result })) => {
+                match result.len() {
+                    0 => Some(Self::Committed { version }),
+                    1..8 => Some(Self::CommittedWithResult {
+                        version,
+                        packed_result: pack_result(result),
+                    }),
+                    _ => None,
+                }
+            }
+            Reply::Declined(error) if error.code == ErrorCode::Throttled => Some(Self::Throttled),
+            _ => None,
+        }
+    }
+}
+
 fn pack_result(result: &[u8]) -> u64 {
     result.iter().fold(1, |packed, &byte| packed << 8 | u64::from(byte))
 }
@@ -289,6 +309,16 @@ impl Head {
         if self.state.control.checkpoint != checkpoint {
             self.trim_intents();
         }
+        self.trim_replies();
+    }
+
+    /// Adds `replies`, each with the tag of its attempt, that no record holds.
+    pub(crate) fn append_replies(&mut self, replies: Vec<(u64, ShortReply)>) {
+        self.replies.extend(replies.into_iter().map(|(tag, reply)| (self.sequence, tag, reply)));
+        self.trim_replies();
+    }
+
+    fn trim_replies(&mut self) {
         let free_count = MAX_REPLY_AND_TREE_COUNT.saturating_sub(self.tree_versions.len());
         while self.replies.len() > free_count * 2 / 3
             || self.replies.front().is_some_and(|old| old.0 + REPLY_RETENTION_SWAPS < self.sequence)
@@ -316,23 +346,8 @@ impl Head {
             self.tree_versions.insert(changes.tree, version);
         }
         if let Some((attempt, reply)) = &record.reply {
-            let short_reply = match reply {
-                Reply::Decided(Ok(Receipt { version, replayed: false, result }))
-                    if result.is_empty() =>
-                {
-                    ShortReply::Committed { version: *version }
-                }
-                Reply::Decided(Ok(Receipt { version, replayed: false, result }))
-                    if result.len() < size_of::<u64>() =>
-                {
-                    let (version, packed_result) = (*version, pack_result(result));
-                    ShortReply::CommittedWithResult { version, packed_result }
-                }
-                Reply::Declined(error) if error.code == ErrorCode::Throttled => {
-                    ShortReply::Throttled
-                }
-                _ => ShortReply::InRecord { position },
-            };
+            let short_reply =
+                ShortReply::from_reply(reply).unwrap_or(ShortReply::InRecord { position });
             self.replies.push_back((self.sequence, attempt.get_tag(), short_reply));
         }
     }

@@ -38,7 +38,7 @@ const MAX_BACKOFF: Duration = Duration::from_millis(500);
 /// A head this recent is used to claim a vacant role without reading it again.
 const VACANCY_MAX_AGE: Duration = Duration::from_millis(100);
 
-/// A request that finds the role vacant this often checks that the branch can be loaded.
+/// A request checks that the branch can be loaded once this many epochs that it has claimed have ended.
 const LOAD_CHECK_VACANCY_COUNT: u32 = 3;
 
 /// Over this window, processes that wait for a busy branch spread their claims.
@@ -173,8 +173,10 @@ impl Router {
                         sleep(BASE_BACKOFF).await;
                         Box::pin(self.view.retry_read(|| self.view.read_latest_state())).await?;
                     }
-                    *vacancy_count += 1;
+                    // A lost race does not count: the check would make it lose the next one too.
+                    let won_count = self.role.get_won_count();
                     latest = Box::pin(self.fill_vacancy(known, creates_head)).await?;
+                    *vacancy_count += u32::from(self.role.get_won_count() > won_count);
                 }
             }
         }
@@ -218,12 +220,17 @@ impl Router {
 
     /// A committer resigns when most senders reach it only through the store, which leaves their
     /// replies in `vacant`. A process that did reach it is on its side of the partition and hears of
-    /// the vacancy first, but as its successor would be just as unreachable.
+    /// the vacancy first, but as its successor would be just as unreachable. One without an address
+    /// that no committer has answered has waited for another of its kind.
     fn compute_claim_delay(&self, vacant: &Head) -> Duration {
         let stagger = self.scope.compute_stagger(vacant.epoch, HANDOVER_WINDOW);
-        let is_silent =
-            self.peers.committer.query_detector(vacant.epoch, FailureDetector::is_silent);
-        match vacant.has_replies() && !is_silent {
+        let has_address = self.scope.context.options.address.is_some();
+        let may_share_side = |detector: &FailureDetector, now| {
+            !detector.is_silent(now) && (has_address || detector.has_responded())
+        };
+        match vacant.has_replies()
+            && self.peers.committer.query_detector(vacant.epoch, may_share_side)
+        {
             true => RESIGNATION_PERIOD + stagger,
             false => stagger,
         }

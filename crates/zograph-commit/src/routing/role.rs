@@ -1,6 +1,7 @@
 //! Whether this process is, or is becoming, the committer of a branch.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use tokio::time::timeout;
@@ -24,6 +25,7 @@ enum LocalRole {
 #[derive(Default)]
 pub(crate) struct RoleSlot {
     role: Observable<LocalRole>,
+    won_count: AtomicU64,
 }
 
 impl LocalRole {
@@ -73,7 +75,13 @@ impl RoleSlot {
         drop(self.role.wait_for(|role| !matches!(role, LocalRole::Acquiring(_))).await);
     }
 
+    /// The number of epochs that this process has won.
+    pub(super) fn get_won_count(&self) -> u64 {
+        self.won_count.load(Ordering::Relaxed)
+    }
+
     pub(crate) fn install_committer(&self, committer: Arc<Committer>) {
+        self.won_count.fetch_add(1, Ordering::Relaxed);
         self.role.send_replace(LocalRole::Committer(committer));
     }
 

@@ -3,6 +3,8 @@
 #![allow(clippy::unwrap_used, reason = "helpers of tests may panic too")]
 
 mod backups;
+mod batch_processes;
+mod checkpoints;
 mod commits;
 mod expired_bases;
 mod forwarding;

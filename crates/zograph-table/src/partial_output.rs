@@ -1,0 +1,27 @@
+//! Deletes the files of a flush or a merge that has failed.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+
+use crate::{Result, TableStore};
+
+/// The keys of the files whose uploads have started.
+pub(crate) type UploadedKeys = Arc<Mutex<Vec<String>>>;
+
+impl TableStore {
+    /// Runs `write` on a handle of its own. If it fails, the files that it has uploaded through that
+    /// handle are deleted in the background. Repeated tries would otherwise fill a store that is
+    /// short of space, and keep it full.
+    pub(crate) async fn delete_output_on_error<T, F: Future<Output = Result<T>>>(
+        &self,
+        write: impl FnOnce(Self) -> F,
+    ) -> Result<T> {
+        let uploaded_keys = UploadedKeys::default();
+        write(Self(self.0.clone(), Some(uploaded_keys.clone()))).await.inspect_err(|_| {
+            let (store, keys) = (self.store().clone(), std::mem::take(&mut *uploaded_keys.lock()));
+            // Garbage collection removes the files that remain.
+            self.runtime().spawn(async move { drop(store.delete(keys).await) }).detach();
+        })
+    }
+}

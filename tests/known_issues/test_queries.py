@@ -59,22 +59,3 @@ async def test_update_job_lands_while_rows_that_it_reads_change(cluster):
         await asyncio.sleep(0.5)
     assert response.outcome in ("ok", "conflict"), str(response)
     check_behavior(response.outcome == "ok", str(response))
-
-
-@pytest.mark.known_issue
-async def test_hash_join_does_not_decide_whether_query_fails(cluster):
-    """The divisor is 0 only for pairs that the join omits. `rand()` rules out batches."""
-    await cluster.start_emulator()
-    server = await cluster.start_server()
-    rows = (create_upsert("Item", key, value=key) for key in range(2000))
-    await server.commit_mutations(create_table("Item", value="int64"), *rows)
-    offset = 2000 if cluster.is_control else 5
-    query = (
-        f"MATCH (a:Item), (b:Item) WHERE 1 / (a.value - b.value + {offset}) >= 0 "
-        "AND a.value = b.value RETURN count(*)"
-    )
-    responses = [
-        await server.send_request("POST", "/v1/query", query=text)
-        for text in (query, f"{query} + 0 * rand()")
-    ]
-    check_behavior(responses[0].outcome == responses[1].outcome, "; ".join(map(str, responses)))

@@ -194,8 +194,14 @@ fn add_endpoints(
         let message = format!("table {name:?} already connects {source:?} to {target:?}");
         return if is_conditional { Ok(()) } else { Err(Error::new(ErrorCode::Conflict, message)) };
     }
-    let table =
+    let mut table =
         if tables.is_empty() { name.to_owned() } else { format_pair_name(name, source, target) };
+    // The table of a pair keeps its name when an endpoint is renamed.
+    let mut number = 1;
+    while tables.iter().any(|other| other.name == table) {
+        number += 1;
+        table = format_pair_name(name, source, &format!("{target}#{number}"));
+    }
     let (from, to) = (Some(source.to_owned()), Some(target.to_owned()));
     graph.create_table(&TableDefinition { table, from, to, ..template.clone() }).map(|_| ())
 }

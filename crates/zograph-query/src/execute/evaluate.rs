@@ -4,6 +4,7 @@
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use smallvec::SmallVec;
+use zograph_commit::ErrorCode;
 
 use super::{Execution, Row};
 use crate::error::{Result, WithSpan};
@@ -25,6 +26,24 @@ impl<'a> Execution<'a> {
         row: &mut Row,
     ) -> Result<Option<bool>> {
         self.evaluate(predicate, row).await?.to_truth().with_span(predicate.span)
+    }
+
+    /// Returns whether `row` passes the filter `predicate`. As in batches, a conjunct that is null
+    /// drops the row before the later ones are evaluated.
+    pub(super) async fn test_filter(
+        self,
+        predicate: &'a Expression,
+        row: &mut Row,
+    ) -> Result<bool> {
+        let mut pending = SmallVec::<[_; 4]>::from_slice(&[predicate]);
+        while let Some(predicate) = pending.pop() {
+            if let Kind::Connective { is_conjunction: true } = predicate.kind {
+                pending.extend(predicate.operands.iter().rev());
+            } else if self.test_predicate(predicate, row).await? != Some(true) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// Evaluates the most common expressions without allocating a future.
@@ -62,6 +81,15 @@ impl<'a> Execution<'a> {
             Kind::Connective { is_conjunction } => {
                 finish!(self.evaluate_connective(*is_conjunction, operands, row))
             }
+            Kind::Deferred(_) => finish!(async move {
+                match self.test_predicate(&operands[0], row).await {
+                    Err(error) if error.get_code() == ErrorCode::InvalidRequest => {
+                        Ok(Some(true).into())
+                    }
+                    truth => Ok(truth?.into()),
+                }
+            }),
+            Kind::Recheck(_) => finish!(self.evaluate_connective(true, operands, row)),
             Kind::Coalesce => finish!(self.evaluate_coalesce(operands, row)),
             Kind::Let(slot) => finish!(async move {
                 row[*slot] = self.evaluate(&operands[0], row).await?;

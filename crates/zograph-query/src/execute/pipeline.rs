@@ -115,7 +115,7 @@ impl<'a> Execution<'a> {
                 Ok(stream::iter([Ok(first_row)]).chain(matches).boxed())
             }),
             Step::Filter(predicate) => self.map_items(input, move |mut row| async move {
-                Ok((self.test_predicate(predicate, &mut row).await? == Some(true)).then_some(row))
+                Ok(self.test_filter(predicate, &mut row).await?.then_some(row))
             }),
             Step::Project(assignments) => self.map_items(input, move |mut row| async move {
                 for (slot, expression) in assignments {

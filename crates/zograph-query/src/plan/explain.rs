@@ -147,6 +147,8 @@ impl Explainer<'_> {
             Kind::Variable(slot) => self.format_slot(*slot),
             Kind::Connective { is_conjunction: true } => quote_operands(" AND "),
             Kind::Connective { is_conjunction: false } => format!("({})", quote_operands(" OR ")),
+            Kind::Deferred(_) => quote_operands(""),
+            Kind::Recheck(_) => format!("errors of {}", quote_operands(" AND ")),
             Kind::Strict(Operation::Disjoint) => {
                 format!("distinct relationships {}", quote_operands(", "))
             }

@@ -48,6 +48,11 @@ pub(crate) enum Kind {
         accumulator: Slot,
         element: Slot,
     },
+    /// A condition of the pattern with this ID. It counts as true if its evaluation fails, since the
+    /// row may never become a match.
+    Deferred(usize),
+    /// The deferred conditions of the pattern with this ID, which now fail the query.
+    Recheck(usize),
     /// The operands are not evaluated: they state what the subquery depends on.
     Subquery(SubqueryKind, Arc<Query>),
 }

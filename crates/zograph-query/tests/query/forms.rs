@@ -1,6 +1,7 @@
 //! Reads that have differed between single rows and batches. The session compares both forms.
 
 use serde_json::json;
+use zograph_commit::ErrorCode;
 use zograph_query::ExecutionMode;
 
 use crate::harness::Session;
@@ -124,12 +125,64 @@ async fn nested_choices_are_compiled_a_bounded_number_of_times() {
     assert!(session.list_batch_operators(&query).await.contains(&"Rows".to_owned()));
 }
 
+/// Asserts that both forms of `query` return `expected`, or fail if that is `None`.
+async fn assert_count_in_both_forms(session: &mut Session, query: &str, expected: Option<u64>) {
+    let expected = expected.map(|it| vec![vec![json!(it)]]).ok_or(ErrorCode::InvalidRequest);
+    assert_eq!(session.run_in_batches(query).await.map_err(|it| it.code), expected, "{query}");
+    let in_rows = format!("{query} + toInteger(0 * rand())");
+    let result = session.run_statement(&in_rows, json!({})).await;
+    assert_eq!(result.map_err(|it| it.code), expected, "{in_rows}");
+}
+
 #[tokio::test]
-async fn an_order_of_joins_does_not_hide_an_error_of_the_plan() {
+async fn a_condition_fails_only_for_a_match_that_meets_the_other_conditions() {
     let mut session = create_chain(300).await;
-    for test in ["b.id / (a.x - 7) > 0", "date('2024-01-' + (a.x + b.x % 2 + 10)) IS NOT NULL"] {
-        let query = format!("MATCH (a:N)-[:R]->(b:N) WHERE {test} AND b.x = 3 RETURN count(*)");
-        let code = session.get_error(&query).await.code;
-        assert_eq!(session.run_in_batches(&query).await.map_err(|it| it.code), Err(code), "{test}");
+    // Both fail if `a.x` is 27, and `b.x` is then 28.
+    for test in ["b.id / (27 - a.x) >= 0", "date('2024-01-' + (a.x + b.x % 2 + 8)) IS NOT NULL"] {
+        for (value, expected) in [(3, Some(6)), (28, None)] {
+            for pattern in ["(a:N)-[:R]->(b:N)", "(a:N)-[:R]->(b:N)-[:R]->()"] {
+                let query =
+                    format!("MATCH {pattern} WHERE {test} AND b.x = {value} RETURN count(*)");
+                assert_count_in_both_forms(&mut session, &query, expected).await;
+            }
+        }
     }
+}
+
+#[tokio::test]
+async fn an_order_of_joins_does_not_hide_an_error_of_an_earlier_match() {
+    let query = "MATCH (a:N)-[:R]->(b:N) WHERE b.id / (a.x - 7) > 0
+                 MATCH (b)-[:R]->(c:N) WHERE c.x = 3 RETURN count(*)";
+    assert_count_in_both_forms(&mut create_chain(300).await, query, None).await;
+}
+
+#[tokio::test]
+async fn a_hash_join_does_not_decide_whether_a_condition_fails() {
+    let mut session = create_chain(300).await;
+    for (offset, expected) in [(5, Some(300)), (0, None)] {
+        let query = format!(
+            "MATCH (a:N), (b:Rule) WHERE 1 / (a.x - b.x + {offset}) >= 0 AND a.x = b.x RETURN count(*)"
+        );
+        assert_count_in_both_forms(&mut session, &query, expected).await;
+    }
+}
+
+#[tokio::test]
+async fn a_null_conjunct_drops_a_row_before_a_later_one_fails() {
+    let mut session = create_chain(300).await;
+    session.get_rows("MATCH (n:N {id: 7}) SET n.x = null").await;
+    let query = "MATCH (n:N) WHERE n.x >= 0 AND 300 / (n.id - 7) <> 0 RETURN count(*)";
+    assert_count_in_both_forms(&mut session, query, Some(299)).await;
+}
+
+#[tokio::test]
+async fn arithmetic_in_a_condition_keeps_the_order_of_joins_by_statistics() {
+    let mut session = create_chain(2_000).await;
+    session.get_rows("MATCH (hub:N {id: 1}), (a:N) WHERE a.id > 2 CREATE (a)-[:R]->(hub)").await;
+    let query = "MATCH (a:N)-[:R]->(b)<-[:R]-(c)-[:R]->(d)
+                 WHERE a.x < 49 AND d.x = 7 AND toString(d.id) ENDS WITH '777' AND a.x + c.x > 10 RETURN count(*)";
+    let profile = session.run_in_batches(&format!("PROFILE {query}")).await.unwrap();
+    let max_row_count =
+        profile.iter().filter_map(|row| row.iter().find_map(|it| it.as_u64())).max().unwrap();
+    assert!(max_row_count < 100_000, "{profile:?}");
 }

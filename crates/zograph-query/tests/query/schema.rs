@@ -117,12 +117,14 @@ async fn deleting_an_owner_deletes_its_rows() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "already exists")]
 async fn a_pair_can_be_added_for_a_new_table_with_the_former_name_of_another() {
-    Session::create(
+    let mut session = Session::create(
         "CREATE NODE TABLE N(id INT64 PRIMARY KEY); CREATE NODE TABLE M(id INT64 PRIMARY KEY);
          CREATE REL TABLE R(FROM N TO N, FROM N TO M); ALTER TABLE M RENAME TO Old;
-         CREATE NODE TABLE M(id INT64 PRIMARY KEY); ALTER TABLE R ADD FROM N TO M;",
+         CREATE NODE TABLE M(id INT64 PRIMARY KEY); ALTER TABLE R ADD FROM N TO M;
+         CREATE (:Old {id: 1})<-[:R]-(:N {id: 0})-[:R]->(:M {id: 2});",
     )
     .await;
+    let rows = session.get_rows("MATCH (:N)-[:R]->(m) RETURN label(m), m.id ORDER BY m.id").await;
+    assert_eq!(rows, json!([["Old", 1], ["M", 2]]));
 }

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 
+use super::fallibility::list_aggregated_patterns;
 use super::{
     Aggregation, BatchOperators, BatchStep, Build, Program, Statistics, VectorExpression,
     VectorKind,
@@ -52,6 +53,10 @@ pub(super) struct Compiler<'a> {
     /// The operators that are being optimized are an alternative, and so cannot be serial.
     pub(super) is_in_choice: bool,
     pub(super) has_exact_errors: bool,
+    /// See [`list_aggregated_patterns`].
+    aggregated_patterns: Vec<usize>,
+    /// A filter keeps its form, and so may pass a row on whose condition has failed.
+    has_row_filter: bool,
 }
 
 /// Returns the program of `branch`, unless it has none or would gain nothing from arrays. The first
@@ -79,6 +84,8 @@ pub(crate) fn compile_program(
         is_reordered: false,
         is_in_choice: false,
         has_exact_errors: true,
+        aggregated_patterns: list_aggregated_patterns(&branch.operators),
+        has_row_filter: false,
     };
     let operators = compiler.compile_branch(&branch.operators, row_operator_count)?;
     let outputs = branch
@@ -168,6 +175,7 @@ impl Compiler<'_> {
         if matches!(operator.step, Step::CountEdges(_)) {
             return None;
         }
+        self.has_row_filter |= matches!(operator.step, Step::Filter(_));
         let slots = (0..self.plan.allocator.slots.len())
             .filter(|&slot| may_read_slot(&operator.step, slot));
         let mut inputs = slots.map(|slot| self.compile_variable(slot, operator.span)).collect_vec();
@@ -328,6 +336,18 @@ impl Compiler<'_> {
         let (operands, span) = (predicate.operands.as_slice(), predicate.span);
         match &predicate.kind {
             Kind::Connective { is_conjunction: true } => {
+                return operands.iter().try_for_each(|operand| self.compile_filter(operand, steps));
+            }
+            // Any error ends the batches, and single rows then tell whether it concerns a match.
+            Kind::Deferred(id) => {
+                let mut filter = self.compile_expression(&operands[0])?;
+                filter.is_deferred = self.aggregated_patterns.contains(id);
+                steps.push(BatchStep::Filter(filter).into_operator(span));
+                self.has_exact_errors = false;
+                return Some(());
+            }
+            Kind::Recheck(_) if !self.has_row_filter => return Some(()),
+            Kind::Recheck(_) => {
                 return operands.iter().try_for_each(|operand| self.compile_filter(operand, steps));
             }
             Kind::Strict(Operation::Disjoint)

@@ -19,6 +19,8 @@ pub(crate) struct VectorExpression {
     pub(crate) operands: Vec<VectorExpression>,
     /// The slots that it reads, ascending.
     pub(crate) inputs: Vec<Slot>,
+    /// A filter whose errors do not depend on the order of the joins.
+    pub(super) is_deferred: bool,
     pub(crate) span: Span,
 }
 
@@ -73,7 +75,7 @@ impl VectorExpression {
         if let VectorKind::Variable { slot, .. } = kind {
             inputs.insert(slot);
         }
-        Self { kind, operands, inputs: inputs.into_iter().collect(), span }
+        Self { kind, operands, inputs: inputs.into_iter().collect(), is_deferred: false, span }
     }
 
     pub(super) fn from_slot(slot: Slot, span: Span) -> Self {
@@ -384,6 +386,7 @@ impl Compiler<'_> {
             kind: VectorKind::Subquery { kind, operators, output },
             operands,
             inputs,
+            is_deferred: false,
             span,
         })
     }

@@ -2,7 +2,7 @@
 
 use super::{BatchOperators, BatchStep, VectorExpression, VectorKind};
 use crate::parse::ast::BinaryOperator;
-use crate::plan::{Expression, Kind, Operation};
+use crate::plan::{Expression, Kind, Operation, Operator, Step};
 
 /// The functions that return a value for every argument of the right type.
 const TOTAL_FUNCTIONS: [&str; 22] = [
@@ -48,7 +48,8 @@ fn can_operation_fail(expression: &Expression, is_constant: bool) -> bool {
     }
 }
 
-fn can_expression_fail(expression: &Expression) -> bool {
+/// Returns whether arithmetic or a function in `expression` can fail for some rows only.
+pub(in crate::plan) fn can_expression_fail(expression: &Expression) -> bool {
     let is_constant = |it: &Expression| !it.reads_slot(|_| true);
     !is_constant(expression)
         && (can_operation_fail(expression, expression.operands.last().is_none_or(is_constant))
@@ -64,6 +65,24 @@ fn can_operators_fail(operators: &BatchOperators) -> bool {
         BatchStep::Optional { operators, .. } => can_operators_fail(operators),
         _ => false,
     })
+}
+
+/// Returns the ID of the pattern whose [`Kind::Recheck`] ends with `operator`.
+fn find_recheck(operator: &Operator) -> Option<usize> {
+    match &operator.step {
+        Step::Filter(Expression { kind: Kind::Recheck(id), .. }) => Some(*id),
+        Step::Choose(alternatives) => alternatives.iter().find_map(|it| find_recheck(it.last()?)),
+        _ => None,
+    }
+}
+
+/// Lists the patterns of `operators` whose every match is aggregated. Each order of their joins, and
+/// of those before them, evaluates their deferred conditions for all of those matches.
+pub(super) fn list_aggregated_patterns(operators: &[Operator]) -> Vec<usize> {
+    let steps = operators.iter().filter(|it| !matches!(it.step, Step::Project(_)));
+    let pairs = steps.clone().zip(steps.skip(1));
+    let pairs = pairs.filter(|(_, next)| matches!(next.step, Step::Aggregate { .. }));
+    pairs.filter_map(|(operator, _)| find_recheck(operator)).collect()
 }
 
 impl VectorExpression {

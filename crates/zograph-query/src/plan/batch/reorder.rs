@@ -254,8 +254,8 @@ impl Compiler<'_> {
                 |it| matches!(&it.step, BatchStep::Endpoints(endpoints) if endpoints.is_optional),
             );
         // Another order could skip the row for which the plan fails, so the form would decide the outcome.
-        let has_fallible_join =
-            graph.nodes.len() > 1 && graph.filters.iter().any(|(filter, _)| filter.can_fail());
+        let has_fallible_join = graph.nodes.len() > 1
+            && graph.filters.iter().any(|(filter, _)| !filter.is_deferred && filter.can_fail());
         if graph.nodes.is_empty() || is_edge_scan || has_fallible_join {
             return None;
         }

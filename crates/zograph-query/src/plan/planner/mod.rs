@@ -6,6 +6,7 @@ mod steps;
 use zograph_graph::Direction;
 
 use super::access::{Conditions, cost};
+use super::batch::can_expression_fail;
 use super::{
     Allocator, Expression, JoinKey, KeyAccess, KeyOrder, Kind, Link, Operator, Pattern, Slot, Step,
 };
@@ -28,6 +29,8 @@ pub(crate) fn plan_pattern(
         planned_links: Vec::new(),
         predicates: pattern.predicates.iter().cloned().map(Some).collect(),
         has_choice: false,
+        id: allocator.operator_count,
+        deferred_predicates: Vec::new(),
     };
     planner.plan_remainder(allocator, Vec::new())
 }
@@ -42,6 +45,10 @@ struct Planner<'a> {
     predicates: Vec<Option<Expression>>,
     /// Each choice doubles the plan, so a pattern gets one.
     has_choice: bool,
+    /// The ID of the pattern's first operator.
+    id: usize,
+    /// The predicates that are enforced as [`Kind::Deferred`].
+    deferred_predicates: Vec<Expression>,
 }
 
 enum Action {
@@ -111,7 +118,27 @@ impl Planner<'_> {
             return operators;
         }
         self.add_filters(allocator, &mut operators, true);
+        if let Some(span) = self.deferred_predicates.first().map(|it| it.span) {
+            let kind = Kind::Recheck(self.id);
+            let recheck = Expression::new(kind, self.deferred_predicates, Type::Boolean, span);
+            add_filter(recheck, allocator, &mut operators);
+        }
         operators
+    }
+
+    /// Makes `predicate` fail only for a whole match that meets the other predicates, so that the
+    /// order and the method of the joins do not decide whether it fails.
+    fn defer_errors(&mut self, predicate: Expression) -> Expression {
+        if self.pattern.nodes.len() < 2
+            || !can_expression_fail(&predicate)
+            || predicate.has_subquery()
+            || predicate.is_random()
+        {
+            return predicate;
+        }
+        self.deferred_predicates.push(predicate.clone());
+        let span = predicate.span;
+        Expression::new(Kind::Deferred(self.id), vec![predicate], Type::Boolean, span)
     }
 
     /// Returns whether only the data can tell which of two candidates is cheaper.
@@ -156,8 +183,9 @@ impl Planner<'_> {
                 operators.push(allocator.create_operator(step, path.span));
             }
         }
-        let mut ready =
+        let ready =
             self.take_predicates(|planner, predicate| is_last || planner.is_known(predicate));
+        let mut ready = Vec::from_iter(ready.into_iter().map(|it| self.defer_errors(it)));
         ready.sort_by_key(Expression::has_subquery);
         let filter = match ready.len() {
             0 => return,

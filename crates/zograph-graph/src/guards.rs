@@ -151,14 +151,8 @@ impl Graph<'_> {
             values.push((position, bound));
         }
         let Some(row) = self.get_row(table, key).await? else { return Ok(None) };
-        // Key encodings sort as their values do.
-        let encode = |value: &Value| {
-            let mut encoded = Vec::new();
-            encode_key_value(value, &mut encoded);
-            encoded
-        };
         let failure = values.into_iter().find(|(position, bound)| {
-            !row[*position].is_null() && encode(&row[*position]) >= encode(bound)
+            !row[*position].is_null() && !is_lower_value(&row[*position], bound)
         });
         Ok(failure.map(|(position, bound)| {
             let describe = |value| Record::default().with(&table.columns[position].name, value);
@@ -166,4 +160,16 @@ impl Graph<'_> {
             format!("has {actual}, which is not less than {}", describe(bound))
         }))
     }
+}
+
+/// Returns whether `value` is below `bound` in the order of `less_than`, which has no null or list.
+pub fn is_lower_value(value: &Value, bound: &Value) -> bool {
+    // Key encodings sort as their values do.
+    let encode = |value: &Value| {
+        let mut encoded = Vec::new();
+        encode_key_value(value, &mut encoded);
+        encoded
+    };
+    [value, bound].iter().all(|it| !matches!(it, Value::Null | Value::List(_)))
+        && encode(value) < encode(bound)
 }

@@ -41,7 +41,7 @@ pub use concurrency::{run_concurrently, run_sorted_lookups};
 pub use empty_tables::record_empty_tables;
 pub use existence::check_existence;
 pub use graph::{Deletion, Graph, create_row_error};
-pub use guards::check_expected_version;
+pub use guards::{check_expected_version, is_lower_value};
 pub use identity::Identity;
 pub use index::{IndexSchema, IndexState};
 pub use json::{check_json_integers, parse_exact_json};

@@ -8,15 +8,18 @@
 //! | Any other | A conflict |
 //!
 //! A small index, and a file that a guard names, are never kept: the import is planned again.
+//! Neither is a file that has got an older generation, whose guard would fail after the import.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use zograph_commit::format::{WRITE_ID_TREE, WriteRecord, decode_row};
 use zograph_commit::{Error, ErrorCode, Result, Snapshot};
-use zograph_graph::{Direction, TableSchema, create_row_error, run_concurrently};
+use zograph_formats::scip::ScipTable;
+use zograph_graph::{Direction, TableSchema, create_row_error, is_lower_value, run_concurrently};
 use zograph_table::Entry;
 
+use super::kept_files::FILE_GROUP_LENGTH;
 use super::plan::TablePlan;
 use super::publish::{ImportKind, LoadResult};
 use super::reconcile::{Reconciler, request_catch_up};
@@ -38,24 +41,29 @@ enum Writer {
     Unknown,
 }
 
-async fn read_writer(snapshot: &Snapshot, version: u64) -> Result<Writer> {
+/// Also returns the columns that the `less_than` guards of an import name.
+async fn read_writer(snapshot: &Snapshot, version: u64) -> Result<(Writer, BTreeSet<String>)> {
     let entry = snapshot.read_log(Some(version + 1), 1).await?.pop();
     let Some(entry) = entry.filter(|entry| entry.version == version) else {
-        return Ok(Writer::Unknown);
+        return Ok((Writer::Unknown, BTreeSet::new()));
     };
     let commit = describe_commit("", entry)?;
     match commit.kind {
-        CommitKind::Commit => return Ok(Writer::Commit),
+        CommitKind::Commit => return Ok((Writer::Commit, BTreeSet::new())),
         CommitKind::Load => {}
-        _ => return Ok(Writer::BranchOperation),
+        _ => return Ok((Writer::BranchOperation, BTreeSet::new())),
     }
     let record = snapshot.get(WRITE_ID_TREE, commit.write_id.as_bytes()).await?;
     let record = record.and_then(|cell| cell.value).map(|row| decode_row("write record", &row));
     let Some(WriteRecord::Committed { result, .. }) = record.transpose()? else {
-        return Ok(Writer::Unknown);
+        return Ok((Writer::Unknown, BTreeSet::new()));
     };
-    let result = serde_json::from_slice::<LoadResult>(&split_result(&result).1).ok();
-    Ok(result.and_then(|result| result.scip_import).map_or(Writer::TableLoad, Writer::Import))
+    Ok(match serde_json::from_slice(&split_result(&result).1) {
+        Ok(LoadResult { scip_import: Some(kind), generation_columns, .. }) => {
+            (Writer::Import(kind), generation_columns)
+        }
+        _ => (Writer::TableLoad, BTreeSet::new()),
+    })
 }
 
 /// The files of an import that the commits since the checked version have changed, by their keys.
@@ -68,6 +76,8 @@ pub(super) struct FileChanges {
     /// Changed in any other way.
     edited: BTreeSet<Bytes>,
     writers: BTreeMap<u64, Writer>,
+    /// The columns that the `less_than` guards of `writers` name.
+    generation_columns: BTreeSet<String>,
 }
 
 impl FileChanges {
@@ -77,7 +87,10 @@ impl FileChanges {
             Vec::from_iter(versions.into_iter().filter(|it| !self.writers.contains_key(it)));
         let reads = (0..versions.len()).map(|index| read_writer(snapshot, versions[index]));
         let writers = run_concurrently(reads).await?;
-        self.writers.extend(versions.into_iter().zip(writers));
+        for (version, (writer, generation_columns)) in versions.into_iter().zip(writers) {
+            self.writers.insert(version, writer);
+            self.generation_columns.extend(generation_columns);
+        }
         Ok(())
     }
 }
@@ -175,14 +188,60 @@ impl Reconciler<'_> {
     /// Corrects the plan for the changes that [`Self::classify_file_changes`] has recorded.
     pub(super) async fn apply_file_changes(&mut self) -> Result<()> {
         let Some(scope) = &self.plan.import else { return Ok(()) };
-        let FileChanges { kept, annotated, edited, .. } = std::mem::take(&mut self.file_changes);
+        let FileChanges { kept, annotated, edited, generation_columns, .. } =
+            std::mem::take(&mut self.file_changes);
         let guarded_key = kept.iter().find(|key| scope.must_overwrite(key));
         if let Some(key) = guarded_key.or(edited.difference(&kept).next()) {
             return Err(self.create_file_conflict(key));
         }
         let files = self.plan.get_table(scope.files)?.clone();
+        self.check_generations(&files, &kept, &generation_columns).await?;
         self.keep_added_columns(&files, annotated.difference(&kept).cloned().collect()).await?;
         self.keep_files(kept).await
+    }
+
+    /// Asks for a new plan if one of the files `keys` has a lower value than the import gives it,
+    /// in one of `generation_columns` or, for a deletion marker, in any column of `file_values`.
+    async fn check_generations(
+        &self,
+        files: &TablePlan,
+        keys: &BTreeSet<Bytes>,
+        generation_columns: &BTreeSet<String>,
+    ) -> Result<()> {
+        let current = self.schema.get_table_by_id(files.schema.id)?;
+        let own_columns = ScipTable::File.define_table("").columns;
+        let mut columns = Vec::new();
+        for (position, column) in files.schema.columns.iter().enumerate() {
+            if !files.omissions.is_always_omitted(position)
+                && own_columns.iter().all(|own| own.name != column.name)
+            {
+                columns.extend(current.find_column_by_id(column.id).map(|it| (position, it)));
+            }
+        }
+        if columns.is_empty() {
+            return Ok(());
+        }
+        for keys in Vec::from_iter(keys.iter().cloned()).chunks(FILE_GROUP_LENGTH) {
+            for row in self.read_imported_rows(&files.schema, keys).await? {
+                let (key, Some(loaded), Some(stored)) = (&row.key, &row.loaded, &row.current)
+                else {
+                    continue;
+                };
+                let is_marker = is_deletion_marker(current, key, stored)?;
+                for &(loaded_position, position) in &columns {
+                    if (is_marker
+                        || generation_columns.contains(current.columns[position].name.as_str()))
+                        && is_lower_value(
+                            &current.decode_column(position, key, stored)?,
+                            &files.schema.decode_column(loaded_position, key, loaded)?,
+                        )
+                    {
+                        return Err(self.create_file_conflict(key).with_new_plan_request());
+                    }
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Returns the conflict for the file `key`. It asks for a new plan if the import must overwrite

@@ -13,7 +13,7 @@ use zograph_graph::{Direction, SortOrder, TableId, TableSchema, run_concurrently
 use zograph_table::{KeyRange, ScanOptions};
 
 use super::KeptFiles;
-use super::plan::TablePlan;
+use super::plan::{TableMode, TablePlan};
 use super::reconcile::Reconciler;
 use super::scip::is_prunable;
 use super::view::TreeView;
@@ -21,7 +21,7 @@ use super::view::TreeView;
 /// The most bytes of paths that a receipt lists.
 const MAX_LISTED_BYTES: usize = 256 << 10;
 /// The files whose rows are read at once.
-const FILE_GROUP_LENGTH: usize = 64;
+pub(super) const FILE_GROUP_LENGTH: usize = 64;
 
 /// The files that an import writes or deletes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -92,17 +92,18 @@ impl ImportScope {
 }
 
 /// One row that the import would write or delete.
-struct ImportedRow {
+pub(super) struct ImportedRow {
     file_index: usize,
-    key: Bytes,
-    loaded: Option<Bytes>,
+    pub(super) key: Bytes,
+    pub(super) loaded: Option<Bytes>,
     /// What the runs hold with their corrections.
     planned: Option<Bytes>,
-    current: Option<Bytes>,
+    pub(super) current: Option<Bytes>,
 }
 
 impl Reconciler<'_> {
-    /// Withdraws the import's rows of the files `keys`.
+    /// Withdraws the import's rows of the files `keys`, except its deletions of edges whose
+    /// endpoints it deletes too.
     pub(super) async fn keep_files(&mut self, keys: BTreeSet<Bytes>) -> Result<()> {
         let Some(scope) = &mut self.plan.import else { return Ok(()) };
         let (keys, files) = (Vec::from_iter(keys), scope.files);
@@ -111,13 +112,28 @@ impl Reconciler<'_> {
             table.schema.id == files || table.schema.owner.is_some_and(|owner| owner.table == files)
         };
         let tables = self.plan.tables.values().filter(has_files);
-        for table in tables.map(|table| table.schema.clone()).collect::<Vec<_>>() {
+        let mut tables = Vec::from_iter(tables.map(|table| (table.schema.clone(), table.mode)));
+        // The nodes that remain decide which edges can.
+        tables.sort_by_key(|(table, _)| table.is_edge());
+        for (table, mode) in tables {
             let mut withdrawn_counts = [0, 0];
             for (keys, is_new) in
                 keys.chunks(FILE_GROUP_LENGTH).zip(is_new.chunks(FILE_GROUP_LENGTH))
             {
                 let rows = self.read_imported_rows(&table, keys).await?;
                 self.count_changes(rows.len()).await?;
+                let is_left_deleted = |index: usize| {
+                    let (row, reconciler, table) = (&rows[index], &*self, &table);
+                    async move {
+                        Ok(mode == TableMode::Cascaded
+                            && row.planned.is_none()
+                            && (!is_new[row.file_index]
+                                || reconciler.removes_endpoint(table, &row.key).await?))
+                    }
+                };
+                let are_left_deleted =
+                    run_concurrently((0..rows.len()).map(is_left_deleted)).await?;
+                let rows = rows.into_iter().zip(are_left_deleted).filter(|it| !it.1).map(|it| it.0);
                 for ImportedRow { file_index, key, loaded, planned, current } in rows {
                     withdrawn_counts[usize::from(loaded.is_none())] +=
                         u64::from(is_new[file_index]);
@@ -169,7 +185,7 @@ impl Reconciler<'_> {
         Ok(())
     }
 
-    async fn read_imported_rows(
+    pub(super) async fn read_imported_rows(
         &self,
         table: &TableSchema,
         files: &[Bytes],

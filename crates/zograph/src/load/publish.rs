@@ -1,5 +1,7 @@
 //! The last step of a load, which runs in the committer.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zograph_commit::{Error, ErrorCode, Result, Transaction};
@@ -44,12 +46,17 @@ pub(super) struct LoadResult {
     /// Tells a concurrent import that this commit has imported the files whose rows it changed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) scip_import: Option<ImportKind>,
+    /// The columns that the `less_than` guards of that import name.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub(super) generation_columns: BTreeSet<String>,
 }
 
 /// Evaluates a payload of this module, given without its first byte.
 pub(crate) async fn evaluate(payload: Bytes, transaction: &mut Transaction) -> Result<Bytes> {
     let (guards, payload): (Bytes, LoadPayload) = decode_payload(&payload)?;
     let MutationBatch { expected_version, preconditions, .. } = MutationBatch::decode(&guards)?;
+    let bounds = preconditions.iter().flat_map(|it| &it.less_than).flat_map(|bounds| &bounds.0);
+    let generation_columns = bounds.map(|(name, _)| name.to_string()).collect();
     let mut graph = Graph::open(transaction).await?;
     let (mut result, identical_count) = match payload {
         LoadPayload::Replay => {
@@ -67,6 +74,9 @@ pub(crate) async fn evaluate(payload: Bytes, transaction: &mut Transaction) -> R
             (result, 0)
         }
     };
+    if result.scip_import.is_some() {
+        result.generation_columns = generation_columns;
+    }
     result.tables.sort_by(|left, right| left.table.cmp(&right.table));
     let names = result.tables.iter().map(|summary| summary.table.clone()).collect();
     CommitDetails::new(CommitKind::Load, names).attach(transaction);
@@ -104,5 +114,7 @@ async fn publish_runs(
     let scip_import = plan.import.as_ref().map(|_| ImportKind::Job);
     let kept = plan.import.map(|scope| scope.describe_kept_files(&schema)).transpose()?;
     let (kept, upload_digest) = (kept.unwrap_or_default(), plan.upload_digest);
-    Ok((LoadResult { tables, kept, upload_digest, scip_import }, plan.identical_row_count))
+    let generation_columns = BTreeSet::new();
+    let result = LoadResult { tables, kept, upload_digest, scip_import, generation_columns };
+    Ok((result, plan.identical_row_count))
 }

@@ -497,6 +497,26 @@ impl<'a> Reconciler<'a> {
         Ok(())
     }
 
+    /// Returns whether the row `key` of `table` is an edge whose endpoint the result lacks.
+    pub(super) async fn removes_endpoint(&self, table: &TableSchema, key: &[u8]) -> Result<bool> {
+        let Some(endpoints) = table.endpoints else { return Ok(false) };
+        let nodes = table.split_edge_key(Direction::Outgoing, key)?;
+        for (id, node) in [endpoints.from, endpoints.to].into_iter().zip(nodes) {
+            let patch = self.patch.get(&id.get_tree(Direction::Outgoing));
+            let value = match patch.and_then(|rows| rows.get(node)) {
+                Some(value) => value.clone(),
+                None => {
+                    let nodes = self.plan.view_result(self.snapshot, id, Direction::Outgoing);
+                    nodes.get_entry(node).await?.flatten()
+                }
+            };
+            if value.is_none() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// Checks that the edges written after `version` keep their endpoints in the table `nodes`.
     async fn check_incident_edges(&mut self, nodes: &TablePlan, version: u64) -> Result<()> {
         for (edges, direction) in self.schema.list_incident_tables(nodes.schema.id) {

@@ -153,6 +153,7 @@ impl FileCommit {
             kept: Default::default(),
             upload_digest: None,
             scip_import: Some(ImportKind::Commit),
+            generation_columns: BTreeSet::new(),
         })
     }
 }

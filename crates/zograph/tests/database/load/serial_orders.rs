@@ -467,3 +467,52 @@ async fn unchanged_since_holds_for_an_empty_table_while_other_tables_lose_their_
     run_steps(&harness, &[create_empty_load("Lock")]).await;
     assert_eq!(check_guard("Lock", 2).await, Err(ErrorCode::Conflict));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_large_import_overwrites_a_guarded_older_generation() {
+    let import_file = |generation: i32, is_guarded: bool, is_job| {
+        create_load_step(move || {
+            let values = json!({"generation": generation});
+            let guard = json!({"table": "File", "key": {"path": "repo/a.py"}, "less_than": values});
+            let preconditions = Vec::from_iter(is_guarded.then(|| parse(guard)));
+            let options = json!({"file_values": values});
+            LoadRequest {
+                preconditions,
+                ..create_generation(&["a.py"], generation, options, is_job)
+            }
+        })
+    };
+    let row = json!({"path": "repo/a.py", "repository": "repo", "content_hash": "deleted", "generation": 4});
+    let mark_deleted = Step::Mutations(json!([
+        {"op": "delete", "table": "File", "key": {"path": "repo/a.py"}},
+        {"op": "insert", "table": "File", "row": row},
+    ]));
+    let set_team = Step::Statement("MATCH (f:File {path: 'repo/a.py'}) SET f.team = 'new'");
+    assert_import_outcomes(vec![
+        ("an older import", vec![import_file(4, true, false)], LoadLast),
+        ("an older job", vec![import_file(4, true, true)], LoadLast),
+        ("an older import and a statement", vec![import_file(4, true, false), set_team], LoadLast),
+        ("an older deletion marker", vec![mark_deleted], LoadLast),
+        ("a newer import", vec![import_file(6, true, false)], Keeps("repo/a.py")),
+        ("an import without a guard", vec![import_file(4, false, false)], Keeps("repo/a.py")),
+    ])
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_kept_file_keeps_no_edge_to_a_pruned_node() {
+    let mut setup = list_code_setup();
+    setup.push(create_import_step("d.py", 1, json!({})));
+    setup.extend(
+        [
+            "CREATE NODE TABLE Note(id INT64 PRIMARY KEY, file STRING, OWNED BY File VIA file)",
+            "CREATE REL TABLE Imports(FROM File TO File, OWNED BY File VIA FROM)",
+            "CREATE REL TABLE Cites(FROM Note TO File, OWNED BY File VIA TO)",
+            "MATCH (b:File {path: 'repo/b.py'}), (d:File {path: 'repo/d.py'})
+             CREATE (b)<-[:Imports]-(d)<-[:Cites]-(:Note {id: 1, file: b.path})",
+        ]
+        .map(Step::Statement),
+    );
+    let steps = [create_import_step("d.py", 6, json!({"file_values": {"generation": 6}}))];
+    assert_outcome("an import", &setup, create_large_import, &steps, Keeps("repo/d.py")).await;
+}

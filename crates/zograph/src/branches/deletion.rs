@@ -211,6 +211,11 @@ impl Database {
                 merged.insert(incarnation, ancestor);
             }
         }
+        if let Some((ancestor, version)) = deleted.find_empty_merge(&state.snapshot).await?
+            && version > state.lineage.created_version
+        {
+            merged.insert(deleted.clone(), ancestor);
+        }
         Ok(merged)
     }
 

@@ -18,14 +18,17 @@ use super::decode_stored;
 use super::source_commits::write_source_commit;
 use crate::history::Revision;
 
-/// Holds the [`Lineage`], one row for each foreign incarnation of the [`Ancestry`], and the rows of
-/// `source_commits`.
+/// Holds the [`Lineage`], one row for each foreign incarnation of the [`Ancestry`], those of
+/// [`MERGED_PREFIX`], and those of `source_commits`.
 pub(super) const LINEAGE_TREE: TreeId = TreeId(17);
 /// Holds, by table ID and key, the rows that an adopting merge reapplied over its origin.
 pub(super) const DIVERGENCE_TREE: TreeId = TreeId(18);
 
 const LINEAGE_KEY: &[u8] = b"lineage";
 const ANCESTOR_PREFIX: &[u8] = b"ancestor/";
+/// Followed by an incarnation of which a merge has brought no new commit. The value is the merged
+/// [`Ancestor`].
+const MERGED_PREFIX: &[u8] = b"merged/";
 
 /// Returns the key of the row `key` of `table` in [`DIVERGENCE_TREE`].
 pub(super) fn encode_divergence_key(table: TableId, key: &[u8]) -> Bytes {
@@ -97,6 +100,25 @@ impl Incarnation {
 
     fn encode_key(&self) -> Bytes {
         [ANCESTOR_PREFIX, &encode_row(self)].concat().into()
+    }
+
+    fn encode_merged_key(&self) -> Bytes {
+        [MERGED_PREFIX, &encode_row(self)].concat().into()
+    }
+
+    /// Records a merge of `ancestor`, which the version vector already contains.
+    pub(super) fn write_empty_merge(&self, transaction: &mut Transaction, ancestor: Ancestor) {
+        transaction.put(LINEAGE_TREE, self.encode_merged_key(), encode_row(&ancestor));
+    }
+
+    /// Returns the latest such ancestor in `snapshot`, with the version of its merge.
+    pub(super) async fn find_empty_merge(
+        &self,
+        snapshot: &Snapshot,
+    ) -> Result<Option<(Ancestor, u64)>> {
+        let cell = snapshot.get(LINEAGE_TREE, &self.encode_merged_key()).await?;
+        let row = cell.and_then(|cell| Some((cell.value?, cell.version)));
+        row.map(|(value, version)| Ok((decode_stored("ancestor", &value)?, version))).transpose()
     }
 }
 

@@ -293,7 +293,6 @@ async fn collection_deletes_an_expired_fork_without_commits_of_its_own() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "has unmerged commits")]
 async fn a_merge_into_an_own_fork_counts() {
     let harness = Harness::create(1).await;
     fork_and_commit(&harness, "feature", "main").await;

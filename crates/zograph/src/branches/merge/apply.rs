@@ -19,6 +19,7 @@ use super::{
     catch_up::request_catch_up,
     changes::{Change, MergedRow, TablePlan},
     conflicts::Conflicts,
+    drops::{DroppedItem, ModifiedRow},
     policy::Policy,
     units::UnitHashes,
 };
@@ -29,7 +30,9 @@ use crate::{
         adoption::Adoption,
         candidates::KeyScanner,
         decode_stored,
-        lineage::{AncestorUpdate, DIVERGENCE_TREE, Lineage, encode_divergence_key},
+        lineage::{
+            Ancestor, AncestorUpdate, DIVERGENCE_TREE, Incarnation, Lineage, encode_divergence_key,
+        },
     },
     counts::attach_counts_excluding,
     history::{CommitDetails, Revision},
@@ -46,6 +49,8 @@ pub(super) struct MergedRuns {
     pub(super) trees: BTreeMap<TreeId, Vec<Run>>,
     /// Every [`Change`] that the job merged, by [`encode_divergence_key`].
     pub(super) changes: Vec<Run>,
+    /// The rows of `trees` that have the target's own values.
+    pub(super) identical_row_count: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -60,12 +65,16 @@ pub(in crate::branches) struct MergePlan {
     pub(super) target_schema: Arc<Schema>,
     pub(super) schema: Arc<Schema>,
     pub(super) ancestor_updates: Vec<AncestorUpdate>,
+    /// The source, if the target is a fork that has all its commits already.
+    pub(super) known_source: Option<(Incarnation, Ancestor)>,
     /// The source's files, if they replace the target's.
     pub(super) adoption: Option<Adoption>,
     pub(super) tables: Vec<TablePlan>,
     pub(super) runs: Option<MergedRuns>,
     /// A concurrent commit to one of these units or rows makes the plan catch up.
     pub(super) units: UnitHashes,
+    /// The changes of the target that conflict with a drop of the source.
+    pub(super) modified_rows: Vec<(DroppedItem, ModifiedRow)>,
     /// What planning has found so far.
     pub(super) outcome: MergeOutcome,
     #[serde(skip)]
@@ -119,6 +128,9 @@ impl MergePlan {
         for update in &self.ancestor_updates {
             update.write(transaction, &mut lineage);
         }
+        if let Some((incarnation, ancestor)) = &self.known_source {
+            incarnation.write_empty_merge(transaction, *ancestor);
+        }
         let (mut concurrent_rows, is_adoption) = (Vec::new(), self.adoption.is_some());
         if let Some(adoption) = self.adoption.take() {
             if transaction.read_version() != self.checked_version {
@@ -139,7 +151,8 @@ impl MergePlan {
         attach_counts_excluding(outcome.encode(), transaction, identical_count).await
     }
 
-    /// Checks what the plan assumes about the target's schema and lineage, and returns that lineage.
+    /// Checks what the plan assumes about the target's schema, its conflicts and its lineage, and
+    /// returns that lineage.
     pub(super) async fn check_target(&self, transaction: &Transaction) -> Result<Lineage> {
         let (lineage, schema) =
             futures::try_join!(Lineage::read(transaction), Schema::read(transaction))?;
@@ -154,6 +167,7 @@ impl MergePlan {
                 return Err(create_stale_plan_error("another merge changed the merge base"));
             }
         }
+        self.check_modified_rows(transaction).await?;
         Ok(lineage)
     }
 
@@ -353,7 +367,8 @@ impl MergePlan {
         let mut graph = Graph::open(transaction).await?;
         self.install_tables(&mut graph);
         let (mut job_rows, mut restored_row_count) = (Vec::new(), 0);
-        if self.runs.is_some() {
+        if let Some(runs) = &self.runs {
+            restored_row_count = runs.identical_row_count;
             job_rows = self.read_rows(graph.transaction()).await?;
         }
         let (mut kept_rows, mut job_rows) = (kept_rows.into_iter(), job_rows.into_iter());
@@ -384,6 +399,7 @@ impl MergePlan {
                     continue;
                 }
                 restored_row_count += u64::from(!is_target_changed && value.is_some());
+                restored_row_count -= u64::from(change.is_identical);
                 graph.replace_entry(table, key.clone(), indexed.as_deref(), value)?;
             }
             if is_table_changed {

@@ -10,7 +10,7 @@ use zograph_graph::{TableId, TableSchema, run_sorted_lookups};
 use super::{
     apply::{MergePlan, create_changed_table_error, create_stale_plan_error},
     changes::{Change, SideChanges, TablePlan},
-    conflicts::{Conflicts, Sides},
+    conflicts::Conflicts,
     decisions::RowId,
     units::UnitChanges,
 };
@@ -147,8 +147,7 @@ impl MergePlan {
                 return Err(create_changed_table_error(table));
             }
             for row in side.inspect_rows(plan, &row_keys).await? {
-                let Sides { base, source, target } = &row.owners;
-                for owner in [base, source, target].into_iter().flatten() {
+                for owner in row.list_owners() {
                     if let Some(unit) = units.get_mut(owner) {
                         unit.add_row(&row, owner, plan.is_on_both_sides());
                     }
@@ -189,12 +188,13 @@ impl MergePlan {
             let rows = run_sorted_lookups(keys.len(), read_row).await?;
             let earlier_changes = self.find_changes(&side.kept.snapshot, id, keys).await?;
             for ((key, (change, kept)), earlier) in keys.iter().zip(rows).zip(earlier_changes) {
-                let resolved_count = match earlier {
-                    Some(earlier) if earlier.winner != change.winner => earlier.resolved_count,
-                    None if change.replaces_row(plan.kept_side, kept.as_ref()) => 0,
+                let Change { resolved_count, is_identical, .. } = match earlier {
+                    Some(earlier) if earlier.winner != change.winner => earlier,
+                    None if change.replaces_row(plan.kept_side, kept.as_ref()) => Change::ABSENT,
                     _ => continue,
                 };
-                self.insert_change(plan, key.clone(), Change { resolved_count, ..change });
+                let change = Change { resolved_count, is_identical, ..change };
+                self.insert_change(plan, key.clone(), change);
             }
             self.check_change_bytes()?;
         }

@@ -50,12 +50,19 @@ pub(super) struct Change {
     pub(super) winner: Option<Winner>,
     /// The conflicts of this row that a job has resolved and counted already.
     pub(super) resolved_count: u64,
+    /// A job has written this row with the target's own values, and counted that.
+    pub(super) is_identical: bool,
 }
 
 impl Change {
     /// A row that neither the base nor the applied side has.
-    pub(super) const ABSENT: Self =
-        Self { base: BaseValue::Known(None), value: None, winner: None, resolved_count: 0 };
+    pub(super) const ABSENT: Self = Self {
+        base: BaseValue::Known(None),
+        value: None,
+        winner: None,
+        resolved_count: 0,
+        is_identical: false,
+    };
 
     /// Returns whether the applied side has the row of the base.
     pub(super) fn is_unchanged(&self) -> bool {
@@ -287,7 +294,7 @@ fn scan_side(plan: &TablePlan, side: &State, paths: &[ChangePath]) -> Vec<KeySca
 /// The changes of the applied side since the base.
 pub(super) struct SideChanges<'a> {
     database: &'a Database,
-    base: &'a Base,
+    pub(super) base: &'a Base,
     pub(super) applied: &'a State,
     pub(super) kept: &'a State,
     pub(super) kept_side: KeptSide,

@@ -1,8 +1,12 @@
 //! Finds values that one side wrote to a table or column that the other side dropped.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use zograph_commit::{Error, ErrorCode, Result, Snapshot, Transaction};
 use zograph_graph::{ColumnId, Direction, Row, Schema, TableId, TableSchema, run_sorted_lookups};
 
@@ -22,6 +26,24 @@ use crate::{
 
 /// A table, or one of its columns, that exactly one side dropped.
 pub(super) type DroppedItem = (TableId, Option<ColumnId>);
+
+/// A row which shows that a side has changed a [`DroppedItem`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct ModifiedRow {
+    key: Bytes,
+    /// The row of the base, with the columns of that side. For a dropped column, the others are null.
+    base: Option<Row>,
+    /// The bases disagree about the row.
+    is_ambiguous: bool,
+}
+
+impl ModifiedRow {
+    /// Returns whether the item counts as changed if that side has `row` at the key.
+    fn is_modified(&self, table: &TableSchema, column: Option<ColumnId>, row: Option<Row>) -> bool {
+        (self.is_ambiguous && (column.is_none() || row.is_some()))
+            || is_lost_change(table, column, [self.base.clone(), row])
+    }
+}
 
 /// Lists the tables and columns of `old` that `new` lacks.
 fn list_dropped_items(old: &Schema, new: &Schema) -> BTreeSet<DroppedItem> {
@@ -52,12 +74,13 @@ fn is_lost_change(
     new.is_some_and(|row| row[position] != *old_value)
 }
 
-/// Returns the items that one side dropped and whose rows or values the other side changed.
+/// Returns the items that one side dropped and whose rows or values the other side changed, each
+/// with a changed row unless the drop itself is ambiguous.
 pub(super) async fn find_modified_items(
     database: &Database,
     sides: Sides<&Base>,
-) -> Result<BTreeSet<DroppedItem>> {
-    let (base, mut modified) = (sides.base, BTreeSet::new());
+) -> Result<BTreeMap<DroppedItem, Option<ModifiedRow>>> {
+    let (base, mut modified) = (sides.base, BTreeMap::new());
     for [writing, dropping] in [[sides.source, sides.target], [sides.target, sides.source]] {
         let [writer_drops, drops] = [writing, dropping]
             .map(|side| list_dropped_items(base.get_schema(), side.get_schema()));
@@ -65,23 +88,24 @@ pub(super) async fn find_modified_items(
         for item @ (id, column) in &drops - &writer_drops {
             let is_ambiguous =
                 |other: &DroppedItem| *other == item || (other.0, column) == (id, None);
-            if writing.get_schema().find_table_by_id(id).is_some()
-                && (ambiguous_drops.iter().any(is_ambiguous)
-                    || is_item_modified(database, [base, writing], item).await?)
-            {
-                modified.insert(item);
+            if writing.get_schema().find_table_by_id(id).is_none() {
+                continue;
+            } else if ambiguous_drops.iter().any(is_ambiguous) {
+                modified.insert(item, None);
+            } else if let Some(row) = find_modified_row(database, [base, writing], item).await? {
+                modified.insert(item, Some(row));
             }
         }
     }
     Ok(modified)
 }
 
-/// Returns whether dropping the item would lose a change from the first of `states` to the second.
-async fn is_item_modified(
+/// Returns a row whose change from the first of `states` to the second the drop would lose.
+async fn find_modified_row(
     database: &Database,
     states @ [base, side]: [&Base; 2],
     (id, column): DroppedItem,
-) -> Result<bool> {
+) -> Result<Option<ModifiedRow>> {
     let base_table = base.get_schema().get_table_by_id(id)?;
     let table = side.get_schema().get_table_by_id(id)?;
     let tables = Sides { base: None, source: None, target: None };
@@ -113,19 +137,23 @@ async fn is_item_modified(
                 Some(column) => value.is_ambiguous(column),
                 None => !matches!(value, BaseValue::Known(_)),
             };
-            let old_row = merger.convert_row(Some(base_table), key, old.get_value())?;
+            let mut old_row = merger.convert_row(Some(base_table), key, old.get_value())?;
+            if let Some(position) = column.and_then(|id| table.find_column_by_id(id)) {
+                let values = old_row.iter_mut().flatten().enumerate();
+                values.filter(|it| it.0 != position).for_each(|it| *it.1 = Default::default());
+            }
             let new_row = merger.convert_row(Some(table), key, new.get_value())?;
-            let is_written = column.is_none() || new_row.is_some();
-            if (is_written && (is_ambiguous(&old) || is_ambiguous(&new)))
-                || (old.may_be_absent() && is_lost_change(table, column, [None, new_row.clone()]))
-                || is_lost_change(table, column, [old_row, new_row])
-            {
-                return Ok(true);
+            let is_ambiguous = is_ambiguous(&old) || is_ambiguous(&new);
+            for base in old.may_be_absent().then_some(None).into_iter().chain([old_row]) {
+                let row = ModifiedRow { key: key.clone(), base, is_ambiguous };
+                if row.is_modified(table, column, new_row.clone()) {
+                    return Ok(Some(row));
+                }
             }
         }
         tokio::task::yield_now().await;
     }
-    Ok(false)
+    Ok(None)
 }
 
 impl MergePlan {
@@ -137,16 +165,34 @@ impl MergePlan {
     }
 
     /// Exempts from the guard the drops of `modified_items`, and of tables that `base` lacks.
+    /// Guards the target's rows that make a drop a conflict instead.
     pub(super) fn record_resolved_drops(
         &mut self,
         base: &Schema,
-        modified_items: &BTreeSet<DroppedItem>,
+        modified_items: BTreeMap<DroppedItem, Option<ModifiedRow>>,
     ) {
         for item in self.list_guarded_drops() {
-            if modified_items.contains(&item) || base.find_table_by_id(item.0).is_none() {
+            if modified_items.contains_key(&item) || base.find_table_by_id(item.0).is_none() {
                 self.units.insert_resolved_drop(item);
             }
         }
+        let target_drops = list_dropped_items(base, &self.target_schema);
+        let items = modified_items.into_iter().filter(|(item, _)| !target_drops.contains(item));
+        self.modified_rows = items.filter_map(|(item, row)| Some((item, row?))).collect();
+    }
+
+    /// Fails as a stale plan if a commit has undone one of `modified_rows`, and so may have ended
+    /// its conflict.
+    pub(super) async fn check_modified_rows(&self, transaction: &Transaction) -> Result<()> {
+        for ((id, column), row) in &self.modified_rows {
+            let table = self.target_schema.get_table_by_id(*id)?;
+            let value = transaction.get(table.get_primary_tree(), &row.key).await?;
+            let decode = |value: Bytes| table.decode_row(Direction::Outgoing, &row.key, &value);
+            if !row.is_modified(table, *column, value.map(decode).transpose()?) {
+                return Err(create_changed_table_error(table));
+            }
+        }
+        Ok(())
     }
 
     /// Fails as a stale plan if a commit after `checked_version` has changed what the merge drops;

@@ -24,6 +24,7 @@ struct MergedPage {
     writes: TreeWrites,
     row_count: u64,
     resolved_count: u64,
+    identical_row_count: u64,
     has_deletions: bool,
     is_target_changed: bool,
 }
@@ -39,8 +40,10 @@ fn merge_page(
     for MergeInput { key, change, kept } in rows {
         let MergedRow { value, is_written, is_target_changed } =
             plan.merge_change(&key, &change, kept.as_deref(), &mut conflicts)?;
-        let change =
-            Change { resolved_count: std::mem::take(&mut conflicts.resolved_count), ..change };
+        let resolved_count = std::mem::take(&mut conflicts.resolved_count);
+        let is_identical = is_written && !is_target_changed && value.is_some();
+        let change = Change { resolved_count, is_identical, ..change };
+        page.identical_row_count += u64::from(is_identical);
         page.resolved_count += change.resolved_count;
         let change_key = encode_divergence_key(table.id, &key);
         page.writes.insert(DIVERGENCE_TREE, &change_key, Some(&encode_row(&change)));
@@ -61,7 +64,7 @@ impl MergePlan {
     pub(super) async fn write_runs(&mut self, side: &SideChanges<'_>, job: &Job) -> Result<()> {
         let tables = side.kept.snapshot.tables();
         let (runtime, mut buffer) = (tables.store().runtime(), RunBuffer::new(tables, job.namer()));
-        let (mut row_count, mut deleting_tables) = (0, BTreeSet::new());
+        let (mut row_count, mut identical_row_count, mut deleting_tables) = (0, 0, BTreeSet::new());
         for plan in &side.tables {
             let (shared_plan, first_row) = (Arc::new(plan.clone()), row_count);
             let mut is_target_changed = false;
@@ -88,6 +91,7 @@ impl MergePlan {
                 } else if let Some((merge, _)) = merges.pop_front() {
                     let page: MergedPage = merge.await?;
                     row_count += page.row_count;
+                    identical_row_count += page.identical_row_count;
                     is_target_changed |= page.is_target_changed;
                     self.outcome.resolved_count += page.resolved_count;
                     deleting_tables.extend(page.has_deletions.then_some(plan.get_table().id));
@@ -102,7 +106,7 @@ impl MergePlan {
         }
         let mut trees = buffer.finish().await?;
         let changes = trees.remove(&DIVERGENCE_TREE).unwrap_or_default();
-        self.runs = Some(MergedRuns { trees, changes });
+        self.runs = Some(MergedRuns { trees, changes, identical_row_count });
         self.check_runs(&side.kept.snapshot, &deleting_tables, job).await
     }
 }

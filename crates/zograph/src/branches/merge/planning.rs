@@ -251,7 +251,11 @@ impl Merge {
                 )
             }
         };
+        let is_known = kind == CommitKind::Merge
+            && ancestor_updates.is_empty()
+            && ![branch, &source.branch].iter().any(|name| *name == MAIN_BRANCH);
         let plan = MergePlan {
+            known_source: is_known.then(|| states.source.lineage.to_ancestor(&source)),
             kind,
             source,
             policy: Arc::default(),
@@ -264,6 +268,7 @@ impl Merge {
             tables: Vec::new(),
             runs: None,
             units: UnitHashes::default(),
+            modified_rows: Vec::new(),
             outcome: MergeOutcome::default(),
             is_in_committer: false,
         };
@@ -281,7 +286,8 @@ impl Merge {
         let schemas = states.get_schemas();
         let [source, target] = [&states.source, &states.target].map(|it| Base::State(it.clone()));
         let sides = Sides { base: &states.base, source: &source, target: &target };
-        let modified_items = &find_modified_items(&self.database, sides).await?;
+        let modified_rows = find_modified_items(&self.database, sides).await?;
+        let modified_items = &modified_rows.keys().copied().collect();
         let mut policy = Policy::for_tables(self.on_conflict, &self.resolutions, schemas)?;
         plan.policy = Arc::new(policy.extend_to_pairs(schemas));
         let conflicts = &mut self.create_conflicts(plan, None);
@@ -290,7 +296,7 @@ impl Merge {
         policy.add_rows(&self.resolutions, schemas, &schema)?;
         (plan.schema, plan.policy) = (Arc::new(schema), Arc::new(policy));
         plan.outcome.resolved_count = conflicts.resolved_count;
-        plan.record_resolved_drops(schemas.base, modified_items);
+        plan.record_resolved_drops(schemas.base, modified_rows);
         Ok(())
     }
 }

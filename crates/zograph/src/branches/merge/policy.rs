@@ -92,8 +92,14 @@ impl Policy {
             let [id] = list_common_tables(schemas, &name)[..] else { continue };
             for table in [schemas.source, schemas.target].map(|side| side.get_table_by_id(id)) {
                 let other_name = &table?.name;
-                if list_common_tables(schemas, other_name) == [id] {
-                    policy.tables.entry(other_name.clone()).or_insert(take);
+                if list_common_tables(schemas, other_name) == [id]
+                    && add_rule(&mut policy.tables, other_name.clone(), take).is_err()
+                {
+                    let message = format!(
+                        "the resolutions for {name:?} and {other_name:?}, which are the names of \
+                         one table, contradict each other"
+                    );
+                    return Err(Error::new(ErrorCode::InvalidRequest, message));
                 }
             }
         }

@@ -101,6 +101,8 @@ pub(super) struct RowState {
     pub(super) exists: Sides<bool>,
     /// The keys of its owners.
     pub(super) owners: Sides<Option<Bytes>>,
+    /// If the merge base is unavailable, the owners that the row may have there.
+    pub(super) possible_owners: Vec<Bytes>,
     /// Whether the source, and the target, differs from the base.
     pub(super) is_changed: [bool; 2],
     /// Whether the source differs from the target.
@@ -108,6 +110,14 @@ pub(super) struct RowState {
     pub(super) has_conflict: bool,
     /// The merge base is unavailable, so `is_changed` is a guess.
     pub(super) is_base_unknown: bool,
+}
+
+impl RowState {
+    /// Lists the owners that the row has on any side, or may have in the base.
+    pub(super) fn list_owners(&self) -> impl Iterator<Item = &Bytes> {
+        let Sides { base, source, target } = &self.owners;
+        [base, source, target].into_iter().flatten().chain(&self.possible_owners)
+    }
 }
 
 impl RowMerger {
@@ -282,14 +292,27 @@ impl RowMerger {
                 Comparison::RowConflict(_) => true,
             };
         let rows = Sides { base: base_row, source, target };
-        let owners = rows.as_ref().map(|row| {
-            let (owner, mut key) = (&row.as_ref()?[self.result.find_owner_column()?], Vec::new());
-            encode_key_value(owner, &mut key);
-            (!owner.is_null()).then(|| key.into())
-        });
+        let owners = rows.as_ref().map(|row| self.encode_owner(row.as_ref()?));
         let exists = rows.as_ref().map(Option::is_some);
         let rows = rows.map(|row| row.map(|row| self.truncate_row(row)));
-        Ok(RowState { rows, exists, owners, is_changed, differs, has_conflict, is_base_unknown })
+        let possible_owners = Vec::new();
+        Ok(RowState {
+            rows,
+            exists,
+            owners,
+            possible_owners,
+            is_changed,
+            differs,
+            has_conflict,
+            is_base_unknown,
+        })
+    }
+
+    /// Returns the key of the owner of `row`, which has the columns of the result.
+    pub(super) fn encode_owner(&self, row: &Row) -> Option<Bytes> {
+        let (owner, mut key) = (&row[self.result.find_owner_column()?], Vec::new());
+        encode_key_value(owner, &mut key);
+        (!owner.is_null()).then(|| key.into())
     }
 
     /// A page of a merge has the states of many rows in memory.

@@ -233,7 +233,9 @@ impl SideChanges<'_> {
     ) -> Result<RowState> {
         let kept = self.kept.get_value(plan.get_table().id, key).await?;
         let sides = plan.kept_side.arrange([change.value.as_deref(), kept.as_deref()]);
-        plan.merger.inspect_row(key, &change.base, sides)
+        let mut row = plan.merger.inspect_row(key, &change.base, sides)?;
+        self.base.add_possible_owners(&plan.merger, key, &mut row).await?;
+        Ok(row)
     }
 
     pub(super) async fn inspect_rows(
@@ -314,7 +316,8 @@ impl SideChanges<'_> {
                     }
                     let [applied, _] =
                         plan.kept_side.arrange([&row.owners.source, &row.owners.target]);
-                    for owner in [&row.owners.base, applied].into_iter().flatten() {
+                    let owners = [&row.owners.base, applied].into_iter().flatten();
+                    for owner in owners.chain(&row.possible_owners) {
                         // A copy, so that the key does not keep the row's block in memory.
                         let unit: &mut UnitChanges = match units.get_mut(owner) {
                             Some(unit) => unit,
@@ -332,8 +335,7 @@ impl SideChanges<'_> {
             let mut keys = self.scan_unit_keys(plan, units.keys().cloned().collect()).await?;
             while let Some(keys) = keys.read_page().await? {
                 for row in self.inspect_rows(plan, &keys).await? {
-                    let Sides { base, source, target } = &row.owners;
-                    for owner in [base, source, target].into_iter().flatten() {
+                    for owner in row.list_owners() {
                         if let Some(unit) = units.get_mut(owner) {
                             unit.add_row(&row, owner, plan.is_on_both_sides());
                         }

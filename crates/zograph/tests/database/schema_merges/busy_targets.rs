@@ -265,7 +265,6 @@ async fn rewritten_rows_with_equal_values_are_no_changes() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "counts identical rows")]
 async fn job_that_rewrites_a_table_counts_no_identical_rows() {
     let harness = Harness::create(1).await;
     harness.commit("main", upsert_files("f", JOB_ROW_COUNT, 1)).await;

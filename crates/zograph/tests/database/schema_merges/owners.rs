@@ -270,7 +270,6 @@ async fn concurrent_write_to_a_dropped_column_counts_as_a_conflict() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "delay")]
 async fn concurrent_commit_that_undoes_a_change_ends_its_conflict_with_a_drop() {
     let deletion = "MATCH ()-[link:Links]->() DELETE link";
     let scripts = [&create_base("s@a"), "DROP TABLE Links", &create_link("s"), deletion];
@@ -278,7 +277,6 @@ async fn concurrent_commit_that_undoes_a_change_ends_its_conflict_with_a_drop() 
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "accepts opposite resolutions")]
 async fn opposite_resolutions_under_both_names_of_a_table_are_refused() {
     let update = |size| format!("MATCH (f:File) SET f.size = {size};");
     let left = update(1) + "ALTER TABLE File RENAME TO Path";
@@ -287,4 +285,16 @@ async fn opposite_resolutions_under_both_names_of_a_table_are_refused() {
         [json!({"table": "File", "take": "right"}), json!({"table": "Path", "take": "left"})];
     let results = harness.merge_with("fail", &rules).await;
     assert!(results.iter().all(Result::is_err), "the merge accepts opposite resolutions");
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_commit_that_undoes_a_value_ends_its_conflict_with_a_dropped_column() {
+    let base = format!("{UNOWNED_TABLES} CREATE (:File {{path: 'new', size: 1}})");
+    let update = |size| format!("MATCH (f:File {{path: 'new'}}) SET f.size = {size}");
+    for undo in [update(1), update(3), "MATCH (f:File {path: 'new'}) DELETE f".to_owned()] {
+        for side in ["source", "target"] {
+            let scripts: [&str; 4] = [&base, "ALTER TABLE File DROP size", &update(2), &undo];
+            check_concurrent_commit(scripts, json!({"on_conflict": side})).await;
+        }
+    }
 }

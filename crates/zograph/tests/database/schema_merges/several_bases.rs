@@ -134,6 +134,16 @@ async fn resolution_of_a_row_without_a_base_does_not_leave_its_owner_to_on_confl
 }
 
 #[tokio::test(start_paused = true)]
+async fn row_without_a_base_that_both_sides_lack_may_have_changed_its_owner() {
+    let harness = exhaust_base_depth(&create_base("s@a t@a"), ["", ""]).await;
+    harness.run_script("left", &delete_symbol("s")).await;
+    harness.run_script("right", "MATCH (f:File {path: 'a'}) DELETE f").await;
+    harness.assert_conflict("left", &[], "merge base is unavailable").await;
+    let rule = json!({"table": "File", "key": {"path": "a"}, "take": "left"});
+    harness.assert_symbols("right", &[rule], "t@a").await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn edge_whose_node_has_no_base_is_not_decided_silently() {
     let base = "CREATE NODE TABLE Symbol(id STRING PRIMARY KEY, size INT64);
         CREATE REL TABLE Links(FROM Symbol TO Symbol); CREATE (:Symbol {id: 's'})";

@@ -194,7 +194,10 @@ impl MergedBase {
                 let inputs = self.read_inputs(merger, &key, &mut KnownValues::new()).await?;
                 let is_disputed = disputes.contains_row(merger, &key, &inputs)?;
                 let merged = inputs.merge_row(merger, &key, is_disputed)?;
-                let state = inputs.inspect_row(merger, &key)?;
+                let mut state = inputs.inspect_row(merger, &key)?;
+                if let Some(base) = &self.base {
+                    base.add_possible_owners(merger, &key, &mut state).await?;
+                }
                 Ok(ComparedRow { key, state, merged })
             }
         };
@@ -219,8 +222,7 @@ impl MergedBase {
                 let mut keys = self.scan_changed_keys(table.id, paths)?;
                 while let Some(rows) = self.compare_page(table.id, &mut keys, no_disputes).await? {
                     for ComparedRow { state, .. } in rows {
-                        let Sides { base, source, target } = &state.owners;
-                        for owner in [base, source, target].into_iter().flatten() {
+                        for owner in state.list_owners() {
                             let unit = units.entry(owner.clone()).or_default();
                             unit.add_row(&state, owner, is_in_both(table.id));
                         }

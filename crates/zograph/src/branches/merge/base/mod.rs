@@ -31,7 +31,7 @@ use self::{
 use super::{
     conflicts::Sides,
     drops::{DroppedItem, find_modified_items},
-    rows::{BaseValue, RowMerger},
+    rows::{BaseValue, RowMerger, RowState},
 };
 use crate::{
     Database,
@@ -161,7 +161,7 @@ impl Base {
         let (empty, mut modified_items) = (Schema::default(), BTreeSet::new());
         if let Some(base) = &base {
             let sides = Sides { base, source: &Self::State(right.clone()), target: &left };
-            modified_items = find_modified_items(database, sides).await?;
+            modified_items = find_modified_items(database, sides).await?.into_keys().collect();
         }
         let base_schema = base.as_ref().map_or(&empty, |base| base.get_schema());
         let schemas = Sides { base: base_schema, source: &right.schema, target: left.get_schema() };
@@ -224,6 +224,26 @@ impl Base {
     /// Returns the row `key` of the table `id`, encoded under this base's schema.
     pub(super) async fn get_value(&self, id: TableId, key: &[u8]) -> Result<BaseValue> {
         self.compute_value(id, key, &mut KnownValues::new()).await
+    }
+
+    /// If this base of the row `key` is unavailable, gives `row` its owners in the merge bases.
+    pub(super) async fn add_possible_owners(
+        &self,
+        merger: &RowMerger,
+        key: &[u8],
+        row: &mut RowState,
+    ) -> Result<()> {
+        if !row.is_base_unknown || merger.result.owner.is_none() {
+            return Ok(());
+        }
+        for state in self.list_states() {
+            let id = merger.result.id;
+            let Some(table) = state.find_table(id) else { continue };
+            let value = state.get_value(id, key).await?;
+            let values = merger.convert_row(Some(table), key, value.as_deref())?;
+            row.possible_owners.extend(values.and_then(|values| merger.encode_owner(&values)));
+        }
+        Ok(())
     }
 
     async fn compute_value(

@@ -111,7 +111,6 @@ async def test_gc_of_many_tags_stays_within_limit(cluster):
     await check_memory_limit(cluster, server, run_job(server, "/v1/gc", all_branches=True))
 
 
-@pytest.mark.known_issue
 @pytest.mark.parametrize(
     ("client_count", "method", "path", "fields"),
     [
@@ -127,7 +126,6 @@ async def test_concurrent_scans_stay_within_limit(cluster, client_count, method,
     await check_memory_limit(cluster, server, workload)
 
 
-@pytest.mark.known_issue
 async def test_streams_of_large_rows_stay_within_limit(cluster):
     await cluster.start_emulator()
     server = await start_limited_server(cluster)
@@ -136,7 +134,6 @@ async def test_streams_of_large_rows_stay_within_limit(cluster):
     await check_memory_limit(cluster, server, workload)
 
 
-@pytest.mark.known_issue
 async def test_concurrent_pins_stay_within_limit(cluster):
     await cluster.start_emulator()
     writer = await cluster.start_server()
@@ -162,18 +159,22 @@ def encode_field(field_number, content):
     return encode_varint(field_number << 3 | 2) + encode_varint(len(content)) + content
 
 
-@pytest.mark.known_issue
-async def test_large_scip_document_stays_within_limit(cluster):
-    document_count = 200 if cluster.is_control else 1
+def encode_scip_index(document_count, occurrence_count):
+    """Returns an index whose documents each have `occurrence_count` references to one symbol."""
     symbol = encode_field(2, b"scip-python python generated 1.0 `generated.tables`/Entry#value.")
     occurrences = b"".join(
         encode_field(2, encode_field(1, encode_varint(line) + b"\x00\x05") + symbol)
-        for line in range(1_000_000 // document_count)
+        for line in range(occurrence_count)
     )
-    index = encode_field(1, encode_field(3, b"file:///project")) + b"".join(
+    return encode_field(1, encode_field(3, b"file:///project")) + b"".join(
         encode_field(2, encode_field(1, b"table_%d.py" % number) + occurrences)
         for number in range(document_count)
     )
+
+
+async def test_large_scip_document_stays_within_limit(cluster):
+    document_count = 200 if cluster.is_control else 1
+    index = encode_scip_index(document_count, 1_000_000 // document_count)
     await cluster.start_emulator()
     server = await start_limited_server(cluster)
     content = base64.b64encode(gzip.compress(index, 1)).decode()
@@ -202,7 +203,6 @@ async def test_commits_to_many_branches_stay_within_limit(cluster):
     await check_memory_limit(cluster, server, commit_rows())
 
 
-@pytest.mark.known_issue
 async def test_dry_run_stops_at_its_timeout(cluster):
     request_count = 10
     await create_rewritten_branch(cluster)
@@ -234,7 +234,6 @@ async def test_dry_run_stops_at_its_timeout(cluster):
     )
 
 
-@pytest.mark.known_issue
 async def test_idle_server_deletes_nodes_of_many_edge_tables(cluster):
     node_count, edge_table_count = 25_000, 5 if cluster.is_control else 69
     await cluster.start_emulator()
@@ -258,7 +257,6 @@ def check_page_size(response):
     )
 
 
-@pytest.mark.known_issue
 async def test_history_page_counts_commit_messages(cluster):
     await cluster.start_emulator()
     server = await cluster.start_server()
@@ -277,7 +275,6 @@ async def test_history_page_counts_commit_messages(cluster):
     check_page_size(response)
 
 
-@pytest.mark.known_issue
 async def test_log_page_of_large_entries_is_answered(cluster):
     mutations = []
     for index in range(23_000):
@@ -292,7 +289,6 @@ async def test_log_page_of_large_entries_is_answered(cluster):
     check_page_size(await server.send_request("GET", "/v1/log"))
 
 
-@pytest.mark.known_issue
 @pytest.mark.parametrize(
     ("path", "version_field"),
     [("/v1/changes", "after_version"), ("/v1/diff", "from_version")],

@@ -33,7 +33,7 @@ struct OpenBranches {
     /// Each branch with the time of its last use.
     by_name: BTreeMap<String, (Branch, Instant)>,
     next_eviction: Instant,
-    /// The states that an eviction could drop.
+    /// The states that an eviction could drop, and those of the followed branches.
     reservation: Reservation,
 }
 
@@ -84,7 +84,7 @@ impl Node {
         };
         let context = Context {
             pools: options.thread_pools.clone().unwrap_or_else(shared_pools),
-            read_quota: ReadQuota::default(),
+            read_quota: ReadQuota::new(tables.memory()),
             swap_hedge_delay: AdaptiveDelay::new(options.publishing),
             run_queues: <_>::default(),
             log_budget: LogBudget::new(tables.memory().clone(), Box::new(evict_branches)),
@@ -244,7 +244,10 @@ impl Node {
 impl OpenBranches {
     /// Drops the least recently used branches that nothing refers to, beyond `max_bytes` or the budget.
     fn evict_idle_branches(&mut self, max_bytes: u64) {
-        let max_bytes = max_bytes.min(self.reservation.compute_reachable_bytes() as u64);
+        let followed = self.by_name.values().filter(|it| it.0.0.followers.is_following());
+        let followed_bytes: u64 = followed.map(|it| it.0.0.view.get_byte_count()).sum();
+        let reachable_bytes = self.reservation.compute_reachable_bytes() as u64;
+        let max_bytes = max_bytes.min(reachable_bytes.saturating_sub(followed_bytes));
         let idle = self.by_name.iter().filter(|(_, (branch, _))| {
             Arc::strong_count(&branch.0) == 1
                 && !branch.0.router.role.is_claimed()
@@ -261,6 +264,6 @@ impl OpenBranches {
         for name in evicted.collect::<Vec<_>>() {
             self.by_name.remove(&name);
         }
-        self.reservation.force_resize(kept_bytes as usize);
+        self.reservation.force_resize((kept_bytes + followed_bytes) as usize);
     }
 }

@@ -8,7 +8,9 @@ use zograph_table::KeyRange;
 
 use crate::{
     Direction, Row, Schema, SortOrder, TableId, TableSchema, Value,
-    errors::create_limit_exceeded_error, limits::MAX_CHANGED_ROW_COUNT, row_encoder::RowEncoder,
+    errors::create_limit_exceeded_error,
+    limits::{MAX_CHANGED_ROW_COUNT, MAX_TABLE_COUNT},
+    row_encoder::RowEncoder,
     run_concurrently,
 };
 
@@ -173,7 +175,7 @@ impl<'a> Graph<'a> {
         let orders = schema.list_incident_tables(table.id);
         // Concurrent probes load every cold tree at once. The scans then run one at a time, so
         // that the limit on changed rows also bounds their memory.
-        let has_edges = match is_prefetched {
+        let has_edges = match is_prefetched && !self.transaction.has_many_ranges() {
             true => vec![true; orders.len()],
             false => self.probe_edges(&orders, key).await?,
         };
@@ -196,9 +198,7 @@ impl<'a> Graph<'a> {
     ) -> Result<Vec<bool>> {
         let range = KeyRange::with_prefix(key);
         let probes = (0..orders.len()).map(|position| {
-            let tree = orders[position].0.get_tree(orders[position].1);
-            let scan = self.transaction.scan(tree, range.clone(), 1);
-            async move { Ok(!scan.await?.is_empty()) }
+            self.transaction.probe_range(orders[position].0.get_tree(orders[position].1), &range)
         });
         run_concurrently(probes).await
     }
@@ -314,6 +314,12 @@ impl<'a> Graph<'a> {
         if let Some(previous) = &self.stored_schema {
             self.schema.check_owners(previous)?;
             self.schema.write(previous, self.transaction)?;
+            // The log keeps the names for ever, and a commit can create and drop any number.
+            if self.changed_table_names.len() > 2 * MAX_TABLE_COUNT {
+                let schemas = [previous, &self.schema];
+                self.changed_table_names
+                    .retain(|name| schemas.iter().any(|it| it.find_table(name).is_some()));
+            }
         }
         Ok(self.changed_table_names)
     }

@@ -26,6 +26,7 @@ pub use engine::{Engine, EngineOptions, Environment, QueryOutput, Statement};
 pub use execute::{ExecutionMode, RowBatch};
 pub use function::procedure::{Procedure, ProcedureBody};
 pub use limits::Limits;
+pub use memory::measure_rows;
 pub use parameters::Parameters;
 pub use parse::schema::IndexDefinition;
 pub use parse::split_statements;

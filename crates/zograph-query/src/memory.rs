@@ -21,6 +21,11 @@ const MIN_STEP_BYTES: usize = 64 << 10;
 /// A query that holds more is not a small read.
 const MAX_SMALL_QUERY_BYTES: usize = MEBIBYTE;
 
+/// Returns the memory that `rows` would take if they shared no values.
+pub fn measure_rows(rows: &[Vec<Value>]) -> usize {
+    rows.iter().flatten().map(Value::get_size).sum()
+}
+
 /// The counters of one query.
 struct Account {
     limit_bytes: usize,

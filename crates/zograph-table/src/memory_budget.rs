@@ -61,11 +61,19 @@ pub enum MemoryClass {
     IntentFetch,
     /// The buffers of merges of runs.
     Merge,
+    /// The working sets of diffs, merges of branches and table streams, and exact earlier versions.
+    Scan,
+    /// Blocks that scans have requested ahead. A scan that gets none reads less at once.
+    ReadAhead,
+    /// The temporary copies with which a batch of a stream is encoded.
+    Encoding,
+    /// The recent batches and replies that committers keep. They keep fewer beyond the maximum.
+    Committer,
 }
 
 /// Each class in the order of its declaration, with its name, its share and its maximum, in percent
 /// of the budget.
-const CLASSES: [(MemoryClass, &str, usize, usize); 15] = [
+const CLASSES: [(MemoryClass, &str, usize, usize); 19] = [
     (MemoryClass::SmallRequest, "small_request", 4, 100),
     (MemoryClass::SmallRead, "small_read", 3, 30),
     (MemoryClass::SmallWrite, "small_write", 5, 100),
@@ -81,6 +89,10 @@ const CLASSES: [(MemoryClass, &str, usize, usize); 15] = [
     (MemoryClass::BlockFetch, "block_fetch", 2, 4),
     (MemoryClass::IntentFetch, "intent_fetch", 1, 10),
     (MemoryClass::Merge, "merge", 0, 25),
+    (MemoryClass::Scan, "scan", 0, 50),
+    (MemoryClass::ReadAhead, "read_ahead", 0, 10),
+    (MemoryClass::Encoding, "encoding", 0, 20),
+    (MemoryClass::Committer, "committer", 0, 5),
 ];
 
 /// Returns the memory of a process that has chosen only the capacity of its block cache.
@@ -159,6 +171,11 @@ impl MemoryBudget {
         self.0.capacity_bytes
     }
 
+    /// Returns the size of the common pool.
+    pub fn get_common_bytes(&self) -> usize {
+        self.get_max_bytes(MemoryClass::Job) - self.get_account(MemoryClass::Job).share_bytes
+    }
+
     /// Returns what `class` can reserve while no other uses the common pool.
     pub fn get_max_bytes(&self, class: MemoryClass) -> usize {
         self.get_account(class).max_bytes
@@ -177,6 +194,11 @@ impl MemoryBudget {
     /// Returns whether `class` holds more than the share that no other can take.
     pub fn exceeds_share(&self, class: MemoryClass) -> bool {
         self.get_used_bytes(class) > self.get_account(class).share_bytes
+    }
+
+    /// Returns whether forced reservations have taken `class` beyond its maximum.
+    pub fn exceeds_max(&self, class: MemoryClass) -> bool {
+        self.get_used_bytes(class) > self.get_max_bytes(class)
     }
 
     /// Registers a function that frees memory of `class`, such as a cache. It runs while `class`
@@ -280,14 +302,14 @@ impl MemoryBudget {
 
     /// Runs the evictors that can help `class`, until `byte_count` is available.
     fn run_evictors(&self, class: MemoryClass, byte_count: usize) {
-        use MemoryClass::{Cache, Columns, Request, SmallRead, SmallRequest};
+        use MemoryClass::{Cache, Columns, ReadAhead, Request, SmallRead, SmallRequest};
         let evictable_classes: &[_] = match class {
             _ if self.get_used_bytes(class).saturating_add(byte_count)
                 > self.get_max_bytes(class) =>
             {
                 &[]
             }
-            Columns => &[],
+            Columns | ReadAhead => &[],
             Cache => &[Columns],
             SmallRequest | SmallRead | Request => &[Columns, Cache],
             _ => &[Columns, Cache, Request],

@@ -16,6 +16,50 @@ use crate::Database;
 
 const CHECKSUM_BYTES: usize = 8;
 
+/// The key encoding doubles the bytes 0 and 1, so a cursor with the longest key would not fit a URI.
+/// A longer cursor has those escapes removed, and starts with a character that base64 lacks.
+const MAX_ESCAPED_CURSOR_BYTES: usize = 32 << 10;
+const UNESCAPED_PREFIX: &str = ".";
+const ESCAPE: u8 = 1;
+
+/// Texts without their escapes, each with the byte after it that no escaped text could have there.
+type UnescapedParts = Vec<(Vec<u8>, Option<u8>)>;
+
+fn encode_text(bytes: &[u8]) -> String {
+    if bytes.len() <= MAX_ESCAPED_CURSOR_BYTES {
+        return BASE64_URL_SAFE_NO_PAD.encode(bytes);
+    }
+    let (mut parts, mut text) = (UnescapedParts::new(), Vec::new());
+    let mut bytes = bytes.iter().copied().peekable();
+    while let Some(byte) = bytes.next() {
+        match bytes.next_if(|next| byte == ESCAPE && (1..=ESCAPE + 1).contains(next)) {
+            Some(escaped) => text.push(escaped - 1),
+            None if byte > ESCAPE => text.push(byte),
+            None => parts.push((std::mem::take(&mut text), Some(byte))),
+        }
+    }
+    parts.push((text, None));
+    format!("{UNESCAPED_PREFIX}{}", BASE64_URL_SAFE_NO_PAD.encode(encode_row(&parts)))
+}
+
+fn decode_text(cursor: &str) -> Option<Vec<u8>> {
+    let Some(cursor) = cursor.strip_prefix(UNESCAPED_PREFIX) else {
+        return BASE64_URL_SAFE_NO_PAD.decode(cursor).ok();
+    };
+    // A cursor in a request body could otherwise have millions of empty parts.
+    let encoded = (cursor.len() <= 4 * MAX_ESCAPED_CURSOR_BYTES).then_some(cursor)?;
+    let parts =
+        postcard::from_bytes::<UnescapedParts>(&BASE64_URL_SAFE_NO_PAD.decode(encoded).ok()?);
+    let mut bytes = Vec::new();
+    for (text, separator) in parts.ok()? {
+        for byte in text {
+            if byte > ESCAPE { bytes.push(byte) } else { bytes.extend([ESCAPE, byte + 1]) }
+        }
+        bytes.extend(separator);
+    }
+    Some(bytes)
+}
+
 /// What a cursor is valid for.
 pub(crate) struct CursorScope<R> {
     pub(crate) database_id: DatabaseId,
@@ -71,7 +115,7 @@ pub(crate) fn encode_cursor(
 ) -> String {
     let position = &encode_row(position)[..];
     let checksum = compute_checksum(&(scope.database_id, &scope.request, position));
-    BASE64_URL_SAFE_NO_PAD.encode([position, &checksum].concat())
+    encode_text(&[position, &checksum].concat())
 }
 
 /// Like [`encode_cursor`], with the checksum of format 1, which had no ID of the database.
@@ -80,13 +124,12 @@ pub(crate) fn encode_format_1_cursor(
     position: &impl Serialize,
 ) -> String {
     let position = &encode_row(position)[..];
-    BASE64_URL_SAFE_NO_PAD
-        .encode([position, &compute_checksum(&(&scope.request, position))].concat())
+    encode_text(&[position, &compute_checksum(&(&scope.request, position))].concat())
 }
 
 /// Returns whether `cursor` has the checksum of [`encode_format_1_cursor`].
 pub(crate) fn is_format_1_cursor(scope: &CursorScope<impl Serialize>, cursor: &str) -> bool {
-    let bytes = BASE64_URL_SAFE_NO_PAD.decode(cursor).unwrap_or_default();
+    let bytes = decode_text(cursor).unwrap_or_default();
     let is_valid = |(position, checksum): (&[u8], _)| {
         compute_checksum(&(&scope.request, position)).eq(checksum)
     };
@@ -110,7 +153,7 @@ pub(crate) fn decode_cursor_with_commits<T: DeserializeOwned>(
     let Some(cursor) = cursor else { return Ok(None) };
     let CursorScope { database_id, request } = scope;
     let decode = || {
-        let bytes = BASE64_URL_SAFE_NO_PAD.decode(cursor).ok()?;
+        let bytes = decode_text(cursor)?;
         let (position, checksum) = bytes.split_last_chunk()?;
         // A reader of the change feed may have stored a cursor before the database had an ID.
         let is_valid = compute_checksum(&(database_id, request, position)) == *checksum

@@ -2,10 +2,12 @@
 
 use std::{sync::Arc, time::Duration};
 
+use tokio::sync::oneshot;
 use zograph_commit::{Branch, Node, NodeOptions, Result, UpgradeReport};
 use zograph_graph::Schema;
-use zograph_store::{Runtime, Store, StoreOptions};
+use zograph_store::{Runtime, Store, StoreOptions, Task};
 
+use crate::response_memory::get_request_memory;
 use crate::{PayloadEvaluator, fork_limiter::ForkLimiter, forwarding};
 
 /// A handle to one database. Clones share their caches and connections.
@@ -127,9 +129,23 @@ impl Database {
         timeout: Duration,
         job: impl Future<Output = T> + Send + 'static,
     ) -> Option<T> {
-        let (sender, receiver) = tokio::sync::oneshot::channel();
-        self.store().runtime().spawn(async move { _ = sender.send(job.await) }).detach();
-        tokio::time::timeout(timeout, receiver).await.ok()?.ok()
+        let (task, output) = self.spawn_job(job);
+        task.detach();
+        tokio::time::timeout(timeout, output).await.ok()?.ok()
+    }
+
+    /// Starts `job`, which keeps the slot and the memory of the current request until it ends.
+    pub(crate) fn spawn_job<T: Send + 'static>(
+        &self,
+        job: impl Future<Output = T> + Send + 'static,
+    ) -> (Task<()>, oneshot::Receiver<T>) {
+        let ((sender, receiver), request_memory) = (oneshot::channel(), get_request_memory());
+        let run = async move {
+            let output = job.await;
+            drop(request_memory);
+            _ = sender.send(output);
+        };
+        (self.store().runtime().spawn(run), receiver)
     }
 
     pub(crate) fn get_branch(&self, name: &str) -> Result<Branch> {

@@ -24,10 +24,11 @@ use crate::branches::{
     RowHistoryResponse,
 };
 use crate::query::QueryRequest;
+use crate::response_memory::ResponseReservation;
 use crate::stream::QueryStreamRequest;
 use crate::{
-    Database, LogRequest, LogResponse, MemoryClass, ReadOperation, ReadRequest, TablesRequest,
-    TablesResponse, WriteReceiptRequest, WriteResponse, run_with_memory_budget,
+    Database, JsonShape, LogRequest, LogResponse, MemoryClass, ReadOperation, ReadRequest,
+    TablesRequest, TablesResponse, WriteReceiptRequest, WriteResponse, run_with_memory_budget,
 };
 
 /// A larger request takes longer to send than its sender would take to run it.
@@ -35,6 +36,9 @@ const MAX_PAYLOAD_BYTES: usize = 1 << 20;
 
 /// An answer that holds more is not a small read.
 const MAX_SMALL_ANSWER_BYTES: usize = 256 << 10;
+
+/// A smaller parsed request is bounded by the number of reads that a follower runs at once.
+const MIN_RESERVED_PARSE_BYTES: usize = 16 << 10;
 
 /// The branches whose read right the answer depends on, and the JSON of the response.
 type Answer = (BTreeSet<String>, Result<Bytes>);
@@ -57,10 +61,7 @@ fn create_route(version: Option<u64>, key: &impl Serialize, may_be_long: bool) -
 }
 
 fn encode_response(response: Result<impl Serialize>) -> Result<Bytes> {
-    let json = serde_json::to_vec(&response?).map_err(|error| {
-        Error::new(ErrorCode::Internal, format!("cannot encode the response: {error}"))
-    });
-    Ok(json?.into())
+    crate::encode_response(&response?, ErrorCode::Internal)
 }
 
 pub(crate) fn decode_json<T: DeserializeOwned>(json: Bytes) -> Option<T> {
@@ -155,6 +156,10 @@ define_follower_reads! {
 }
 
 async fn answer_json<R: FollowerRead>(database: &Database, json: &[u8]) -> Result<Bytes> {
+    let parsed_bytes = JsonShape::measure_text(json).estimate_peak_bytes();
+    if parsed_bytes >= MIN_RESERVED_PARSE_BYTES {
+        ResponseReservation::default().reserve_total(parsed_bytes)?;
+    }
     let request: R = serde_json::from_slice(json).map_err(|error| {
         Error::new(ErrorCode::Internal, format!("cannot decode the forwarded read: {error}"))
     })?;

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use zograph_commit::{
-    Branch, Error, ErrorCode, LogEntry, Result, Transaction,
+    Branch, Error, ErrorCode, LogEntry, Result, Snapshot, Transaction,
     format::{decode_row, encode_row},
 };
 use zograph_store::deserialize_counter;
@@ -14,8 +14,9 @@ use crate::{
     response_memory::ResponseReservation,
 };
 
-/// The entries that a page of the log reads at once. Each may have a message of 64 KiB.
+/// The entries that a page of the log reads at once, and the size at which it reads no more.
 const MAX_RANGE_LENGTH: usize = 1_024;
+const MAX_RANGE_BYTES: usize = 256 << 10;
 
 /// One version of one branch, which names one state forever.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -87,6 +88,14 @@ pub(crate) fn describe_commit(branch: &str, entry: LogEntry) -> Result<CommitInf
 }
 
 impl CommitInfo {
+    /// Estimates the memory of this commit in a response.
+    pub(crate) fn estimate_bytes(&self) -> usize {
+        let metadata = self.metadata.iter().flat_map(|(key, value)| [key, value]);
+        let texts = self.tables.iter().chain(&self.message).chain(&self.author).chain(metadata);
+        let texts = texts.chain([&self.branch, &self.write_id]);
+        size_of::<Self>() + texts.map(|text| size_of::<String>() + text.len()).sum::<usize>()
+    }
+
     /// Returns the state before this commit. For a branch's creation, that is in its source,
     /// which counts only with `ancestors`.
     pub(crate) fn get_parent(&self, ancestors: bool) -> Option<Revision> {
@@ -98,18 +107,19 @@ impl CommitInfo {
     }
 }
 
-/// Returns the newest `limit` entries of a log below `before_version`. Without one, it starts at the
-/// latest version, and requires that the branch exists.
-async fn read_log_entries(
+/// Returns the newest `limit` entries of a log below `before_version`, or fewer if they are large.
+/// Without one, it starts at the latest version, and requires that the branch exists.
+pub(crate) async fn read_log_entries(
     branch: &Branch,
     before_version: Option<u64>,
     limit: usize,
 ) -> Result<Vec<LogEntry>> {
+    let read = |snapshot: Snapshot| async move {
+        snapshot.read_log_within(before_version, limit, MAX_RANGE_BYTES).await
+    };
     match before_version {
-        Some(_) => branch.read_log(before_version, limit).await,
-        None => {
-            branch.read(None, |snapshot| async move { snapshot.read_log(None, limit).await }).await
-        }
+        Some(_) => branch.read_system_trees(read).await,
+        None => branch.read(None, read).await,
     }
 }
 
@@ -142,10 +152,9 @@ impl Database {
             for entry in
                 read_log_entries(&self.get_branch(&branch)?, before_version, entry_count).await?
             {
-                let message_bytes = entry.message.as_ref().map_or(0, String::len);
-                byte_count += size_of::<CommitInfo>() + message_bytes + entry.details.len();
-                reservation.reserve_total(byte_count)?;
                 let commit = describe_commit(&branch, entry)?;
+                byte_count += commit.estimate_bytes();
+                reservation.reserve_total(byte_count)?;
                 next = commit.get_parent(request.ancestors);
                 let is_creation = commit.kind == CommitKind::CreateBranch;
                 if let Some(parent) = next.as_ref().filter(|_| is_creation)

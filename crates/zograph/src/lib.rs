@@ -32,6 +32,7 @@ mod database;
 mod fork_limiter;
 mod forwarding;
 mod history;
+mod json_shape;
 pub mod limits;
 pub mod load;
 pub mod maintenance;
@@ -48,8 +49,9 @@ mod write;
 pub use api::*;
 pub use database::Database;
 pub use forwarding::RoutedRead;
+pub use json_shape::JsonShape;
 pub use payload::PayloadEvaluator;
-pub use response_memory::{ReserveBytes, run_with_memory_budget};
+pub use response_memory::{RequestMemory, ReserveBytes, encode_response, run_with_memory_budget};
 pub use roles::{FollowerRole, RolesResponse};
 pub use zograph_commit::{
     DatabaseId, Error, ErrorCode, NodeOptions, Result, UpgradeReport, generate_write_id,

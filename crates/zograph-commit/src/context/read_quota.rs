@@ -3,8 +3,10 @@
 use std::sync::Arc;
 
 use tokio::sync::{Semaphore, SemaphorePermit};
+use zograph_table::{MemoryBudget, MemoryClass};
 
-/// Each followed branch holds up to about 100 MiB of recent commits.
+/// Each followed branch holds up to about this much of recent commits.
+const FOLLOWED_BRANCH_BYTES: usize = 100 << 20;
 const MAX_FOLLOWED_BRANCHES: usize = 4;
 
 /// Has room for the reads that wait for a takeover.
@@ -29,17 +31,16 @@ impl ReadPermit<'_> {
     }
 }
 
-impl Default for ReadQuota {
-    fn default() -> Self {
+impl ReadQuota {
+    pub(crate) fn new(memory: &MemoryBudget) -> Self {
+        let slot_count = memory.get_max_bytes(MemoryClass::Cache) / FOLLOWED_BRANCH_BYTES;
         Self {
-            follower_slots: Semaphore::new(MAX_FOLLOWED_BRANCHES),
+            follower_slots: Semaphore::new(slot_count.clamp(1, MAX_FOLLOWED_BRANCHES)),
             reads: Semaphore::new(MAX_CONCURRENT_READS),
             long_reads: Arc::default(),
         }
     }
-}
 
-impl ReadQuota {
     pub(crate) fn has_follower_slot(&self) -> bool {
         self.follower_slots.available_permits() > 0
     }

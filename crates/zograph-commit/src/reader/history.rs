@@ -9,7 +9,6 @@ use zograph_table::{KeyRange, OwnerId};
 use super::Reader;
 use crate::format::{Batch, CheckpointRef, IntentIndex, SEGMENT_TREE, Segment};
 use crate::log::Published;
-use crate::state::Layout;
 use crate::{Counter, Error, ErrorCode, Result, Snapshot};
 
 /// A retained part of the log, and the checkpoint that it starts from.
@@ -27,7 +26,7 @@ impl LogRange {
         self.base.map_or(0, |base| base.version)
     }
 
-    fn get_base_position(&self) -> u64 {
+    pub(super) fn get_base_position(&self) -> u64 {
         self.base.map_or(0, |base| base.position)
     }
 }
@@ -49,30 +48,6 @@ impl Reader {
             Box::pin(self.scope.limit_read_time(self.peers.read_shared_head())).await?;
         }
         Ok(())
-    }
-
-    pub(crate) async fn resolve_exact_snapshot(&self, version: Option<u64>) -> Result<Snapshot> {
-        let latest = self.view.read_latest_state().await?;
-        let Some(version) = version.filter(|&version| version != latest.snapshot.version()) else {
-            return Ok(latest.get_exact_snapshot());
-        };
-        self.scope
-            .limit_read_time(async {
-                let (range, pinned_position) = self.locate_version(&latest, version).await?;
-                let (mut snapshot, batches) = self.fetch_range(&range).await?;
-                let position = pinned_position
-                    .or_else(|| {
-                        find_commit_position(&snapshot, &batches, |other, _| other == version)
-                    })
-                    .unwrap_or(snapshot.position());
-                snapshot.replay(&batches, position)?;
-                Layout::apply_deferred_edits(&mut snapshot.layout);
-                self.check_version(
-                    Some(snapshot).filter(|found| found.version() == version),
-                    version,
-                )
-            })
-            .await
     }
 
     pub(super) fn find_cached_snapshot(&self, version: u64) -> Option<Snapshot> {
@@ -232,7 +207,7 @@ impl Reader {
 
     /// Finds the range of the log that reconstructs `version`, and the position of the pin that
     /// retains it if the bounds do not.
-    async fn locate_version(
+    pub(super) async fn locate_version(
         &self,
         latest: &Published,
         version: u64,
@@ -276,7 +251,7 @@ impl Reader {
         })
     }
 
-    async fn fetch_range(&self, range: &LogRange) -> Result<(Snapshot, Arc<[Batch]>)> {
+    pub(super) async fn fetch_range(&self, range: &LogRange) -> Result<(Snapshot, Arc<[Batch]>)> {
         self.scope.increment_counter(Counter::HistoryLoads);
         let read_batches = async {
             if let Some(batches) =
@@ -322,7 +297,7 @@ impl Reader {
 }
 
 /// The position of the first commit after `base` for which `predicate(version, is_bulk)` holds.
-fn find_commit_position(
+pub(super) fn find_commit_position(
     base: &Snapshot,
     batches: &[Batch],
     predicate: impl Fn(u64, bool) -> bool,

@@ -2,6 +2,7 @@
 
 mod affinity;
 mod commits;
+mod exact;
 mod forwarded;
 mod forwarder;
 mod history;
@@ -9,6 +10,7 @@ mod history;
 use std::sync::Arc;
 
 pub use commits::Commit;
+use exact::SharedReplay;
 use forwarder::Forwarder;
 pub use forwarder::ReadRoute;
 
@@ -28,6 +30,7 @@ pub(crate) struct Reader {
     forwarder: Forwarder,
     /// Held while an earlier version is reconstructed, so that concurrent readers share the work.
     history_lock: tokio::sync::Mutex<()>,
+    exact_replay: SharedReplay,
 }
 
 impl Reader {
@@ -38,7 +41,18 @@ impl Reader {
         view: Arc<View>,
         followers: Arc<Followers>,
     ) -> Arc<Self> {
-        let (scope, (forwarder, history_lock)) = (heads.scope.clone(), Default::default());
-        Arc::new(Self { scope, heads, peers, log, view, followers, forwarder, history_lock })
+        let (scope, (forwarder, history_lock, exact_replay)) =
+            (heads.scope.clone(), Default::default());
+        Arc::new(Self {
+            scope,
+            heads,
+            peers,
+            log,
+            view,
+            followers,
+            forwarder,
+            history_lock,
+            exact_replay,
+        })
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use zograph_table::{EmptyRanges, Layer, Memtable, Run, RunId, TreeId};
+use zograph_table::{EmptyRanges, Layer, Memtable, Reservation, Run, RunId, TreeId};
 
 use crate::format::{BulkEdit, Checkpoint, Edit, LogState, OrderedRun, Rewrite, is_system_tree};
 
@@ -38,6 +38,8 @@ pub(crate) struct Layout {
     /// Checkpoints and rewrites not yet applied to `trees`. They change no row, and a follower
     /// that defers them keeps reading its memtables and cached blocks instead of new files.
     pub(crate) deferred_edits: Vec<Edit>,
+    /// The memory of memtables that no branch or cache holds.
+    pub(crate) reservation: Option<Arc<Reservation>>,
 }
 
 impl Tree {

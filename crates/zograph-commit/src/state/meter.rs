@@ -116,12 +116,15 @@ impl Meter {
             _ => (MemoryClass::Write, MAX_LARGE_MEMTABLE_PERCENT),
         };
         let limit = self.budget.get_max_bytes(class);
-        if used > limit {
+        let create_limit_error = |limit: usize| {
             let message = format!(
                 "the keys that the write reads and the rows that it writes need more than {limit} \
                  bytes of the committer's memory; split the commit, or raise --memory-mib"
             );
-            return Err(Error::new(ErrorCode::LimitExceeded, message));
+            Error::new(ErrorCode::LimitExceeded, message)
+        };
+        if used > limit {
+            return Err(create_limit_error(limit));
         }
         let memtable_bytes = self.budget.get_used_bytes(MemoryClass::Publication);
         if memtable_bytes > self.budget.get_capacity_bytes() / 100 * memtable_percent {
@@ -131,7 +134,12 @@ impl Meter {
         }
         // Reserving ahead makes the updates of the shared counters rare.
         let reserved = (used + used / 16 + 4096).min(limit);
-        self.reservation.lock().try_move(class, reserved)?;
+        // The write's own request can hold the last quarter, and would again after a resend.
+        let transient_limit = limit / 4 * 3;
+        match self.reservation.lock().try_move(class, reserved) {
+            Err(_) if used > transient_limit => return Err(create_limit_error(transient_limit)),
+            result => result?,
+        }
         self.reserved_bytes.store(reserved, Relaxed);
         Ok(())
     }

@@ -1,6 +1,7 @@
 //! The state of a branch in memory: the result of applying its log to a checkpoint.
 
 mod append;
+mod gaps;
 mod history_cache;
 mod layout;
 mod meter;

@@ -225,6 +225,10 @@ impl ReadSet {
         byte_count
     }
 
+    pub(crate) fn count_ranges(&self) -> usize {
+        self.ranges.len()
+    }
+
     /// Adds every key of `trees` to a sorted set.
     pub(crate) fn add_whole_trees(&mut self, trees: &[TreeId]) {
         if !trees.is_empty() {

@@ -213,10 +213,20 @@ impl Snapshot {
         before_version: Option<u64>,
         limit: usize,
     ) -> Result<Vec<LogEntry>> {
+        self.read_log_within(before_version, limit, usize::MAX).await
+    }
+
+    /// Like [`Self::read_log`], and ends after the entry that reaches `max_bytes`.
+    pub async fn read_log_within(
+        &self,
+        before_version: Option<u64>,
+        limit: usize,
+        max_bytes: usize,
+    ) -> Result<Vec<LogEntry>> {
         let range = before_version.map_or_else(KeyRange::all, |version| {
             KeyRange::all().after(&LogEntry::encode_key(version))
         });
-        self.scan_rows(LOG_TREE, range, limit).await
+        self.scan_rows_within(LOG_TREE, range, limit, max_bytes).await
     }
 
     /// Decodes up to `limit` rows of a system tree.
@@ -226,8 +236,18 @@ impl Snapshot {
         range: KeyRange,
         limit: usize,
     ) -> Result<Vec<T>> {
+        self.scan_rows_within(tree, range, limit, usize::MAX).await
+    }
+
+    async fn scan_rows_within<T: DeserializeOwned>(
+        &self,
+        tree: TreeId,
+        range: KeyRange,
+        limit: usize,
+        max_bytes: usize,
+    ) -> Result<Vec<T>> {
         let options = ScanOptions { limit_hint: Some(limit), ..ScanOptions::default() };
-        let entries = self.scan(tree, range, options).next_page(limit).await?;
+        let entries = self.scan(tree, range, options).collect_entries(limit, max_bytes).await?;
         let values = entries.into_iter().filter_map(|entry| entry.value);
         values.map(|value| Ok(decode_row("system tree", &value)?)).collect()
     }

@@ -12,6 +12,7 @@ use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 use zograph_table::{Cell, Entry, KeyRange, Layer, Run, ScanOptions, Scanner, TreeId};
 
+use super::gaps::Gaps;
 use super::prefetched::PrefetchedReads;
 use super::{GuardCheck, HeldMemory, Meter, Prefetcher, ReadSet, Snapshot};
 use crate::format::{BulkEdit, Changes, CommitInfo, Edit, Record, decode_row};
@@ -26,6 +27,9 @@ const ENTRY_OVERHEAD_BYTES: usize = 64;
 
 /// A page of [`Transaction::scan_page`] ends after the row that reaches this size.
 const MAX_PAGE_BYTES: usize = 8 << 20;
+
+/// Once a transaction has read this many ranges, a probe depends on all keys up to the next row.
+const MAX_EXACT_RANGE_COUNT: usize = 1 << 18;
 
 /// Consecutive keys of a range with their values.
 #[derive(Default)]
@@ -71,6 +75,7 @@ pub struct Transaction {
     /// Present in the committer's evaluation of a write.
     meter: Option<Arc<Meter>>,
     prefetched: OnceLock<Arc<PrefetchedReads>>,
+    gaps: Mutex<Gaps>,
     /// Set by the first write that exceeds a limit. No later write is kept, and every read fails.
     size_error: Option<Error>,
     writes: BTreeMap<TreeId, Rows>,
@@ -133,6 +138,7 @@ impl Transaction {
             read_set: None,
             meter: None,
             prefetched: OnceLock::new(),
+            gaps: Mutex::default(),
             size_error: None,
             writes: BTreeMap::new(),
             written_bytes: 0,
@@ -254,6 +260,42 @@ impl Transaction {
             return Err(create_size_error("the rows that one mutation reads"));
         }
         Ok(page.rows)
+    }
+
+    /// Returns whether `range` has a row.
+    pub async fn probe_range(&self, tree: TreeId, range: &KeyRange) -> Result<bool> {
+        let end = range.end.as_ref().map_or(Bound::Unbounded, Bound::Excluded);
+        let bounds = (Bound::Included(&range.start), end);
+        // A gap says nothing about the rows that this transaction has written since.
+        let has_own_row = || {
+            let rows = self.writes.get(&tree).map(|rows| rows.range::<Bytes, _>(bounds));
+            rows.unwrap_or_default().any(|(_, row)| row.value.is_some())
+        };
+        if !self.has_many_ranges() || self.edited_layers.contains_key(&tree) || has_own_row() {
+            return Ok(!self.scan(tree, range.clone(), 1).await?.is_empty());
+        }
+        let next_gap = self.gaps.lock().find_gap(tree, range);
+        if next_gap.as_ref().is_some_and(|gap| gap.start <= range.start) {
+            return self.begin_read().await.map(|()| false);
+        }
+        // Stopping at the next gap, descending probes pass each deleted row only once.
+        let end = next_gap.as_ref().zip(range.end.as_ref()).map(|(it, end)| end.max(&it.start));
+        let remainder = KeyRange { start: range.start.clone(), end: end.cloned() };
+        let end = match Box::pin(self.scan(tree, remainder, 1)).await?.pop() {
+            Some((key, _)) if range.contains(&key) => return Ok(true),
+            Some((key, _)) => Some(Bytes::copy_from_slice(&key)),
+            None => next_gap.and_then(|gap| gap.end),
+        };
+        let gap = KeyRange { start: range.start.clone(), end };
+        let byte_count = self.gaps.lock().insert_gap(tree, gap);
+        self.meter.iter().for_each(|meter| meter.add_memory(byte_count));
+        Ok(false)
+    }
+
+    /// Returns whether [`Self::probe_range`] has become cheaper than a scan of an empty range.
+    pub fn has_many_ranges(&self) -> bool {
+        let reads = self.read_set.as_ref();
+        reads.is_some_and(|reads| reads.lock().count_ranges() >= MAX_EXACT_RANGE_COUNT)
     }
 
     /// Returns the first `limit` keys of `range` with their values, or fewer if they are large.
@@ -424,6 +466,7 @@ impl Transaction {
     /// Forgets the reads of keys so far, and returns ranges that cover them: for each tree, up to
     /// `max_count` for its single keys and as many for its ranges. It is for a job's own validation.
     pub fn take_read_ranges(&self, max_count: usize) -> Vec<(TreeId, KeyRange)> {
+        *self.gaps.lock() = Gaps::default();
         let reads = self.read_set.as_ref().map(|reads| std::mem::take(&mut *reads.lock()));
         reads.unwrap_or_default().into_ranges(max_count)
     }
@@ -607,6 +650,7 @@ impl Transaction {
     /// Forgets all effects and keeps the reads.
     pub(crate) fn discard_effects(&mut self) {
         self.writes.clear();
+        self.gaps = Mutex::default();
         (self.written_bytes, self.size_error) = (0, None);
         self.edited_layers.clear();
         self.edits.clear();

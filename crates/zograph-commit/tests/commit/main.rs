@@ -8,6 +8,7 @@ mod layers;
 mod memory;
 mod names;
 mod overload;
+mod probes;
 mod protocol;
 mod read_admission;
 mod transaction;

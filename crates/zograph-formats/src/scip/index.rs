@@ -6,34 +6,46 @@ use std::io::{self, Seek};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::sync::Arc;
 
 use protobuf::rt::skip_field_for_tag;
 use protobuf::{CodedInputStream, Message};
-use scip::types::{Document, Metadata};
-use zograph_commit::Result;
+use scip::types::Document;
+use zograph_commit::{ErrorCode, Result};
 
 use super::mapping::{FileGraph, map_document};
+use super::measurement::{DocumentSize, EDGE_BYTES, read_text};
 use crate::location::{Locator, quote_excerpt};
-use crate::{Input, InputDigest};
+use crate::{DecodeMemory, Input, InputDigest};
 
 /// Protocol Buffers tags: the field number, then the wire type 2 for length-delimited.
 const INDEX_METADATA_TAG: u32 = 1 << 3 | 2;
 const INDEX_DOCUMENT_TAG: u32 = 2 << 3 | 2;
-const DOCUMENT_PATH_TAG: u32 = 1 << 3 | 2;
+const METADATA_ROOT_TAG: u32 = 3 << 3 | 2;
 const MAX_DOCUMENT_BYTES: u64 = 256 << 20;
+/// A `DocumentLocation`, and its entry in the map that sorts them.
+const LOCATION_BYTES: usize = 256;
 
 /// The messages of one source file. Some indexers write several.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct DocumentLocation {
     /// The key of the `File` row: the repository, a slash and the relative path.
     pub path: String,
     ranges: Vec<Range<u64>>,
+    /// The sums of the fields of [`DocumentSize`].
+    own_bytes: usize,
+    edge_count: usize,
 }
 
 impl DocumentLocation {
     /// Returns the encoded size.
     pub fn get_byte_count(&self) -> u64 {
         self.ranges.iter().map(|range| range.end - range.start).sum()
+    }
+
+    /// Estimates the memory that the document takes as messages and as rows.
+    pub fn estimate_memory_bytes(&self) -> usize {
+        self.own_bytes + self.edge_count * (EDGE_BYTES + 2 * self.path.len())
     }
 }
 
@@ -52,29 +64,57 @@ pub struct ScipIndex {
 
 impl ScipIndex {
     /// Lists the documents. `repository` defaults to the last component of the project root.
+    /// Neither that list nor any document may need more than `max_memory_bytes`.
     pub fn open(
         input: Input,
         repository: Option<String>,
         temporary_directory: &Path,
+        max_memory_bytes: usize,
     ) -> Result<Self> {
         let locator = Locator::for_documents(&input.name);
         let (mut file, digest) =
             input.into_file(temporary_directory).map_err(|error| locator.reject_input(error))?;
-        let (metadata, ranges) = list_documents(&mut file).map_err(|error| {
-            locator.reject_input(format!("the file is not a SCIP index: {error}"))
+        let reject_size = |subject: &str| {
+            let mut error = locator.reject_input(format!(
+                "{subject} does not fit the {max_memory_bytes} bytes of memory for decoding; \
+                 import a smaller index, or raise the memory of the process"
+            ));
+            error.code = ErrorCode::LimitExceeded;
+            error
+        };
+        // The list exists beside the documents that are being decoded.
+        let listing = list_documents(&mut file, max_memory_bytes / 2);
+        let (project_root, documents) = listing.map_err(|error| match error.kind() {
+            io::ErrorKind::OutOfMemory => reject_size("the list of documents"),
+            _ => locator.reject_input(format!("the file is not a SCIP index: {error}")),
         })?;
-        let root_name = metadata.project_root.trim_end_matches('/').rsplit(['/', '\\', ':']).next();
+        let root_name = project_root.trim_end_matches('/').rsplit(['/', '\\', ':']).next();
         let repository = repository.unwrap_or_else(|| root_name.unwrap_or_default().to_owned());
         if repository.is_empty() {
             return Err(
                 locator.reject_input("the index has no project root; pass --repository NAME")
             );
         }
-        let documents = ranges.into_iter().map(|(relative_path, ranges)| DocumentLocation {
-            path: format!("{repository}/{relative_path}"),
-            ranges,
-        });
-        Ok(Self { file, locator, digest, documents: documents.collect(), repository })
+        let locate = |(relative_path, mut location): (String, DocumentLocation)| {
+            location.path = format!("{repository}/{relative_path}");
+            if location.estimate_memory_bytes() > max_memory_bytes {
+                return Err(reject_size(&format!("document {}", quote_excerpt(&location.path))));
+            }
+            Ok(location)
+        };
+        let documents = documents.into_iter().map(locate).collect::<Result<_>>()?;
+        Ok(Self { file, locator, digest, documents, repository })
+    }
+
+    /// Blocks until `memory` has room for the documents at `positions`, and returns their
+    /// reservation.
+    pub fn reserve_documents(
+        &self,
+        positions: Range<usize>,
+        memory: &Arc<DecodeMemory>,
+    ) -> impl Send + use<> {
+        let documents = self.documents[positions].iter();
+        memory.reserve(documents.map(DocumentLocation::estimate_memory_bytes).sum())
     }
 
     /// Reads one document and maps it to rows.
@@ -95,15 +135,18 @@ impl ScipIndex {
     }
 }
 
-type DocumentRanges = BTreeMap<String, Vec<Range<u64>>>;
-
-fn list_documents(file: &mut File) -> io::Result<(Metadata, DocumentRanges)> {
+/// Returns the project root, and the documents by their relative path. Their `path` is empty.
+fn list_documents(
+    file: &mut File,
+    max_list_bytes: usize,
+) -> io::Result<(String, BTreeMap<String, DocumentLocation>)> {
     file.rewind()?;
     let mut stream = CodedInputStream::new(file);
-    let (mut metadata, mut documents) = (None, DocumentRanges::new());
+    let (mut project_root, mut documents) = (None, BTreeMap::<_, DocumentLocation>::new());
+    let mut list_bytes = 0;
     while let Some(tag) = stream.read_raw_tag_or_eof()? {
         match tag {
-            INDEX_METADATA_TAG => metadata = Some(stream.read_message()?),
+            INDEX_METADATA_TAG => project_root = Some(read_project_root(&mut stream)?),
             INDEX_DOCUMENT_TAG => {
                 let length = stream.read_raw_varint64()?;
                 if length > MAX_DOCUMENT_BYTES {
@@ -113,22 +156,37 @@ fn list_documents(file: &mut File) -> io::Result<(Metadata, DocumentRanges)> {
                     )));
                 }
                 let start = stream.pos();
-                let path = read_relative_path(&stream.read_raw_bytes(length as u32)?)?;
-                documents.entry(path).or_default().push(start..start + length);
+                let mut size = DocumentSize::measure(&mut stream, length)?;
+                let path = size.relative_path.take();
+                let path =
+                    path.ok_or_else(|| io::Error::other("a document has no relative_path"))?;
+                list_bytes += LOCATION_BYTES + 2 * path.len();
+                if list_bytes > max_list_bytes {
+                    return Err(io::ErrorKind::OutOfMemory.into());
+                }
+                let document = documents.entry(path).or_default();
+                document.ranges.push(start..start + length);
+                document.own_bytes += size.byte_count;
+                document.edge_count += size.edge_count;
             }
             _ => skip_field_for_tag(tag, &mut stream)?,
         }
     }
-    Ok((metadata.ok_or_else(|| io::Error::other("it has no metadata"))?, documents))
+    Ok((project_root.ok_or_else(|| io::Error::other("it has no metadata"))?, documents))
 }
 
-fn read_relative_path(document: &[u8]) -> io::Result<String> {
-    let mut stream = CodedInputStream::from_bytes(document);
+fn read_project_root(stream: &mut CodedInputStream<'_>) -> io::Result<String> {
+    let length = stream.read_raw_varint64()?;
+    let (mut project_root, outer_limit) = (String::new(), stream.push_limit(length)?);
     while let Some(tag) = stream.read_raw_tag_or_eof()? {
         match tag {
-            DOCUMENT_PATH_TAG => return Ok(stream.read_string()?),
-            _ => skip_field_for_tag(tag, &mut stream)?,
+            METADATA_ROOT_TAG => project_root = read_text(stream)?,
+            _ => skip_field_for_tag(tag, stream)?,
         }
     }
-    Err(io::Error::other("a document has no relative_path"))
+    if stream.bytes_until_limit() > 0 {
+        return Err(io::ErrorKind::UnexpectedEof.into());
+    }
+    stream.pop_limit(outer_limit);
+    Ok(project_root)
 }

@@ -3,6 +3,7 @@
 mod grammar;
 mod index;
 mod mapping;
+mod measurement;
 mod schema;
 mod symbol;
 

@@ -7,7 +7,7 @@ use axum::extract::FromRequestParts;
 use axum::http::Extensions;
 use axum::http::request::Parts;
 use tokio::runtime::{Handle, RuntimeFlavor};
-use zograph::Database;
+use zograph::{Database, RequestMemory};
 use zograph_commit::{Error, ErrorCode, Result};
 
 use super::admission::Permit;
@@ -186,6 +186,22 @@ impl Caller {
             }
             None => Error::new(ErrorCode::Unavailable, cause),
         }
+    }
+}
+
+impl RequestMemory for Caller {
+    fn reserve_bytes(&self, byte_count: usize) -> Result<()> {
+        // The response to a change is never refused.
+        if self.may_have_effect() {
+            self.0.permit.force_reservation(|old_bytes| old_bytes + byte_count);
+            return Ok(());
+        }
+        self.0.permit.start_read_response();
+        self.0.permit.reserve_bytes(byte_count)
+    }
+
+    fn shrink_to(&self, byte_count: usize) {
+        self.0.permit.force_reservation(|old_bytes| old_bytes.min(byte_count));
     }
 }
 

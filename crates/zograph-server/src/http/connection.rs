@@ -188,6 +188,7 @@ impl Frontend {
             .http2()
             .timer(TokioTimer::new())
             .keep_alive_interval(IDLE_TIMEOUT)
+            .max_header_list_size(MAX_CONNECTION_BUFFER_BYTES as u32)
             .initial_connection_window_size(8 << 20)
             .max_concurrent_streams(max_stream_count.unwrap_or(u32::MAX));
         builder

@@ -12,13 +12,13 @@ use http_body_util::BodyExt;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::Notify;
+use zograph::JsonShape;
 use zograph_commit::{Error, ErrorCode, Result};
 use zograph_store::{Phase, wait_in_phase};
 
 use super::admission::{Direction, MAX_SMALL_REQUEST_BYTES, build_eviction_error};
 use super::caller::Caller;
 use super::error::ApiError;
-use super::json_shape::JsonShape;
 
 /// Larger bodies are parsed on a blocking thread, since 1 MiB takes several milliseconds.
 const MAX_INLINE_PARSE_BYTES: usize = 128 << 10;
@@ -133,13 +133,17 @@ impl JsonBody {
     /// Parses a type that holds `Record`s and no `serde_json::Value`. It keeps a smaller reservation
     /// than the `Json` extractor.
     pub(crate) async fn parse_value<T: DeserializeOwned + Send + 'static>(self) -> Result<T> {
-        self.parse_and_reserve(JsonShape::estimate_record_bytes).await
+        self.parse_and_reserve(false).await
     }
 
     async fn parse_and_reserve<T: DeserializeOwned + Send + 'static>(
         self,
-        estimate_result_bytes: fn(&JsonShape) -> usize,
+        has_json_values: bool,
     ) -> Result<T> {
+        let estimate_result_bytes = match has_json_values {
+            true => JsonShape::estimate_peak_bytes,
+            false => JsonShape::estimate_record_bytes,
+        };
         let Self { caller, bytes } = self;
         if bytes.len() <= MAX_INLINE_PARSE_BYTES {
             // The number of threads bounds the temporary memory of these parses.
@@ -155,6 +159,9 @@ impl JsonBody {
         let parse_body = move || {
             let shape = JsonShape::measure_text(&bytes);
             shape.check_value_count()?;
+            if has_json_values {
+                shape.check_json_bytes(caller.get_state().database.node().tables().memory())?;
+            }
             caller.get_permit().replace_reservation(shape.estimate_peak_bytes(), false)?;
             if shape.estimate_peak_bytes() >= LARGE_PARSED_BYTES {
                 caller.record_large_body();
@@ -187,18 +194,16 @@ impl<S: Sync, T: DeserializeOwned + Send + 'static> FromRequest<S> for Json<T> {
 
     async fn from_request(request: Request, state: &S) -> Result<Self, ApiError> {
         let body = JsonBody::from_request(request, state).await?;
-        Ok(Self(body.parse_and_reserve(JsonShape::estimate_peak_bytes).await?))
+        Ok(Self(body.parse_and_reserve(true).await?))
     }
 }
 
 impl<T: Serialize> IntoResponse for Json<T> {
     fn into_response(self) -> Response {
-        let mut buffer = Vec::with_capacity(512);
-        if let Err(error) = serde_json::to_writer(&mut buffer, &self.0) {
-            let message = format!("cannot encode the response: {error}");
-            return ApiError::new(ErrorCode::OutcomeUnknown, message).into_response();
+        match zograph::encode_response(&self.0, ErrorCode::OutcomeUnknown) {
+            Ok(json) => EncodedJson(json).into_response(),
+            Err(error) => ApiError(error).into_response(),
         }
-        EncodedJson(buffer.into()).into_response()
     }
 }
 

@@ -8,7 +8,6 @@ pub(crate) mod connection;
 pub(crate) mod error;
 pub(crate) mod extract;
 mod host;
-mod json_shape;
 pub(crate) mod openapi;
 pub(crate) mod pipeline;
 mod response_body;

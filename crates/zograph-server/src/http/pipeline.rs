@@ -4,7 +4,7 @@ use std::future::poll_fn;
 use std::net::IpAddr;
 use std::panic::AssertUnwindSafe;
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use axum::Router;
 use axum::body::{Body, HttpBody};
@@ -38,7 +38,7 @@ pub(crate) async fn run_request(
     let timer = RequestTimer::default();
     let (method, uri) = (request.method().clone(), request.uri().clone());
     let abort_signal = request.extensions_mut().remove();
-    let mut admitted_caller = None;
+    let (mut admitted_caller, mut handler_memory) = (None, Weak::new());
     let parsed_timeout = parse_timeout(request.headers());
     let own_timeout = parsed_timeout.clone().ok().flatten();
     let own_timeout = own_timeout.filter(|&timeout| timeout < state.limits.request_timeout);
@@ -51,15 +51,11 @@ pub(crate) async fn run_request(
             None => ClientId::Address(remote_address),
         };
         let caller = Caller::new(state.clone(), credential, state.admission.admit_request(client)?);
-        let permit = caller.get_permit().clone();
+        let memory = Arc::new(caller.clone());
+        handler_memory = Arc::downgrade(&memory);
         let caller = admitted_caller.insert(caller);
         request.extensions_mut().insert(caller.clone());
-        let reserve_bytes = Arc::new(move |bytes| {
-            permit.start_read_response();
-            permit.reserve_bytes(bytes)
-        });
-        let mut handler =
-            pin!(run_with_memory_budget(reserve_bytes, router.clone().oneshot(request)));
+        let mut handler = pin!(run_with_memory_budget(memory, router.clone().oneshot(request)));
         let Ok(response) = poll_fn(|context| caller.run_step(|| handler.poll_unpin(context))).await;
         // A long poll returns rows that were committed long after its headers arrived. The outcome
         // of a change is never withheld.
@@ -91,7 +87,9 @@ pub(crate) async fn run_request(
     };
     let build_error_response = |error| ApiError(error).into_response();
     let mut response = result.unwrap_or_else(build_error_response);
-    if let Some(caller) = &admitted_caller {
+    // Work that continues in the background keeps the permit. The response is only a short error.
+    let is_detached = handler_memory.strong_count() > 0;
+    if let Some(caller) = admitted_caller.as_ref().filter(|_| !is_detached) {
         response =
             reserve_response(caller, response, abort_signal).unwrap_or_else(build_error_response);
     }

@@ -23,9 +23,6 @@ const LOAD_MEMORY_BYTES: usize = 128 << 20;
 static LOAD_PERMITS: LazyLock<Arc<Semaphore>> =
     LazyLock::new(|| Semaphore::new(MAX_LOAD_COUNT).into());
 
-/// The rows of a small SCIP index take about this many times its size.
-const SMALL_IMPORT_EXPANSION: usize = 16;
-
 pub(super) fn build_router() -> OpenApiRouter {
     OpenApiRouter::new()
         .routes(routes!(upload_part, list_uploaded_parts, delete_uploaded_parts))
@@ -81,12 +78,10 @@ async fn start_load(
 ) -> Result<Response, ApiError> {
     let database = caller.authorize_write(&request.branch, &mut Some(request.write_id.clone()))?;
     let memory = database.node().tables().memory();
-    if let Some(import) = database.open_small_import(&request).await? {
-        let byte_count = import.get_byte_count() * SMALL_IMPORT_EXPANSION;
-        let _reservation = memory.try_reserve(MemoryClass::Job, byte_count).map_err(Error::from)?;
-        if let Some(response) = import.commit_import().await? {
-            return Ok(Json(response).into_response());
-        }
+    if let Some(import) = database.open_small_import(&request).await?
+        && let Some(response) = import.commit_import().await?
+    {
+        return Ok(Json(response).into_response());
     }
     let permit = LOAD_PERMITS.clone().try_acquire_owned().map_err(|_| {
         ApiError::new(

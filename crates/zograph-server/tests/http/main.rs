@@ -6,6 +6,7 @@ mod access;
 mod backend;
 mod branches;
 mod cluster;
+mod detached_work;
 mod errors;
 mod http2;
 mod isolation;

@@ -9,14 +9,15 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 
-use crate::Reservation;
 use crate::cache::Load;
 use crate::format::{Block, BlockHandle, FileSlice, FragmentIndex};
 use crate::run::Manifest;
-use crate::{FileId, KeyRange, Result, Run, TableStore};
+use crate::{FileId, KeyRange, MemoryClass, Reservation, Result, Run, TableStore};
 
 /// Larger read-ahead is split into concurrent requests.
 const MAX_REQUEST_BYTES: u64 = 2 << 20;
+/// A reader may request this much without a reservation.
+const UNRESERVED_BYTES: u64 = 256 << 10;
 /// A scan reads ahead of cached blocks only after this many, so a short warm scan sends no request.
 const LONG_SCAN_BLOCK_COUNT: u64 = 4;
 /// Read-ahead is this multiple of what the scan has consumed.
@@ -110,6 +111,9 @@ pub(super) struct BlockReader {
     queued_bytes: u64,
     consumed_bytes: u64,
     consumed_block_count: u64,
+    pub reserves_read_ahead: bool,
+    /// The largest `queued_bytes` that a request has led to.
+    reservation: Option<Reservation>,
 }
 
 impl BlockReader {
@@ -128,6 +132,8 @@ impl BlockReader {
             queued_bytes: 0,
             consumed_bytes: policy.preceding_bytes,
             consumed_block_count: 0,
+            reserves_read_ahead: false,
+            reservation: None,
         }
     }
 
@@ -170,7 +176,9 @@ impl BlockReader {
             self.consumed_block_count >= LONG_SCAN_BLOCK_COUNT || self.policy.preceding_bytes > 0;
         while self.queue.is_empty() || (is_long_scan && self.queued_bytes < window_bytes / 2) {
             if self.fragment.as_ref().is_some_and(|it| !it.remaining_blocks.is_empty()) {
-                self.queue_blocks(window_bytes.saturating_sub(self.queued_bytes));
+                if !self.queue_blocks(window_bytes.saturating_sub(self.queued_bytes)) {
+                    break;
+                }
             } else if !ready!(self.poll_next_fragment(context))? {
                 break;
             }
@@ -220,16 +228,17 @@ impl BlockReader {
     }
 
     /// Queues the next block if it is cached. Otherwise queues it with the uncached blocks after
-    /// it, up to about `target_bytes`, and reads them with one request.
-    fn queue_blocks(&mut self, target_bytes: u64) {
-        let Self { tables, policy, .. } = self;
-        let Some(fragment) = &mut self.fragment else { return };
+    /// it, up to about `target_bytes`, and reads them with one request. Returns false if the queue
+    /// has blocks, and no memory for more.
+    fn queue_blocks(&mut self, target_bytes: u64) -> bool {
+        let Self { tables, policy, reservation, .. } = self;
+        let Some(fragment) = &mut self.fragment else { return true };
         let blocks = &fragment.index.blocks[fragment.remaining_blocks.clone()];
         let can_skip =
             |it: &BlockHandle| policy.can_skip(fragment.version.unwrap_or(it.max_version));
         if can_skip(&blocks[0]) {
             fragment.remaining_blocks.start += 1;
-            return;
+            return true;
         }
         let is_cached = |it: &BlockHandle| tables.0.cache.contains(fragment.file, &it.extent);
         // Each page of a continued scan queues the same blocks again, which must not make them hot.
@@ -255,6 +264,24 @@ impl BlockReader {
                 row_count += u64::from(handle.row_count);
                 block_count += 1;
             }
+            let sizes = blocks[..block_count].iter().map(|it| policy.get_queued_bytes(it));
+            let total_bytes = self.queued_bytes + sizes.clone().sum::<u64>();
+            if self.reserves_read_ahead && total_bytes > UNRESERVED_BYTES {
+                let reservation = reservation.get_or_insert_with(|| {
+                    tables.memory().create_reservation(MemoryClass::ReadAhead)
+                });
+                let reserved_bytes = reservation.get_byte_count();
+                if reservation.try_resize(reserved_bytes.max(total_bytes as usize)).is_err() {
+                    if !self.queue.is_empty() {
+                        return false;
+                    }
+                    let free_bytes = UNRESERVED_BYTES.max(reserved_bytes as u64);
+                    let fitting = sizes.scan(free_bytes, |free_bytes, size| {
+                        free_bytes.checked_sub(size).map(|remainder| *free_bytes = remainder)
+                    });
+                    block_count = fitting.count().max(1);
+                }
+            }
             requested_blocks =
                 request_blocks(tables, fragment.file, &blocks[..block_count], policy.bypass_cache);
         } else if !policy.bypass_cache && !is_repeated {
@@ -279,6 +306,7 @@ impl BlockReader {
                 version: fragment.version,
             });
         }
+        true
     }
 }
 

@@ -84,6 +84,16 @@ impl Cursor {
         Some(Self::from_blocks(BlockSource::Run(reader)))
     }
 
+    /// Makes the cursor reserve its read-ahead, for a caller that has not.
+    pub(super) fn with_reserved_read_ahead(mut self) -> Self {
+        if let Self::Run(cursor) = &mut self
+            && let BlockSource::Run(reader) = &mut cursor.source
+        {
+            reader.reserves_read_ahead = true;
+        }
+        self
+    }
+
     /// `None` for a listing.
     pub(super) fn get_layer(&self) -> Option<Layer> {
         match self {

@@ -129,7 +129,8 @@ impl TableStore {
                 }
                 Layer::Run(run) => {
                     let policy = self.continue_read_ahead(policy, run, layers, options);
-                    cursors.extend(Cursor::from_run(self, run, range, policy));
+                    let cursor = Cursor::from_run(self, run, range, policy);
+                    cursors.extend(cursor.map(Cursor::with_reserved_read_ahead));
                     run.max_version()
                 }
             };
@@ -230,7 +231,8 @@ impl Scanner {
         self.collect_entries(limit, MAX_BATCH_BYTES).await
     }
 
-    async fn collect_entries(&mut self, limit: usize, max_bytes: usize) -> Result<Vec<Entry>> {
+    /// The next `limit` entries, up to the one that reaches `max_bytes`.
+    pub async fn collect_entries(&mut self, limit: usize, max_bytes: usize) -> Result<Vec<Entry>> {
         let mut byte_count = 0;
         while self.page.len() < limit && byte_count < max_bytes {
             let Some(entry) = poll_fn(|context| self.poll_entry(context)).await? else { break };

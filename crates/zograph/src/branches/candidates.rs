@@ -15,6 +15,7 @@ use zograph_table::{
 use super::{
     lineage::{DIVERGENCE_TREE, encode_divergence_key},
     state::State,
+    working_set::reserve_batch,
 };
 use crate::Database;
 
@@ -22,6 +23,11 @@ use crate::Database;
 const MAX_ORIGIN_DEPTH: usize = 64;
 
 const MAX_UNMEASURED_KEY_COUNT: usize = MAX_BATCH_BYTES / MAX_ROW_BYTES;
+
+/// The memory of a row of a batch in one state, besides its bytes: its key, and the vectors that
+/// hold both.
+const ROW_OVERHEAD_BYTES: usize = 160;
+const RESERVATION_STEP_BYTES: usize = 256 << 10;
 
 fn create_range(after: Option<&[u8]>) -> KeyRange {
     after.map_or_else(KeyRange::all, |key| KeyRange::all().after(key))
@@ -290,7 +296,9 @@ impl KeyScanner {
             page.examined_count -= skipped_count;
             self.split_pages.push_back(KeyPage { row_bytes: last_bytes, ..page });
         }
-        Ok(self.split_pages.pop_front())
+        let Some(page) = self.split_pages.pop_front() else { return Ok(None) };
+        let state_bytes = page.row_bytes + page.keys.len() * ROW_OVERHEAD_BYTES;
+        reserve_batch(tables.len() * state_bytes).map(|()| Some(page))
     }
 
     /// Examines up to `limit` keys. Returns `None` at the end.
@@ -306,7 +314,7 @@ impl KeyScanner {
         }
         let (mut keys, mut last_key, mut examined_count) = (Vec::new(), None, 0);
         let mut values = Vec::with_capacity(self.sources.len());
-        let mut byte_count = 0;
+        let (mut byte_count, mut reserved_bytes) = (0, 0);
         while examined_count < limit && byte_count < MAX_BATCH_BYTES {
             for source in &mut self.sources {
                 source.fill_head().await?;
@@ -318,7 +326,11 @@ impl KeyScanner {
                 values
                     .extend(source.head.take_if(|entry| entry.key == key).map(|entry| entry.value));
             }
-            byte_count += values.iter().flatten().map(Bytes::len).sum::<usize>();
+            byte_count += key.len() + values.iter().flatten().map(Bytes::len).sum::<usize>();
+            // The keys share their buffers with small values.
+            if byte_count >= reserved_bytes + RESERVATION_STEP_BYTES {
+                reserve_batch(byte_count - std::mem::replace(&mut reserved_bytes, byte_count))?;
+            }
             let is_equal = values.len() == self.sources.len()
                 && values.iter().all(|value| *value == values[0]);
             if !(self.skips_equal_entries && is_equal) {

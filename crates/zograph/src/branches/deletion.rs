@@ -14,7 +14,7 @@ use super::{
 };
 use crate::{
     CommitKind, Database, MAIN_BRANCH, WriteResponse,
-    history::{CommitDetails, describe_commit},
+    history::{CommitDetails, describe_commit, read_log_entries},
 };
 
 /// A checked deletion is tried again after a concurrent commit or deletion that leaves it merged.
@@ -227,13 +227,15 @@ impl Database {
         let (handle, mut before_version) = (self.get_branch(branch)?, range.ancestor.version + 1);
         while before_version > min_version {
             let page_length = (before_version - min_version).min(LOG_PAGE_LENGTH as u64);
-            for entry in handle.read_log(Some(before_version), page_length as usize).await? {
+            let entries =
+                read_log_entries(&handle, Some(before_version), page_length as usize).await?;
+            before_version -= entries.len().max(1) as u64;
+            for entry in entries {
                 let commit = describe_commit(branch, entry)?;
                 if commit.kind != CommitKind::Merge {
                     return Ok(Some(commit.version));
                 }
             }
-            before_version -= page_length;
         }
         Ok(None)
     }

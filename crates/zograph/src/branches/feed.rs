@@ -15,6 +15,7 @@ use super::{
     candidates::KeyScanner,
     diff::{DiffPosition, DiffReader, PageBudget, StatePair, estimate_read_length},
     state::State,
+    working_set::MAX_DIFF_BYTES,
 };
 use crate::{
     Database,
@@ -79,7 +80,8 @@ fn count_written_keys(commit: &Commit) -> usize {
 impl Database {
     /// Returns the next page of a branch's changes, and waits up to `wait_s` if there is none.
     pub async fn get_changes(&self, request: ChangesRequest) -> Result<ChangesResponse> {
-        self.node().retry_read(|| self.read_feed_page(&request)).await
+        let read_page = || self.run_with_working_set(MAX_DIFF_BYTES, self.read_feed_page(&request));
+        self.node().retry_read(read_page).await
     }
 
     async fn read_feed_page(&self, request: &ChangesRequest) -> Result<ChangesResponse> {

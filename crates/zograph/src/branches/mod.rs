@@ -24,6 +24,7 @@ mod row_history;
 mod source_commits;
 mod state;
 mod tags;
+mod working_set;
 
 pub use api::*;
 use bytes::Bytes;

@@ -168,6 +168,7 @@ impl Database {
         if let Some(pair) = pairs.iter().find(|pair| row.is_in_pair(pair, key)) {
             if let Some(rows) = pair.decode_change(&row.key, pair.read_values(&row.key).await?)? {
                 budget.charge(&rows)?;
+                budget.charge_bytes(commit.estimate_bytes())?;
                 let change = pair.describe_change(&row.key, rows)?;
                 entry =
                     Some(RowHistoryEntry { commit, before: change.before, after: change.after });

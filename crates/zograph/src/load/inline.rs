@@ -21,7 +21,6 @@ use crate::Database;
 pub struct SmallImport {
     write: LoadWrite,
     import: Arc<ScipImport>,
-    byte_count: usize,
     has_parts: bool,
 }
 
@@ -77,22 +76,17 @@ impl Database {
             || Input::new(&input.name, Source::Reader(Box::new(Cursor::new(content.clone()))));
         let measured_input = create_input();
         let measure = move || measured_input.measure_content(MAX_SMALL_INDEX_BYTES);
-        let Some(byte_count) = self.store().runtime().run_blocking(measure).await else {
+        if self.store().runtime().run_blocking(measure).await.is_none() {
             return Ok(None);
-        };
+        }
         let import =
             ScipImport::open(self, create_input(), options.clone(), &LoadResources::default())
                 .await?;
-        Ok(Some(SmallImport { write, import, byte_count, has_parts: input.content.is_none() }))
+        Ok(Some(SmallImport { write, import, has_parts: input.content.is_none() }))
     }
 }
 
 impl SmallImport {
-    /// Returns the size of the decompressed index, to which the memory of the commit is proportional.
-    pub fn get_byte_count(&self) -> usize {
-        self.byte_count
-    }
-
     /// Commits the index. Returns `None`, with nothing imported, if it needs a job after all.
     pub async fn commit_import(mut self) -> Result<Option<LoadResponse>> {
         let response = Box::pin(self.write.commit_small_import(&self.import)).await?;

@@ -11,6 +11,7 @@ use serde::{Deserialize, Deserializer};
 use serde_json::{Map, Value as Json};
 use zograph_commit::{Error, ErrorCode, Result};
 use zograph_query::Limits;
+use zograph_table::{MemoryBudget, MemoryClass};
 
 const VALUE_BYTES: usize = size_of::<Json>();
 /// The first B-tree node of an object.
@@ -36,12 +37,17 @@ pub(crate) fn measure_json(json: &Json) -> usize {
 }
 
 /// Fails if no run within `limits` can hold the parameters whose JSON values take `byte_count`. The
-/// values of a query take more than half of that.
-pub(crate) fn check_parameter_bytes(byte_count: usize, limits: Limits) -> Result<()> {
-    if byte_count <= 2 * limits.memory_bytes {
+/// values of a query take more than half of that, and `memory` must hold both forms.
+pub(crate) fn check_parameter_bytes(
+    byte_count: usize,
+    limits: Limits,
+    memory: &MemoryBudget,
+) -> Result<()> {
+    let query_bytes = limits.memory_bytes.min(memory.get_max_bytes(MemoryClass::Query));
+    if byte_count <= (2 * query_bytes).min(memory.get_common_bytes() - query_bytes) {
         return Ok(());
     }
-    let limit_mib = limits.memory_bytes >> 20;
+    let limit_mib = query_bytes >> 20;
     let message =
         format!("the parameters need more than the query's memory limit of {limit_mib} MiB");
     Err(Error::new(ErrorCode::LimitExceeded, message))
@@ -143,14 +149,14 @@ impl<'de> Visitor<'de> for ParameterDecoder<'_> {
 pub(super) fn decode_parameters(
     text: &str,
     is_used: &dyn Fn(&str) -> bool,
-    limits: Limits,
+    (limits, memory): (Limits, &MemoryBudget),
     reserve_bytes: &mut dyn FnMut(usize) -> Result<()>,
 ) -> Result<Map<String, Json>> {
     let (mut total_bytes, mut reserved_bytes, mut outcome) = (0, 0, Ok(()));
     let mut add_bytes = |byte_count| {
         total_bytes += byte_count;
         if total_bytes - reserved_bytes >= RESERVATION_STEP_BYTES {
-            outcome = check_parameter_bytes(total_bytes, limits)
+            outcome = check_parameter_bytes(total_bytes, limits, memory)
                 .and_then(|()| reserve_bytes(total_bytes - reserved_bytes));
             reserved_bytes = total_bytes;
         }

@@ -26,15 +26,22 @@ use zograph_commit::{Error, ErrorCode, Result, Snapshot, Transaction, compute_di
 use zograph_graph::Graph;
 pub use zograph_query::split_statements;
 use zograph_query::{
-    Engine, EngineOptions, Limits, Parameters, QueryOutput, Statement, annotate_list,
+    Engine, EngineOptions, Limits, Parameters, QueryOutput, Statement, annotate_list, measure_rows,
 };
 
 use crate::forwarding::decode_json;
+use crate::response_memory::{ResponseReservation, get_request_memory};
 use crate::write::{WriteOptions, decode_result};
 use crate::{Database, Runtime, WriteResponse};
 
 /// A result with more rows is converted to JSON on a blocking thread.
 pub(crate) const MAX_INLINE_RESULT_ROWS: usize = 2_048;
+
+/// A smaller result is reserved only as the body of its response.
+const MIN_RESERVED_RESULT_BYTES: usize = 64 << 10;
+
+/// A request whose parameters take this much returns the memory that their parsing has reserved.
+const MIN_RELEASED_BYTES: usize = 1 << 20;
 
 /// Shared by all databases of the process, which gives their queries one memory limit.
 pub(crate) static ENGINE: LazyLock<Engine> =
@@ -96,6 +103,11 @@ async fn run_read_query(
     let output = ENGINE
         .execute(statement, parameters, &mut graph, Limits::READ, runtime.generate_u64())
         .await?;
+    // The rows have outlived the reservation of their query, and their JSON values share nothing.
+    let row_bytes = measure_rows(&output.rows);
+    if row_bytes >= MIN_RESERVED_RESULT_BYTES {
+        ResponseReservation::default().reserve_total(2 * row_bytes)?;
+    }
     let typed_results = request.typed_results;
     let StoredResult(columns, rows, column_types) = match output.rows.len() {
         ..=MAX_INLINE_RESULT_ROWS => convert_output(output, typed_results),
@@ -151,6 +163,14 @@ impl Database {
         if request.expected_version.is_some() {
             return reject_request("`expected_version` guards a write; a read takes `version`");
         }
+        let maps = [&request.parameters, &request.parameter_types];
+        let parameter_bytes: usize = maps.iter().flat_map(|it| it.values()).map(measure_json).sum();
+        if parameter_bytes >= MIN_RELEASED_BYTES {
+            let is_used = |(name, _): &(&String, _)| ENGINE.may_use_parameter(statement, name);
+            let used = request.parameters.iter().filter(is_used).map(|(_, it)| measure_json(it));
+            check_parameter_bytes(used.sum(), Limits::READ, self.node().tables().memory())?;
+            get_request_memory().inspect(|it| it.shrink_to(parameter_bytes + request.query.len()));
+        }
         let run_locally = || async {
             let (tag, time) = (request.tag.as_deref(), request.time.as_deref());
             let version =
@@ -195,6 +215,10 @@ impl Database {
             (typed_results || !parameter_types.is_empty()) && statement.get_new_index().is_none();
         let types = has_types.then_some((parameter_types, typed_results));
         let payload = encode_statement(&query, parameters, expected_version, types);
+        if payload.len() >= MIN_RELEASED_BYTES / 8 {
+            // The parsed parameters are gone, and the committer may be this process.
+            get_request_memory().inspect(|it| it.shrink_to(3 * payload.len()));
+        }
         let write_id = Some(write_id.unwrap_or_else(|| self.generate_write_id()));
         let options = WriteOptions {
             branch,

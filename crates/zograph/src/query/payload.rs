@@ -8,13 +8,14 @@ use serde_json::{Map, Value as Json};
 use zograph_commit::{Result, Transaction};
 use zograph_graph::{Graph, check_expected_version};
 use zograph_query::{Limits, Parameters, QueryOutput, Statement};
+use zograph_table::TableStore;
 
 use super::json::decode_parameters;
 use super::update::PreparedUpdate;
 use super::{ENGINE, StoredResult, convert_output, index, reject_request};
+use crate::CommitKind;
 use crate::history::CommitDetails;
 use crate::payload::{PayloadKind, decode_payload};
-use crate::{CommitKind, Runtime};
 
 /// Stored digests depend on the order of the variants and fields.
 #[derive(Serialize, Deserialize)]
@@ -99,11 +100,12 @@ impl StatementRequest<'_> {
     /// `reserve_bytes` returns the reservation of a part of them.
     pub(super) async fn bind_parameters<R>(
         &self,
-        runtime: &Runtime,
+        tables: &TableStore,
         limits: Limits,
         reserve_bytes: impl Fn(usize) -> Result<R>,
     ) -> Result<BoundStatement<R>> {
-        let (statement, mut reservations) = (ENGINE.prepare(self.text, runtime).await?, Vec::new());
+        let statement = ENGINE.prepare(self.text, tables.store().runtime()).await?;
+        let (limits, mut reservations) = ((limits, tables.memory()), Vec::new());
         let is_used = |name: &str| ENGINE.may_use_parameter(&statement, name);
         let mut reserve = |byte_count| reserve_bytes(byte_count).map(|it| reservations.push(it));
         let parameters = decode_parameters(self.parameters_json, &is_used, limits, &mut reserve)?;
@@ -114,10 +116,9 @@ impl StatementRequest<'_> {
     async fn execute_statement(&self, graph: &mut Graph<'_>) -> Result<QueryOutput> {
         let transaction = graph.transaction();
         check_expected_version(self.expected_version, transaction)?;
-        let (runtime, seed) =
-            (transaction.snapshot().tables().store().runtime(), transaction.get_seed());
+        let (tables, seed) = (transaction.snapshot().tables(), transaction.get_seed());
         let bound =
-            self.bind_parameters(runtime, Limits::WRITE, |it| transaction.hold_memory(it)).await?;
+            self.bind_parameters(tables, Limits::WRITE, |it| transaction.hold_memory(it)).await?;
         ENGINE.execute(&bound.statement, bound.get_parameters(), graph, Limits::WRITE, seed).await
     }
 }

@@ -100,7 +100,7 @@ impl PreparedUpdate {
         let limits = Limits { result_bytes: Limits::WRITE.result_bytes, ..Limits::READ };
         let environment = Environment { limits, seed: runtime.generate_u64(), start_time_ms };
         let reserve_bytes = |it| Ok(tables.memory().try_reserve(MemoryClass::Job, it)?);
-        let bound = request.bind_parameters(runtime, limits, reserve_bytes).await?;
+        let bound = request.bind_parameters(&tables, limits, reserve_bytes).await?;
         let report_progress = |row_count| job.set_progress("writing", row_count, None);
         let parameters = bound.get_parameters();
         let (output, row_local_table) = ENGINE

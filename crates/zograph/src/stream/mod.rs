@@ -28,6 +28,19 @@ pub use zograph_formats::{ARROW_MESSAGE_MARKER, ArrowMessage, find_arrow_message
 /// the format, and then the stream returns that error.
 pub type EncodedStream = BoxStream<'static, Result<Bytes>>;
 
+/// Encoding a batch takes up to this many times the memory of its rows.
+const ENCODING_EXPANSION: usize = 4;
+/// A smaller batch does not wait for larger ones.
+const MIN_RESERVED_BATCH_BYTES: usize = 64 << 10;
+
+/// Waits for the memory with which a batch of `row_bytes` is encoded.
+async fn reserve_encoding(memory: &MemoryBudget, row_bytes: usize) -> Option<Reservation> {
+    if row_bytes < MIN_RESERVED_BATCH_BYTES {
+        return None;
+    }
+    Some(memory.wait_and_reserve(MemoryClass::Encoding, ENCODING_EXPANSION * row_bytes).await)
+}
+
 /// A chunk that counts against the memory of the process until it has been sent.
 struct ReservedChunk(Bytes, #[expect(dead_code, reason = "it is only dropped")] Reservation);
 
@@ -80,16 +93,22 @@ async fn encode_rows(rows: QueryStream, request: &QueryStreamRequest) -> Result<
 impl Database {
     /// Runs a statement that only reads, and returns its result in the format of `request`. A
     /// follower of the branch answers if the result is one batch.
-    pub async fn encode_query_stream(&self, request: QueryStreamRequest) -> Result<EncodedStream> {
+    pub async fn encode_query_stream(
+        &self,
+        mut request: QueryStreamRequest,
+    ) -> Result<EncodedStream> {
         match self.forward_request(&request).await.transpose()? {
             Some(answer) if !answer.is_empty() => Ok(stream::iter([Ok(answer)]).boxed()),
-            _ => encode_rows(self.open_query_stream(&request).await?, &request).await,
+            _ => encode_rows(self.start_query_stream(&mut request).await?, &request).await,
         }
     }
 
     /// Returns the whole encoded result of `request`, or nothing if it has more than one batch.
-    pub(crate) async fn encode_single_batch(&self, request: QueryStreamRequest) -> Result<Bytes> {
-        let rows = self.open_query_stream(&request).await?;
+    pub(crate) async fn encode_single_batch(
+        &self,
+        mut request: QueryStreamRequest,
+    ) -> Result<Bytes> {
+        let rows = self.start_query_stream(&mut request).await?;
         if !rows.has_only_last_batch() {
             return Ok(Bytes::new());
         }

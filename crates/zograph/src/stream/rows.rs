@@ -16,16 +16,19 @@ use tokio::time::{Instant, timeout_at};
 use xxhash_rust::xxh3::Xxh3;
 use zograph_commit::{Branch, Error, ErrorCode, Result, Snapshot, Transaction};
 use zograph_graph::Graph;
-use zograph_query::{Limits, Parameters, ResultType, RowBatch, Statement, Value, hash_value};
+use zograph_query::{
+    Limits, Parameters, ResultType, RowBatch, Statement, Value, hash_value, measure_rows,
+};
 use zograph_store::Task;
 use zograph_table::{MemoryBudget, MemoryClass, Reservation};
 
-use super::QueryStreamRequest;
+use super::{MIN_RESERVED_BATCH_BYTES, QueryStreamRequest, reserve_encoding};
 use crate::Database;
 use crate::cursor::{CursorScope, decode_cursor, encode_cursor};
 use crate::query::{
     ENGINE, MAX_INLINE_RESULT_ROWS, check_parameter_bytes, check_parameter_types, measure_json,
 };
+use crate::response_memory::get_request_memory;
 
 /// While a run skips rows, it delivers an empty batch at this interval, so that neither the request
 /// nor its connection times out.
@@ -101,19 +104,22 @@ struct HeldParameters {
 }
 
 impl HeldParameters {
-    fn copy_from(
-        request: &QueryStreamRequest,
+    /// Moves the parameters out of `request`, and their memory out of its reservation.
+    fn take_from(
+        request: &mut QueryStreamRequest,
         statement: &Statement,
         memory: &MemoryBudget,
     ) -> Result<Self> {
-        let is_used = |(name, _): &(&String, &Json)| ENGINE.may_use_parameter(statement, name);
-        let maps = [&request.parameters, &request.parameter_types];
+        let [values, types] = [&mut request.parameters, &mut request.parameter_types].map(|map| {
+            let mut map = std::mem::take(map);
+            map.retain(|name, _| ENGINE.may_use_parameter(statement, name));
+            map
+        });
         let [value_bytes, type_bytes] =
-            maps.map(|map| map.iter().filter(is_used).map(|(_, it)| measure_json(it)).sum());
-        check_parameter_bytes(value_bytes, Limits::READ)?;
+            [&values, &types].map(|map| map.values().map(measure_json).sum());
+        check_parameter_bytes(value_bytes, Limits::READ, memory)?;
+        get_request_memory().inspect(|it| it.shrink_to(request.query.len()));
         let _reservation = memory.try_reserve(MemoryClass::Request, value_bytes + type_bytes)?;
-        let copy_entry = |(name, value): (&String, &Json)| (name.clone(), value.clone());
-        let [values, types] = maps.map(|map| map.iter().filter(is_used).map(copy_entry).collect());
         Ok(Self { values, types, _reservation })
     }
 }
@@ -230,8 +236,18 @@ impl QueryStream {
     ) -> Result<Option<Bytes>> {
         let Some(batch) = self.read_batch().await? else { return Ok(None) };
         let (cursor, runtime) = (self.get_cursor(), self.database.store().runtime());
-        let is_short = batch.is_last && batch.rows.len() <= MAX_INLINE_RESULT_ROWS;
-        let encode = move || encode(&batch.rows, &cursor).map(Some);
+        let (memory, row_bytes) =
+            (self.database.node().tables().memory(), measure_rows(&batch.rows));
+        let is_small = row_bytes < MIN_RESERVED_BATCH_BYTES;
+        // The last batch has outlived the reservation of its query.
+        let waiting_bytes = if batch.is_last && !is_small { row_bytes } else { 0 };
+        let waiting = memory.try_reserve(MemoryClass::Request, waiting_bytes)?;
+        let reservations = (waiting, reserve_encoding(memory, row_bytes).await);
+        let is_short = batch.is_last && is_small && batch.rows.len() <= MAX_INLINE_RESULT_ROWS;
+        let encode = move || {
+            let _reservations = reservations;
+            encode(&batch.rows, &cursor).map(Some)
+        };
         if is_short { encode() } else { runtime.run_blocking(encode).await }
     }
 
@@ -291,7 +307,15 @@ impl Database {
     /// # Ok(()) }
     /// ```
     pub async fn open_query_stream(&self, request: &QueryStreamRequest) -> Result<QueryStream> {
-        let QueryStreamRequest { branch, query, parameters, parameter_types, .. } = request;
+        self.start_query_stream(&mut request.clone()).await
+    }
+
+    /// Like [`Self::open_query_stream`], and takes the parameters of `request`.
+    pub(super) async fn start_query_stream(
+        &self,
+        request: &mut QueryStreamRequest,
+    ) -> Result<QueryStream> {
+        let QueryStreamRequest { branch, query, parameters, parameter_types, .. } = &*request;
         check_parameter_types(parameters, parameter_types)?;
         let statement = ENGINE.prepare(query, self.store().runtime()).await?;
         if statement.is_write() {
@@ -308,9 +332,9 @@ impl Database {
             None => self.select_version(branch, request.version, tag, time, None).await?,
         };
         let delivered = position.map(|(_, prefix)| prefix).unwrap_or_default();
-        let parameters =
-            HeldParameters::copy_from(request, &statement, self.node().tables().memory())?.into();
-        let source = Source { branch: self.get_branch(branch)?, statement, parameters };
+        let (branch, memory) = (self.get_branch(branch)?, self.node().tables().memory());
+        let parameters = HeldParameters::take_from(request, &statement, memory)?.into();
+        let source = Source { branch, statement, parameters };
         let (run, batch) = source.open_run(version, delivered).await?;
         let (database, columns, pending) = (self.clone(), Arc::clone(&batch.columns), Some(batch));
         Ok(QueryStream { database, source, scope, columns, run, pending, delivered, ending: None })

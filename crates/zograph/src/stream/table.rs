@@ -7,13 +7,17 @@ use futures::{TryStreamExt, stream};
 use zograph_commit::Result;
 use zograph_formats::build_batch;
 use zograph_graph::Schema;
-use zograph_table::{Entry, KeyRange};
+use zograph_table::{Entry, KeyRange, MAX_BATCH_BYTES, MemoryClass};
 
 use super::arrow::{BatchEncoder, convert_error};
-use super::{EncodedStream, TableStreamRequest};
+use super::{EncodedStream, TableStreamRequest, reserve_encoding};
 use crate::Database;
 use crate::cursor::{CursorCommits, decode_cursor_with_commits, encode_cursor};
 use crate::load::{TableScan, decode_entries};
+
+/// What a stream holds between two batches: a page of its scan, which a large row can extend, and
+/// the current blocks of its runs.
+const SCAN_BYTES: usize = 6 << 20;
 
 impl Database {
     /// Returns the rows of a table, in primary key order, as an Arrow IPC stream.
@@ -40,10 +44,12 @@ impl Database {
         let encoder =
             BatchEncoder::create(&build_batch(&table, &[]).map_err(convert_error)?, version)?;
         let commits = CursorCommits::read(&[(&branch, version)]).await?;
+        let memory = self.node().tables().memory().clone();
+        let reservation = memory.try_reserve(MemoryClass::Scan, SCAN_BYTES)?;
         let scan = TableScan::new(branch, version, table.get_primary_tree(), range);
-        let pages = stream::try_unfold(scan, |mut scan| async move {
+        let pages = stream::try_unfold((scan, reservation), |(mut scan, reservation)| async move {
             let page = scan.read_next_page().await?;
-            Result::<_>::Ok((!page.is_empty()).then_some((page, scan)))
+            Result::<_>::Ok((!page.is_empty()).then_some((page, (scan, reservation))))
         });
         let page_encoder = encoder.clone();
         // Defaults can make the rows of one page far larger than a batch should be.
@@ -55,16 +61,21 @@ impl Database {
         });
         let runtime = self.store().runtime().clone();
         let encode_page = move |page: Vec<Entry>| {
-            let state = (Arc::new(page), 0, Arc::clone(&encode_slice), runtime.clone());
-            stream::try_unfold(state, |(page, start, encode_slice, runtime)| async move {
+            let context = (runtime.clone(), memory.clone());
+            let state = (Arc::new(page), 0, Arc::clone(&encode_slice), context);
+            stream::try_unfold(state, |(page, start, encode_slice, (runtime, memory))| async move {
                 if start == page.len() {
                     return Ok(None);
                 }
                 let (entries, encode) = (Arc::clone(&page), Arc::clone(&encode_slice));
-                let encoded: Result<_> =
-                    runtime.run_blocking(move || encode(&entries[start..])).await;
+                let reservation = reserve_encoding(&memory, MAX_BATCH_BYTES).await;
+                let encode = move || {
+                    let _reservation = reservation;
+                    encode(&entries[start..])
+                };
+                let encoded: Result<_> = runtime.run_blocking(encode).await;
                 let (chunk, row_count) = encoded?;
-                Ok(Some((chunk, (page, start + row_count, encode_slice, runtime))))
+                Ok(Some((chunk, (page, start + row_count, encode_slice, (runtime, memory)))))
             })
         };
         encoder.assemble_stream(self, pages.map_ok(encode_page).try_flatten()).await

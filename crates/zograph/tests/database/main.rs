@@ -19,6 +19,7 @@ mod merge_conflicts;
 mod merges;
 mod outcomes;
 mod owned_merges;
+mod page_limits;
 mod queries;
 mod reads;
 mod receipts;

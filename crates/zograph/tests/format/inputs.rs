@@ -147,7 +147,7 @@ fn a_malformed_scip_index_causes_no_panic() {
     let index =
         Index { metadata: metadata.into(), documents: vec![document; 2], ..Default::default() };
     let read_index = |bytes| {
-        let index = ScipIndex::open(create_input(bytes), None, &std::env::temp_dir())?;
+        let index = ScipIndex::open(create_input(bytes), None, &std::env::temp_dir(), 1 << 30)?;
         index.documents.iter().try_for_each(|location| index.read_file_graph(location).map(drop))
     };
     let file = index.write_to_bytes().unwrap();

@@ -336,6 +336,11 @@ impl Permit {
         self.admission.0.lock().resize_reservation(self.request_id, |old| old + bytes, false)
     }
 
+    /// Changes the reservation to the result of `compute_bytes`, even if that exceeds the capacity.
+    pub(crate) fn force_reservation(&self, compute_bytes: impl FnOnce(usize) -> usize) {
+        _ = self.admission.0.lock().resize_reservation(self.request_id, compute_bytes, true);
+    }
+
     /// Sets the reservation to `bytes`. If `is_forced`, it may exceed the capacity, which refuses
     /// later requests.
     pub(crate) fn replace_reservation(&self, bytes: usize, is_forced: bool) -> Result<()> {

@@ -15,7 +15,7 @@ pub(super) use self::pairs::{OldState, StatePair, TablePair};
 use self::rows::PairReader;
 use super::{
     DiffRequest, DiffResponse, MergeBaseInfo, PAGE_KEY_COUNT, RowChange, TableChangeCounts,
-    candidates::KeyScanner, state::State,
+    candidates::KeyScanner, state::State, working_set::MAX_DIFF_BYTES,
 };
 use crate::{
     Database, MAIN_BRANCH,
@@ -187,7 +187,8 @@ impl Database {
     /// Returns a page of the differences between two states. Its cost depends on the changes
     /// between them, not on the size of their tables.
     pub async fn get_diff(&self, request: DiffRequest) -> Result<DiffResponse> {
-        self.node().retry_read(|| self.read_diff_page(&request)).await
+        let read_page = || self.run_with_working_set(MAX_DIFF_BYTES, self.read_diff_page(&request));
+        self.node().retry_read(read_page).await
     }
 
     async fn read_diff_page(&self, request: &DiffRequest) -> Result<DiffResponse> {

@@ -42,6 +42,7 @@ use self::{
 use super::{
     MergeRequest, MergeResponse, OnConflict, Payload, Resolution, RevertRequest,
     adoption::SourcePin,
+    working_set::{MAX_MERGE_BYTES, release_working_set},
 };
 use crate::{
     Database, WriteResponse,
@@ -189,7 +190,8 @@ impl Merge {
         }
     }
 
-    /// Runs the merge, in the background once the database's `job_wait_timeout` has passed.
+    /// Runs the merge, in the background once the database's `job_wait_timeout` has passed. A dry
+    /// run stops with its caller, unless that has received the ID of its job.
     async fn start(
         mut self,
         limit: Option<usize>,
@@ -200,12 +202,20 @@ impl Merge {
         self.page =
             ConflictPage::from_request(database, &self.options, limit, cursor, self.is_dry_run)
                 .await?;
-        let Some(timeout) = self.database.job_wait_timeout else {
-            return Box::pin(self.run()).await;
-        };
         let (job_id, write_id) = (Arc::clone(&self.job_id), self.options.get_write_id().to_owned());
-        let database = self.database.clone();
-        if let Some(result) = database.run_detached_job(timeout, Box::pin(self.run())).await {
+        let (database, is_dry_run) = (self.database.clone(), self.is_dry_run);
+        let run = database.run_with_working_set(MAX_MERGE_BYTES, Box::pin(self.run()));
+        let Some(timeout) = database.job_wait_timeout else { return run.await };
+        if is_dry_run {
+            let (task, output) = database.spawn_job(run);
+            if let Ok(Ok(result)) = tokio::time::timeout(timeout, output).await {
+                return result;
+            } else if job_id.get().is_none() {
+                let message = format!("the dry run did not end or open its job in {timeout:?}");
+                return Err(Error::new(ErrorCode::Unavailable, message));
+            }
+            task.detach();
+        } else if let Some(result) = database.run_detached_job(timeout, run).await {
             return result;
         }
         let (code, message) = match job_id.get() {
@@ -335,6 +345,7 @@ impl Merge {
             None => {
                 let write_id = self.options.write_id.clone().filter(|_| !self.is_dry_run);
                 let request = JobRequest { write_id, ..JobRequest::new("merge") };
+                release_working_set();
                 let job = self.database.open_write_job(&self.options.branch, request).await?;
                 // The caller turns this error into a replay.
                 job.ok_or_else(|| {

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use zograph_commit::{Error, ErrorCode, Result};
 use zograph_formats::scip::ScipTable;
 use zograph_graph::{Direction, Graph, run_concurrently, run_sorted_lookups};
+use zograph_table::MemoryClass;
 
 use super::rows::{PackedFile, PackedRows, Tables, ValueTranslator, create_templates};
 use super::tables::find_preparation;
@@ -53,8 +54,16 @@ impl LoadWrite {
         if !import.is_small(0) {
             return Ok(None);
         }
-        let task_import = Arc::clone(import);
+        let memory = self.database.node().tables().memory();
+        let byte_count = index.documents.iter().map(|it| it.estimate_memory_bytes()).sum();
+        // The remainder is for the evaluation of the commit. A job reads one document at a time.
+        if byte_count > memory.get_max_bytes(MemoryClass::Job) / 2 {
+            return Ok(None);
+        }
+        let reservation = Arc::new(memory.try_reserve(MemoryClass::Job, byte_count)?);
+        let (task_import, task_reservation) = (Arc::clone(import), Arc::clone(&reservation));
         let read_files = move || {
+            let _reservation = task_reservation;
             let positions = 0..task_import.index.documents.len();
             let templates = create_templates()?;
             let pack_file =

@@ -24,8 +24,6 @@ use crate::load::plan::{LoadPlan, TableMode};
 use crate::load::sort::Record;
 use crate::load::{DuplicatePolicy, LoadOptions};
 
-/// The rows of a document take about this many times the memory of its encoding.
-const DOCUMENT_EXPANSION: u64 = 16;
 const MAX_GROUP_FILE_COUNT: usize = 64;
 
 /// The rows of one file before and after the import.
@@ -144,8 +142,8 @@ impl ImportJob {
         let (mut groups, mut start, mut byte_count) = (Vec::new(), 0, 0);
         let documents = &self.import.index.documents;
         for (end, document) in (1..).zip(documents) {
-            byte_count += document.get_byte_count() * DOCUMENT_EXPANSION;
-            let is_full = byte_count >= self.context.budget.chunk_bytes as u64
+            byte_count += document.estimate_memory_bytes();
+            let is_full = byte_count >= self.context.budget.chunk_bytes
                 || end - start == MAX_GROUP_FILE_COUNT;
             if is_full || end == documents.len() {
                 groups.push(start..end);
@@ -157,10 +155,13 @@ impl ImportJob {
 
     async fn compare_documents(self: Arc<Self>, positions: Range<usize>) -> Result<()> {
         let (import, range) = (self.import.clone(), positions.clone());
+        let memory = self.context.decode_memory.clone();
         let read_graphs = move || {
-            range.map(|position| import.read_file_graph(position)).collect::<Result<Vec<_>>>()
+            let reservation = import.index.reserve_documents(range.clone(), &memory);
+            let graphs = range.map(|position| import.read_file_graph(position));
+            graphs.collect::<Result<Vec<_>>>().map(|graphs| (graphs, reservation))
         };
-        let graphs = self.context.run_on_thread(read_graphs).await?;
+        let (graphs, _reservation) = self.context.run_on_thread(read_graphs).await?;
         let job = &self;
         let read_file = |position: usize| async move {
             let document = &job.import.index.documents[position];

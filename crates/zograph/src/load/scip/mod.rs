@@ -51,7 +51,8 @@ impl ScipImport {
         }
         let (repository, directory) =
             (options.repository.clone(), resources.temporary_directory.clone());
-        let open_index = move || ScipIndex::open(input, repository, &directory);
+        let max_bytes = resources.decode_memory_bytes;
+        let open_index = move || ScipIndex::open(input, repository, &directory, max_bytes);
         let index = database.store().runtime().run_blocking(open_index).await?;
         Ok(Arc::new(Self { index, options }))
     }

@@ -169,10 +169,9 @@ impl PreparedUpdate {
             write_row(table, &mut scratch, key, None, value.clone())?;
         }
         let request = decode_statement(&self.statement)?;
-        let runtime = transaction.snapshot().tables().store().runtime();
-        let bound = request
-            .bind_parameters(runtime, Limits::READ, |it| transaction.hold_memory(it))
-            .await?;
+        let tables = transaction.snapshot().tables();
+        let bound =
+            request.bind_parameters(tables, Limits::READ, |it| transaction.hold_memory(it)).await?;
         let start_time_ms = self.start_time_ms;
         let environment = Environment { limits: Limits::WRITE, seed, start_time_ms };
         let mut scratch_graph = Graph::open(&mut scratch).await?;

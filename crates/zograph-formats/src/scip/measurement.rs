@@ -1,0 +1,128 @@
+//! Estimates the memory of a document's messages and rows from its encoding, in constant memory.
+
+use std::collections::HashSet;
+use std::io;
+
+use protobuf::CodedInputStream;
+use protobuf::rt::skip_field_for_tag;
+use scip::symbol::is_local_symbol;
+use xxhash_rust::xxh3::xxh3_64;
+use zograph_graph::limits::MAX_KEY_VALUE_BYTES;
+
+/// Protocol Buffers tags: the field number, then the wire type 2 for length-delimited.
+const FIELD_1: u32 = 1 << 3 | 2;
+const FIELD_2: u32 = 2 << 3 | 2;
+const FIELD_3: u32 = 3 << 3 | 2;
+const FIELD_4: u32 = 4 << 3 | 2;
+const FIELD_6: u32 = 6 << 3 | 2;
+const FIELD_7: u32 = 7 << 3 | 2;
+
+/// A byte of the encoding is read, decoded and copied to a row, and may be a packed integer.
+const BYTE_EXPANSION: usize = 4;
+/// A decoded message, and any other field, in vectors that are half empty.
+const MESSAGE_BYTES: usize = 320;
+const FIELD_BYTES: usize = 32;
+/// An edge as a record, and the stored edge that it is compared with, without their keys.
+pub(super) const EDGE_BYTES: usize = 800;
+/// A parsed symbol with its parent and their rows, and each of its descriptors.
+const SYMBOL_BYTES: usize = 2_048;
+const DESCRIPTOR_BYTES: usize = 256;
+/// A symbol beyond this many distinct ones counts at each occurrence.
+const MAX_KNOWN_SYMBOL_COUNT: usize = 1 << 18;
+/// A longer path or symbol is not read here.
+const MAX_TEXT_BYTES: u64 = 1 << 20;
+
+#[derive(Clone, Copy)]
+enum MessageKind {
+    Document,
+    /// The `signature_documentation` of a symbol.
+    Signature,
+    Occurrence,
+    Information,
+    Relationship,
+    Diagnostic,
+}
+
+#[derive(Default)]
+pub(super) struct DocumentSize {
+    pub(super) relative_path: Option<String>,
+    /// The memory without that of the edges, each of which has copies of the path.
+    pub(super) byte_count: usize,
+    pub(super) edge_count: usize,
+    known_symbols: HashSet<u64>,
+}
+
+impl DocumentSize {
+    /// Reads the document of `length` bytes that comes next in `stream`.
+    pub(super) fn measure(stream: &mut CodedInputStream<'_>, length: u64) -> io::Result<Self> {
+        let mut size = Self { byte_count: BYTE_EXPANSION * length as usize, ..Self::default() };
+        size.add_message(stream, length, MessageKind::Document).map(|()| size)
+    }
+
+    fn add_message(
+        &mut self,
+        stream: &mut CodedInputStream<'_>,
+        length: u64,
+        kind: MessageKind,
+    ) -> io::Result<()> {
+        use MessageKind::{Diagnostic, Document, Information, Occurrence, Relationship, Signature};
+        self.byte_count += MESSAGE_BYTES;
+        let (end, outer_limit) = (stream.pos().saturating_add(length), stream.push_limit(length)?);
+        while let Some(tag) = stream.read_raw_tag_or_eof()? {
+            self.byte_count += FIELD_BYTES;
+            let inner_kind = match (kind, tag) {
+                (Document | Signature, FIELD_2) => Occurrence,
+                (Document, FIELD_3) => Information,
+                (Information, FIELD_4) => Relationship,
+                (Information, FIELD_7) => Signature,
+                (Occurrence, FIELD_6) => Diagnostic,
+                (Document, FIELD_1) if self.relative_path.is_none() => {
+                    self.relative_path = Some(read_text(stream)?);
+                    continue;
+                }
+                (Occurrence, FIELD_2) | (Relationship, FIELD_1) => {
+                    self.add_symbol(&read_text(stream)?);
+                    continue;
+                }
+                _ => {
+                    skip_field_for_tag(tag, stream)?;
+                    continue;
+                }
+            };
+            let length = stream.read_raw_varint64()?;
+            self.add_message(stream, length, inner_kind)?;
+        }
+        stream.pop_limit(outer_limit);
+        if stream.pos() == end { Ok(()) } else { Err(io::ErrorKind::UnexpectedEof.into()) }
+    }
+
+    fn add_symbol(&mut self, text: &str) {
+        if text.is_empty() || is_local_symbol(text) {
+            return;
+        }
+        self.edge_count += 1;
+        let hash = xxh3_64(text.as_bytes());
+        if self.known_symbols.contains(&hash) {
+            return;
+        }
+        if self.known_symbols.len() < MAX_KNOWN_SYMBOL_COUNT {
+            self.known_symbols.insert(hash);
+        }
+        let descriptor_count = text.bytes().filter(|byte| b"/#.:!)]".contains(byte)).count();
+        // It also has an edge to its parent, and one from a caller.
+        self.edge_count += 1;
+        self.byte_count += SYMBOL_BYTES
+            + descriptor_count * DESCRIPTOR_BYTES
+            + 8 * text.len().min(MAX_KEY_VALUE_BYTES);
+    }
+}
+
+/// Reads a string field, whose tag has been read.
+pub(super) fn read_text(stream: &mut CodedInputStream<'_>) -> io::Result<String> {
+    let length = stream.read_raw_varint64()?;
+    if length > MAX_TEXT_BYTES {
+        let message = format!("a path or symbol has {length} bytes; the limit is {MAX_TEXT_BYTES}");
+        return Err(io::Error::other(message));
+    }
+    String::from_utf8(stream.read_raw_bytes(length as u32)?).map_err(io::Error::other)
+}

@@ -1,6 +1,9 @@
 """Values that msgspec, pyarrow or pandas would change on their way to or from the server."""
 
 import datetime
+import decimal
+import http
+import os
 
 import numpy as np
 import pandas as pd
@@ -49,6 +52,9 @@ def test_a_utc_offset_keeps_its_seconds(client, offset_s):
         ("date", [datetime.date(2024, 1, 1), pd.Timestamp("2024-01-02T00:00:00.000000001")]),
         ("float64", [1.5, True]),
         ("float64", [np.float16(1.5), 2]),
+        ("int64", [1, np.longdouble(2.75)]),
+        ("int64", [http.HTTPStatus.OK, np.float16(1.5)]),
+        ("int64", [pd.Period("2020"), pd.Period("2021")]),
         ("bytes", [b"a", "YQ=="]),
         ("float64[]", [np.array([1.5]), [True]]),
         ("timestamp[]", [[BERLIN_TIME], [NAIVE_TIME]]),
@@ -80,10 +86,23 @@ def test_an_exact_object_column_is_loaded(client, column_type, values, expected)
     assert list_values(client) == expected
 
 
+def test_a_period_is_not_stored_as_its_ordinal(client):
+    create_table(client, "int64")
+    frame = pd.DataFrame({"id": [1], "value": pd.period_range("2020", periods=1, freq="Y")})
+    with pytest.raises(zograph.InvalidRequestError, match="has periods"):
+        client.load({"T": frame})
+
+
+def test_a_decimal_parameter_is_not_compared_as_text(client):
+    with pytest.raises(TypeError, match="Decimal"):
+        client.query("RETURN 1.5 IN $prices", {"prices": [decimal.Decimal("1.5")]})
+
+
+@pytest.mark.parametrize("values", [[1.5, True], [1, "a"]])
 @pytest.mark.parametrize("is_index", [False, True])
-def test_an_inexact_column_is_refused_only_if_the_table_has_it(client, is_index):
+def test_an_inexact_column_is_refused_only_if_the_table_has_it(client, is_index, values):
     create_table(client, "float64")
-    frame = build_frame([1.5, True])
+    frame = build_frame(values)
 
     def load_frame(name):
         source = frame.rename(columns={"value": name})
@@ -113,3 +132,15 @@ def test_the_year_zero_stays_text_in_a_data_frame(client):
     frame = client.query_pandas(query)
     assert list(frame["day"]) == [node["value"] for node in frame["t"]] == expected
     assert frame["times"][0] == [time]
+
+
+@pytest.mark.parametrize("content", [b"", b"id\n1\n"])
+def test_a_pause_of_a_non_blocking_file_is_not_its_end(client, content):
+    create_table(client, "int64")
+    read_descriptor, write_descriptor = os.pipe()
+    with open(read_descriptor, "rb") as reader, open(write_descriptor, "wb", 0) as writer:
+        os.set_blocking(read_descriptor, False)
+        writer.write(content)
+        with pytest.raises(TypeError, match="blocking mode"):
+            client.load({"T": reader})
+    assert list_values(client) == []

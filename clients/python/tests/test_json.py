@@ -28,7 +28,9 @@ def test_value_is_encoded_without_loss(value, expected):
     assert json.loads(encode_json_lines([{"value": value}])) == {"value": expected}
 
 
-@pytest.mark.parametrize("value", [object(), pd.NaT, np.datetime64("2026-03-01", "ns")])
+@pytest.mark.parametrize(
+    "value", [object(), pd.NaT, np.datetime64("2026-03-01", "ns"), np.timedelta64(2, "ns")]
+)
 def test_value_without_a_column_type_is_refused(value):
     with pytest.raises(TypeError, match="matches no column type"):
         encode_json([value])

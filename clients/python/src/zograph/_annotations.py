@@ -5,6 +5,7 @@ They say which JSON strings stand for bytes, dates, timestamps, durations and no
 
 import base64
 import datetime
+import decimal
 import math
 import re
 from collections.abc import Callable, Mapping
@@ -56,6 +57,8 @@ def _annotate_value(value: Any) -> Any:
         shared = next(iter(elements), None)
         is_shared = not isinstance(shared, list) and elements.count(shared) == len(elements)
         return shared if is_shared else elements
+    if isinstance(value, decimal.Decimal):
+        raise TypeError(f"the parameter {value!r} matches no type; pass a float, an int or a str")
     if isinstance(value, BINARY_TYPES):
         return "bytes"
     if isinstance(value, datetime.date):
@@ -70,7 +73,7 @@ def annotate_parameters(parameters: Mapping[str, Any] | None) -> Any:
     if not parameters:
         return None
     typed = msgspec.to_builtins(
-        parameters, enc_hook=_keep_temporal_type, builtin_types=_TYPED_CLASSES
+        parameters, enc_hook=_keep_temporal_type, builtin_types=(*_TYPED_CLASSES, decimal.Decimal)
     )
     # These tests run in C, which spares a long list of plain values the traversal in Python.
     is_plain = typed == msgspec.to_builtins(parameters, enc_hook=convert_value)

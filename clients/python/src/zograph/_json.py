@@ -17,6 +17,8 @@ _NON_FINITE_PATTERN = re.compile(rb"\xcb[\x7f\xff][\xf0-\xff]")
 _TIMESTAMP_PATTERN = re.compile(rb"T\d\d:\d\d:\d\d")
 # A quote within a JSON string is escaped, and a row starts its line.
 _TYPED_VALUE_PATTERN = re.compile(rb'(?<=[:,\[])\{"\$(?:bytes|float64)":("[^"]*")\}')
+# NumPy converts a time to an integer if Python lacks its unit, which would lose its type.
+_INEXACT_DTYPE_PATTERN = re.compile(r"datetime64|timedelta64(?!\[(?:[WDhms]|[mu]s)\])")
 _MINUTE = datetime.timedelta(minutes=1)
 BINARY_TYPES = (bytes, bytearray, memoryview)
 
@@ -30,8 +32,8 @@ def convert_value(value: Any) -> Any:
         return value.isoformat()
     if isinstance(value, Mapping):
         return dict(value)
-    # NumPy converts a datetime64 in nanoseconds to an integer, which would lose its type.
-    if hasattr(value, "tolist") and getattr(getattr(value, "dtype", None), "kind", "") != "M":
+    dtype = str(getattr(value, "dtype", ""))
+    if hasattr(value, "tolist") and not _INEXACT_DTYPE_PATTERN.match(dtype):
         return value.tolist()
     raise TypeError(f"a value of type {type(value).__name__} matches no column type")
 

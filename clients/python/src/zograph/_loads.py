@@ -90,13 +90,18 @@ def _copy_without_types(file: IO[bytes], stack: contextlib.ExitStack) -> IO[byte
     return copy
 
 
+def _read_bytes(file: IO[bytes], byte_count: int) -> bytes:
+    # A non-blocking file returns None while it has no data.
+    if not isinstance(content := file.read(byte_count), bytes):
+        raise TypeError("a file to load must be open in binary mode, and in blocking mode")
+    return content
+
+
 def _read_parts(file: IO[bytes], part_count: int) -> list[bytes]:
     parts: list[bytes] = []
-    while len(parts) < part_count and (part := file.read(_PART_BYTES)):
-        if not isinstance(part, bytes):
-            raise TypeError("a file to load must be open in binary mode")
+    while len(parts) < part_count and (part := _read_bytes(file, _PART_BYTES)):
         # A pipe may return less than was asked for.
-        while len(part) < _PART_BYTES and (remainder := file.read(_PART_BYTES - len(part))):
+        while len(part) < _PART_BYTES and (remainder := _read_bytes(file, _PART_BYTES - len(part))):
             part += remainder
         parts.append(part)
     return parts

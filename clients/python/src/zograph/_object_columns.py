@@ -18,6 +18,7 @@ from . import errors
 from .options import FileOptions
 
 _LIST_TYPES = (list, tuple, set, np.ndarray)
+_PERIOD_PROBLEM = "periods; convert them to timestamps or text"
 # A subclass precedes its base class.
 _TYPE_GROUPS = (
     (bool, np.bool_),
@@ -58,9 +59,14 @@ def _find_problem(values: "pd.Series[Any]", assume_utc: bool) -> str | None:
     groups = {_find_type_group(value_type): value for value_type, value in examples.items()}
     if groups.keys() == {(datetime.date,), (datetime.datetime,)} and _are_dates(present):
         return None
-    # pyarrow infers `int64` for `float16` values among integers.
-    if np.float16 in examples and int in examples and float not in examples:
-        return f"float16 values among integers: {examples[np.float16]}, {examples[int]}"
+    if pd.Period in examples:
+        return _PERIOD_PROBLEM
+    # pyarrow infers `int64` for `float16` values among integers, and has no wider float.
+    has_integers = any(issubclass(value_type, numbers.Integral) for value_type in examples)
+    if np.float16 in examples and has_integers and float not in examples:
+        return f"float16 values among integers: {examples[np.float16]}"
+    if np.longdouble in examples:
+        return f"longdouble values: {examples[np.longdouble]}"
     if len(groups) > 1:
         return f"values of different types: {', '.join(map(reprlib.repr, groups.values()))}"
     if _LIST_TYPES in groups:
@@ -83,6 +89,8 @@ def _iterate_problems(
     for name, values in [*frame.items(), *((level.name, level) for level in levels)]:
         if isinstance(values.dtype, pd.CategoricalDtype):
             values = values.dtype.categories
+        if isinstance(values.dtype, pd.PeriodDtype):
+            yield name, _PERIOD_PROBLEM
         if values.dtype != object:
             continue
         if problem := _find_problem(pd.Series(values, dtype=object), assume_utc):
@@ -100,12 +108,13 @@ def convert_frame(frame: pd.DataFrame, options: FileOptions) -> pa.Table:
     problems = list(_iterate_problems(frame, has_index, options.get("assume_utc", False)))
     if problems and not options.get("ignore_unknown_columns"):
         raise _create_column_error(*problems[0])
-    try:
-        table = pa.Table.from_pandas(frame, preserve_index=has_index)
-    except pa.ArrowException as error:
-        if problems:
-            raise _create_column_error(*problems[0]) from error
-        raise
+    for name, problem in problems:
+        if name is None:
+            raise _create_column_error(name, problem)
+        is_level = name in frame.index.names
+        frame = frame.reset_index(name, drop=True) if is_level else frame.copy(deep=False)
+        frame[name] = None
+    table = pa.Table.from_pandas(frame, preserve_index=any(frame.index.names))
     for name, problem in problems:
         if (index := table.schema.get_field_index(str(name))) < 0:
             raise _create_column_error(name, problem)

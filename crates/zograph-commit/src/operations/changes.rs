@@ -6,14 +6,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::jobs::create_fenced_error;
-use super::{MaintenanceOperation, PinOperation, pins::encode_id_key};
+use super::jobs::{create_fenced_error, free_write_id};
+use super::{MaintenanceOperation, PinOperation, Request, pins::encode_id_key};
 use crate::context::BranchScope;
 use crate::format::{
     ChangeRecord, PIN_TREE, Pin, SETTING_TREE, WRITE_ID_TREE, WriteRecord, compute_digest,
     encode_row,
 };
-use crate::{BranchName, Error, ErrorCode, Result, Transaction};
+use crate::{BranchName, Error, ErrorCode, Result, Snapshot, Transaction};
 
 /// Identifies one change across all copies of its request.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -55,10 +55,7 @@ impl ChangeId {
         if record.digest == self.digest {
             return Ok(record.result);
         }
-        let write_id = &self.write_id;
-        let message = format!("write_id {write_id:?} has taken effect with another request");
-        Err(Error::new(ErrorCode::WriteIdReused, message)
-            .with_details(serde_json::json!({ "write_id": write_id, "version": record.version })))
+        Err(create_reused_error(&self.write_id, record.version))
     }
 
     /// Converts the failure of a step that follows the change.
@@ -70,7 +67,27 @@ impl ChangeId {
     }
 }
 
-/// Also records a change that finds nothing to do, because a late copy of it might.
+fn create_reused_error(write_id: &str, version: u64) -> Error {
+    let message = format!("write_id {write_id:?} has taken effect with another request");
+    Error::new(ErrorCode::WriteIdReused, message)
+        .with_details(serde_json::json!({ "write_id": write_id, "version": version }))
+}
+
+/// Returns the `error` of `request`, or `WriteIdReused` if a change has fenced its write ID.
+pub(super) async fn explain_fence(request: &Request, snapshot: &Snapshot, error: Error) -> Error {
+    let Some(write_id) = request.get_write_id().filter(|_| error.code == ErrorCode::WriteIdFenced)
+    else {
+        return error;
+    };
+    let key = ChangeRecord::encode_key(write_id);
+    match snapshot.get_row::<ChangeRecord>(SETTING_TREE, &key).await {
+        Ok(record) => record.map_or(error, |it| create_reused_error(write_id, it.version)),
+        Err(error) => error,
+    }
+}
+
+/// Fences the write ID, so that no commit takes it. Also records a change that finds nothing to do,
+/// because a late copy of it might.
 pub(super) async fn decide_change(
     scope: &BranchScope,
     id: &ChangeId,
@@ -86,12 +103,17 @@ pub(super) async fn decide_change(
     match (record, decision) {
         (Some(record), _) => return id.replay_change(record),
         (None, Some(WriteRecord::Fenced)) => return Err(create_fenced_error(&id.write_id)),
-        _ if version == 0 => return Err(scope.create_not_found_error()),
-        _ => {}
+        (None, Some(WriteRecord::Committed { version, .. })) => {
+            return Err(create_reused_error(&id.write_id, version));
+        }
+        (None, None) if version == 0 => return Err(scope.create_not_found_error()),
+        (None, None) => {}
     }
+    free_write_id(scope, transaction, &id.write_id, false, scope.store().estimate_clock_ms())?;
     let result = apply_change(scope, change, transaction).await?;
     let record = ChangeRecord { version, digest: id.digest, result: result.clone() };
     transaction.put(SETTING_TREE, key, encode_row(&record));
+    transaction.put(WRITE_ID_TREE, id.write_id.clone().into(), encode_row(&WriteRecord::Fenced));
     Ok(result)
 }
 

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use zograph_table::KeyRange;
 
-use super::changes::decide_change;
+use super::changes::{decide_change, explain_fence};
 use super::{JobState, MAX_RESULT_BYTES, Request, check_length, jobs};
 use crate::context::BranchScope;
 use crate::format::{
@@ -17,6 +17,17 @@ use crate::{Error, ErrorCode, Receipt, Result, Transaction, Write};
 
 /// Leaves the effects of `request` in `transaction`. The sequencer sets a new commit's version.
 pub(crate) async fn decide_request(
+    scope: &BranchScope,
+    request: &Request,
+    transaction: &mut Transaction,
+) -> Result<Receipt> {
+    match dispatch_request(scope, request, transaction).await {
+        Err(error) => Err(Box::pin(explain_fence(request, transaction.snapshot(), error)).await),
+        receipt => receipt,
+    }
+}
+
+async fn dispatch_request(
     scope: &BranchScope,
     request: &Request,
     transaction: &mut Transaction,
@@ -86,7 +97,10 @@ pub(crate) async fn find_replay(
     let end = Some(KeyRange::all().after(key).start);
     transaction.watch_range(WRITE_ID_TREE, KeyRange { start: Bytes::copy_from_slice(key), end });
     let record = transaction.snapshot().get_row(WRITE_ID_TREE, key).await?;
-    Ok(record.map(|record| replay_write(write, *nonce, record)))
+    Ok(match record.map(|record| replay_write(write, *nonce, record)) {
+        Some(Err(error)) => Some(Err(explain_fence(request, transaction.snapshot(), error).await)),
+        replay => replay,
+    })
 }
 
 fn replay_write(write: &Write, nonce: u64, record: WriteRecord) -> Result<Receipt> {
@@ -191,7 +205,6 @@ async fn decide_status(
             return Ok(Receipt { version, ..Receipt::default() });
         }
         Some(WriteRecord::Fenced) => {}
-        // The collector relies on this fence even if a change has the same ID.
         None => {
             jobs::free_write_id(scope, transaction, write_id, cancel, now_ms)?;
             let key = Bytes::copy_from_slice(write_id.as_bytes());

@@ -456,3 +456,19 @@ async fn a_committed_write_replays_on_a_cold_index_whatever_its_evaluation_does(
         node.shut_down().await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_change_and_a_commit_cannot_share_a_write_id() {
+    let harness = Harness::create(1).await;
+    let database = &harness.database;
+    let commit = |write_id| database.commit(parse(json!({"write_id": write_id, "mutations": []})));
+    let create_tag = |tag| database.create_tag(parse(json!({"tag": tag, "write_id": tag})));
+    commit("first").await.unwrap();
+    assert_eq!(create_tag("first").await.unwrap_err().code, ErrorCode::WriteIdReused);
+    let version = create_tag("second").await.unwrap().version;
+    assert_eq!(commit("second").await.unwrap_err().code, ErrorCode::WriteIdReused);
+    let status = database.get_write_status(parse(json!({"write_id": "second"}))).await.unwrap();
+    assert_eq!(to_json(status), json!({"status": "committed", "version": version}));
+    assert_eq!(commit("second").await.unwrap_err().code, ErrorCode::WriteIdReused);
+    assert_eq!(create_tag("second").await.unwrap().version, version);
+}

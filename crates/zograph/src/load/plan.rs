@@ -120,6 +120,11 @@ impl LoadPlan {
         TreeView::from_runs(snapshot, self.patch_runs.get(&tree).into_iter().flatten())
     }
 
+    /// Returns the loaded rows of `tree` with their corrections.
+    pub(super) fn view_runs(&self, snapshot: &Snapshot, tree: TreeId) -> TreeView {
+        TreeView::from_runs(snapshot, self.list_runs(tree))
+    }
+
     /// Returns a tree of `table` as it would be if the load were applied to `snapshot`.
     pub(super) fn view_result(
         &self,
@@ -128,7 +133,7 @@ impl LoadPlan {
         direction: Direction,
     ) -> TreeView {
         let tree = table.get_tree(direction);
-        let view = TreeView::from_runs(snapshot, self.list_runs(tree));
+        let view = self.view_runs(snapshot, tree);
         if self.is_replaced(table) { view } else { view.add_lower_layers(snapshot, tree) }
     }
 

@@ -93,8 +93,12 @@ impl<'a> Reconciler<'a> {
         self.plan.check_schema(self.snapshot, self.schema).await?;
         let checked_version = self.plan.checked_version;
         let mut tables = Vec::from_iter(self.plan.tables.values().cloned());
-        // The row of a file often decides on the changes of its edges.
-        tables.sort_by_key(|table| table.schema.is_edge());
+        // The row of a file often decides on the changes of its edges. In other loads, the changes
+        // of an owned row decide which owner it has.
+        tables.sort_by_key(|table| match self.plan.import {
+            Some(_) => table.schema.is_edge(),
+            None => table.schema.owner.is_none(),
+        });
         for table in tables {
             if self.depends_on_rows(&table) {
                 self.check_changed_rows(&table).await?;
@@ -360,11 +364,31 @@ impl<'a> Reconciler<'a> {
         schema.encode_value(&row)
     }
 
+    /// Returns the first loaded entry of a referring tree that refers to `node`, or may.
+    async fn find_referring_entry(
+        &self,
+        (table, order, loaded): &ReferringTree<'_>,
+        node: &[u8],
+    ) -> Result<Option<Bytes>> {
+        let range = order.map_or_else(KeyRange::all, |order| order.get_range(node));
+        let Some(order @ SortOrder::Index(_)) = order.filter(|_| self.plan.import.is_none()) else {
+            return loaded.find_first_key(range).await;
+        };
+        // The correction of a row that omits its owner column may have deleted its entry.
+        let tree = order.get_tree(table);
+        let mut entries = self.plan.view_runs(self.snapshot, tree).scan(range, <_>::default());
+        while let Some(Entry { key, .. }) = entries.next().await? {
+            if self.patch.get(&tree).and_then(|rows| rows.get(&key)) != Some(&None) {
+                return Ok(Some(key));
+            }
+        }
+        Ok(None)
+    }
+
     async fn check_deleted_nodes(&mut self, table: &TablePlan, keys: &[Bytes]) -> Result<()> {
         let trees = self.list_referring_trees(table);
         let probes = (0..keys.len() * trees.len()).map(|index| {
-            let (key, (_, order, view)) = (&keys[index / trees.len()], &trees[index % trees.len()]);
-            view.find_first_key(order.map_or_else(KeyRange::all, |order| order.get_range(key)))
+            self.find_referring_entry(&trees[index % trees.len()], &keys[index / trees.len()])
         });
         let (rows, mut last_created_key) = (run_concurrently(probes).await?, None);
         for (index, _) in rows.iter().enumerate().filter(|(_, row)| row.is_some()) {

@@ -516,3 +516,25 @@ async fn a_kept_file_keeps_no_edge_to_a_pruned_node() {
     let steps = [create_import_step("d.py", 6, json!({"file_values": {"generation": 6}}))];
     assert_outcome("an import", &setup, create_large_import, &steps, Keeps("repo/d.py")).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_load_that_omits_the_owner_column_does_not_depend_on_the_former_owner() {
+    let setup = [
+        "CREATE NODE TABLE File(path STRING PRIMARY KEY)",
+        "CREATE NODE TABLE Symbol(id INT64 PRIMARY KEY, file STRING, size INT64, OWNED BY File VIA file)",
+        "CREATE (:File {path: 'a'}), (:File {path: 'b'}), (:Symbol {id: 1, file: 'a'})",
+    ]
+    .map(Step::Statement);
+    let (deletion, move_row) =
+        ("MATCH (f:File {path: 'a'}) DELETE f", "MATCH (s:Symbol) SET s.file = 'b'");
+    for create_missing_endpoints in [false, true] {
+        let create_load = || {
+            let options = LoadOptions { create_missing_endpoints, ..LoadOptions::default() };
+            create_request(&[("Symbol", "id,size\n1,7\n")], options)
+        };
+        for statements in [vec![deletion], vec![move_row, deletion]] {
+            let steps = Vec::from_iter(statements.iter().copied().map(Step::Statement));
+            assert_outcome(statements[0], &setup, create_load, &steps, LoadLast).await;
+        }
+    }
+}

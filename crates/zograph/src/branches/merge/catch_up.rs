@@ -163,7 +163,7 @@ impl MergePlan {
             if let Some(winner) = winner {
                 side.decisions.units.insert(id, key.clone(), winner);
             }
-            self.units.insert(id, key);
+            self.units.insert_unit(id, key, winner);
         }
         conflicts.check_partial()?;
         self.outcome.resolved_count += conflicts.resolved_count;

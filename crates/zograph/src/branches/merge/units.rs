@@ -50,9 +50,10 @@ pub(super) struct UnitChanges {
 }
 
 /// The hashes of the keys on which a plan depends, by table: owners with their units, single rows,
-/// and for an edge table also endpoints. A collision only costs a new plan.
+/// and for an edge table also endpoints. A collision only costs a new plan. Each has whether the
+/// plan depends on the values of that row, as it does unless the row owns a unit without a conflict.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct UnitHashes(BTreeMap<TableId, BTreeSet<u64>>);
+pub(super) struct UnitHashes(BTreeMap<TableId, BTreeMap<u64, bool>>);
 
 fn hash_owner(key: &[u8]) -> u64 {
     xxh3_64(key)
@@ -60,7 +61,16 @@ fn hash_owner(key: &[u8]) -> u64 {
 
 impl UnitHashes {
     pub(super) fn insert(&mut self, table: TableId, key: &[u8]) {
-        self.0.entry(table).or_default().insert(hash_owner(key));
+        self.insert_hash(table, hash_owner(key), true);
+    }
+
+    /// Adds the owner `key`, whose unit has the conflict that `winner` resolves, or none.
+    pub(super) fn insert_unit(&mut self, table: TableId, key: &[u8], winner: Option<Winner>) {
+        self.insert_hash(table, hash_owner(key), winner.is_some());
+    }
+
+    fn insert_hash(&mut self, table: TableId, hash: u64, guards_values: bool) {
+        *self.0.entry(table).or_default().entry(hash).or_default() |= guards_values;
     }
 
     /// Records that a conflict about the drop of `item` is resolved, so that it needs no guard.
@@ -71,7 +81,7 @@ impl UnitHashes {
     pub(super) fn has_resolved_drop(&self, item: DroppedItem) -> bool {
         self.0
             .get(&RESOLVED_DROPS_ID)
-            .is_some_and(|it| it.contains(&hash_owner(&encode_row(&item))))
+            .is_some_and(|it| it.contains_key(&hash_owner(&encode_row(&item))))
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -79,7 +89,9 @@ impl UnitHashes {
     }
 
     pub(super) fn extend(&mut self, other: Self) {
-        other.0.into_iter().for_each(|(id, hashes)| self.0.entry(id).or_default().extend(hashes));
+        for (id, hashes) in other.0 {
+            hashes.into_iter().for_each(|(hash, flag)| self.insert_hash(id, hash, flag));
+        }
     }
 }
 
@@ -356,8 +368,8 @@ impl SideChanges<'_> {
                 let keys = Vec::from_iter(units.iter().map(|(key, _)| key.clone()));
                 for ((key, unit), owner) in units.iter().zip(self.inspect_rows(plan, &keys).await?)
                 {
-                    hashes.insert(id, key);
                     let winner = unit.decide(plan, key, &owner, conflicts);
+                    hashes.insert_unit(id, key, winner);
                     decided_units.extend(winner.map(|winner| (id, key.clone(), winner)));
                 }
             }
@@ -392,33 +404,63 @@ impl MergePlan {
             let table = &TableSchema { owner: table.owner, ..TableSchema::clone(stored) };
             for keys in self.list_concurrent_keys(transaction, table).await?.chunks(PAGE_KEY_COUNT)
             {
-                for (key, hashes) in keys.iter().filter_map(|key| Some((key, row_hashes?))) {
-                    let mut parts = [&key[..]; 3];
-                    if table.is_edge() {
-                        let [from, to, _] = table.split_edge_key(Direction::Outgoing, key)?;
-                        parts = [key, from, to];
-                    }
-                    if parts.iter().any(|part| hashes.contains(&hash_owner(part))) {
-                        changed_units.insert((table.id, key.clone()));
-                    }
-                }
+                let mut changes = vec![None; keys.len()];
                 if has_changed_owners {
-                    let changes = keys.iter().zip(self.find_changes(latest, table.id, keys).await?);
-                    let changes =
-                        changes.filter(|it| it.1.as_ref().is_some_and(|it| !it.is_unchanged()));
-                    changed_units.extend(changes.map(|(key, _)| (table.id, key.clone())));
+                    changes = self.find_changes(latest, table.id, keys).await?;
                 }
+                let is_changed = |index: usize| {
+                    self.affects_decision(latest, table, &keys[index], changes[index].as_ref())
+                };
+                let rows = keys.iter().zip(run_sorted_lookups(keys.len(), is_changed).await?);
+                changed_units.extend(rows.filter(|it| it.1).map(|it| (table.id, it.0.clone())));
                 if let Some((id, hashes)) = owners {
                     let list_owners =
                         |index: usize| list_owners(table, &keys[index], checked, latest);
                     let owners = run_sorted_lookups(keys.len(), list_owners).await?;
-                    let owners =
-                        owners.into_iter().flatten().filter(|it| hashes.contains(&hash_owner(it)));
+                    let owners = owners
+                        .into_iter()
+                        .flatten()
+                        .filter(|it| hashes.contains_key(&hash_owner(it)));
                     changed_units.extend(owners.map(|owner| (id, owner)));
                 }
             }
         }
         Ok(changed_units)
+    }
+
+    /// Returns whether the row `key` that `latest` has in `table` may call for another decision. If
+    /// it is an owner, `change` is what the plan has for it.
+    async fn affects_decision(
+        &self,
+        latest: &Snapshot,
+        table: &TableSchema,
+        key: &Bytes,
+        change: Option<&Change>,
+    ) -> Result<bool> {
+        let mut parts = [&key[..]; 3];
+        if table.is_edge() {
+            let [from, to, _] = table.split_edge_key(Direction::Outgoing, key)?;
+            parts = [key, from, to];
+        }
+        let find_guard = |part: &[u8]| self.units.0.get(&table.id)?.get(&hash_owner(part)).copied();
+        let guard = parts.into_iter().filter_map(find_guard).max();
+        let change = change.filter(|change| !change.is_unchanged());
+        if guard == Some(true) || (guard.is_none() && change.is_none()) {
+            return Ok(guard.is_some());
+        }
+        // An owner that both sides have, and that merges without a conflict, causes none of its unit.
+        let value = latest.get(table.get_primary_tree(), key).await?.and_then(|cell| cell.value);
+        let plan = self.tables.iter().find(|plan| plan.get_table().id == table.id);
+        Ok(match (value, change.zip(plan)) {
+            (None, _) => true,
+            _ if plan.is_some_and(|plan| plan.is_rewrite) => true,
+            (Some(_), None) => false,
+            (Some(value), Some((change, plan))) => {
+                let sides = plan.kept_side.arrange([change.value.as_deref(), Some(&value)]);
+                let row = plan.merger.inspect_row(key, &change.base, sides)?;
+                change.value.is_none() || row.has_conflict || row.is_base_unknown
+            }
+        })
     }
 }
 

@@ -286,3 +286,23 @@ async fn plan_does_not_grow_with_the_owners_whose_rows_change() {
     harness.merge("work", "main", "fail").await.unwrap();
     assert!(observer.0.lock().unwrap()[0].0 < JOB_ROW_COUNT, "the plan grows with the owners");
 }
+
+#[tokio::test(start_paused = true)]
+async fn merge_lands_beside_a_counter_in_the_row_of_an_owner() {
+    let set_size = "MATCH (f:File {path: 'a'}) SET f.size = 7;";
+    let symbols = create_symbols("t@a");
+    for (script, row_count) in [(set_size, 0), (&symbols, 0), (set_size, JOB_ROW_COUNT)] {
+        let harness = Harness::create_in(Cluster::new(1).connect().0).await;
+        harness.run_script("main", &create_base("s@a")).await;
+        harness.fork("work", "main").await;
+        harness.run_script("work", script).await;
+        harness.commit("work", upsert_files("filler", row_count, 1)).await;
+        let mut view_count = 0;
+        let count_view = || {
+            view_count += 1;
+            let values = json!({"owner": view_count.to_string()});
+            json!([{"op": "update", "table": "File", "key": {"path": "a"}, "set": values}])
+        };
+        merge_beside_writer(&harness, "fail", Duration::ZERO, count_view).await;
+    }
+}

@@ -298,3 +298,18 @@ async fn concurrent_commit_that_undoes_a_value_ends_its_conflict_with_a_dropped_
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_write_of_an_owner_is_merged_as_if_it_came_first() {
+    let set_column =
+        |column, value| format!("MATCH (f:File {{path: 'a'}}) SET f.{column} = {value};");
+    let (base, symbols) = (create_base("s@a"), create_symbols("t@a"));
+    let left = set_column("size", "1") + &symbols;
+    for right in [String::new(), create_symbols("u@a"), set_column("size", "2")] {
+        for script in [set_column("size", "3"), set_column("size", "1"), set_column("owner", "'x'")]
+        {
+            let scripts: [&str; 4] = [&base, &left, &right, &script];
+            check_concurrent_commit(scripts, json!({"on_conflict": "source"})).await;
+        }
+    }
+}

@@ -1,5 +1,7 @@
 # The order of heavy evaluations
 
+The order among [clients](bug-heavy-writes-delay-other-client.md) and the [early refusal](bug-heavy-writes-refused-late.md) were added later.
+
 ## Problem
 
 Heavy evaluations yielded every few milliseconds, and so shared their threads evenly. 32 write queries of 1 s on two threads all

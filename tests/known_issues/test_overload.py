@@ -9,24 +9,17 @@ import pytest
 from support import (
     check_behavior,
     compute_percentile,
-    count_late_or_failed,
     count_outcomes,
     create_key,
     create_table,
-    create_upsert,
     describe_responses,
     map_concurrently,
-    require_status,
     run_open_loop,
     select_responses,
     send_point_read,
     send_small_commit,
 )
 
-SCAN_QUERY = (
-    "MATCH (item:Item) WHERE item.text CONTAINS 'abc' WITH count(*) AS total "
-    "CREATE (:Report {id: $id, total: total})"
-)
 ARITHMETIC_QUERY = (
     "UNWIND range(1, $row_count) AS row "
     "WITH sum(reduce(total = 0, term IN range(1, 10000) | total + term * row % 7)) AS total "
@@ -53,64 +46,6 @@ async def calibrate_row_count(server, cpu_s):
     """Returns the `row_count` for which ARITHMETIC_QUERY takes `cpu_s`."""
     query = ARITHMETIC_QUERY + "RETURN total"
     return max(1, int(50 * cpu_s / await measure_cpu_seconds(server, query, row_count=50)))
-
-
-async def prepare_scan_queries(cluster):
-    """Returns a server, and a rate of SCAN_QUERY that is five times its capacity."""
-    await cluster.start_emulator("s3")
-    await cluster.load_items(50_000)
-    server = await cluster.start_server(thread_count=1)
-    await server.commit_mutations(create_table("Report", total="int64"))
-    cpu_s = await measure_cpu_seconds(server, SCAN_QUERY.replace("CREATE", "MERGE"))
-    return server, (0.2 if cluster.is_control else 5) / cpu_s
-
-
-@pytest.mark.known_issue
-async def test_excess_write_queries_are_throttled(cluster):
-    server, rate = await prepare_scan_queries(cluster)
-    responses = await run_open_loop(rate, 15, lambda: send_query(server, SCAN_QUERY))
-    error_count = sum(response.outcome not in ("ok", "throttled") for response in responses)
-    check_behavior(error_count <= len(responses) / 50, describe_responses(responses))
-
-
-@pytest.mark.known_issue
-async def test_write_queries_do_not_delay_other_client(cluster):
-    server, rate = await prepare_scan_queries(cluster)
-    index = {"op": "create_index", "table": "Note", "name": "by_value", "columns": ["value"]}
-    await server.commit_mutations(create_table("Note", value="int64"), index)
-
-    async def create_authorization(name, headers=None):
-        fields = {"name": name, "grants": {"admin": ["*"]}, "headers": headers}
-        secret = require_status(await server.send_request("POST", "/v1/tokens", **fields))
-        return {"Authorization": f"Bearer {secret.body['secret']}"}
-
-    heavy_headers = await create_authorization("heavy")
-    light_headers = await create_authorization("light", heavy_headers)
-
-    def send_commit():
-        mutations = (create_upsert("Note", create_key(), value=1) for _ in range(400))
-        return server.send_commit(*mutations, headers=light_headers)
-
-    commits, _ = await asyncio.gather(
-        run_open_loop(5, 20, send_commit),
-        run_open_loop(rate, 20, lambda: send_query(server, SCAN_QUERY, heavy_headers)),
-    )
-    check_behavior(count_late_or_failed(commits, 3) == 0, describe_responses(commits))
-
-
-@pytest.mark.known_issue
-async def test_heavy_writes_are_refused_early(cluster):
-    cpu_s, load_factor = 0.5, 0.2 if cluster.is_control else 3
-    await cluster.start_emulator("s3")
-    server = await cluster.start_server(thread_count=1)
-    await server.commit_mutations(create_table("Report", total="int64"))
-    row_count = await calibrate_row_count(server, cpu_s)
-    query = ARITHMETIC_QUERY + "CREATE (:Report {id: $id, total: total})"
-    responses = await run_open_loop(
-        load_factor / cpu_s, 25, lambda: send_query(server, query, row_count=row_count)
-    )
-    refusals = [response for response in responses if response.outcome != "ok"]
-    check_behavior(compute_percentile(refusals, 0.5) <= 3, describe_responses(refusals))
 
 
 @pytest.mark.known_issue

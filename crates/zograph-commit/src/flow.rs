@@ -6,6 +6,7 @@
 use std::ops::{Index, IndexMut};
 
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 /// A payload of up to this size is small.
 const MAX_SMALL_PAYLOAD_BYTES: usize = 32 * 1024;
@@ -51,6 +52,11 @@ pub(crate) struct Credit {
     pub(crate) units: usize,
     /// The committer has no more to give, so the sender refuses the excess instead of asking.
     pub(crate) is_limited: bool,
+}
+
+/// Identifies the client of a write. All writes without an author have the same one.
+pub(crate) fn hash_author(author: Option<&str>) -> u64 {
+    xxh3_64(author.unwrap_or_default().as_bytes())
 }
 
 impl SizeClass {

@@ -122,6 +122,13 @@ impl Default for RequestTimer {
 }
 
 impl RequestTimer {
+    /// Measures a request that waits for a thread until its first poll.
+    pub fn start_queued() -> Self {
+        let timer = Self::default();
+        timer.0.state.lock().phase = Phase::Queue;
+        timer
+    }
+
     /// Runs `request`, which the caller pins.
     pub fn measure_future<F: Future + Unpin>(
         &self,

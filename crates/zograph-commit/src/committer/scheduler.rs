@@ -21,7 +21,7 @@ use super::evaluation::{Evaluation, QueuedRequest, evaluate_request};
 use super::request_queue::{Priority, RequestQueue};
 use super::sequencer::Input;
 use crate::context::RunQueue;
-use crate::flow::SizeClass;
+use crate::flow::{Cost, SizeClass, hash_author};
 use crate::state::Meter;
 use crate::{Counter, Snapshot};
 
@@ -51,6 +51,24 @@ const MAX_SHORT_DURATION: Duration = Duration::from_millis(50);
 /// How often a queued evaluation checks whether it can still end in time. It needs a third more
 /// than the estimate, since it may be larger than the mean or be repeated.
 const SHEDDING_INTERVAL: Duration = Duration::from_millis(500);
+
+/// An evaluation joins a queue only if it has time for this multiple of its estimated wait. The other
+/// queues share the threads, and one that was admitted with less would be refused after a long wait.
+const ADMISSION_FACTOR: u32 = 3;
+
+/// The time in which a heavy evaluation must get its first slice, and the addition for each unit of
+/// its cost. Only that slice shows whether it is long, and must be refused for the long ones' queue.
+const START_TIMEOUT: Duration = Duration::from_secs(3);
+const START_TIMEOUT_PER_UNIT: Duration = Duration::from_millis(4);
+
+/// What orders a heavy evaluation among the others.
+struct HeavyRequest {
+    client_id: u64,
+    thread_count: usize,
+    /// `None` if the request is refused only for `deadline`.
+    start_deadline: Option<Instant>,
+    deadline: Instant,
+}
 
 #[derive(Default)]
 pub(super) struct EvaluationQueue {
@@ -95,36 +113,46 @@ impl Evaluating {
         if self.is_heavy() { Poll::Ready(None) } else { Poll::Pending }
     }
 
-    /// Runs a slice whenever fewer than `thread_count` earlier evaluations of its queue can, and
-    /// sheds the evaluation once it cannot end before `deadline`.
+    /// Runs a slice whenever fewer than `thread_count` evaluations before it in its queue can, and
+    /// sheds the evaluation once it cannot meet its deadlines. `timer` has measured its wait so far.
     async fn run_heavy(
         self,
         [short, long]: &[RunQueue; 2],
-        thread_count: usize,
-        deadline: Instant,
+        HeavyRequest { client_id, thread_count, mut start_deadline, deadline }: HeavyRequest,
+        timer: RequestTimer,
     ) -> Evaluation {
-        let (Self { future, meter, .. }, timer) = (self, RequestTimer::default());
+        let Self { future, meter, .. } = self;
         let (mut future, mut tick) =
             (pin!(timer.measure_future(future)), pin!(sleep(SHEDDING_INTERVAL)));
         let (mut entry, mut is_long, mut duration) =
-            (short.add_entry(thread_count), false, Duration::ZERO);
+            (short.add_entry(client_id, thread_count), false, Duration::ZERO);
+        let may_be_refused = start_deadline.is_some();
+        let mut is_new_entry = may_be_refused;
         poll_fn(|context| {
             while !entry.request_thread(context.waker()) && !meter.is_shed.load(Relaxed) {
-                ready!(tick.poll_unpin(context));
-                let now = Instant::now();
+                if !is_new_entry {
+                    ready!(tick.poll_unpin(context));
+                }
+                let (now, (wait, own_duration)) = (Instant::now(), entry.estimate_durations());
                 tick.as_mut().reset(now + SHEDDING_INTERVAL);
-                meter
-                    .is_shed
-                    .store(now + entry.estimate_remaining_time() * 4 / 3 > deadline, Relaxed);
+                let required_time = match std::mem::take(&mut is_new_entry) {
+                    true => wait * ADMISSION_FACTOR,
+                    false => (wait + own_duration) * 4 / 3,
+                };
+                let is_late = now + required_time > start_deadline.unwrap_or(deadline);
+                meter.is_shed.store(is_late, Relaxed);
             }
+            (start_deadline, is_new_entry) = (None, false);
             meter.start_slice();
             let start = Instant::now();
             let poll = future.poll_unpin(context);
             duration += start.elapsed();
             if poll.is_ready() && !meter.is_shed.load(Relaxed) {
                 entry.record_duration(duration);
-            } else if !is_long && duration >= MAX_SHORT_DURATION {
-                (entry, is_long) = (long.add_entry(thread_count), true);
+            } else if poll.is_pending() && !is_long && duration >= MAX_SHORT_DURATION {
+                entry.record_duration(duration);
+                (entry, is_long) = (long.add_entry(client_id, thread_count), true);
+                is_new_entry = may_be_refused;
             } else if !timer.is_queued() {
                 entry.release_thread();
             }
@@ -227,12 +255,20 @@ impl Committer {
         self.scope.increment_counter(Counter::HeavyEvaluations);
         // Others wait for a request that has lost an evaluation, and for the committer's own.
         let is_urgent = queued.loss_count > 0 || queued.request.is_internal();
-        let (context, class) = (self.scope.context.clone(), queued.request.get_cost().class);
-        let deadline = queued.deadline;
-        let sliced = async move {
-            let thread_count = if is_urgent { usize::MAX } else { context.pools.thread_count };
-            evaluating.run_heavy(&context.run_queues[class], thread_count, deadline).await
+        let (context, Cost { class, units }) =
+            (self.scope.context.clone(), queued.request.get_cost());
+        let start_deadline = Instant::now() + START_TIMEOUT + START_TIMEOUT_PER_UNIT * units as u32;
+        let request = HeavyRequest {
+            client_id: hash_author(queued.request.get_write().and_then(|it| it.author.as_deref())),
+            thread_count: if is_urgent { usize::MAX } else { context.pools.thread_count },
+            start_deadline: (!queued.request.has_priority())
+                .then_some(start_deadline.min(queued.deadline)),
+            deadline: queued.deadline,
         };
+        // The time limit of a query has started, and must exclude every wait for a thread.
+        let timer = RequestTimer::start_queued();
+        let sliced =
+            async move { evaluating.run_heavy(&context.run_queues[class], request, timer).await };
         // Dropping the task at the end of the epoch frees its threads and memory for the successor.
         tokio::select! {
             biased;

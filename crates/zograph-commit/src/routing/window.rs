@@ -8,9 +8,8 @@ use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
 use tokio::time::Instant;
-use xxhash_rust::xxh3::xxh3_64;
 
-use crate::flow::{Credit, Demand, SizeClass};
+use crate::flow::{Credit, Demand, SizeClass, hash_author};
 
 /// A credit older than this is confirmed again before, or while, it causes refusals.
 pub(super) const CREDIT_REFRESH_INTERVAL: Duration = Duration::from_millis(100);
@@ -197,10 +196,6 @@ impl ClientActivity {
         *self.request_counts.entry(hash_author(author)).or_default() += 1;
         self.total_count += 1;
     }
-}
-
-fn hash_author(author: Option<&str>) -> u64 {
-    xxh3_64(author.unwrap_or_default().as_bytes())
 }
 
 #[cfg(test)]

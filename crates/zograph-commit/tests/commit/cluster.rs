@@ -143,10 +143,17 @@ impl Evaluator for CounterEvaluator {
             transaction.put(COUNTER_TREE, "sum".into(), sum.to_le_bytes().to_vec().into());
             return Ok(Bytes::new());
         } else if operation == "compute" {
-            // Occupies the only thread for the given milliseconds, then sets `key`.
+            // Occupies the only thread for the given milliseconds, then sets `key`. A second number
+            // is a time limit that excludes queueing, like that of a write query.
+            let start = Instant::now();
+            transaction.yield_if_due(100_000).await;
             for _ in 0..numbers[0] / 2 {
                 futures::FutureExt::now_or_never(tokio::time::advance(Duration::from_millis(2)));
                 transaction.yield_if_due(100_000).await;
+            }
+            let duration = start.elapsed().saturating_sub(zograph_store::read_queued_duration());
+            if numbers.get(1).is_some_and(|&limit_ms| duration.as_millis() > limit_ms as u128) {
+                return Err(Error::new(ErrorCode::LimitExceeded, format!("took {duration:?}")));
             }
             transaction.put(
                 COUNTER_TREE,

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
+use zograph_store::read_queued_duration;
 
 use crate::error::{Reason, Result};
 use crate::limits::Limits;
@@ -85,12 +86,12 @@ impl Scheduler {
     ) -> Result<T> {
         let query = pin!(query);
         let mut sliced = pin!(self.run_in_slices(query));
-        let first_start = Instant::now();
+        let (first_start, earlier_queueing) = (Instant::now(), read_queued_duration());
         let compute_deadline = || {
             let start = self.timeout_start.lock().unwrap_or(first_start);
             match counts_queueing {
                 true => start + timeout,
-                false => start + timeout + zograph_store::read_queued_duration(),
+                false => start + timeout + read_queued_duration().saturating_sub(earlier_queueing),
             }
         };
         while Instant::now() < compute_deadline() {

@@ -1,5 +1,7 @@
 # Turns for guarded writes of one row
 
+This page records the first design. [Rounds](bug-guarded-row-starvation.md) have replaced its count of retries and its displaced losers.
+
 ## Problem
 
 64 clients read one row and write it back under `unchanged_since`. One wins per commit latency. All losers heard of their conflict with

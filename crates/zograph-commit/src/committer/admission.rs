@@ -141,6 +141,15 @@ impl AttemptTable {
         Some((receiver, nonce))
     }
 
+    /// Receives the answer to a pending attempt. The channel closes if the epoch ends first.
+    pub(super) fn subscribe_to_answer(&mut self, id: AttemptId) -> oneshot::Receiver<Answer> {
+        let (waiter, receiver) = oneshot::channel();
+        if let Some(pending) = self.pending.get_mut(&id) {
+            pending.waiters.push(waiter);
+        }
+        receiver
+    }
+
     pub(super) fn admit_attempt(
         &mut self,
         attempt: &Attempt,

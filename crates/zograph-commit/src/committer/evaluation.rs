@@ -39,8 +39,10 @@ pub(super) struct QueuedRequest {
     /// Whether the reply must travel through the log.
     pub(super) came_through_store: bool,
     pub(super) timer: Arc<AttemptTimer>,
-    /// After this time its sender no longer waits.
+    /// When its evaluation is given up.
     pub(super) deadline: Instant,
+    /// When its sender stops waiting, apart from the time that the attempt took to arrive.
+    pub(super) sender_deadline: Instant,
     /// The number of evaluations that other records invalidated.
     pub(super) loss_count: u32,
     /// The number of evaluations that met a missing file.

@@ -242,7 +242,10 @@ fn admit_submission(committer: &Arc<Committer>, attempt: Attempt) {
 
 /// Delivers a settled `reply`. A refusal must arrive even if the log is full: a submitter that sees
 /// no new head replaces the committer, which aborts the checkpoint that would end the refusals.
-fn echo_reply(committer: &Committer, id: AttemptId, reply: Reply) {
+pub(super) fn echo_reply(committer: &Committer, id: AttemptId, reply: Reply) {
+    if committer.fairness.lock().defer_echo(id) {
+        return;
+    }
     if let Some(short_reply) = ShortReply::from_reply(&reply) {
         let mut replies = committer.unlogged_replies.lock();
         if replies.len() < MAX_UNLOGGED_REPLY_COUNT {

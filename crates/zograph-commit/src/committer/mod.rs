@@ -186,8 +186,10 @@ impl Committer {
         self.attempts.lock().get_generation()
     }
 
+    /// The attempts whose senders wait, for a decision or for their turn.
     pub(crate) fn count_pending(&self) -> usize {
-        self.attempts.lock().count_pending()
+        let held_count = self.fairness.lock().count_held_replies();
+        self.attempts.lock().count_pending() + held_count
     }
 
     pub(crate) fn count_unmerged_runs(&self) -> usize {
@@ -231,9 +233,7 @@ impl Committer {
         attempt: Attempt,
     ) -> Option<(Answer, CommitterTimes)> {
         let (timer, admitted_at) = (Arc::<AttemptTimer>::default(), Instant::now());
-        let (id, write_id) =
-            (attempt.id, attempt.request.get_write().map(|write| write.write_id.clone()));
-        let write_key = compute_write_key(&attempt.request);
+        let (id, write_key) = (attempt.id, compute_write_key(&attempt.request));
         if let Some(answer) = self.join_write(&attempt, write_key).await {
             return Some((answer, timer.compute_times(admitted_at, Instant::now())));
         }
@@ -246,8 +246,8 @@ impl Committer {
         if answer.is_none() {
             // The sender reads the head next, and should find the role vacant.
             self.wait_for_end().await;
-        } else if let Some(write_id) = write_id {
-            self.wait_for_turn(id, &write_id).await;
+        } else {
+            self.wait_for_turn(id).await;
         }
         Some((answer?, timer.compute_times(admitted_at, published_at)))
     }
@@ -298,6 +298,7 @@ impl Committer {
                     came_through_store,
                     timer,
                     deadline: now + EVALUATION_TIMEOUT,
+                    sender_deadline: now + Duration::from_millis(attempt.timeout_ms.into()),
                     loss_count: 0,
                     retry_count: 0,
                     contended_trees: Vec::new(),
@@ -328,6 +329,7 @@ impl Committer {
             generation: u64::MAX,
             sender: self.scope.get_sender_id(),
             is_light_client: false,
+            timeout_ms: u16::MAX,
             request: Arc::new(request),
         };
         match self.submit(attempt).await.map_or(Reply::NotCommitter, |((reply, _), _)| reply) {

@@ -81,7 +81,15 @@ mod tests {
             let request = Request::Write { write: Write::default(), nonce: 0 }.into();
             let (id, epoch, sender) =
                 (AttemptId::generate(&runtime), <_>::default(), SenderId(sender));
-            let attempt = Attempt { id, epoch, generation: 0, sender, is_light_client, request };
+            let attempt = Attempt {
+                id,
+                epoch,
+                generation: 0,
+                sender,
+                is_light_client,
+                timeout_ms: 0,
+                request,
+            };
             match table.admit_attempt(&attempt, None, now) {
                 Admission::New(_, priority) => Some(priority),
                 _ => None,

@@ -248,6 +248,12 @@ impl Sequencer {
 
     fn finish_request(&mut self, queued: QueuedRequest, evaluation: Evaluation) {
         queued.timer.record_sequenced();
+        let is_held = !evaluation.is_fault()
+            && self.committer.record_guards(
+                &queued,
+                &evaluation.reads.guards,
+                evaluation.record.commit.is_some(),
+            );
         let Evaluation { mut outcome, mut record, rows, reads, meter, .. } = evaluation;
         match &mut outcome {
             Ok(receipt) if record.commit.is_some() => {
@@ -267,7 +273,6 @@ impl Sequencer {
                 }
             }
         }
-        self.committer.record_guards(queued.id, &reads.guards, record.commit.is_some());
         let (reply, cost) = (Reply::from_outcome(outcome), queued.request.get_cost());
         self.release_reservation(queued.ticket);
         self.reservations.record_sequenced(queued.ticket);
@@ -289,7 +294,7 @@ impl Sequencer {
             }
             return;
         }
-        record.reply = queued.came_through_store.then(|| (queued.id, reply.clone()));
+        record.reply = (queued.came_through_store && !is_held).then(|| (queued.id, reply.clone()));
         self.group_units[cost.class] += cost.units;
         match meter.is_heavy() {
             true => self.drop_elsewhere((queued.request, reads)),

@@ -67,6 +67,8 @@ pub(crate) struct Attempt {
     pub(crate) sender: SenderId,
     /// Its client sends clearly less than the other clients of its sender.
     pub(crate) is_light_client: bool,
+    /// What was left of the request's timeout when the attempt began.
+    pub(crate) timeout_ms: u16,
     pub(crate) request: Arc<Request>,
 }
 

@@ -112,6 +112,7 @@ impl Router {
         last_error: &mut Option<Error>,
     ) -> Result<Receipt> {
         let (mut failure_count, mut vacancy_count) = (0, 0);
+        let deadline = Instant::now() + REQUEST_TIMEOUT;
         let plain_write = request.get_write().filter(|_| !request.has_priority());
         let is_light_client =
             plain_write.is_some_and(|write| self.flow.record_write(write.author.as_deref()));
@@ -126,6 +127,7 @@ impl Router {
                         generation: self.peers.committer.get_generation(&stored.head),
                         sender: self.scope.get_sender_id(),
                         is_light_client,
+                        timeout_ms: (deadline - Instant::now()).as_millis() as u16,
                         request: request.clone(),
                     };
                     let delivery = pin!(self.deliver(&stored, attempt, may_have_effect));

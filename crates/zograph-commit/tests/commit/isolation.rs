@@ -17,13 +17,13 @@ async fn start_cluster(options: NodeOptions) -> Result<Cluster> {
     Cluster::start(11, Profile::S3, 4, true, options).await
 }
 
-async fn read_count(branch: &Branch, key: &str) -> Result<u64> {
+pub(crate) async fn read_count(branch: &Branch, key: &str) -> Result<u64> {
     let snapshot = branch.get_snapshot(None).await?;
     Ok(decode_count(snapshot.get(COUNTER_TREE, key.as_bytes()).await?.and_then(|cell| cell.value)))
 }
 
 /// Runs `neighbour` beside 100 increments a second of keys that start with `k`.
-async fn check_isolation<T>(
+pub(crate) async fn check_isolation<T>(
     cluster: &Cluster,
     duration_s: usize,
     neighbour: impl Future<Output = Result<T>>,
@@ -211,61 +211,5 @@ async fn unpublished_rows_are_bounded_while_the_store_is_down() -> Result<()> {
         count_code(ErrorCode::OutcomeUnknown)
     );
     assert_eq!(count_code(ErrorCode::OutcomeUnknown) + count_code(ErrorCode::Throttled), 700);
-    Ok(())
-}
-
-#[tokio::test(start_paused = true)]
-async fn every_client_of_a_guarded_row_wins_in_turn() -> Result<()> {
-    for seed in [11, 3, 6, 22, 42, 67, 73, 80, 77, 184] {
-        check_turns(seed, 0).await?;
-    }
-    Ok(())
-}
-
-#[tokio::test(start_paused = true)]
-async fn the_turns_continue_after_clients_leave() -> Result<()> {
-    for seed in 1..4 {
-        check_turns(seed, 8).await?;
-    }
-    Ok(())
-}
-
-/// The first `leaving_count` of 64 clients stop after their first win.
-async fn check_turns(seed: u64, leaving_count: usize) -> Result<()> {
-    let cluster = Cluster::start(seed, Profile::S3, 4, true, NodeOptions::default()).await?;
-    let deadline = Instant::now() + Duration::from_secs(15);
-    let run_client = async |index: usize| {
-        let (branch, mut win_count) = (cluster.get_main(index % 4)?, 0);
-        while Instant::now() < deadline && (win_count == 0 || index >= leaving_count) {
-            let payload = format!("guard row {}", read_count(&branch, "row").await?);
-            // Some clients are always faster than the others.
-            sleep(Duration::from_millis(index as u64)).await;
-            match branch
-                .write(create_write(&cluster.runtime().generate_u64().to_string(), &payload))
-                .await
-            {
-                Err(error) if error.code == ErrorCode::Conflict => {}
-                outcome => win_count += outcome.map(|_| 1)?,
-            }
-        }
-        Ok(win_count)
-    };
-    let win_counts: Vec<u64> =
-        check_isolation(&cluster, 15, try_join_all((0..64).map(run_client))).await?;
-    let total_count: u64 = win_counts.iter().sum();
-    let allowed_counts = 1..=total_count * 3 / 64;
-    assert!(win_counts.iter().all(|count| allowed_counts.contains(count)), "{win_counts:?}");
-    assert_eq!(read_count(&cluster.get_main(1)?, "row").await?, total_count);
-    Ok(())
-}
-
-#[tokio::test(start_paused = true)]
-async fn losers_that_never_retry_all_hear_of_their_conflict_soon() -> Result<()> {
-    let cluster = start_cluster(NodeOptions::default()).await?;
-    let (branch, start) = (cluster.get_main(1)?, Instant::now());
-    let writes =
-        (0..500).map(|index| branch.write(create_write(&index.to_string(), "guard row 0")));
-    assert_eq!(join_all(writes).await.iter().flatten().count(), 1);
-    assert!(start.elapsed() < Duration::from_secs(2), "{:?}", start.elapsed());
     Ok(())
 }

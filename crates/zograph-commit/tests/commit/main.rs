@@ -2,6 +2,7 @@
 
 mod cluster;
 mod forwarding;
+mod heavy_writes;
 mod isolation;
 mod jobs;
 mod layers;
@@ -12,3 +13,4 @@ mod probes;
 mod protocol;
 mod read_admission;
 mod transaction;
+mod turns;

@@ -1,4 +1,4 @@
-//! More writes than a queue of 256 can take, which is about 3,000 a second.
+//! More writes than a queue of 256 can take, which is about 2,000 a second.
 
 use std::time::Duration;
 
@@ -58,7 +58,7 @@ async fn clients_that_overload_a_branch_do_not_starve_another() -> Result<()> {
             offer_writes(&cluster, &light_authors, 10, 3),
         );
         let commit_count = heavy.iter().flatten().count();
-        assert!((3000..15_000).contains(&commit_count), "{commit_count} of {heavy_authors:?}");
+        assert!((3000..10_000).contains(&commit_count), "{commit_count} of {heavy_authors:?}");
         assert!(light.iter().all(Result::is_ok), "{light:?} beside {heavy_authors:?}");
     }
     Ok(())

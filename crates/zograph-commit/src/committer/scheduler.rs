@@ -135,11 +135,19 @@ impl Evaluating {
                 }
                 let (now, (wait, own_duration)) = (Instant::now(), entry.estimate_durations());
                 tick.as_mut().reset(now + SHEDDING_INTERVAL);
-                let required_time = match std::mem::take(&mut is_new_entry) {
-                    true => wait * ADMISSION_FACTOR,
-                    false => (wait + own_duration) * 4 / 3,
+                // Behind other long ones, it would most likely wait only to be refused as one of them.
+                let is_long_queue_full = || {
+                    let long_wait = long.add_entry(client_id, thread_count).estimate_durations().0;
+                    now + long_wait * ADMISSION_FACTOR > deadline
                 };
-                let is_late = now + required_time > start_deadline.unwrap_or(deadline);
+                let own_deadline = start_deadline.unwrap_or(deadline);
+                let is_late = match std::mem::take(&mut is_new_entry) {
+                    true => {
+                        now + wait * ADMISSION_FACTOR > own_deadline
+                            || !is_long && wait >= MAX_SHORT_DURATION && is_long_queue_full()
+                    }
+                    false => now + (wait + own_duration) * 4 / 3 > own_deadline,
+                };
                 meter.is_shed.store(is_late, Relaxed);
             }
             (start_deadline, is_new_entry) = (None, false);

@@ -257,7 +257,9 @@ impl AttemptTable {
         if self.is_backlogged(class) {
             return Some("the branch's checkpoints have fallen behind its commits");
         }
-        let is_favored = attempt.is_light_client || attempt.request.has_priority();
+        let is_favored = attempt.is_light_client
+            || attempt.request.has_priority()
+            || self.credits[class].is_below_equal_share(attempt.sender);
         let limit = self.credits[class].get_capacity() * if is_favored { 4 } else { 2 };
         (self.credits[class].get_pending_units() >= limit)
             .then_some("the branch's commit queue is full")

@@ -88,6 +88,12 @@ impl CreditAllocator {
         self.pending
     }
 
+    /// Whether `sender` has no part in an excess of pending units.
+    pub(super) fn is_below_equal_share(&self, sender: SenderId) -> bool {
+        let pending = self.shares.get(&sender).map_or(0, |share| share.pending);
+        pending * self.shares.len() < self.get_capacity()
+    }
+
     /// Answers a sender that has requests waiting, and keeps the room for them.
     pub(super) fn grant_credit(&mut self, sender: SenderId, demand: Demand) -> Credit {
         let total = demand.in_flight.saturating_add(demand.waiting).min(u32::MAX as usize);

@@ -20,6 +20,10 @@ const ACTIVITY_PERIOD: Duration = Duration::from_secs(1);
 /// Bounds what piles up for a committer that does not answer.
 const MAX_WAITING_COUNT: usize = 4096;
 
+/// The writes of light clients may wait for a limited credit, up to this multiple of it. At the start
+/// of an overload, some of many heavy clients pass for light by chance, and use up the reserve.
+const MAX_LIGHT_BACKLOG_FACTOR: usize = 2;
+
 /// A write that asks for a share of the credit.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Claimant {
@@ -94,10 +98,12 @@ impl<Waiter> SendWindow<Waiter> {
             self.credit = self.class.get_initial_credit();
         }
         let max_waiting_count = MAX_WAITING_COUNT << usize::from(claimant.is_light_client);
+        let may_queue = claimant.is_light_client
+            && self.waiting_units < self.credit.units * MAX_LIGHT_BACKLOG_FACTOR;
         if self.has_room(claimant) && (self.waiters.is_empty() || claimant.is_light_client) {
             Verdict::Send
         } else if claimant.may_be_refused
-            && (self.credit.is_limited || self.waiters.len() >= max_waiting_count)
+            && (self.credit.is_limited && !may_queue || self.waiters.len() >= max_waiting_count)
         {
             Verdict::Refuse
         } else {
@@ -155,8 +161,10 @@ impl<Waiter> SendWindow<Waiter> {
         if !self.credit.is_limited {
             return Vec::new();
         }
+        // Small writes have no credit at all only while the checkpoints are behind.
+        let is_closed = self.class == SizeClass::Small && self.credit.units == 0;
         let is_refused = |_: &u64, (claimant, _): &mut (Claimant, Waiter)| {
-            claimant.may_be_refused && !claimant.is_light_client
+            claimant.may_be_refused && (!claimant.is_light_client || is_closed)
         };
         let refused = self.waiters.extract_if(.., is_refused).map(|(_, (claimant, waiter))| {
             self.waiting_units -= claimant.units;
@@ -235,7 +243,12 @@ mod tests {
         assert_eq!(window.judge_claimant(CLAIMANT, now), Verdict::Refuse);
         assert_eq!(window.judge_claimant(repeated, now), Verdict::Wait);
         let light = Claimant { is_light_client: true, ..CLAIMANT };
-        assert_eq!(fill_window(&mut window, light, now), (12, Verdict::Refuse));
+        assert_eq!(fill_window(&mut window, light, now), (12, Verdict::Wait));
+        (0..18).for_each(|waiter| _ = window.add_waiter(light, waiter));
+        assert_eq!(window.judge_claimant(light, now), Verdict::Refuse);
+        assert_eq!(window.take_refused().len(), 0);
+        window.set_credit(Credit { units: 0, is_limited: true }, now);
+        assert_eq!(window.take_refused().len(), 18);
     }
 
     #[test]

@@ -6,6 +6,7 @@ mod heavy_writes;
 mod isolation;
 mod jobs;
 mod layers;
+mod light_clients;
 mod memory;
 mod names;
 mod overload;

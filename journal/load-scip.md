@@ -45,6 +45,6 @@ profile; single runs, on a machine with other work.
 
 A large import withdraws its rows of a file that changes meanwhile by writing the current rows above its runs. Beside
 60 imports/s of all 193 files it took 5.4 s and kept 167. Beside 200 large files/s, at a load average of 68, it took
-71 s and the indexers were throttled for most of that time; the cause was not isolated. Each round of catching up reads
+71 s and the indexers were throttled for most of that time; [one cause](bug-stale-plan-stops-writers.md) is fixed. Each round of catching up reads
 every changed row and patches each changed file again. Removing kept files from the runs would avoid the second, and is
 not built.

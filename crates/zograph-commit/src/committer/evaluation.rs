@@ -170,11 +170,17 @@ pub(super) async fn evaluate_request(
         }
         Err(_) => Err(create_timeout_error()),
     };
-    if let Err(Error { code, .. }) = outcome {
+    if let Err(error) = &outcome {
+        let (code, needs_new_plan) = (error.code, error.needs_new_plan());
         transaction.discard_effects();
+        if needs_new_plan {
+            // Later commits cannot make a plan current again. With its reads, the write would lose
+            // to them, and stop their writers for a second evaluation that has the same outcome.
+            transaction = Transaction::with_meter(transaction.snapshot().clone(), None);
+        }
         meter.release_memory();
         // These errors can end an evaluation before it has read the write-ID index.
-        if code == ErrorCode::LimitExceeded || code.is_fault() {
+        if needs_new_plan || code == ErrorCode::LimitExceeded || code.is_fault() {
             let lookup = Box::pin(timeout_at(deadline, find_replay(&request, &transaction))).await;
             match lookup.unwrap_or_else(|_| Err(create_timeout_error())) {
                 Ok(Some(replay)) => outcome = replay,

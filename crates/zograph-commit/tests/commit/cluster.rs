@@ -24,7 +24,7 @@ use zograph_table::{KeyRange, TreeId};
 pub(crate) const COUNTER_TREE: TreeId = TreeId(100);
 
 /// Payloads are `create`, `add KEY`, `insert KEY`, `guard KEY EXPECTED_COUNT`, `fill PREFIX ROW_COUNT
-/// VALUE_BYTES`, and `sum PREFIX`, which takes 3 s.
+/// VALUE_BYTES`, and `sum PREFIX`, which takes 3 s, and with a `MAX_ROW_COUNT` asks for a new plan above it.
 struct CounterEvaluator;
 
 struct Shared {
@@ -139,6 +139,9 @@ impl Evaluator for CounterEvaluator {
             let rows = transaction.scan(COUNTER_TREE, range, usize::MAX).await?;
             transaction.yield_if_due(100_000).await;
             sleep(Duration::from_secs(3)).await;
+            if numbers.first().is_some_and(|&max_row_count| rows.len() > max_row_count) {
+                return Err(Error::new(ErrorCode::Conflict, "stale plan").with_new_plan_request());
+            }
             let sum: u64 = rows.into_iter().map(|(_, value)| decode_count(Some(value))).sum();
             transaction.put(COUNTER_TREE, "sum".into(), sum.to_le_bytes().to_vec().into());
             return Ok(Bytes::new());

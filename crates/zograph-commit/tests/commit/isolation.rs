@@ -62,6 +62,16 @@ async fn a_slow_scan_of_a_busy_range_commits_and_delays_only_that_range() -> Res
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_slow_write_that_needs_a_new_plan_delays_no_write_to_what_it_has_read() -> Result<()> {
+    let cluster = start_cluster(NodeOptions::default()).await?;
+    let branch = cluster.get_main(1)?;
+    branch.write(create_write("first", "add k")).await?;
+    let scan = branch.write(create_write("scan", "sum k 0")).map(Ok);
+    assert!(check_isolation(&cluster, 8, scan).await?.is_err_and(|it| it.needs_new_plan()));
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
 async fn batches_that_are_too_large_to_repeat_hardly_delay_small_writes() -> Result<()> {
     let cluster = start_cluster(NodeOptions::default()).await?;
     let branch = &cluster.get_main(0)?;

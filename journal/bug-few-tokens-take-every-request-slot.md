@@ -7,7 +7,7 @@ another.
 small requests had the same rule.
 
 **Fix.** Of the last tenth of either capacity, a client gets only a 128th of what is free. The test has 300 greedy
-clients. Any finite capacity can still be filled by enough tokens.
+clients. [A later fix](bug-greedy-tokens-take-every-request-slot.md) covers any number.
 
 **Cost.** A client with many requests in flight is refused from 90% of the capacity on.
 

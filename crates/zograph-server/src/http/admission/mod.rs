@@ -4,7 +4,8 @@
 //!
 //! - A client's other requests may hold no more than remains free. Alone it gets about half of the
 //!   capacity, and `n` busy clients get `1 / (n + 1)` each, so a share remains for a later one.
-//!   Clients that arrive in turn halve it, so of the last tenth each gets only a 128th.
+//!   Clients that arrive in turn halve it, so of the last tenth each gets only a 128th. A token
+//!   without a request in flight gets one even if the others have taken all.
 //! - Large requests get only three quarters of the memory, and never count against the share of
 //!   their client's small requests.
 //! - A request that does not fit, here or in the memory budget of the process, evicts transfers
@@ -293,6 +294,10 @@ impl Admission {
                 break;
             }
             if !table.evict_transfer(SizeClass::Small) && !table.evict_transfer(SizeClass::Large) {
+                // The number of tokens has a limit, and that of addresses has none.
+                if held_count == 0 && matches!(client, ClientId::Token(_)) {
+                    break;
+                }
                 drop(table);
                 return Err(build_refusal(format_args!(
                     "this client has {held_count} requests in flight"

@@ -52,6 +52,15 @@ fn hundreds_of_greedy_clients_leave_capacity_for_another() {
 }
 
 #[test]
+fn no_number_of_greedy_tokens_takes_the_first_request_of_another() {
+    let admission = create_admission(Usage { request_count: 32_768, bytes: MIB });
+    let permits = Vec::from_iter((0..10_000).map(|index| fill_share(&admission, index, 0)));
+    assert_eq!(permits.iter().position(Vec::is_empty), None);
+    assert!(admission.get_usage().request_count < 32_768 + 10_000);
+    assert!(admission.admit_request(ClientId::Address(None)).is_err());
+}
+
+#[test]
 fn large_requests_leave_a_share_for_small_ones_of_the_same_client() {
     let admission = create_admission(Usage { request_count: 1000, bytes: 64 * MIB });
     // It needs more than the capacity, so it runs alone among the large requests.

@@ -15,6 +15,7 @@ mod job_rights;
 mod limits;
 mod operations;
 mod outage;
+mod outage_deadlines;
 mod revocation;
 mod start_up;
 mod support;

@@ -7,16 +7,30 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
-use zograph_graph::Value;
+use zograph_graph::limits::MAX_ROW_BYTES;
+use zograph_graph::{ColumnType, ScalarType, TableSchema, Value};
 use zograph_table::{MemoryBudget, MemoryClass};
 
-/// The longest record. It holds the largest row even if JSON escapes every byte of it.
+/// The longest record of most tables. It holds the largest row even if JSON escapes every byte of it.
 pub(crate) const MAX_RECORD_BYTES: usize = 8 << 20;
 /// The values of a shorter text record fit the buffers of a thread.
 const MIN_RESERVED_RECORD_BYTES: usize = 64 << 10;
 
 /// How often a thread looks whether other work has returned memory to the budget of the process.
 const BUDGET_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Returns the longest CSV or JSON Lines record of `table`, which holds the export of any row.
+pub(crate) fn compute_max_text_bytes(table: &TableSchema) -> usize {
+    // One stored byte can be `""1970-01-02"",` or `""1970-01-01T00:00:00.000001Z"",` in CSV.
+    let expansions = table.columns.iter().map(|column| match column.column_type {
+        ColumnType::List(ScalarType::Timestamp) => 34,
+        ColumnType::List(ScalarType::Date) => 17,
+        _ => MAX_RECORD_BYTES / MAX_ROW_BYTES,
+    });
+    // The schema, and so the defaults, have the same limit as a row.
+    let row_bytes = MAX_ROW_BYTES + table.estimate_default_bytes().min(MAX_ROW_BYTES);
+    MAX_RECORD_BYTES.max(expansions.max().unwrap_or(0) * row_bytes)
+}
 
 /// A number of bytes that threads reserve and release.
 ///

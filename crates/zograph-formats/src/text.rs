@@ -9,7 +9,7 @@ use zograph_commit::{Error, ErrorCode, Result};
 use crate::columns::Target;
 use crate::input::ByteStream;
 use crate::location::{Locator, create_invalid_request_error, quote_excerpt};
-use crate::memory::MAX_RECORD_BYTES;
+use crate::memory::{MAX_RECORD_BYTES, compute_max_text_bytes};
 use crate::transcoding::transcode_stream;
 
 const MIN_READ_BYTES: usize = 8 << 10;
@@ -60,6 +60,7 @@ pub(crate) struct TextReader {
     /// The start of the unread bytes in `buffer`.
     offset: usize,
     is_at_end: bool,
+    max_record_bytes: usize,
     spare_buffers: (SyncSender<Vec<u8>>, Receiver<Vec<u8>>),
     /// The number of the line at `offset`.
     pub(crate) line_number: u64,
@@ -85,6 +86,7 @@ impl TextReader {
             buffer: Vec::new(),
             offset: 0,
             is_at_end: false,
+            max_record_bytes: compute_max_text_bytes(&target.table),
             spare_buffers: sync_channel(MAX_SPARE_BUFFER_COUNT),
             line_number: 1,
             terminator: b'\n',
@@ -152,19 +154,27 @@ impl TextReader {
         loop {
             self.fill_buffer(window_bytes)?;
             let unread = &self.buffer[self.offset..];
+            let mut limit_bytes = self.max_record_bytes;
+            // A longer record may not have more list elements than one of `MAX_RECORD_BYTES` can.
+            if window_bytes > MAX_RECORD_BYTES
+                && let Some(index) = memchr::memchr_iter(b',', unread).nth(MAX_RECORD_BYTES / 2)
+            {
+                limit_bytes = index.clamp(MAX_RECORD_BYTES, limit_bytes);
+                window_bytes = window_bytes.min(limit_bytes);
+            }
             if let Some(length) = find_boundary(&unread[..window_bytes.min(unread.len())]) {
                 return Ok(length);
             } else if self.is_at_end && unread.len() <= window_bytes {
                 return Ok(unread.len());
-            } else if window_bytes >= MAX_RECORD_BYTES {
+            } else if window_bytes >= limit_bytes {
                 let message = format!(
-                    "the record is longer than the limit of {MAX_RECORD_BYTES} bytes; a closing \
+                    "the record is longer than the limit of {limit_bytes} bytes; a closing \
                      quote or the line breaks may be missing"
                 );
                 let error = Error::new(ErrorCode::LimitExceeded, message);
                 return Err(self.locator.locate_error(self.line_number, error));
             }
-            window_bytes = (window_bytes * 2).clamp(256, MAX_RECORD_BYTES);
+            window_bytes = (window_bytes * 2).clamp(256, limit_bytes);
         }
     }
 

@@ -69,6 +69,11 @@ fn write_value(value: &Value, output: &mut Vec<u8>) {
     }
 }
 
+fn write_field(id: ColumnId, value: &Value, output: &mut Vec<u8>) {
+    output.extend((id.0 << 4 | get_wire_type(value)).to_le_bytes());
+    write_value(value, output);
+}
+
 #[inline]
 fn read_scalar(scalar: ScalarType, input: &mut &[u8], visitor: &mut impl RowVisitor) -> Option<()> {
     match scalar {
@@ -188,11 +193,22 @@ impl TableSchema {
     /// Appends what [`Self::encode_value`] returns.
     pub fn write_value(&self, row: &[impl Borrow<Value>], output: &mut Vec<u8>) -> Result<()> {
         let start = output.len();
-        for (column, value) in self.columns.iter().zip(row).skip(self.key_column_count) {
-            let value = value.borrow();
-            if !(value.is_null() && column.default.is_null()) {
-                output.extend((column.id.0 << 4 | get_wire_type(value)).to_le_bytes());
-                write_value(value, output);
+        let fields = self.columns.iter().zip(row).skip(self.key_column_count);
+        for (column, value) in fields.clone() {
+            if !(value.borrow().is_null() && column.default.is_null()) {
+                write_field(column.id, value.borrow(), output);
+            }
+        }
+        // The defaults of later columns can take a stored row past the limit. It stays writable.
+        if output.len() - start > MAX_ROW_BYTES {
+            output.truncate(start);
+            for (column, value) in fields {
+                let (field_start, mut default_field) = (output.len(), Vec::new());
+                write_field(column.id, value.borrow(), output);
+                write_field(column.id, &column.default, &mut default_field);
+                if output[field_start..] == default_field {
+                    output.truncate(field_start);
+                }
             }
         }
         match output.len() - start {

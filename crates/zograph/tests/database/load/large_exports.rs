@@ -16,18 +16,29 @@ async fn load_export(column_type: &str, value: serde_json::Value, mutations: ser
     ]);
     commit_json(&database, creation).await.unwrap();
     let version = commit_json(&database, mutations).await.unwrap();
-    let options = WriteOptions { format: Format::Jsonl, escape_formulas: false, exact_text: false };
-    let request = ExportRequest { branch: "main".into(), version, table: "Item".into(), options };
-    let file = tempfile::NamedTempFile::new().unwrap();
-    database.export_table(request, Box::new(file.reopen().unwrap())).await.unwrap();
-    let input = Input::new("export", Source::Path(file.path().into()));
-    let content = LoadContent::Tables(vec![("Item".into(), input)], Default::default());
-    let result = database.load(LoadRequest { content, ..Default::default() }).await;
-    assert!(result.is_ok(), "expected that the export loads: {result:?}");
+    for format in [Format::Jsonl, Format::Csv, Format::Parquet] {
+        let export_table = async |version| {
+            let options = WriteOptions { format, escape_formulas: false, exact_text: false };
+            let (branch, table) = ("main".into(), "Item".into());
+            let file = tempfile::NamedTempFile::new().unwrap();
+            let request = ExportRequest { branch, version, table, options };
+            database.export_table(request, Box::new(file.reopen().unwrap())).await.unwrap();
+            file
+        };
+        let file = export_table(version).await;
+        let deletion = json!([{"op": "delete", "table": "Item", "key": {"id": 1}}]);
+        commit_json(&database, deletion).await.unwrap();
+        let input = Input::new("export", Source::Path(file.path().into()));
+        let content = LoadContent::Tables(vec![("Item".into(), input)], Default::default());
+        let result = database.load(LoadRequest { content, ..Default::default() }).await;
+        assert!(result.is_ok(), "expected that the export as {format:?} loads: {result:?}");
+        let second = export_table(commit_json(&database, json!([])).await.unwrap()).await;
+        let [expected, actual] = [file, second].map(|it| std::fs::read(it.path()).unwrap());
+        assert!(matches!(format, Format::Parquet) || actual == expected, "{format:?}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the export loads")]
 async fn a_row_that_a_later_default_takes_past_the_limit_loads_from_its_export() {
     let column = json!({"name": "note", "type": "string", "default": "x".repeat(200)});
     let mutations = json!([{"op": "add_column", "table": "Item", "column": column}]);
@@ -35,7 +46,12 @@ async fn a_row_that_a_later_default_takes_past_the_limit_loads_from_its_export()
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the export loads")]
 async fn a_long_list_of_dates_loads_from_its_export_as_text() {
     load_export("list<date>", json!(vec!["1970-01-02"; 700_000]), json!([])).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_list_of_timestamps_loads_from_its_export_as_text() {
+    let timestamps = vec!["1970-01-01T00:00:00.000001Z"; 500_000];
+    load_export("list<timestamp>", json!(timestamps), json!([])).await;
 }

@@ -92,19 +92,29 @@ impl Snapshot {
 impl Node {
     /// Stores the retention of a branch name; `None` removes the setting. The setting of `main` is
     /// also the default of every other branch. Once this returns, no collector applies an earlier one.
+    ///
+    /// Returns the retention and [`Bounds::min_version`] at the time of the change, also in a replay.
     pub async fn set_retention(
         &self,
         change_id: &ChangeId,
         branch: &Branch,
         period: Option<Duration>,
-    ) -> Result<Retention> {
-        branch.submit(Request::Change(change_id.clone(), Change::SetRetention(period))).await?;
-        // A replay repeats these steps, since the first request may have stopped before them.
-        let steps = futures::try_join!(
-            self.cancel_inherited_expiries(branch),
-            self.resolve_retention(period)
-        );
-        Ok(steps.map_err(|error| change_id.create_unknown_outcome(&error))?.1)
+    ) -> Result<(Retention, u64)> {
+        let retention = match period {
+            None if branch.name().as_str() == MAIN_BRANCH => {
+                Retention { period: DEFAULT_RETENTION, is_inherited: true }
+            }
+            _ => self.resolve_retention(period).await?,
+        };
+        let change = Change::SetRetention(period, retention.period);
+        let reply = branch.submit(Request::Change(change_id.clone(), change)).await?;
+        // A replay repeats this step, since the first request may have stopped before it.
+        let finish = async {
+            self.cancel_inherited_expiries(branch).await?;
+            let (period, min_version) = decode_row("reply", &reply.result)?;
+            Result::<_>::Ok((Retention { period, ..retention }, min_version))
+        };
+        finish.await.map_err(|error| change_id.create_unknown_outcome(&error))
     }
 
     /// Cancels the expiries of the branches that may inherit the retention of `branch`.

@@ -40,7 +40,8 @@ pub(crate) enum Change {
         id: String,
         expected_version: Option<u64>,
     },
-    SetRetention(Option<Duration>),
+    /// The setting, and the period that applies with it.
+    SetRetention(Option<Duration>, Duration),
 }
 
 impl ChangeId {
@@ -153,8 +154,9 @@ async fn apply_change(
             let result = encode_row(&pin);
             PinOperation::Release(pin).decide(transaction).await.map(|_| result)
         }
-        Change::SetRetention(period) => {
-            MaintenanceOperation::SetRetention(*period).decide(transaction)
+        Change::SetRetention(setting, period) => {
+            MaintenanceOperation::SetRetention(*setting).decide(transaction)?;
+            Ok(encode_row(&(period, transaction.snapshot().get_control().bounds.min_version)))
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use zograph_commit::{Error, ErrorCode, Result, Retention, Snapshot};
+use zograph_commit::{Error, ErrorCode, Result, Retention};
 use zograph_graph::ScalarType;
 
 use super::{BranchRequest, RetentionInfo, SetRetentionRequest};
@@ -19,11 +19,11 @@ pub(super) fn parse_retention(retention_s: Option<u64>) -> Result<Option<Duratio
     Ok(retention_s.map(Duration::from_secs))
 }
 
-fn describe_retention(retention: Retention, snapshot: &Snapshot) -> RetentionInfo {
+fn describe_retention(retention: Retention, min_version: u64) -> RetentionInfo {
     RetentionInfo {
         retention_s: retention.period.as_secs(),
         inherited: retention.is_inherited,
-        min_retained_version: snapshot.get_control().bounds.min_version.max(1),
+        min_retained_version: min_version.max(1),
     }
 }
 
@@ -33,7 +33,7 @@ impl Database {
         let branch = self.get_branch(&request.branch)?;
         let (retention, (_, snapshot)) =
             futures::try_join!(self.node().get_retention(&branch), branch.read_state())?;
-        Ok(describe_retention(retention, &snapshot))
+        Ok(describe_retention(retention, snapshot.get_control().bounds.min_version))
     }
 
     /// Stores the retention of a branch. The next collection applies it to existing versions too.
@@ -41,10 +41,8 @@ impl Database {
         let SetRetentionRequest { branch, retention_s, write_id } = request;
         let (branch, period) = (self.get_branch(&branch)?, parse_retention(retention_s)?);
         let id = self.create_change_id(write_id, &("set retention", retention_s))?;
-        let retention = self.node().set_retention(&id, &branch, period).await?;
-        let (_, snapshot) =
-            branch.read_state().await.map_err(|error| id.create_unknown_outcome(&error))?;
-        Ok(describe_retention(retention, &snapshot))
+        let (retention, min_version) = self.node().set_retention(&id, &branch, period).await?;
+        Ok(describe_retention(retention, min_version))
     }
 
     /// Returns the last version of `branch` whose time in the log is not after `time`, which is in

@@ -269,3 +269,20 @@ async fn paused_export_continues_in_the_compacted_files() {
         assert_eq!(export.await.unwrap().row_count, LARGE_ROW_COUNT + 1, "{request_count}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn replayed_retention_change_returns_its_original_answer() {
+    let (cluster, writer) = Cluster::create(1).await;
+    writer.fork("feature", "main").await;
+    let reset_retention = async || {
+        let request = json!({"branch": "feature", "retention_s": null, "write_id": "reset"});
+        writer.database.set_retention(parse(request)).await.unwrap()
+    };
+    let original = reset_retention().await;
+    writer.commit("feature", json!([upsert_file("a", 1)])).await;
+    writer.set_retention("main", 60).await;
+    cluster.advance_time(EIGHT_DAYS).await;
+    writer.collect_all().await;
+    cluster.assert_expired("feature", 1).await;
+    assert_eq!(reset_retention().await, original);
+}

@@ -157,6 +157,17 @@ fn create_tables(table: &NewTable, graph: &mut Graph<'_>) -> Result<()> {
     })
 }
 
+/// Returns the index in a pair of the end whose key names the owner, unless a property does.
+fn find_owner_side(owner: &OwnerDefinition) -> Option<usize> {
+    ["from", "to"].iter().position(|column| *column == owner.column)
+}
+
+/// Returns whether `new_pair` gets the `owner` of `pair`. The keys of another table at the owner's
+/// end would make unrelated nodes the owners.
+fn can_inherit_owner(owner: &OwnerDefinition, pair: &[String; 2], new_pair: [&String; 2]) -> bool {
+    find_owner_side(owner).is_none_or(|side| [&pair[side], &owner.table].contains(&new_pair[side]))
+}
+
 /// Returns the owner of `pair`, if `owner` is declared for a relationship type with `pairs`.
 ///
 /// If the owner is the node at one end, a pair with another table at that end has none: its keys
@@ -167,7 +178,7 @@ fn select_owner<'o>(
     pairs: &[[String; 2]],
 ) -> Option<&'o OwnerDefinition> {
     owner.filter(|owner| {
-        let side = ["from", "to"].iter().position(|column| *column == owner.column);
+        let side = find_owner_side(owner);
         let is_endpoint = |pair: &[String; 2]| side.is_some_and(|side| pair[side] == owner.table);
         is_endpoint(pair) || !pairs.iter().any(is_endpoint)
     })
@@ -236,9 +247,10 @@ async fn alter_tables(
                 ));
             }
             Alteration::AddEndpoints(source, target) => {
-                let owner = tables.iter().find_map(|table| graph.schema().describe_owner(table));
-                let owner = select_owner(owner.as_ref(), &[source.clone(), target.clone()], &pairs)
-                    .cloned();
+                let owner = tables.iter().zip(&pairs).find_map(|(table, pair)| {
+                    let owner = graph.schema().describe_owner(table)?;
+                    can_inherit_owner(&owner, pair, [source, target]).then_some(owner)
+                });
                 let template = TableDefinition { owner, ..graph.schema().describe_table(table)? };
                 return add_endpoints(name, &template, source, target, is_conditional, graph);
             }

@@ -106,3 +106,18 @@ async fn an_endpoint_owns_only_the_pairs_that_have_its_table_at_that_end() {
         assert_eq!(rows, json!([["M", 2]]), "{declaration}");
     }
 }
+
+#[tokio::test]
+async fn a_new_pair_inherits_the_owner_of_an_end_only_with_the_same_table_at_that_end() {
+    let mut session = Session::create(
+        "CREATE NODE TABLE Owner(id INT64 PRIMARY KEY); CREATE NODE TABLE N(id INT64 PRIMARY KEY);
+         CREATE NODE TABLE M(id INT64 PRIMARY KEY); CREATE NODE TABLE S(id STRING PRIMARY KEY);
+         CREATE REL TABLE R(FROM N TO N, OWNED BY Owner VIA FROM);
+         ALTER TABLE R ADD FROM M TO N; ALTER TABLE R ADD FROM N TO M; ALTER TABLE R ADD FROM S TO N;
+         CREATE (:Owner {id: 1}), (m:M {id: 1})-[:R]->(:N {id: 2})<-[:R]-(:N {id: 1})-[:R]->(m);
+         MATCH (owner:Owner) DELETE owner;",
+    )
+    .await;
+    let rows = session.get_rows("MATCH (a)-[:R]->(b) RETURN label(a), b.id").await;
+    assert_eq!(rows, json!([["M", 2]]));
+}

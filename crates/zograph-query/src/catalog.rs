@@ -83,6 +83,10 @@ pub(crate) struct Catalog {
 }
 
 impl Catalog {
+    pub(crate) fn has_column(&self, name: &str) -> bool {
+        self.tables.iter().any(|table| table.find_column(name).is_some())
+    }
+
     pub(crate) fn new(schema: Arc<Schema>) -> Self {
         let schemas = schema.list_tables();
         let find_position = |id| schemas.iter().position(|table| table.id == id).unwrap_or(0);

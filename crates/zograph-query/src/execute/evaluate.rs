@@ -54,7 +54,9 @@ impl<'a> Execution<'a> {
             Kind::Variable(slot) => Some(Ok(row[*slot].clone())),
             _ => {
                 let (slot, name) = expression.get_slot_property()?;
-                Some(self.find_property(&row[slot], name)?.with_span(expression.span))
+                let value = self.find_property(&row[slot], name)?;
+                let check = self.check_property(&expression.operands[0], &row[slot], name);
+                Some(check.and(value).with_span(expression.span))
             }
         }
     }

@@ -5,14 +5,15 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use serde_json::json;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{Execution, reject_deleted};
 use crate::error::{Reason, Result};
 use crate::function::{Function, Implementation, get_time_field};
 use crate::parse::ast::BinaryOperator;
-use crate::plan::{Expression, Operation};
-use crate::types::Kinds;
+use crate::plan::{Expression, Kind, Operation};
+use crate::types::{Kinds, Type};
 use crate::value::duration::MILLISECOND;
 use crate::value::operators::{
     apply_binary, get_element, get_text_operands, negate_value, slice_list,
@@ -63,6 +64,29 @@ impl Execution<'_> {
                 let column = entity.table.decode_column(position, &entity.key, value);
                 Some(column.map_err(Into::into).and_then(Value::from_stored))
             }
+        }
+    }
+
+    /// Fails if `subject` is an entity and no table has the column `name`. The binder checks that
+    /// only if the type of `operand`, whose value is `subject`, is an entity.
+    pub(super) fn check_property(
+        &self,
+        operand: &Expression,
+        subject: &Value,
+        name: &str,
+    ) -> Result<()> {
+        // openCypher requires null for an element of a list with several types.
+        let is_unchecked = !matches!(operand.value_type, Type::Node(_) | Type::Relationship(_))
+            && !matches!(operand.kind, Kind::Strict(Operation::Index));
+        match subject.as_entity().filter(|_| is_unchecked).map(|it| &it.table) {
+            Some(table)
+                if table.find_column(name).is_none() && !self.plan.catalog.has_column(name) =>
+            {
+                let message = format!("no table has a column {name:?}");
+                let details = json!({ "table": table.name, "column_name": name });
+                Err(Reason::UnknownColumn.to_error(message).with_details(details))
+            }
+            _ => Ok(()),
         }
     }
 
@@ -124,7 +148,10 @@ impl Execution<'_> {
             self.state.scheduler.add_bytes(values.iter().map(Value::get_size).sum());
         }
         match operation {
-            Operation::Property(name) => get_property(name),
+            Operation::Property(name) => {
+                self.check_property(&operands[0], &values[0], name)?;
+                get_property(name)
+            }
             Operation::Index => match (&values[0], &values[1]) {
                 (Value::Null, _) | (_, Value::Null) => Ok(Value::Null),
                 (Value::List(list), index) => get_element(list, index),

@@ -88,7 +88,19 @@ async fn a_merge_that_could_never_match_what_it_creates_is_refused() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "RETURN {node: n}.node.nmae")]
 async fn a_property_that_no_table_has_is_an_error_for_a_node_in_a_map() {
-    Session::create(SCRIPT).await.get_error("MATCH (n) RETURN {node: n}.node.nmae").await;
+    let mut session = Session::create(SCRIPT).await;
+    for clauses in [
+        "RETURN {node: n}.node.nmae",
+        "WITH collect({node: n}) AS maps UNWIND maps AS map RETURN map.node {.nmae}",
+        "RETURN [element IN [{}, n] | element.nmae]",
+        "UNWIND [n, {}] AS element WITH element WHERE element.nmae IS NULL RETURN count(*)",
+    ] {
+        let text = format!("MATCH (n) {clauses}");
+        let errors =
+            [session.get_error(&text).await, session.run_in_batches(&text).await.unwrap_err()];
+        assert!(errors.iter().all(|it| it.get_details()["reason"] == "UnknownColumn"), "{text}");
+    }
+    let text = "MATCH (n) RETURN [1, n][1].nmae, {map: {}}.map.nmae LIMIT 1";
+    assert_eq!(session.get_rows(text).await, serde_json::json!([[null, null]]));
 }

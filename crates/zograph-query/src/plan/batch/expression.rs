@@ -167,7 +167,8 @@ impl Compiler<'_> {
     }
 
     fn compile_property(&self, expression: &Expression) -> Option<VectorExpression> {
-        let (slot, name) = expression.get_slot_property()?;
+        let (slot, name) =
+            expression.get_slot_property().filter(|it| self.plan.catalog.has_column(it.1))?;
         let find_column =
             |&table: &usize| Some((table, self.plan.catalog.tables[table].find_column(name)?));
         let columns = self.scope.entities.get(&slot)?.iter().filter_map(find_column).collect();

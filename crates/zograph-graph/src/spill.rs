@@ -92,6 +92,16 @@ impl Spill {
         })
     }
 
+    /// Makes `graph` show the `runs` of an earlier spill, oldest first, before any write.
+    /// [`Self::finish`] returns them too.
+    pub fn add_earlier_runs(&mut self, graph: &mut Graph<'_>, runs: &[(TreeId, Run)]) {
+        for (index, (tree, run)) in runs.iter().enumerate() {
+            // No two have the same level, so they are not merged.
+            self.runs.entry(*tree).or_default().push((usize::MAX - index, run.clone()));
+            graph.transaction.add_run(*tree, run.clone());
+        }
+    }
+
     /// Moves the recorded reads of `transaction` here.
     pub fn collect_reads(&mut self, transaction: &Transaction) {
         self.reads.add_ranges(transaction.take_read_ranges(usize::MAX));

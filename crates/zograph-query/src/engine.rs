@@ -115,6 +115,14 @@ impl Statement {
         query.branches.len() == 1 && self.is_write() && !remainder.any(Clause::is_write)
     }
 
+    /// Returns whether the statement has a `DETACH DELETE` outside a subquery.
+    pub fn is_detaching(&self) -> bool {
+        let Body::Query(query) = &self.syntax.body else { return false };
+        let mut kinds = query.list_clauses().map(|clause| &clause.kind);
+        kinds
+            .any(|kind| matches!(kind, ClauseKind::Write(WriteClause::Delete { detach: true, .. })))
+    }
+
     /// Returns whether the statement creates a node table.
     pub fn is_node_table_creation(&self) -> bool {
         let Body::Schema(statement) = &self.syntax.body else { return false };

@@ -6,6 +6,7 @@
 //! busy table can be backfilled. See `journal/large-updates.md`.
 
 mod catch_up;
+mod dependents;
 mod validation;
 
 use std::sync::Arc;
@@ -50,7 +51,8 @@ pub(super) struct PreparedUpdate {
     runs: Vec<(TreeId, Run)>,
     /// Sorted and disjoint ranges that cover the reads, except those of `row_local_table`.
     reads: Vec<(TreeId, Vec<Bounds>)>,
-    /// The only written table, if the statement can run again on some of its rows.
+    /// The scanned table, if the statement can run again on some of its rows. In other tables, it
+    /// only deletes the edges and owned rows of those.
     row_local_table: Option<TableId>,
     table_names: Vec<String>,
     counts: RowCounts,
@@ -114,13 +116,9 @@ impl PreparedUpdate {
             )
             .await?;
         let (writes, table_names) = spill.finish(graph).await?;
-        let is_only_table = |id: &TableId| {
-            let trees = schema.find_table_by_id(*id).map(|table| table.list_trees());
-            trees.is_some_and(|trees| writes.runs.iter().all(|(tree, _)| trees.contains(tree)))
-        };
         let mut update = Self {
             result: encode_result(&convert_output(output, request.typed_results))?,
-            row_local_table: row_local_table.filter(is_only_table),
+            row_local_table,
             runs: writes.runs,
             reads: Vec::new(),
             counts: RowCounts::default(),

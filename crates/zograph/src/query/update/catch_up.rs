@@ -5,11 +5,12 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use zograph_commit::{ErrorCode, Result, Snapshot, Transaction};
+use zograph_commit::{Result, Snapshot, Transaction};
 use zograph_graph::{Graph, Spill, TableSchema};
 use zograph_query::{Environment, Limits};
 use zograph_table::{Cell, Entry, Layer};
 
+use super::dependents::convert_limit_error;
 use super::{Bounds, PreparedUpdate, create_conflict_error};
 use crate::query::ENGINE;
 use crate::query::changed_rows::{
@@ -52,6 +53,7 @@ impl PreparedUpdate {
         let (tree, tables) = (table.get_primary_tree(), job.base().tables());
         let whole_tree = (tree, &[Bounds::default()][..]);
         let mut scanner = self.scan_changes(graph.transaction(), graph.schema(), whole_tree)?;
+        spill.add_earlier_runs(&mut graph, &self.runs);
         let (layers, mut restored_keys, mut row_count) =
             (self.list_layers(tree), tables.create_writer(job.namer()), 0);
         while let Some(remainder) = &mut scanner {
@@ -75,7 +77,7 @@ impl PreparedUpdate {
         }
         let (writes, table_names) = spill.finish(graph).await?;
         self.restored_keys.splice(..0, restored_keys.finish().await?);
-        self.runs.extend(writes.runs);
+        self.runs = writes.runs;
         self.table_names.extend(table_names);
         self.add_reads(job, writes.reads, &table.list_trees()).await
     }
@@ -123,8 +125,8 @@ impl PreparedUpdate {
     ) -> Result<Vec<bool>> {
         let layers: Vec<_> = self.restored_keys.iter().cloned().map(Layer::Run).collect();
         let markers = read_cells(rows, &layers, graph.transaction()).await?;
-        let (scratch, mut are_restored) =
-            (self.run_on_rows(table, rows, graph, seed).await?, Vec::new());
+        let (scratch, is_detaching) = self.run_on_rows(table, rows, graph, seed).await?;
+        let (mut are_restored, mut kept_nodes) = (Vec::new(), Vec::new());
         for ((Entry { key, value, .. }, prepared), marker) in
             rows.iter().zip(prepared_cells).zip(markers)
         {
@@ -144,23 +146,35 @@ impl PreparedUpdate {
             // A row that the statement has written with equal values counts too. It has a new buffer.
             let get_buffer = |value: &Option<Bytes>| value.as_deref().map(std::ptr::from_ref);
             let is_written = get_buffer(&new_value) != get_buffer(value);
+            let was_deleted = prepared.as_ref().is_some_and(|cell| cell.value.is_none());
+            if was_deleted && new_value.is_some() && !table.is_edge() {
+                kept_nodes.push(key);
+            }
             if is_written {
                 *self.counts.select_count(new_value.as_deref()) += 1;
                 graph.replace_entry(table, key.clone(), value.as_deref(), new_value)?;
             }
             are_restored.push(prepared.is_some() && !is_written);
         }
+        let schema = Arc::clone(graph.schema());
+        let update_dependents = async {
+            self.delete_dependents(table, scratch, graph).await?;
+            self.restore_dependents(table, &kept_nodes, is_detaching, graph).await?;
+            graph.transaction().check_size()
+        };
+        convert_limit_error(Box::pin(update_dependents).await, &schema, table)?;
         Ok(are_restored)
     }
 
-    /// Runs the statement in a transaction in which `rows` are all the rows of `table`.
+    /// Runs the statement in a transaction in which `rows` are all the rows of `table`. Also returns
+    /// whether it has `DETACH DELETE`.
     async fn run_on_rows(
         &self,
         table: &TableSchema,
         rows: &[Entry],
         graph: &Graph<'_>,
         seed: u64,
-    ) -> Result<Transaction> {
+    ) -> Result<(Transaction, bool)> {
         let (transaction, own_trees) = (graph.transaction(), table.list_trees());
         let mut scratch = Transaction::new(transaction.snapshot().clone());
         own_trees.iter().for_each(|&tree| scratch.replace_tree(tree, Vec::new()));
@@ -181,26 +195,17 @@ impl PreparedUpdate {
             &mut scratch_graph,
             environment,
         );
-        match execution.await {
-            Err(error) if error.code == ErrorCode::LimitExceeded => {
-                return Err(create_conflict_error(graph.schema(), own_trees[0]));
-            }
-            result => drop(result?),
-        }
-        // The deletion of a changed node has removed its edges or its owned rows.
-        if let Some(tree) = scratch.list_written_trees().find(|tree| !own_trees.contains(tree)) {
-            return Err(create_conflict_error(graph.schema(), tree));
-        }
+        convert_limit_error(execution.await, graph.schema(), table)?;
         let reads = scratch.take_read_ranges(usize::MAX).into_iter();
         for (tree, range) in reads.filter(|(tree, _)| !own_trees.contains(tree)) {
             transaction.watch_range(tree, range);
         }
-        Ok(scratch)
+        Ok((scratch, bound.statement.is_detaching()))
     }
 }
 
 /// Replaces `previous` by `value` in all trees of `table`, without any check or count.
-fn write_row(
+pub(super) fn write_row(
     table: &TableSchema,
     transaction: &mut Transaction,
     key: &Bytes,

@@ -259,6 +259,65 @@ async fn rounds_of_catching_up_keep_the_counts_and_the_indexes_exact() {
     }
 }
 
+/// Nodes with edges, owned nodes, and edges that have an owner and connect owned nodes.
+const DEPENDENT_ROWS: &str = "
+    CREATE INDEX ON N(v);
+    CREATE NODE TABLE Part(id INT64 PRIMARY KEY, n INT64, OWNED BY N VIA n);
+    CREATE REL TABLE Joins(FROM Part TO Part, n INT64, OWNED BY N VIA n);
+    UNWIND range(0, 599) AS i CREATE (:Part {id: i, n: i * 7 % 400});
+    UNWIND range(0, 499) AS i MATCH (a:Part {id: i}), (b:Part {id: i * i % 600})
+    CREATE (a)-[:Joins {n: CASE WHEN i % 9 > 0 THEN i * 3 % 400 END}]->(b);
+    UNWIND range(0, 899) AS i MATCH (a:N {id: i % 300}), (b:N {id: (i * i + i / 300) % 400})
+    CREATE (a)-[:E]->(b);";
+
+#[tokio::test(start_paused = true)]
+async fn a_job_that_deletes_edges_and_owned_rows_lands_while_its_nodes_change() {
+    // The commit catches up alone with the fewer rows.
+    for row_count in [400, 9_000] {
+        let [database, writer] = open_two_processes(row_count).await;
+        run_script(&writer, DEPENDENT_ROWS).await;
+        let text = "MATCH (n:N) WHERE n.v < 3 DETACH DELETE n";
+        let create_write = |step| format!("MATCH (n:N) SET n.v = (n.v + n.id / 3 + {step}) % 10");
+        let response = run_beside_writes([&database, &writer], text, create_write).await.unwrap();
+        compare_with_commit(&Harness { database }, text, response.version - 1, Ok(response)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_job_without_detach_keeps_an_edge_whose_owner_no_longer_matches() {
+    let script = "CREATE REL TABLE Owned(FROM N TO N, n INT64, OWNED BY N VIA n);
+        MATCH (a:N {id: 1}), (b:N {id: 10}) CREATE (a)-[:Owned {n: 20}]->(b);";
+    let cluster = Cluster::new(1);
+    let writer = cluster.open_database().await;
+    run_script(&writer, SCHEMA).await;
+    add_rows(&writer, 100, 100, "CREATE (:N {id: i, v: i % 10})").await;
+    run_script(&writer, script).await;
+    let (store, pause_switch) = cluster.connect();
+    let database = Database::from_store(store, writer.node().options().clone()).await.unwrap();
+    let change_owner = async {
+        while database.node().tables().memory().get_used_bytes(MemoryClass::Job) == 0 {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        pause_switch.send_replace(true);
+        get_rows(&writer, "MATCH (n:N {id: 20}) SET n.v = 1").await;
+        pause_switch.send_replace(false);
+    };
+    let job = run_statement(&database, "main", "MATCH (n:N {v: 0}) DELETE n", true);
+    let error = tokio::join!(job, change_owner).0.unwrap_err();
+    assert_eq!(error.code, zograph::ErrorCode::ConstraintViolation, "{error}");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "expected that the job lands")]
+async fn a_job_lands_while_the_edges_that_it_deletes_change() {
+    let [database, writer] = open_two_processes(400).await;
+    let create_write =
+        |step| format!("MATCH (a:N {{id: 0}}), (b:N {{id: {}}}) MERGE (a)-[:E]->(b)", step % 400);
+    let text = "MATCH (n:N) WHERE n.v < 3 DETACH DELETE n";
+    let outcome = run_beside_writes([&database, &writer], text, create_write).await;
+    assert!(outcome.is_ok(), "expected that the job lands: {outcome:?}");
+}
+
 #[tokio::test(start_paused = true)]
 async fn an_index_build_lands_beside_large_commits() {
     let [database, writer] = open_two_processes(12_000).await;

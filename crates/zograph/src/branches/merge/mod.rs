@@ -56,6 +56,8 @@ const MAX_ADOPTING_ATTEMPT_COUNT: usize = 2;
 /// How often one plan catches up at the committer's request. Each large merge that lands first
 /// causes one.
 const MAX_CATCH_UP_COUNT: usize = 32;
+/// A merge that needs more becomes a job, so that its caller can follow or cancel it.
+const MAX_JOBLESS_CATCH_UP_COUNT: usize = 3;
 
 enum MergeSource {
     Branch {
@@ -297,6 +299,11 @@ impl Merge {
         let needs_first_catch_up = plan.runs.is_some() || !plan.list_guarded_drops().is_empty();
         let mut catch_up_count = 0;
         loop {
+            if catch_up_count > MAX_JOBLESS_CATCH_UP_COUNT
+                && let Err(error) = self.open_job().await
+            {
+                return self.refuse_plan(error).await;
+            }
             if can_catch_up
                 && (needs_first_catch_up || catch_up_count > 0)
                 && let Err(error) = self.update_plan(&mut plan, &mut side, &mut checked).await

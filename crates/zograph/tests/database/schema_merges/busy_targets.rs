@@ -306,3 +306,26 @@ async fn merge_lands_beside_a_counter_in_the_row_of_an_owner() {
         merge_beside_writer(&harness, "fail", Duration::ZERO, count_view).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn small_merge_that_keeps_catching_up_names_its_job() {
+    let harness = Harness::create_in(Cluster::new(1).connect().0).await;
+    harness.run_script("main", &create_base("s@a")).await;
+    harness.fork("work", "main").await;
+    harness.commit("work", json!([upsert_symbol("s", "a", 1)])).await;
+    let database = harness.open_peer().await.database.with_job_wait_timeout(Duration::from_secs(5));
+    let write = async |first_size: u64| {
+        sleep(Duration::from_millis(20 * first_size)).await;
+        for size in (first_size..).step_by(4) {
+            harness.commit("main", json!([upsert_symbol("s", "a", size)])).await;
+        }
+    };
+    let request = parse(json!({"source": "work", "on_conflict": "source"}));
+    let error = tokio::select! {
+        biased;
+        result = database.merge_branch(request) => result.unwrap_err(),
+        _ = futures::future::join_all((2..6).map(write)) => unreachable!(),
+    };
+    assert_eq!(error.code, zograph::ErrorCode::WriteInProgress, "{error}");
+    assert!(error.get_details()["job_id"].is_string());
+}

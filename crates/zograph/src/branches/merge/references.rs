@@ -226,7 +226,9 @@ impl ReferenceResolver {
             Some(winner) => Some(Verdict { winner, scope: RuleScope::Row, is_direct: true }),
             None => select_verdict(&side.policy, row, node),
         };
-        let mut reason = match verdict.map(|it| plan_replacement(side, reference, [row, node], &it))
+        let mut reason = match verdict
+            .as_ref()
+            .map(|it| plan_replacement(side, reference, [row, node], it))
         {
             Some(Ok(replacement)) => {
                 if earlier_winner.is_none() {
@@ -242,6 +244,9 @@ impl ReferenceResolver {
         if reason.is_empty() && !owner_names.is_empty() {
             let names = Vec::from_iter(owner_names).join(" or ");
             reason = format!("; its resolution can replace all rows that {names} owns");
+            if verdict.is_some_and(|it| it.is_direct) {
+                reason += ", so add one for that row's key";
+            }
         }
         let (role, NamedRow { table, key: node_key, .. }) =
             (&plan.get_table().columns[*column].name, &node.row);
@@ -340,7 +345,11 @@ fn plan_replacement(
     let (own_take, own_scope) =
         policy.select_rule(subject.find_row_rule(policy), policy.find_table_rule(subject.table));
     let is_opposed = Winner::from_resolution(own_take) != Some(winner);
-    let is_named = is_direct || (!is_opposed && own_scope == RuleScope::Row);
+    // The rule of an edge may answer that edge's own conflict, which does not name the owner.
+    let is_rule_consumed = row.state.has_conflict
+        && !reference.is_ownership()
+        && owner.is_some_and(|owner| owner.id != end.row.id);
+    let is_named = (is_direct && !is_rule_consumed) || (!is_opposed && own_scope == RuleScope::Row);
     let is_lossless = is_restored && owner.is_none();
     if !is_named && !is_lossless && policy.get_default() == OnConflict::Fail {
         return Err(None);

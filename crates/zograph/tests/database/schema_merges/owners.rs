@@ -313,3 +313,17 @@ async fn concurrent_write_of_an_owner_is_merged_as_if_it_came_first() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn resolution_of_the_own_conflict_of_an_edge_replaces_no_unnamed_unit() {
+    let base = create_base("s@a") + "ALTER TABLE Links ADD size INT64;" + &create_link("s");
+    let right = delete_symbol("s") + &create_symbols("new@a");
+    let harness = diverge(&base, "MATCH ()-[link:Links]->() SET link.size = 1", &right).await;
+    let owner_rule = json!({"table": "File", "key": {"path": "a"}, "take": "left"});
+    for key in [json!({"from": "s", "to": "s"}), Json::Null] {
+        let rule = json!({"table": "Links", "key": key, "take": "left"});
+        let expected = r#"can replace all rows that row {"path":"a"} of table "File" owns"#;
+        harness.assert_conflict("fail", std::slice::from_ref(&rule), expected).await;
+        harness.assert_symbols("fail", &[rule, owner_rule.clone()], "s>s s@a").await;
+    }
+}

@@ -10,6 +10,7 @@ mod commands;
 mod demo;
 mod exit_code;
 mod input;
+mod log_queue;
 mod mcp;
 mod memory;
 mod output;

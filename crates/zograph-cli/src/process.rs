@@ -2,20 +2,19 @@
 
 use std::io::{self, IsTerminal};
 use std::num::NonZeroUsize;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, Result};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
-use tracing_subscriber::fmt::writer::MakeWriterExt;
 
 use crate::commands::Invocation;
+use crate::log_queue::LogQueue;
 
 /// Starting a thread for each of 32 cores takes longer than a request to a server.
 const REMOTE_CLIENT_THREAD_COUNT: usize = 2;
 
-/// Ends the log. The shutdown of the runtime fails the store requests of background tasks.
-static IS_EXITING: AtomicBool = AtomicBool::new(false);
+static LOG_QUEUE: OnceLock<Arc<LogQueue>> = OnceLock::new();
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 enum LogFormat {
@@ -46,7 +45,8 @@ pub(crate) fn run_until_complete(
     let filter =
         EnvFilter::try_new(filter).with_context(|| format!("invalid --log-level {filter}"))?;
     let logger = tracing_subscriber::fmt().with_env_filter(filter).log_internal_errors(false);
-    let writer = io::stderr.with_filter(|_| !IS_EXITING.load(Ordering::Relaxed));
+    let writer = LogQueue::start(io::stderr()).context("cannot start the thread of the log")?;
+    LOG_QUEUE.get_or_init(|| writer.clone());
     let logger = logger.with_ansi(io::stderr().is_terminal()).with_writer(writer);
     match arguments.log_format {
         LogFormat::Text => logger.init(),
@@ -68,10 +68,16 @@ pub(crate) fn run_until_complete(
         .enable_all()
         .build()?;
     let result = runtime.block_on(invocation.run_command());
-    IS_EXITING.store(true, Ordering::Relaxed);
+    // The shutdown of the runtime fails the store requests of background tasks, which would log that.
+    close_log();
     // Nothing durable depends on background work, and a blocked read of stdin must not delay exit.
     runtime.shutdown_background();
     result
+}
+
+/// Ends the log, and writes its queued lines. Every exit of the process must call it.
+pub(crate) fn close_log() {
+    LOG_QUEUE.get().inspect(|queue| queue.close());
 }
 
 /// Installs the signal handlers, and returns a future that completes at SIGINT or SIGTERM.

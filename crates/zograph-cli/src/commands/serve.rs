@@ -123,6 +123,7 @@ pub(super) async fn run_server(arguments: ServeArguments) -> Result<()> {
     if arguments.exit_on_stdin_close {
         std::thread::spawn(|| {
             let _ = io::copy(&mut io::stdin(), &mut io::sink());
+            crate::process::close_log();
             std::process::exit(0);
         });
     }

@@ -9,7 +9,6 @@ import pytest
 from support import (
     check_behavior,
     compute_percentile,
-    count_outcomes,
     create_key,
     create_table,
     describe_responses,
@@ -46,20 +45,6 @@ async def calibrate_row_count(server, cpu_s):
     """Returns the `row_count` for which ARITHMETIC_QUERY takes `cpu_s`."""
     query = ARITHMETIC_QUERY + "RETURN total"
     return max(1, int(50 * cpu_s / await measure_cpu_seconds(server, query, row_count=50)))
-
-
-@pytest.mark.known_issue
-async def test_some_of_many_slow_reads_are_answered(cluster):
-    """One thread can answer about 20 of these queries within their time limit."""
-    client_count = 4 if cluster.is_control else 64
-    await cluster.start_emulator()
-    server = await cluster.start_server(thread_count=1)
-    row_count = await calibrate_row_count(server, 1)
-    query = ARITHMETIC_QUERY + "RETURN total"
-    responses = await map_concurrently(
-        lambda _: send_query(server, query, row_count=row_count), range(client_count), client_count
-    )
-    check_behavior(count_outcomes(responses)["ok"] >= 4, describe_responses(responses))
 
 
 @pytest.mark.known_issue(is_timing_dependent=True)

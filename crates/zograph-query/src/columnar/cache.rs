@@ -13,6 +13,7 @@ use zograph_graph::{ColumnId, Direction};
 use zograph_table::{MemoryBudget, MemoryClass, Memtable, Reservation, TableStore, TreeId};
 
 use super::Workers;
+use crate::execute::ReadQueue;
 
 /// The versions of one array that are kept, so that two branches do not evict each other's.
 const KEPT_VERSION_COUNT: usize = 2;
@@ -94,6 +95,11 @@ pub(super) struct ColumnCache {
     pub(super) workers: Workers,
     /// Of all hashes of keys, so that a user cannot choose keys that collide.
     pub(super) seed: u64,
+}
+
+/// Returns the queue of the reads that share the threads with the workers of `tables`.
+pub(crate) fn get_read_queue(tables: &TableStore) -> Arc<ReadQueue> {
+    ColumnCache::get_shared(tables).workers.read_queue.clone()
 }
 
 impl ColumnCache {

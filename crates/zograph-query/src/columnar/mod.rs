@@ -16,6 +16,7 @@ mod workers;
 use std::collections::{BTreeMap, BTreeSet};
 
 pub(crate) use adjacency::Adjacency;
+pub(crate) use cache::get_read_queue;
 pub(crate) use graph::ColumnarGraph;
 pub(crate) use loader::{Loader, estimate_row_count};
 pub(crate) use parts::ChunkReader;

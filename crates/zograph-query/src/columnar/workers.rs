@@ -3,18 +3,21 @@
 //! The operating system preempts those for the threads that serve commits and cheap reads. A worker
 //! holds a thread and a permit only while it computes, so none can wait for another's.
 
+use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
-use std::task::{Context, Wake, Waker};
+use std::task::{Context, Poll, Wake, Waker};
 
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, stream};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore, mpsc};
+use tokio::time::Instant;
 use zograph_store::Runtime;
 
 use crate::error::Result;
+use crate::execute::{QueueEntry, ReadQueue, TICKET};
 
 /// A worker gives its thread back after yielding this often, which takes about as many milliseconds.
 const MAX_CONSECUTIVE_POLLS: usize = 4;
@@ -24,6 +27,7 @@ const MAX_CONSECUTIVE_POLLS: usize = 4;
 pub(crate) struct Workers {
     runtime: Runtime,
     permits: Arc<Semaphore>,
+    pub(super) read_queue: Arc<ReadQueue>,
     pub(crate) thread_count: usize,
 }
 
@@ -51,7 +55,8 @@ impl Workers {
     /// Allows as many computing workers as the calling task's runtime has threads.
     pub(super) fn new(runtime: Runtime) -> Self {
         let thread_count = Handle::try_current().map_or(1, |it| it.metrics().num_workers());
-        Self { runtime, permits: Arc::new(Semaphore::new(thread_count)), thread_count }
+        let read_queue = Arc::new(ReadQueue::new(thread_count));
+        Self { runtime, permits: Arc::new(Semaphore::new(thread_count)), read_queue, thread_count }
     }
 
     /// Starts `produce`, and streams what it sends, then its error if it fails. It may be up to
@@ -65,25 +70,40 @@ impl Workers {
         produce: impl FnOnce(Sender<T>) -> F,
     ) -> BoxStream<'static, Result<T>> {
         let (sender, mut receiver) = mpsc::channel(capacity);
-        let task = self.runtime.spawn(self.clone().run_future(produce(Sender(sender)).boxed()));
+        let entry = TICKET.try_with(|ticket| ticket.add_entry()).ok();
+        let future = produce(Sender(sender)).boxed();
+        let task = self.runtime.spawn(self.clone().run_ordered(future, entry));
         let error = task.into_stream().filter_map(|result| async { result.err().map(Err) });
         stream::poll_fn(move |context| receiver.poll_recv(context)).map(Ok).chain(error).boxed()
     }
 
     /// Polls `future` on blocking threads.
-    pub(crate) async fn run_future<T: Send + 'static>(
+    pub(crate) async fn run_future<T: Send + 'static>(self, future: BoxFuture<'static, T>) -> T {
+        // It is part of the calling task, whose own entry would precede a second one.
+        self.run_ordered(future, None).await
+    }
+
+    /// Like [`run_future`](Self::run_future), in the order of `entry` among the process's reads.
+    async fn run_ordered<T: Send + 'static>(
         self,
         mut future: BoxFuture<'static, T>,
+        mut entry: Option<QueueEntry>,
     ) -> T {
         let signal = Arc::new(Signal(Notify::new()));
         loop {
+            poll_fn(|context| {
+                match entry.as_mut().is_none_or(|it| it.request_thread(context.waker())) {
+                    true => Poll::Ready(()),
+                    false => Poll::Pending,
+                }
+            })
+            .await;
             let permit = Arc::clone(&self.permits).acquire_owned().await;
-            let shared_signal = Arc::clone(&signal);
+            let (shared_signal, start) = (Arc::clone(&signal), Instant::now());
             let poll_future = move || {
                 let (_permit, waker) = (permit, Waker::from(Arc::clone(&shared_signal)));
                 for poll_count in 1.. {
-                    if let std::task::Poll::Ready(output) =
-                        future.poll_unpin(&mut Context::from_waker(&waker))
+                    if let Poll::Ready(output) = future.poll_unpin(&mut Context::from_waker(&waker))
                     {
                         return Ok(output);
                     }
@@ -95,11 +115,17 @@ impl Workers {
                 }
                 Err(future)
             };
-            match self.runtime.run_blocking(poll_future).await {
+            let result = self.runtime.run_blocking(poll_future).await;
+            entry.iter().for_each(|entry| entry.record_thread_time(start.elapsed()));
+            match result {
                 Ok(output) => return output,
                 Err(pending) => future = pending,
             }
-            signal.0.notified().await;
+            let mut wake_up = pin!(signal.0.notified());
+            if !wake_up.as_mut().enable() {
+                entry.iter_mut().for_each(QueueEntry::release_thread);
+                wake_up.await;
+            }
         }
     }
 }

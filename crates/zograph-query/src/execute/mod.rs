@@ -19,6 +19,7 @@ mod profile;
 mod properties;
 mod ranges;
 mod reach;
+mod read_queue;
 mod regex_match;
 mod result;
 mod scan;
@@ -41,6 +42,8 @@ pub(crate) use job::JobRun;
 use join::JoinTables;
 use parking_lot::Mutex;
 use profile::Profiler;
+use read_queue::Ticket;
+pub(crate) use read_queue::{QueueEntry, ReadQueue, TICKET};
 use regex::Regex;
 use result::ResultBuilder;
 use scheduler::Scheduler;
@@ -146,7 +149,13 @@ impl State {
         graph: &mut Graph<'_>,
         limits: Limits,
     ) -> Result<Vec<Vec<Value>>> {
-        self.scheduler.run_query(limits, self.run_branches(plan, graph, limits)).await
+        // The committer orders the writes.
+        let tables =
+            limits.counts_queueing.then(|| graph.transaction().snapshot().tables().clone());
+        let query = std::pin::pin!(self.run_branches(plan, graph, limits));
+        let Some(tables) = tables else { return self.scheduler.run_query(limits, query).await };
+        let ticket = Ticket::new(move || crate::columnar::get_read_queue(&tables));
+        self.scheduler.run_read(limits, Arc::new(ticket), query).await
     }
 
     async fn run_branches(

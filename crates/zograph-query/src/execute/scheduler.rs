@@ -5,20 +5,29 @@
 
 use std::future::poll_fn;
 use std::pin::pin;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
+use zograph_commit::{Error, ErrorCode};
 use zograph_store::read_queued_duration;
 
+use super::read_queue::{TICKET, Ticket};
 use crate::error::{Reason, Result};
 use crate::limits::Limits;
 
 /// A unit is about one row in one operator, or 100 to 200 ns.
 const WORK_UNITS_PER_SLICE: usize = 4_096;
 const BYTES_PER_WORK_UNIT: usize = 256;
+
+/// How often a read checks whether it has waited too long for a thread.
+const REVIEW_INTERVAL: Duration = Duration::from_millis(500);
+/// While long reads wait, those that run get this many slices at a time. The shorter ones, most of
+/// which will be refused later, then leave them over half of each thread.
+const BACKLOG_SLICE_COUNT: usize = 4;
 
 #[derive(Default)]
 pub(crate) struct Scheduler {
@@ -65,6 +74,7 @@ impl Scheduler {
     /// Makes the time limit start again after `delay`, for a query of any size that makes progress.
     pub(super) fn restart_timeout(&self, delay: Duration) {
         *self.timeout_start.lock() = Some(Instant::now() + delay);
+        let _ = TICKET.try_with(|ticket| ticket.restart());
     }
 
     /// Runs `work`, with a new time slice at each poll.
@@ -81,11 +91,64 @@ impl Scheduler {
     /// Runs `query` in slices, until its time limit.
     pub(super) async fn run_query<T>(
         &self,
-        Limits { timeout, counts_queueing, .. }: Limits,
+        limits: Limits,
         query: impl Future<Output = Result<T>>,
     ) -> Result<T> {
         let query = pin!(query);
-        let mut sliced = pin!(self.run_in_slices(query));
+        let result = self.run_until_timeout(limits, pin!(self.run_in_slices(query))).await;
+        result.unwrap_or_else(|| reject_timeout(limits))
+    }
+
+    /// Like [`run_query`](Self::run_query), in the order of the process's reads. The result is
+    /// `throttled` if the other reads leave too little of the time limit.
+    pub(super) async fn run_read<T>(
+        &self,
+        limits: Limits,
+        ticket: Arc<Ticket>,
+        query: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let query = pin!(query);
+        let (mut sliced, mut entry) = (pin!(self.run_in_slices(query)), ticket.add_entry());
+        let mut ordered = poll_fn(|context| {
+            for _ in 0..BACKLOG_SLICE_COUNT {
+                if !entry.request_thread(context.waker()) {
+                    zograph_store::record_wait(zograph_store::Phase::Queue);
+                    break;
+                }
+                let start = Instant::now();
+                let poll = TICKET.sync_scope(ticket.clone(), || sliced.as_mut().poll(context));
+                entry.record_thread_time(start.elapsed());
+                if poll.is_ready() || self.work_units.load(Relaxed) < WORK_UNITS_PER_SLICE {
+                    entry.release_thread();
+                    return poll;
+                }
+                if !entry.has_backlog() {
+                    break;
+                }
+            }
+            Poll::Pending
+        });
+        let reviewed = pin!(async {
+            loop {
+                match timeout(REVIEW_INTERVAL, &mut ordered).await {
+                    Ok(result) => return result,
+                    Err(_) if ticket.review_wait(REVIEW_INTERVAL) => return reject_overload(),
+                    Err(_) => {}
+                }
+            }
+        });
+        self.run_until_timeout(limits, reviewed).await.unwrap_or_else(|| {
+            let wait = ticket.get_wait_duration().max(read_queued_duration());
+            if wait > limits.timeout / 4 { reject_overload() } else { reject_timeout(limits) }
+        })
+    }
+
+    /// Returns `None` at the time limit.
+    async fn run_until_timeout<F: Future + Unpin>(
+        &self,
+        Limits { timeout, counts_queueing, .. }: Limits,
+        mut query: F,
+    ) -> Option<F::Output> {
         let (first_start, earlier_queueing) = (Instant::now(), read_queued_duration());
         let compute_deadline = || {
             let start = self.timeout_start.lock().unwrap_or(first_start);
@@ -97,12 +160,87 @@ impl Scheduler {
         while Instant::now() < compute_deadline() {
             // A restart can also bring the deadline forward.
             let check_time = compute_deadline().min(Instant::now() + timeout);
-            if let Ok(result) = tokio::time::timeout_at(check_time, &mut sliced).await {
-                return result;
+            if let Ok(result) = tokio::time::timeout_at(check_time, &mut query).await {
+                return Some(result);
             }
         }
-        Reason::LimitExceeded.fail(format!(
-            "the query exceeded its time limit of {timeout:?}; EXPLAIN shows whether it scans a table"
-        ))
+        None
+    }
+}
+
+fn reject_timeout<T>(Limits { timeout, .. }: Limits) -> Result<T> {
+    Reason::LimitExceeded.fail(format!(
+        "the query exceeded its time limit of {timeout:?}; EXPLAIN shows whether it scans a table"
+    ))
+}
+
+fn reject_overload<T>() -> Result<T> {
+    let message = "other long queries leave this one too little of its time limit";
+    Err(Error::new(ErrorCode::Throttled, message).into())
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use tokio::time::{advance, sleep};
+    use zograph_store::{RequestTimer, Runtime};
+
+    use super::*;
+    use crate::execute::ReadQueue;
+
+    /// Runs a read that occupies the only thread for `duration_ms`. Returns its outcome and latency.
+    async fn run_computation(
+        queue: Arc<ReadQueue>,
+        duration_ms: u64,
+    ) -> (Result<(), ErrorCode>, Duration) {
+        let (scheduler, start) = (Scheduler::default(), Instant::now());
+        let query = async {
+            for _ in 0..duration_ms {
+                advance(Duration::from_millis(1)).now_or_never();
+                scheduler.add_work_and_yield(WORK_UNITS_PER_SLICE).await;
+            }
+            Ok(())
+        };
+        let ticket = Arc::new(Ticket::new(move || queue.clone()));
+        let read = pin!(scheduler.run_read(Limits::READ, ticket, query));
+        let result = RequestTimer::default().measure_future(read).await;
+        (result.map_err(|error| error.get_code()), start.elapsed())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_overload_of_slow_reads_is_throttled_and_half_of_the_thread_gives_answers() {
+        const DURATION: Duration = Duration::from_secs(120);
+        for (client_count, duration_ms) in [(48, 1000), (400, 100), (6, 6000)] {
+            let (runtime, queue) = (Runtime::seeded(1), Arc::new(ReadQueue::new(1)));
+            let start = Instant::now();
+            let run_client = |queue: Arc<ReadQueue>| async move {
+                let mut answer_count = 0;
+                while start.elapsed() < DURATION {
+                    match run_computation(queue.clone(), duration_ms).await.0 {
+                        Ok(()) => answer_count += 1,
+                        Err(ErrorCode::Throttled) => sleep(Duration::from_secs(1)).await,
+                        Err(code) => panic!("{client_count} clients: {code:?}"),
+                    }
+                }
+                answer_count
+            };
+            let clients = (0..client_count).map(|_| runtime.spawn(run_client(queue.clone())));
+            let answer_count: u64 = futures::future::join_all(clients).await.into_iter().sum();
+            let useful_time = Duration::from_millis(answer_count * duration_ms);
+            assert!(useful_time >= DURATION / 2, "{client_count} clients: {useful_time:?}");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_endless_read_exceeds_its_limit_and_does_not_block_shorter_ones() {
+        let (runtime, queue) = (Runtime::seeded(1), Arc::new(ReadQueue::new(1)));
+        let endless = runtime.spawn(run_computation(queue.clone(), u64::MAX));
+        sleep(Duration::from_secs(2)).await;
+        for duration_ms in [1, 30, 400] {
+            let (result, latency) = run_computation(queue.clone(), duration_ms).await;
+            assert_eq!(result, Ok(()));
+            assert!(latency <= Duration::from_millis(duration_ms * 3 + 2), "{latency:?}");
+        }
+        assert_eq!(endless.await.0, Err(ErrorCode::LimitExceeded));
     }
 }

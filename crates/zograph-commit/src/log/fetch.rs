@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use zograph_store::{StoreError, decode_object};
 
+use super::window::{STALL_TIMEOUT, fetch_in_window};
 use crate::context::{BranchScope, LogReservation, Purpose};
 use crate::format::{
     Batch, Checkpoint, CheckpointRef, Epoch, Head, Intent, IntentIndex, IntentRef, Record,
@@ -107,17 +108,38 @@ impl LogReader {
     ) -> Result<Vec<Batch>> {
         let is_urgent = matches!(purpose, Purpose::LatestState) && self.is_urgent.load(Relaxed);
         let selection = index.select(after_position, last_position);
-        let mut position = after_position;
-        let fetches = selection.list_references().map(|intent| {
+        let (cache, mut position) = (&self.scope.context.history.intents, after_position);
+        cache.evict_idle();
+        let (mut by_position, mut missing) = (BTreeMap::new(), Vec::new());
+        for intent in selection.list_references() {
             let after_position = std::mem::replace(&mut position, intent.last_position);
-            self.fetch_intent(intent, after_position, is_urgent, reservation)
-                .map_ok(move |batches| (after_position, batches))
-        });
-        let fetches: Vec<_> = fetches.collect();
-        let fetch_limit = if is_urgent { MAX_COMMITTER_FETCHES } else { MAX_READER_FETCHES };
-        // In any order, so that a slow get does not keep the later ones from starting.
-        let by_position: BTreeMap<_, _> =
-            stream::iter(fetches).buffer_unordered(fetch_limit).try_collect().await?;
+            let key = self.scope.name().format_intent_key(intent.epoch, intent.number);
+            match cache.find_intent(&key) {
+                Some(bytes) => {
+                    let decoding = self.decode_intent(intent, after_position, bytes, reservation);
+                    by_position.insert(after_position, decoding.await?);
+                }
+                None => missing.push((intent, after_position, key)),
+            }
+        }
+        let (start, is_continued) = (Instant::now(), !by_position.is_empty());
+        let fetch_intent = |index: usize| {
+            let (intent, after_position, key) = missing[index].clone();
+            async move {
+                let budget = &self.scope.context.log_budget;
+                let bytes = budget.fetch_intent(self.scope.store(), &key, is_urgent).await?;
+                let copy =
+                    (is_continued || start.elapsed() >= STALL_TIMEOUT).then(|| bytes.clone());
+                let batches =
+                    self.decode_intent(intent, after_position, bytes, reservation).await?;
+                copy.into_iter().for_each(|bytes| cache.insert_intent(key.clone(), bytes));
+                Ok((after_position, batches))
+            }
+        };
+        let max_window = if is_urgent { MAX_COMMITTER_FETCHES } else { MAX_READER_FETCHES };
+        let window = if is_continued { 1 } else { max_window };
+        by_position
+            .extend(fetch_in_window(missing.len(), (window, max_window), fetch_intent).await?);
         let batches = Vec::from_iter(by_position.into_values().flatten());
         if !is_complete(&batches, after_position, last_position) {
             let reason = format!("positions {after_position} to {last_position} have a gap");
@@ -171,27 +193,30 @@ impl LogReader {
                 () = self.heads.wait_for_epoch_end(head.epoch) => None,
             };
             if let Some(Ok(PeerResponse::Batches(batches))) = response
-                && let Ok(batches) =
+                && let Ok(mut batches) =
                     decode_batches(self.scope.runtime(), "peer".into(), batches, after_position)
                         .await
-                && is_complete(&batches, after_position, last_position)
+                && let Some(end) = batches.last().map(Batch::get_last_position)
+                && is_complete(&batches, after_position, end)
             {
+                // This process may have read the last swap before the committer learned of it.
+                let remainder =
+                    self.read_range(&head.intents, end, last_position, Purpose::LatestState);
+                batches.extend(remainder.await?);
                 return Ok(batches);
             }
         }
         self.read_range(&head.intents, after_position, last_position, Purpose::LatestState).await
     }
 
-    async fn fetch_intent(
+    async fn decode_intent(
         &self,
         reference: IntentRef,
         after_position: u64,
-        is_urgent: bool,
+        bytes: Bytes,
         reservation: &LogReservation<'_>,
     ) -> Result<Vec<Batch>> {
         let key = self.scope.name().format_intent_key(reference.epoch, reference.number);
-        let budget = &self.scope.context.log_budget;
-        let bytes = budget.fetch_intent(self.scope.store(), &key, is_urgent).await?;
         reservation.reserve_bytes(bytes.len())?;
         let intent = Intent::decode(&key, &bytes, reference.epoch, reference.number)?;
         drop(bytes);

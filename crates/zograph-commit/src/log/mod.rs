@@ -2,6 +2,7 @@
 
 mod fetch;
 mod view;
+mod window;
 
 pub(crate) use fetch::LogReader;
 pub(crate) use view::{Published, View, retry_after_missing_file};

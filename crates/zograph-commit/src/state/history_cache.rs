@@ -6,6 +6,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use zograph_table::{MemoryBudget, MemoryClass, OwnerId, Reservation};
 
+use super::intent_cache::IntentCache;
 use super::{Snapshot, SnapshotList};
 use crate::format::{Batch, Record};
 
@@ -49,16 +50,19 @@ pub(crate) struct HistoryCache {
     ranges: Mutex<VecDeque<CachedRange>>,
     /// The memory of `snapshots`, and that of `ranges`.
     reservations: [Mutex<Reservation>; 2],
+    pub(crate) intents: IntentCache,
 }
 
 impl HistoryCache {
     pub(crate) fn new(budget: &MemoryBudget) -> Self {
         let reservations = [(); 2].map(|()| budget.create_reservation(MemoryClass::Cache).into());
-        Self { snapshots: Mutex::default(), ranges: Mutex::default(), reservations }
+        let intents = IntentCache::new(budget.clone());
+        Self { snapshots: Mutex::default(), ranges: Mutex::default(), reservations, intents }
     }
 
     pub(crate) fn evict_all(&self) {
         *self.snapshots.lock() = SnapshotList::default();
+        self.intents.evict_all();
         self.ranges
             .lock()
             .iter_mut()

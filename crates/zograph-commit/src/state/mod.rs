@@ -3,6 +3,7 @@
 mod append;
 mod gaps;
 mod history_cache;
+mod intent_cache;
 mod layout;
 mod meter;
 mod prefetched;

@@ -9,7 +9,6 @@ import pytest
 from support import (
     check_behavior,
     compute_percentile,
-    create_key,
     create_table,
     describe_responses,
     map_concurrently,
@@ -18,33 +17,6 @@ from support import (
     send_point_read,
     send_small_commit,
 )
-
-ARITHMETIC_QUERY = (
-    "UNWIND range(1, $row_count) AS row "
-    "WITH sum(reduce(total = 0, term IN range(1, 10000) | total + term * row % 7)) AS total "
-)
-
-
-def send_query(server, query, headers=None, **parameters):
-    parameters = {"id": create_key(), **parameters}
-    return server.send_request("POST", "/v1/query", headers, query=query, parameters=parameters)
-
-
-async def measure_cpu_seconds(server, query, **parameters):
-    """Returns the CPU time of one warm run of `query`, which other processes hardly affect."""
-    start_cpu_s = 0
-    for run_index in range(6):
-        if run_index == 1:
-            start_cpu_s = server.read_cpu_seconds()
-        fields = {"query": query, "parameters": {"id": run_index, **parameters}}
-        await server.require_success("POST", "/v1/query", **fields)
-    return max(server.read_cpu_seconds() - start_cpu_s, 0.01) / 5
-
-
-async def calibrate_row_count(server, cpu_s):
-    """Returns the `row_count` for which ARITHMETIC_QUERY takes `cpu_s`."""
-    query = ARITHMETIC_QUERY + "RETURN total"
-    return max(1, int(50 * cpu_s / await measure_cpu_seconds(server, query, row_count=50)))
 
 
 @pytest.mark.known_issue(is_timing_dependent=True)

@@ -2,9 +2,6 @@
 
 import asyncio
 import contextlib
-import fcntl
-import os
-import random
 import subprocess
 import time
 
@@ -35,79 +32,6 @@ def kill_servers(servers, killed_servers):
     for server in killed_servers:
         servers.remove(server)
         server.process.kill()
-
-
-def send_point_query(servers, row_count):
-    query = "MATCH (item:Item {id: $id}) RETURN item.text"
-    parameters = {"id": random.randrange(row_count)}
-    return random.choice(servers).send_request(
-        "POST", "/v1/query", query=query, parameters=parameters
-    )
-
-
-async def check_reads(servers, row_count):
-    """Checks 5 s of queries. A few may be late, since a failed follower delays reads briefly."""
-    responses = await run_open_loop(20, 5, lambda: send_point_query(servers, row_count))
-    is_correct = count_late_or_failed(responses, MAX_FAILOVER_S) <= 5
-    check_behavior(is_correct, f"queries of healthy servers: {describe_responses(responses)}")
-
-
-async def select_reading_follower(cluster, servers, row_count):
-    """Removes the follower that answers reads from `servers`, and keeps sending reads to them."""
-    cluster.start_task(run_open_loop(30, 600, lambda: send_point_read(servers, row_count)))
-    commits = cluster.start_task(run_open_loop(20, 600, lambda: send_small_commit(servers)))
-    await asyncio.sleep(6)
-    follower = (await wait_for_roles(servers, 2))[-1]
-    servers.remove(follower)
-    commits.cancel()
-    await asyncio.sleep(1)
-    return follower
-
-
-@pytest.mark.known_issue(is_timing_dependent=True)
-async def test_reads_avoid_follower_without_store(cluster):
-    row_count = 60_000
-    emulator = await cluster.start_emulator("s3")
-    await cluster.load_items(row_count, 200)
-    links = {}
-    for _ in range(6):
-        link = await cluster.start_link(emulator)
-        links[await cluster.start_server("--cache-mib", 2, store_port=link.port)] = link
-    servers = list(links)
-    follower = await select_reading_follower(cluster, servers, row_count)
-    if not cluster.is_control:
-        links[follower].is_up.clear()
-    await asyncio.sleep(MAX_RECOVERY_S)
-    await check_reads(servers, row_count)
-
-
-@pytest.mark.known_issue(is_timing_dependent=True)
-async def test_reads_avoid_follower_whose_log_blocks(cluster):
-    await cluster.start_emulator("s3-express")
-    await cluster.load_items(1000)
-    log_descriptors = {}
-    for _ in range(6):
-        read_descriptor, write_descriptor = os.pipe()
-        cluster.resources.callback(os.close, read_descriptor)
-        cluster.resources.callback(os.close, write_descriptor)
-        log_descriptors[await cluster.start_server(stderr=write_descriptor)] = write_descriptor
-    servers = list(log_descriptors)
-    follower = await select_reading_follower(cluster, servers, 1000)
-    cluster.start_task(run_open_loop(20, 600, lambda: send_small_commit(servers)))
-    if not cluster.is_control:
-        # Fills the pipe through a second descriptor, so that the server's writes still block.
-        path = f"/proc/self/fd/{log_descriptors[follower]}"
-        descriptor = os.open(path, os.O_WRONLY | os.O_NONBLOCK)
-        cluster.resources.callback(os.close, descriptor)
-        os.write(descriptor, bytes(fcntl.fcntl(descriptor, fcntl.F_GETPIPE_SZ)))
-    # Each of these requests is logged as slow.
-    query = "UNWIND range(1, 99999) AS a UNWIND range(1, 99999) AS b RETURN sum(a * b % 7)"
-    fields = {"headers": {"Zograph-Timeout-Ms": "1100"}, "query": query, "version": 2}
-    for _ in range(4):
-        cluster.start_task(follower.send_request("POST", "/v1/query", **fields))
-        await asyncio.sleep(1.3)
-    await asyncio.sleep(2)
-    await check_reads(servers, 1000)
 
 
 @pytest.mark.known_issue(is_timing_dependent=True)

@@ -10,51 +10,9 @@ from support import (
     check_behavior,
     create_table,
     create_upsert,
-    generate_base64,
-    map_concurrently,
     require_status,
-    send_point_read,
     send_small_commit,
 )
-
-
-@pytest.mark.known_issue
-async def test_branches_are_listed_after_many_deletions(cluster):
-    """A listing reads every deleted branch's head, so 18,000 of them suffice on S3."""
-    emulator = await cluster.start_emulator()
-    server = await cluster.start_server(thread_count=4)
-
-    async def create_and_delete_branch(index):
-        await server.create_branch(f"pr/{index}")
-        await server.require_success("DELETE", "/v1/branches", branch=f"pr/{index}", write_id="w")
-
-    await map_concurrently(create_and_delete_branch, range(500 if cluster.is_control else 9000), 32)
-    await server.kill_process()
-    server = await cluster.start_server()
-    await emulator.set_profile("one-write-per-second")
-    response = await server.send_request("GET", "/v1/branches")
-    check_behavior(response.outcome == "ok", str(response))
-
-
-@pytest.mark.known_issue
-async def test_earlier_version_is_read_over_slow_link(cluster):
-    """Two attempts suffice to transfer the 30 MB of log that follow the version."""
-    emulator = await cluster.start_emulator()
-    writer = await cluster.start_server()
-    version = await writer.commit_mutations(create_table("Item", content="bytes"))
-    for first_key in range(0, 1000, 100):
-        keys = range(first_key, first_key + 100)
-        rows = (create_upsert("Item", key, content=generate_base64(30_000)) for key in keys)
-        await writer.commit_mutations(*rows)
-    await writer.wait_for_job(await writer.send_request("POST", "/v1/compact"))
-    await writer.stop_process()
-    link = await cluster.start_link(emulator, None if cluster.is_control else 1_000_000)
-    server = await cluster.start_server(store_port=link.port)
-    for _ in range(2):
-        response = await send_point_read([server], 1, version=version)
-        if response.outcome == "ok":
-            break
-    check_behavior(response.outcome == "ok", str(response))
 
 
 @pytest.mark.known_issue

@@ -472,6 +472,11 @@ impl Branch {
         self.0.reader.run_unless_busy(read).await
     }
 
+    /// Waits until a fork of this branch would not delay its commits, or returns `Throttled`.
+    pub async fn wait_for_fork_admission(&self) -> Result<()> {
+        self.0.view.wait_for_fork_admission().await
+    }
+
     /// Returns the present committer and its followers.
     pub async fn read_roles(&self) -> Result<BranchRoles> {
         self.0.scope.limit_read_time(self.0.followers.read_roles()).await

@@ -78,7 +78,7 @@ pub use format::{
 pub use heads::UpgradeReport;
 pub use identity::{register_branch, reserve_database_id};
 pub use jobs::{Job, JobStart};
-pub use listing::{BranchInfo, BranchQueue, MAX_CONCURRENT_BRANCHES};
+pub use listing::{BranchInfo, BranchPage, BranchQueue, MAX_CONCURRENT_BRANCHES};
 pub use name::{BranchName, MAIN_BRANCH};
 pub use node::{Node, ReadHandler};
 pub use operations::{

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use futures::future::try_join_all;
 use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::Instant;
 
 use crate::heads::read_head_once;
 use crate::identity::publication::Completion;
@@ -14,6 +15,10 @@ use crate::{BranchName, Error, ErrorCode, Node, Result};
 /// store's latency.
 pub const MAX_CONCURRENT_BRANCHES: usize = 256;
 const MAX_OPEN_STATE_BYTES: u64 = 192 << 20;
+
+/// A listing reads at least this many heads at once, since any of them may be of deleted branches.
+const MIN_READ_AHEAD_COUNT: usize = 100;
+const MAX_LISTED_NAME_COUNT: usize = 16 * LIST_PAGE_SIZE;
 
 /// Bounds the memory of the branches that an operation on a whole database has open.
 pub struct BranchQueue(Semaphore);
@@ -42,6 +47,14 @@ pub struct BranchInfo {
     pub version: u64,
     /// The time of the latest commit.
     pub time_ms: u64,
+}
+
+/// A part of the list of branches.
+#[derive(Debug, Default)]
+pub struct BranchPage {
+    pub branches: Vec<BranchInfo>,
+    /// The selected name after which the list continues, or `None` at its end. It may be deleted.
+    pub last_name: Option<String>,
 }
 
 impl Node {
@@ -103,25 +116,50 @@ impl Node {
         after: Option<&str>,
         limit: usize,
     ) -> Result<Vec<BranchInfo>> {
-        let mut after = after.map(str::to_owned);
-        let mut branches = Vec::new();
-        while branches.len() < limit {
-            // Read ahead, or a run of deleted branches would cost two round trips each.
-            let page_size = (limit - branches.len()).clamp(100, LIST_PAGE_SIZE);
-            let names = self.list_branch_names(after.as_deref(), page_size).await?;
-            let described = try_join_all(names.iter().map(|name| self.describe_branch(name)));
-            branches.extend(described.await?.into_iter().flatten());
-            if names.len() < page_size {
+        Ok(self.list_branch_page(after, limit, |_| true, None).await?.branches)
+    }
+
+    /// Lists up to `limit` existing branches after `after` whose names `is_selected` accepts. Each
+    /// deleted branch costs a read too, so the page ends early once `deadline` has passed.
+    pub async fn list_branch_page(
+        &self,
+        after: Option<&str>,
+        limit: usize,
+        is_selected: impl Fn(&str) -> bool,
+        deadline: Option<Instant>,
+    ) -> Result<BranchPage> {
+        let (mut after, mut page) = (after.map(str::to_owned), BranchPage::default());
+        let mut name_count = limit.saturating_add(1).clamp(MIN_READ_AHEAD_COUNT, LIST_PAGE_SIZE);
+        loop {
+            let mut names = self.list_branch_names(after.as_deref(), name_count).await?;
+            after = names.get(name_count - 1).map(BranchName::to_string);
+            names.retain(|name| is_selected(name.as_str()));
+            let mut chunks = names.chunks(LIST_PAGE_SIZE);
+            while let Some(chunk) = chunks.next() {
+                let described = try_join_all(chunk.iter().map(|name| self.describe_branch(name)));
+                page.branches.extend(described.await?.into_iter().flatten());
+                if page.branches.len() > limit {
+                    page.branches.truncate(limit);
+                    page.last_name = page.branches.last().map(|branch| branch.name.clone());
+                    return Ok(page);
+                }
+                let has_more_names = after.is_some() || chunks.len() > 0;
+                if has_more_names && deadline.is_some_and(|deadline| deadline <= Instant::now()) {
+                    page.last_name = chunk.last().map(BranchName::to_string);
+                    return Ok(page);
+                }
+            }
+            if after.is_none() {
                 break;
             }
-            after = names.last().map(BranchName::to_string);
+            // Some stores read the whole directory for each listing.
+            name_count = (name_count * 2).min(MAX_LISTED_NAME_COUNT);
         }
-        if branches.is_empty() {
+        if page.branches.is_empty() {
             // An emptied store lists no name at all.
             self.check_database().await?;
         }
-        branches.truncate(limit);
-        Ok(branches)
+        Ok(page)
     }
 
     async fn describe_branch(&self, name: &BranchName) -> Result<Option<BranchInfo>> {

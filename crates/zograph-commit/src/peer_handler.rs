@@ -167,6 +167,10 @@ async fn answer_as_committer(
                 false => PeerResponse::Busy,
             }
         }
+        PeerRequest::AdmitFork => match coordinator.admit_fork(&committer) {
+            true => PeerResponse::Acknowledged,
+            false => PeerResponse::Busy,
+        },
         PeerRequest::Announce { bytes, etag } => {
             branch.0.heads.observe_head_object(bytes, etag, 0)?;
             PeerResponse::Acknowledged

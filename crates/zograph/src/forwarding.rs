@@ -40,6 +40,9 @@ const MAX_SMALL_ANSWER_BYTES: usize = 256 << 10;
 /// A smaller parsed request is bounded by the number of reads that a follower runs at once.
 const MIN_RESERVED_PARSE_BYTES: usize = 16 << 10;
 
+/// A request for more rows probably has a large answer.
+const MAX_SMALL_ROW_COUNT: usize = 4_000;
+
 /// The branches whose read right the answer depends on, and the JSON of the response.
 type Answer = (BTreeSet<String>, Result<Bytes>);
 
@@ -57,7 +60,7 @@ pub(crate) trait FollowerRead: Serialize + DeserializeOwned {
 
 fn create_route(version: Option<u64>, key: &impl Serialize, may_be_long: bool) -> ReadRoute {
     let affinity = xxhash_rust::xxh3::xxh3_64(&serde_json::to_vec(key).unwrap_or_default());
-    ReadRoute { version, affinity, may_be_long }
+    ReadRoute { version, affinity, may_be_long, may_be_large: false }
 }
 
 fn encode_response(response: Result<impl Serialize>) -> Result<Bytes> {
@@ -81,7 +84,10 @@ impl FollowerRead for ReadRequest {
             Some(ReadOperation::Scan { table, .. }) => create_route(version, table, false),
             None => create_route(version, &(), false),
         };
-        (&self.branch, route)
+        (
+            &self.branch,
+            ReadRoute { may_be_large: self.count_max_rows() > MAX_SMALL_ROW_COUNT, ..route },
+        )
     }
 
     async fn answer_locally(self, database: &Database) -> Result<Bytes> {

@@ -144,13 +144,17 @@ struct Cursors {
 impl ReadRequest {
     /// Whether running the request twice costs much less than a get from the store.
     fn is_small(&self) -> bool {
+        self.count_max_rows() <= DEFAULT_ROW_PAGE_LENGTH
+    }
+
+    pub(crate) fn count_max_rows(&self) -> usize {
         let row_counts = self.requests.iter().map(|operation| match operation {
             ReadOperation::Get { .. } => 1,
             ReadOperation::Edges { limit, .. } | ReadOperation::Scan { limit, .. } => {
                 limit.unwrap_or(DEFAULT_ROW_PAGE_LENGTH)
             }
         });
-        row_counts.fold(0, usize::saturating_add) <= DEFAULT_ROW_PAGE_LENGTH
+        row_counts.fold(0, usize::saturating_add)
     }
 
     async fn decode_cursors(&self, database_id: DatabaseId, branch: Branch) -> Result<Cursors> {

@@ -17,6 +17,8 @@ const INITIAL_READS_PER_S: f64 = 4000.0;
 /// A surge costs each sender a connection to each follower. So until reads have caused congestion,
 /// the limit is at least this, divided by the number of senders.
 const UNTESTED_READS_PER_S: f64 = 400_000.0;
+/// The limit while a committer with an empty cache has a backlog of commits.
+const COLD_READS_PER_S: f64 = 200.0;
 /// The limit stays within this multiple of the offered rate, so that a surge finds it near.
 const HEADROOM: f64 = 2.0;
 
@@ -138,6 +140,24 @@ impl ReadLimit {
         }
     }
 
+    /// Lowers the limit to that of a cold start.
+    pub(super) fn restart_growth(&mut self, now: Instant) {
+        self.reads_per_s = self.reads_per_s.min(COLD_READS_PER_S);
+        self.grow_from_present_limit(now);
+    }
+
+    /// Makes the limit apply even if it is below that of a branch that has had no congestion.
+    pub(super) fn grow_from_present_limit(&mut self, now: Instant) {
+        let (congested_reads_per_s, recovered_time) = (f64::INFINITY, Duration::ZERO);
+        self.last_decrease = Some(Decrease { time: now, congested_reads_per_s, recovered_time });
+    }
+
+    /// Whether a queue stems from the cold start, so that the present rate is no measure of capacity.
+    fn is_at_cold_limit(&self) -> bool {
+        self.reads_per_s <= COLD_READS_PER_S
+            && self.last_decrease.as_ref().is_some_and(|it| it.congested_reads_per_s.is_infinite())
+    }
+
     pub(super) fn get_reads_per_s(&self, sender_count: usize) -> f64 {
         match self.last_decrease {
             Some(_) => self.reads_per_s,
@@ -188,6 +208,7 @@ impl ReadLimit {
             if (is_congested && was_congested
                 || self.backlog_start.is_some_and(|start| now - start > MAX_BACKLOG_DURATION))
                 && demand.millicores >= MIN_LIMITED_MILLICORES
+                && !self.is_at_cold_limit()
                 && self.last_decrease.as_ref().is_none_or(|it| now - it.time >= DECREASE_INTERVAL)
             {
                 let congested_reads_per_s = admitted_per_s.max(1.0);
@@ -311,6 +332,16 @@ mod tests {
         let limits = run_reviews(&mut limit, demand, 4, |it, _, _| delay_calls(it, false));
         assert_eq!(limits[..8], [INITIAL_READS_PER_S; 8]);
         assert!(limits[15] < INITIAL_READS_PER_S * 0.65, "{limits:?}");
+    }
+
+    #[test]
+    fn the_limit_of_a_cold_start_outlasts_its_congestion_and_then_reaches_the_demand() {
+        let mut limit = ReadLimit::new(None, Instant::now());
+        limit.restart_growth(Instant::now());
+        let limits = run_reviews(&mut limit, DEMAND, 3, |it, _, _| delay_calls(it, true));
+        assert_eq!(limits, [COLD_READS_PER_S; 12]);
+        let limits = run_reviews(&mut limit, DEMAND, 12, |it, _, _| delay_calls(it, false));
+        assert!(limits[47] >= DEMAND.reads_per_s, "{limits:?}");
     }
 
     #[test]

@@ -29,6 +29,8 @@ const MEMBER_TIMEOUT: Duration = scale_timeout(500);
 const PEER_TIMEOUT: Duration = Duration::from_secs(2);
 /// A demand for followers counts for this long, and a surplus must last as long before one goes.
 const DEMAND_PERIOD: Duration = Duration::from_secs(10);
+/// How long the caches take to fill in an epoch that has inherited no followers.
+const COLD_START_DURATION: Duration = Duration::from_secs(8);
 
 struct Member {
     info: FollowerInfo,
@@ -45,6 +47,8 @@ struct Peer {
 pub(super) struct Appointments {
     pub(super) read_limit: ReadLimit,
     start: Instant,
+    /// Until when the committer and its followers are presumed to have empty caches.
+    cold_until: Instant,
     committer_host: String,
     revision: (u64, u64),
     /// The standby first.
@@ -85,8 +89,14 @@ impl Appointments {
             last_report: now,
         };
         let get_end = |has_demand| if has_demand { now + DEMAND_PERIOD } else { now };
+        let mut read_limit =
+            ReadLimit::new(inherited.first().map(|_| previous.max_reads_per_s), now);
+        if !inherited.is_empty() && previous.reads_per_s as f64 > previous.max_reads_per_s {
+            read_limit.grow_from_present_limit(now);
+        }
         Self {
-            read_limit: ReadLimit::new(inherited.first().map(|_| previous.max_reads_per_s), now),
+            read_limit,
+            cold_until: if inherited.is_empty() { now + COLD_START_DURATION } else { now },
             start: now,
             reading_count: inherited.len().saturating_sub(1) as f64,
             committer_host: get_host(committer_address).to_owned(),
@@ -108,6 +118,11 @@ impl Appointments {
     /// Records that the branch needs a standby.
     pub(super) fn record_demand(&mut self, now: Instant) {
         self.busy_until = now + DEMAND_PERIOD;
+    }
+
+    /// Whether the epoch is new, has inherited no followers, and has readers.
+    pub(super) fn is_cold(&self, now: Instant) -> bool {
+        now < self.cold_until && self.has_many_readers()
     }
 
     /// Whether so many processes read the branch that each should not load it.
@@ -204,7 +219,7 @@ impl Appointments {
     }
 
     /// Removes silent followers, forgotten peers and a lasting surplus.
-    fn review_roster(&mut self, now: Instant) {
+    pub(super) fn review_roster(&mut self, now: Instant) {
         self.members.retain(|member| now - member.last_report < MEMBER_TIMEOUT);
         if now < self.next_review {
             return;

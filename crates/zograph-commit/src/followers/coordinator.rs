@@ -20,6 +20,10 @@ const MAX_SAMPLE_BYTES: usize = 8 << 10;
 const SAMPLE_PERIOD: u64 = 4;
 /// A new epoch has a new standby with an empty cache, which gets every write for this long.
 const WARM_UP_DURATION: Duration = Duration::from_secs(10);
+/// The store requests of a fork. Each costs about as much as the get of an intent.
+const FORK_REQUEST_COUNT: usize = 50;
+/// A backlog after fewer cache misses has another cause than an empty cache.
+const MIN_COLD_MISS_COUNT: u64 = 32;
 /// Per heartbeat.
 pub(super) const MAX_SAMPLE_COUNT: usize = 48;
 
@@ -34,6 +38,8 @@ struct State {
     appointments: Appointments,
     progress: ProgressMonitor,
     version: u64,
+    /// The cache misses of the process at the start of the epoch.
+    first_miss_count: u64,
 }
 
 pub(crate) struct Coordinator {
@@ -54,6 +60,7 @@ impl Coordinator {
         let version = published.map_or(0, |published| published.head.state.version);
         let sequence = self.heads.get_latest().map_or(0, |stored| stored.head.sequence);
         let (epoch, has_pending_requests) = (committer.get_epoch(), committer.count_pending() > 0);
+        let count_misses = || self.heads.scope.context.tables.get_cache_statistics().miss_count;
         let mut state = MutexGuard::map(self.state.lock(), |state| {
             state.take_if(|state| state.appointments.get_epoch_sequence() < epoch.sequence);
             state.get_or_insert_with(|| {
@@ -64,6 +71,7 @@ impl Coordinator {
                     appointments: Appointments::new(epoch.sequence, address, &roster, now),
                     progress: ProgressMonitor::new(version, now),
                     version,
+                    first_miss_count: count_misses(),
                 }
             })
         });
@@ -71,6 +79,14 @@ impl Coordinator {
         state.appointments.read_limit.record_store_latency(self.heads.get_last_read_latency(), now);
         if state.progress.record_sample((sequence, version), has_pending_requests, now) {
             state.appointments.record_demand(now);
+        }
+        if state.appointments.is_cold(now)
+            && state.progress.has_backlog(committer.count_pending())
+            && count_misses() > state.first_miss_count + MIN_COLD_MISS_COUNT
+        {
+            // Cold followers would compete with the committer for processors and the store, and
+            // congestion would lower the limit only after a takeover.
+            state.appointments.read_limit.restart_growth(now);
         }
         state
     }
@@ -97,6 +113,14 @@ impl Coordinator {
     pub(crate) fn admit_load(&self, committer: &Committer, intent_count: usize) -> bool {
         let now = Instant::now();
         self.lock_state(committer, now).appointments.read_limit.admit_load(intent_count, now)
+    }
+
+    /// Whether a process may fork the branch now. Only a busy branch has commits to protect.
+    pub(crate) fn admit_fork(&self, committer: &Committer) -> bool {
+        let now = Instant::now();
+        let State { appointments, progress, .. } = &mut *self.lock_state(committer, now);
+        appointments.review_roster(now);
+        !progress.is_busy() || appointments.read_limit.admit_load(FORK_REQUEST_COUNT, now)
     }
 
     /// Returns the roster, and a briefing if the sender of `report` is a standby.

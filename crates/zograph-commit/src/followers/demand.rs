@@ -9,6 +9,7 @@ use super::admission::ReadBucket;
 use super::{Followers, ROSTER_INTERVAL};
 use crate::flow::SenderId;
 use crate::format::Head;
+use crate::identity::publication::Completion;
 use crate::peer::{Applicant, BASE_TIMEOUT, ReadRate, scale_timeout};
 
 /// The least time between the roster requests that a rising rate causes.
@@ -33,8 +34,8 @@ pub(super) struct Activity {
     /// Their number when the latest request arrived. A later count would include that request, and
     /// requests are what causes reports.
     pending_read_count: u32,
-    /// This process is no candidate until then.
-    pub(super) unavailable_until: Option<Instant>,
+    /// Set while this process has lost the store, and so is no candidate.
+    pub(super) next_store_probe: Option<Instant>,
 }
 
 impl Activity {
@@ -71,6 +72,9 @@ impl Followers {
             let elapsed_s = elapsed.unwrap_or(ROSTER_INTERVAL).as_secs_f64();
             activity.previous_reads_per_s =
                 (f64::from(std::mem::take(&mut activity.read_count)) / elapsed_s) as u32;
+            if activity.next_store_probe.is_some_and(|time| time <= now) {
+                self.scope.runtime().spawn(self.clone().end_suspension()).detach();
+            }
             drop(activity);
             let followers = self.clone();
             self.scope.runtime().spawn(async move { followers.refresh_roster().await }).detach();
@@ -78,6 +82,12 @@ impl Followers {
             (activity.reported_reads_per_s, activity.last_surge) = (activity.read_count, Some(now));
             drop(activity);
             self.scope.runtime().spawn(self.clone().await_new_roster(SURGE_INTERVAL)).detach();
+        }
+    }
+
+    async fn end_suspension(self: Arc<Self>) {
+        if self.probe_store().await {
+            self.activity.lock().next_store_probe = None;
         }
     }
 
@@ -124,7 +134,8 @@ impl Followers {
         if self.activity.lock().estimate_reads_per_s() >= MIN_BUSY_READS_PER_S
             && find_error().is_some_and(|error| error.is_transient())
             // A claim would turn a backup into a database of its own.
-            && !self.heads.is_in_copy()
+            && (!self.heads.is_in_copy()
+ || self.scope.context.identity.copy_status.get_completion() == Completion::Final)
         {
             let delay = self.scope.compute_stagger(vacant.epoch, BASE_TIMEOUT * 2);
             let router = self.router.clone();

@@ -26,10 +26,11 @@ const HEARTBEAT_INTERVAL: Duration = scale_timeout(20);
 /// without a standby.
 const ORPHAN_TIMEOUT: Duration = scale_timeout(2000);
 
-/// A follower is cut off from the store if its get is unanswered for the interval, while the
-/// committer makes this many swaps. It is then no candidate for the suspension.
+/// A follower is cut off from the store if its get is unanswered for the interval, and then while
+/// the committer makes this many gets in turn.
 const STORE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
-const STORE_CHECK_SWAP_COUNT: u64 = 8;
+const STORE_CHECK_READ_COUNT: usize = 8;
+/// It is then no candidate for this long, and until a get succeeds.
 const SUSPENSION: Duration = Duration::from_secs(10);
 
 /// A follower's view of one epoch.
@@ -76,6 +77,13 @@ impl Followers {
                 break;
             }
         }
+    }
+
+    /// Returns whether the threads for reads get the head from the store in time.
+    pub(super) async fn probe_store(&self) -> bool {
+        let heads = self.heads.clone();
+        let read = self.scope.context.pools.reads.spawn(async move { heads.read_head().await });
+        matches!(timeout(STORE_CHECK_INTERVAL, read).await, Ok(Ok(_)))
     }
 
     /// Waits until this process follows a later epoch than `epoch`, or none.
@@ -140,12 +148,13 @@ impl Term<'_> {
                 is_leaving,
             };
             let call = self.call_committer(PeerRequest::Heartbeat(report));
-            let mut interval = HEARTBEAT_INTERVAL;
+            let (start, mut interval) = (Instant::now(), HEARTBEAT_INTERVAL);
             // Repeating a call that is only slow loses nothing, since any answer ends the silence.
             if let Ok(Some(PeerResponse::Roster(roster, briefing))) =
                 timeout(BASE_TIMEOUT * 3, call).await
             {
                 last_answer = Instant::now();
+                followers.large_answers.lock().record_heartbeat(last_answer - start, last_answer);
                 let is_member = roster.find_follower(self.address).is_some();
                 followers.peers.record_roster(roster);
                 if !is_member {
@@ -209,20 +218,23 @@ impl Term<'_> {
         }
     }
 
-    /// Leaves the role if this process has lost the store, since its cold reads would hang.
+    /// Leaves the role if the threads for reads cannot reach the store, since reads would hang.
     async fn check_store(&self) {
-        let heads = &self.followers.heads;
+        let Followers { heads, peers, .. } = &**self.followers;
         loop {
             sleep(STORE_CHECK_INTERVAL).await;
-            let sequence = heads.get_latest().map_or(0, |stored| stored.head.sequence);
             let wait_for_evidence = async {
                 sleep(STORE_CHECK_INTERVAL).await;
-                while !heads.has_advanced(sequence + STORE_CHECK_SWAP_COUNT) {
-                    sleep(POLL_INTERVAL).await;
+                let mut read_count = 0;
+                while read_count < STORE_CHECK_READ_COUNT {
+                    sleep(HEARTBEAT_INTERVAL * 2).await;
+                    let read = timeout(STORE_CHECK_INTERVAL, peers.request_head(self.head, true));
+                    // After an outage of the store, this process needs time for its own retry.
+                    read_count = if let Ok(Some(Ok(()))) = read.await { read_count + 1 } else { 0 };
                 }
             };
             let read_head = async {
-                while heads.read_head().await.is_err() {
+                while !self.followers.probe_store().await {
                     sleep(POLL_INTERVAL).await;
                 }
             };
@@ -233,7 +245,7 @@ impl Term<'_> {
             }
         }
         tracing::warn!(branch = %heads.scope.name(), "the store does not answer this follower");
-        self.followers.activity.lock().unavailable_until = Some(Instant::now() + SUSPENSION);
+        self.followers.activity.lock().next_store_probe = Some(Instant::now() + SUSPENSION);
         // The next heartbeat tells the committer.
         pending().await
     }

@@ -14,6 +14,7 @@ mod appointments;
 mod coordinator;
 mod demand;
 mod follower;
+mod large_answers;
 mod load;
 mod prefetch;
 mod progress;
@@ -24,10 +25,12 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 
 use coordinator::Coordinator;
 use demand::Activity;
+use large_answers::LargeAnswerLimit;
 use load::LoadMeter;
 
 use crate::context::BranchScope;
@@ -46,6 +49,9 @@ pub(crate) const MAX_ROSTER_AGE: Duration = Duration::from_secs(10);
 
 /// Longer than a sender's response timeout, so that an unanswered request marks the route.
 const ROSTER_TIMEOUT: Duration = scale_timeout(375);
+
+/// One can compute while the other waits for the store.
+const LARGE_READS_PER_THREAD: usize = 2;
 
 /// The processes that work for a branch at present.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -67,6 +73,8 @@ pub(crate) struct Followers {
     router: Arc<Router>,
     pub(crate) coordinator: Coordinator,
     pub(crate) load: Mutex<LoadMeter>,
+    pub(crate) large_answers: Mutex<LargeAnswerLimit>,
+    pub(crate) large_read_slots: Semaphore,
     activity: Mutex<Activity>,
     roster_requests: Coalescer,
     is_following: AtomicBool,
@@ -84,6 +92,14 @@ impl Followers {
         Arc::new(Self {
             scope: heads.scope.clone(),
             load: Mutex::new(LoadMeter::new(heads.scope.context.tables.clone())),
+            large_answers: LargeAnswerLimit::new(
+                heads.scope.context.pools.thread_count,
+                Instant::now(),
+            )
+            .into(),
+            large_read_slots: Semaphore::new(
+                heads.scope.context.pools.thread_count * LARGE_READS_PER_THREAD,
+            ),
             coordinator: Coordinator::new(heads.clone(), peers.clone()),
             heads,
             peers,
@@ -108,7 +124,7 @@ impl Followers {
 
     fn is_available(&self) -> bool {
         !self.scope.context.is_shut_down.load(Ordering::Relaxed)
-            && self.activity.lock().unavailable_until.is_none_or(|end| Instant::now() > end)
+            && self.activity.lock().next_store_probe.is_none()
     }
 
     /// Asks the committer for the roster, unless that was done a moment ago.

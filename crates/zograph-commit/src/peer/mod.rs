@@ -85,6 +85,8 @@ pub(crate) enum PeerRequest {
         payload: Bytes,
     },
     PingFollower,
+    /// Asks whether this process may fork the branch now. `Acknowledged` means yes.
+    AdmitFork,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -9,7 +9,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, OptionFuture};
 use tokio::time::Instant;
 use zograph_store::{Phase, RequestTimer, RequestTimes};
 
@@ -51,25 +51,48 @@ impl Reader {
             (context.read_quota.acquire_read_permit(may_be_long || is_large)).filter(|it| {
                 it.count_long_reads() <= thread_count * LONG_READS_PER_THREAD || !is_saturated()
             });
+        // Large reads wait before their admission, so that a lower limit also sheds their backlog.
+        let slot =
+            (is_large && permit.is_some()).then(|| self.followers.large_read_slots.acquire());
+        let _slot = OptionFuture::from(slot).await;
         let (reader, arrival) = (self.clone(), Instant::now());
+        let advance = match is_large && permit.is_some() {
+            true => self.followers.large_answers.lock().admit_read(arrival),
+            false => permit.as_ref().map(|_| Duration::ZERO),
+        };
         let run_read = async move {
+            let now = Instant::now();
+            reader.followers.large_answers.lock().record_queue_delay(now - arrival, now);
             let timer = Arc::new(RequestTimer::default());
             let read_timer = timer.clone();
             let read = Box::pin(async move { read_timer.measure_future(read).await });
-            let answer = reader.run_read(read, arrival, Some(timer.clone())).await;
+            let answer = match is_large {
+                // A page of rows that are in memory is built without a pause.
+                true => {
+                    reader
+                        .scope
+                        .context
+                        .pools
+                        .evaluations
+                        .spawn(reader.clone().run_read(read, now, None))
+                        .await
+                }
+                false => reader.run_read(read, arrival, Some(timer.clone())).await,
+            };
             (answer, timer.read_times())
         };
-        let (answer, times) = match permit {
+        let (answer, times) = match advance {
             Some(_) => context.pools.reads.spawn(run_read).await,
             None => (ReadAnswer::Overloaded, RequestTimes::default()),
         };
         let cpu_time = times.get_duration(Phase::Evaluation);
         let byte_count =
             if let ReadAnswer::Answered(Ok(bytes)) = &answer { bytes.len() } else { 0 };
-        let is_hot = self.record_load(
-            affinity,
-            cpu_time + TRANSFER_TIME_PER_BYTE * byte_count.min(MAX_LARGE_ANSWER_BYTES) as u32,
-        );
+        let cost =
+            cpu_time + TRANSFER_TIME_PER_BYTE * byte_count.min(MAX_LARGE_ANSWER_BYTES) as u32;
+        let costs = (cost, advance.unwrap_or_default());
+        self.followers.large_answers.lock().record_answer(byte_count, costs, Instant::now());
+        let is_hot = self.record_load(affinity, cost);
         let max_bytes = if is_large { MAX_LARGE_ANSWER_BYTES } else { MAX_ANSWER_BYTES };
         let answer = if byte_count > max_bytes { ReadAnswer::TooLarge } else { answer };
         if matches!(answer, ReadAnswer::Answered(_)) {
@@ -113,6 +136,9 @@ impl Reader {
                 poll => poll.map_ok(Some),
             });
             match self.scope.limit_read_time(short_part).await.transpose() {
+                None if !self.followers.large_answers.lock().has_room(Instant::now()) => {
+                    ReadAnswer::Overloaded
+                }
                 None => {
                     pools.evaluations.spawn(self.clone().run_read(read, Instant::now(), None)).await
                 }

@@ -5,7 +5,7 @@
 //! has. `journal/followers.md` has the measurements.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -40,12 +40,22 @@ const ISOLATION_WINDOW: Duration = scale_timeout(500);
 /// While the store is slow, loads of the branch would keep it so, and a reader waits this long.
 const CONGESTION_TIMEOUT: Duration = scale_timeout(5000);
 
+/// A writer replaces a committer that refuses connections within this time.
+const TAKEOVER_TIMEOUT: Duration = scale_timeout(500);
+/// A slow read of the head has queued if it takes this many times as long as the fastest.
+const CONGESTED_LATENCY_FACTOR: u32 = 4;
+
 /// A follower that answers pings and not a short read within this time has a fault.
 const SHORT_READ_TIMEOUT: Duration = scale_timeout(4000);
 
 /// Above this rate, the reads of all processes would saturate the store if they ran locally, and
 /// silent followers are more likely overloaded than cut off. Their reads are refused instead.
 const MAX_LOCAL_READS_PER_S: u64 = 4000;
+/// The rate for a process that has known followers only briefly. All processes may be new, and
+/// followers whose caches are empty fall silent at a much lower rate.
+const MAX_COLD_LOCAL_READS_PER_S: u64 = 200;
+const MAX_COLD_SENDER_COUNT: u32 = 16;
+const WARM_UP_DURATION: Duration = Duration::from_secs(30);
 
 /// Applying this many records costs about as much as a connection to a follower.
 const MAX_CHEAP_LAG: u64 = 64;
@@ -59,6 +69,8 @@ pub struct ReadRoute {
     pub affinity: u64,
     /// Whether a healthy follower may need more than a few seconds.
     pub may_be_long: bool,
+    /// Whether the request asks for so many rows that its answer may have megabytes.
+    pub may_be_large: bool,
 }
 
 /// What this process knows of one follower.
@@ -67,7 +79,7 @@ struct Link {
     /// Whether its last call has failed, rather than being late.
     is_refusing: bool,
     last_ping: Option<Instant>,
-    /// For short reads, and for those that may be long.
+    /// For short reads, and for those that may be long or large.
     overloaded_until: [Option<Instant>; 2],
 }
 
@@ -83,6 +95,8 @@ pub(super) struct Forwarder {
     links: Mutex<BTreeMap<String, Link>>,
     hot_keys: Mutex<HotKeys>,
     outage: Mutex<Option<Outage>>,
+    first_forward: OnceLock<Instant>,
+    min_head_latency: Mutex<Option<Duration>>,
     /// The arrival and the latency of the last two answers to short reads.
     recent_answers: Mutex<[Option<(Instant, Duration)>; 2]>,
 }
@@ -126,6 +140,20 @@ impl Forwarder {
                 .unwrap_or_default()
         });
         PING_INTERVAL.max(latencies[0].min(latencies[1]) * 3 / 2)
+    }
+
+    /// Whether the branch's reads could run locally if no process got an answer from a follower.
+    fn allows_local_reads(&self, roster: &Roster) -> bool {
+        let is_warm = self.first_forward.get().is_some_and(|it| it.elapsed() >= WARM_UP_DURATION);
+        let is_limited = roster.reads_per_s as f64 > roster.max_reads_per_s;
+        match is_warm && !is_limited {
+            true => roster.reads_per_s <= MAX_LOCAL_READS_PER_S,
+            // New processes have not yet reported their rates.
+            false => {
+                roster.reads_per_s <= MAX_COLD_LOCAL_READS_PER_S
+                    && roster.sender_count <= MAX_COLD_SENDER_COUNT
+            }
+        }
     }
 
     fn remove_unlisted_links(&self, roster: &Roster) {
@@ -175,6 +203,8 @@ impl Reader {
     /// Returns a roster that has followers. An empty one is trusted only briefly, because the
     /// alternative is to load the branch.
     async fn find_roster(&self) -> Result<Option<Arc<Roster>>> {
+        // Records the latency of the first read of the head, which precedes any congestion.
+        self.is_congested();
         let find_followers =
             || self.peers.find_roster(MAX_ROSTER_AGE).filter(|roster| !roster.followers.is_empty());
         if let Some(roster) = find_followers() {
@@ -194,28 +224,55 @@ impl Reader {
                     false => Box::pin(self.followers.refresh_roster()).await,
                 }
             }
-            if !needs_load
-                || find_followers().is_some()
+            if find_followers().is_some()
                 || is_current(MAX_ROSTER_AGE)
-                || start.elapsed() > CONGESTION_TIMEOUT
+                || !self.peers.has_remote_committer(head)
+                || !needs_load && !self.is_congested()
             {
                 break;
             }
-            // The committer is silent. A local read would wait for its successor too. If the store
-            // is slow as well, the cause is congestion, which hundreds of loads would prolong.
             Box::pin(self.peers.read_published_head()).await?;
             if self.heads.get_latest().is_some_and(|it| it.head.epoch == head.epoch) {
-                if !self.is_store_slow() {
+                if self.has_waited_for_roster(head, start) {
                     break;
                 }
-                sleep(ISOLATION_WINDOW).await;
+                sleep(POLL_INTERVAL).await;
+            } else if start.elapsed() > CONGESTION_TIMEOUT {
+                break;
             }
         }
         Ok(find_followers())
     }
 
+    /// Whether a read that began at `start` should stop waiting for the silent committer of `head`,
+    /// or for its successor. Every process may be in this state, as after a restart of all, and
+    /// their loads and cold blocks would keep any committer from answering.
+    fn has_waited_for_roster(&self, head: &Head, start: Instant) -> bool {
+        let get_evidence = |it: &FailureDetector, now| (it.is_refused(), it.get_silence(now));
+        let (is_refused, silence) = self.peers.committer.query_detector(head.epoch, get_evidence);
+        let stagger = self.scope.compute_stagger(head.epoch, ISOLATION_WINDOW);
+        let is_server = self.scope.context.options.address.is_some();
+        let time_limit = match is_server && self.needs_load(head) {
+            _ if self.is_congested() => CONGESTION_TIMEOUT,
+            true if is_refused => TAKEOVER_TIMEOUT + stagger,
+            true => ISOLATION_TIMEOUT + stagger,
+            false => Duration::ZERO,
+        };
+        silence >= time_limit || start.elapsed() >= CONGESTION_TIMEOUT
+    }
+
     fn is_store_slow(&self) -> bool {
         self.heads.get_last_read_latency() > POLL_INTERVAL / 2
+    }
+
+    /// Whether the last read of the head has queued for the processors, the network or the store.
+    fn is_congested(&self) -> bool {
+        let latency = self.heads.get_last_read_latency();
+        let min_latency = &mut *self.forwarder.min_head_latency.lock();
+        *min_latency =
+            min_latency.iter().chain([&latency]).copied().filter(|it| !it.is_zero()).min();
+        self.is_store_slow()
+            && min_latency.is_some_and(|min| latency > min * CONGESTED_LATENCY_FACTOR)
     }
 
     /// Whether `head` names another committer, and has much that this process has not applied.
@@ -250,13 +307,14 @@ impl Reader {
         payload: Bytes,
     ) -> Option<Result<Bytes>> {
         let mut start = Instant::now();
+        self.forwarder.first_forward.get_or_init(|| start);
         loop {
             let stored = self.heads.get_latest()?;
             match self.ask_followers(&stored.head, &roster, route, &payload).await {
                 Outcome::Answered(result) => return Some(result),
                 Outcome::Local => return None,
                 Outcome::Unreachable if self.is_isolated(&stored.head, &roster, start) => {
-                    if roster.reads_per_s > MAX_LOCAL_READS_PER_S {
+                    if !self.forwarder.allows_local_reads(&roster) {
                         return Some(Err(self.refuse_read()));
                     }
                     break;
@@ -270,9 +328,10 @@ impl Reader {
             // The committer replaces failed followers, possibly by this process.
             let pause = sleep(PING_INTERVAL);
             let _ = timeout(POLL_INTERVAL, self.followers.refresh_roster()).await;
-            match self.peers.find_roster(MAX_ROSTER_AGE).filter(|it| !it.followers.is_empty()) {
-                Some(latest) => roster = latest,
-                None => break,
+            match self.find_roster().await {
+                Ok(Some(latest)) => roster = latest,
+                Ok(None) => break,
+                Err(error) => return Some(Err(error)),
             }
             let has_failed = |it: &crate::FollowerInfo| self.forwarder.has_failed(&it.address);
             if roster.followers.iter().all(has_failed) {
@@ -322,6 +381,12 @@ impl Reader {
                 break;
             }
             if self.scope.context.options.address.as_deref() == Some(address) {
+                let admit_read = || self.followers.large_answers.lock().admit_read(Instant::now());
+                // Here the read would run on the threads of the short ones, so it is no last resort.
+                if route.may_be_large && (overload_count > 0 || admit_read().is_none()) {
+                    overload_count += 1;
+                    continue;
+                }
                 self.record_load(route.affinity, Duration::ZERO);
                 return Outcome::Local;
             }
@@ -329,15 +394,18 @@ impl Reader {
                 self.ping_follower(head, address, POLL_INTERVAL);
                 continue;
             }
-            let class = usize::from(route.may_be_long);
+            let class = usize::from(route.may_be_long || route.may_be_large);
             let is_suspended = |link: &mut Link, now| link.overloaded_until[class] > Some(now);
             if forwarder.update_link(address, is_suspended) {
                 overload_count += 1;
                 continue;
             }
             let ask = |lane| self.ask_follower(head, (address, lane), route, payload.clone());
-            let answer = match ask(Lane::Reads).await {
-                Some(ReadAnswer::TooLarge) => Box::pin(ask(Lane::LargeReads)).await,
+            let lane = if route.may_be_large { Lane::LargeReads } else { Lane::Reads };
+            let answer = match ask(lane).await {
+                Some(ReadAnswer::TooLarge) if lane == Lane::Reads => {
+                    Box::pin(ask(Lane::LargeReads)).await
+                }
                 answer => answer,
             };
             match answer {
@@ -361,7 +429,11 @@ impl Reader {
             }
         }
         if overload_count > fault_count
-            || fault_count > 0 && roster.reads_per_s > MAX_LOCAL_READS_PER_S
+            || fault_count > 0
+                && (!forwarder.allows_local_reads(roster)
+                    || roster.reads_per_s > MAX_COLD_LOCAL_READS_PER_S
+                        && self.heads.read_recent_head(POLL_INTERVAL).await.is_ok()
+                        && self.is_congested())
         {
             Outcome::Answered(Err(self.refuse_read()))
         } else if fault_count > 0 {
@@ -413,7 +485,11 @@ impl Reader {
         record_follower_times(times);
         // The wait for a takeover says nothing about a queue.
         let has_same_epoch = self.heads.get_latest().is_some_and(|it| it.head.epoch == head.epoch);
-        if !may_be_long && has_same_epoch && !self.peers.committer.is_unreachable(head.epoch) {
+        if !may_be_long
+            && !is_large
+            && has_same_epoch
+            && !self.peers.committer.is_unreachable(head.epoch)
+        {
             let answers = &mut *self.forwarder.recent_answers.lock();
             *answers = [Some((Instant::now(), start.elapsed())), answers[0]];
         }

@@ -39,6 +39,7 @@ struct Shared {
     without_peers: Mutex<BTreeSet<usize>>,
     /// The delay before each get of a head, by node.
     head_get_delays: Mutex<BTreeMap<usize, Duration>>,
+    head_get_count: Mutex<u64>,
     /// The nodes of one side reach each other and no other node.
     partition_sides: Mutex<Vec<Range<usize>>>,
     swaps: Mutex<SwapState>,
@@ -220,6 +221,7 @@ impl Cluster {
             without_store: Mutex::default(),
             without_peers: Mutex::default(),
             head_get_delays: Mutex::default(),
+            head_get_count: Mutex::default(),
             partition_sides: Mutex::default(),
             swaps: Mutex::default(),
             read_keys: Mutex::default(),
@@ -238,6 +240,14 @@ impl Cluster {
             shared.nodes.lock().push(Node::new(store, Arc::new(CounterEvaluator), options));
         }
         Self(shared)
+    }
+
+    /// Replaces a node by one that nobody can call, and that therefore never becomes a follower.
+    pub(crate) fn restart_without_address(&self, index: usize, options: NodeOptions) {
+        let connection = Arc::new(Connection { shared: self.0.clone(), index });
+        let options = NodeOptions { transport: Some(connection.clone()), ..options };
+        let store = Store::new(connection, self.0.runtime.clone());
+        self.0.nodes.lock()[index] = Node::new(store, Arc::new(CounterEvaluator), options);
     }
 
     pub(crate) fn get_node(&self, index: usize) -> Node {
@@ -299,6 +309,10 @@ impl Cluster {
         self.0.nodes.lock().iter().map(|node| node.get_statistics().get_count(counter)).sum()
     }
 
+    pub(crate) fn count_head_gets(&self) -> u64 {
+        *self.0.head_get_count.lock()
+    }
+
     /// Returns the requests by operation since the last call.
     pub(crate) fn take_request_counts(&self) -> BTreeMap<&'static str, u64> {
         std::mem::take(&mut self.0.request_counts.lock())
@@ -356,6 +370,7 @@ impl Shared {
 #[async_trait]
 impl Backend for Connection {
     async fn get(&self, key: &str) -> Result<Object, StoreError> {
+        *self.shared.head_get_count.lock() += u64::from(key.starts_with("heads/"));
         let delay = self.shared.head_get_delays.lock().get(&self.index).copied();
         if let Some(delay) = delay.filter(|_| key.starts_with("heads/")) {
             sleep(delay).await;

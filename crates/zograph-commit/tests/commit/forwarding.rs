@@ -45,6 +45,17 @@ async fn start_cluster(seed: u64) -> Result<Cluster> {
     Ok(cluster)
 }
 
+/// Like [`start_cluster`], with a reader that cannot be appointed, and so must forward every read.
+async fn start_cluster_with_pure_reader(seed: u64, stages_intents: bool) -> Result<Cluster> {
+    let mut options = NodeOptions::default();
+    options.publishing.stages_intents = stages_intents;
+    let cluster = Cluster::start(seed, Profile::S3, READER + 1, true, options.clone()).await?;
+    cluster.restart_without_address(READER, options);
+    (0..READER).for_each(|index| cluster.get_node(index).set_read_handler(answer_read));
+    cluster.get_main(READER)?.write(create_write("first", "add k0")).await?;
+    Ok(cluster)
+}
+
 async fn forward_read(branch: &Branch, payload: &str, affinity: u64) -> Result<Option<u64>> {
     let route = ReadRoute { affinity, ..ReadRoute::default() };
     let answer = branch.forward_read(route, || Some(payload.to_owned().into())).await;
@@ -220,6 +231,36 @@ async fn read_through_failed_successors(seed: u64) -> Result<u64> {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_reader_that_is_no_follower_forwards_every_read_through_failed_committers() -> Result<()>
+{
+    for (seed, stages_intents) in (7..11).flat_map(|seed| [(seed, false), (seed, true)]) {
+        for takeover_count in [1, 4] {
+            let cluster = start_cluster_with_pure_reader(seed, stages_intents).await?;
+            let reader = cluster.get_main(READER)?;
+            let faults = async {
+                sleep(Duration::from_secs(2)).await;
+                while cluster.sum_counter(Counter::Takeovers) < takeover_count {
+                    for index in 0..READER {
+                        if !cluster.get_node(index).get_statistics().committer_branches.is_empty() {
+                            cluster.disconnect(index, true, true);
+                        }
+                    }
+                    sleep(Duration::from_millis(1)).await;
+                }
+                Ok(())
+            };
+            let scenario = async { tokio::try_join!(measure_reads(&reader, 4), faults) };
+            let ((share, _), ()) = run_under_load(&cluster, 1..READER, scenario).await?;
+            let counts = [Counter::StateLoads, Counter::FailedForwards, Counter::Takeovers]
+                .map(|counter| get_count(&cluster, READER, counter));
+            let case = format!("seed {seed}, {stages_intents}, {takeover_count} takeovers");
+            assert_eq!((share, counts), (1.0, [0; 3]), "{case}");
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_read_moves_on_from_a_follower_that_is_cut_off() -> Result<()> {
     for (from_store, from_peers) in [(true, true), (false, true), (true, false)] {
         let cluster = start_cluster(7).await?;
@@ -386,5 +427,50 @@ async fn a_reader_stops_waiting_if_the_committer_and_all_followers_fail() -> Res
         assert_eq!(forward_read(&reader, "k0", 0).await?, None);
     }
     assert!(start.elapsed() < Duration::from_secs(5), "{:?}", start.elapsed());
+    let counts = [Counter::FailedForwards, Counter::Takeovers].map(|it| cluster.sum_counter(it));
+    assert_eq!(counts, [3, 0], "each read has run locally, and none has moved the role");
     Ok(())
+}
+
+/// The branch gets no commits, so only reads keep its committer and its followers.
+#[tokio::test(start_paused = true)]
+async fn a_follower_without_the_store_leaves_an_unwritten_branch_until_its_route_returns()
+-> Result<()> {
+    let cluster = start_cluster(7).await?;
+    run_under_load(&cluster, 0..READER, async { Ok(()) }).await?;
+    let follower = list_followers(&cluster).await?.swap_remove(1);
+    // Few candidates remain, and the follower asks for the roster most often.
+    let readers = [get_index(&follower), 0, READER - 2, READER - 1, READER];
+    let send_reads = try_join_all(readers.map(async |index| {
+        for _ in 0..1000 {
+            let branch = cluster.get_main(index)?;
+            let read = async move { forward_read(&branch, "k0", 0).await };
+            cluster.runtime().spawn(read).detach();
+            sleep(Duration::from_millis(100)).await;
+        }
+        Ok::<_, zograph_commit::Error>(())
+    }));
+    let is_follower = async || {
+        let followers = cluster.get_main(0)?.read_roles().await?.followers.unwrap_or_default();
+        Ok::<_, zograph_commit::Error>(followers.iter().any(|it| it.address == follower.address))
+    };
+    let scenario = async {
+        sleep(Duration::from_secs(3)).await;
+        assert!(is_follower().await?);
+        cluster.disconnect(get_index(&follower), true, false);
+        sleep(Duration::from_secs(3)).await;
+        for _ in 0..60 {
+            assert!(!is_follower().await?);
+            sleep(Duration::from_millis(500)).await;
+        }
+        // Every other candidate loses the store in turn.
+        cluster.reconnect(get_index(&follower));
+        (1..=READER)
+            .filter(|&index| index != get_index(&follower))
+            .for_each(|index| cluster.disconnect(index, true, false));
+        sleep(Duration::from_secs(30)).await;
+        assert!(is_follower().await?);
+        Ok(())
+    };
+    tokio::try_join!(send_reads, scenario).map(drop)
 }

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::join_all;
-use tokio::time::sleep;
-use zograph_commit::{Counter, ErrorCode, NodeOptions, ReadRoute, Result};
+use futures::future::{join_all, try_join_all};
+use tokio::time::{Instant, sleep};
+use zograph_commit::{Counter, ErrorCode, Node, NodeOptions, ReadRoute, Result};
 use zograph_emulator::Profile;
 
 use crate::cluster::{Cluster, create_write, run_increments};
@@ -71,8 +71,17 @@ fn compute_p99(commits: &[(u64, Duration)]) -> Duration {
 #[tokio::test(start_paused = true)]
 async fn a_step_to_more_reads_than_the_network_carries_is_refused_and_commits_go_on() -> Result<()>
 {
+    for stages_intents in [false, true] {
+        check_step_of_reads(stages_intents).await?;
+    }
+    Ok(())
+}
+
+async fn check_step_of_reads(stages_intents: bool) -> Result<()> {
     const SERVER_COUNT: usize = 100;
-    let cluster = start_cluster(SERVER_COUNT).await?;
+    let mut options = NodeOptions::default();
+    options.publishing.stages_intents = stages_intents;
+    let cluster = start_cluster_with(SERVER_COUNT, options).await?;
     cluster.limit_call_rate(8000);
     let alone = run_increments(&cluster, 0..SERVER_COUNT, 200.0, 1000, 100).await?;
     let (beside, answer_counts) = tokio::join!(
@@ -80,11 +89,11 @@ async fn a_step_to_more_reads_than_the_network_carries_is_refused_and_commits_go
         offer_steady_reads(&cluster, SERVER_COUNT, 12_000, 10),
     );
     let beside = beside?;
-    let p99s = [&alone[..], &beside[..800], &beside[800..]].map(compute_p99);
-    assert!(p99s[1] < Duration::from_millis(1500) && p99s[2] < p99s[0] * 3 / 2, "{p99s:?}");
+    let p99s = [&alone[..], &beside[..600], &beside[600..]].map(compute_p99);
+    assert!(p99s[1] < Duration::from_secs(1) && p99s[2] < p99s[0] * 3 / 2, "{p99s:?}");
     assert!(answer_counts[3..].iter().all(|&count| count > 2000), "{answer_counts:?}");
-    let failures = [Counter::Takeovers, Counter::FailedForwards];
-    assert_eq!(failures.map(|counter| cluster.sum_counter(counter)), [0; 2]);
+    let failures = [Counter::Takeovers, Counter::FailedForwards, Counter::SubmittedRequests];
+    assert_eq!(failures.map(|counter| cluster.sum_counter(counter)), [0; 3]);
     Ok(())
 }
 
@@ -110,8 +119,22 @@ async fn a_burst_through_one_of_many_senders_is_not_refused() -> Result<()> {
 #[tokio::test(start_paused = true)]
 async fn readers_of_an_idle_branch_start_a_committer_only_if_the_store_throttles_them() -> Result<()>
 {
+    check_claim_by_readers(start_cluster(40).await?).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn readers_start_a_committer_in_a_restored_database_too() -> Result<()> {
+    let source = start_cluster(1).await?;
+    let copy = Cluster::start_on_empty_store(8, Profile::S3, 40, true, NodeOptions::default());
+    source.get_node(0).back_up(copy.get_node(0).store().clone(), Default::default()).await?;
+    (0..40).for_each(|index| copy.get_node(index).set_read_handler(answer_read));
+    copy.get_main(0)?.write(create_write("second", "add k0")).await?;
+    sleep(Duration::from_secs(10)).await;
+    check_claim_by_readers(copy).await
+}
+
+async fn check_claim_by_readers(cluster: Cluster) -> Result<()> {
     const SERVER_COUNT: usize = 40;
-    let cluster = start_cluster(SERVER_COUNT).await?;
     cluster.take_request_counts();
     offer_steady_reads(&cluster, SERVER_COUNT, 2000, 3).await;
     assert_eq!(Vec::from_iter(cluster.take_request_counts().into_keys()), ["get"]);
@@ -146,13 +169,26 @@ async fn a_reader_whose_head_is_idle_and_old_does_not_load_a_busy_branch() -> Re
 
 #[tokio::test(start_paused = true)]
 async fn processes_that_all_load_a_busy_branch_are_paced_and_the_excess_is_refused() -> Result<()> {
+    for (stages_intents, has_takeover) in
+        [(false, false), (false, true), (true, false), (true, true)]
+    {
+        check_pacing_of_loads(stages_intents, has_takeover).await?;
+    }
+    Ok(())
+}
+
+/// A committer sends the log from its memory, unless the log precedes its takeover.
+async fn check_pacing_of_loads(stages_intents: bool, has_takeover: bool) -> Result<()> {
     const SERVER_COUNT: usize = 300;
-    let options = NodeOptions { checkpoint_intent_count: 1000, ..NodeOptions::default() };
+    let mut options = NodeOptions { checkpoint_intent_count: 1000, ..NodeOptions::default() };
+    options.publishing.stages_intents = stages_intents;
     let cluster = Cluster::start(7, Profile::S3, SERVER_COUNT, true, options).await?;
+    if !has_takeover {
+        cluster.get_main(0)?.write(create_write("first", "fill large 20 100000")).await?;
+    }
     let loads = async {
-        // A successor cannot send the earlier log from its memory.
         sleep(Duration::from_secs(3)).await;
-        cluster.disconnect(0, true, true);
+        cluster.disconnect(0, has_takeover, has_takeover);
         sleep(Duration::from_secs(2)).await;
         cluster.take_request_counts();
         let load = async |index| cluster.get_main(index)?.get_snapshot(None).await.map(drop);
@@ -162,11 +198,18 @@ async fn processes_that_all_load_a_busy_branch_are_paced_and_the_excess_is_refus
         sleep(Duration::from_secs(7)).await;
         cluster.take_request_counts()["get"]
     };
-    let (commits, loads, get_count) =
-        tokio::join!(run_increments(&cluster, 1..4, 50.0, 650, 10), loads, count_gets);
+    let (commits, loads, get_count) = tokio::join!(
+        run_increments(&cluster, usize::from(has_takeover)..4, 50.0, 650, 10),
+        loads,
+        count_gets
+    );
     commits?;
     assert!(get_count < 6500, "{get_count} gets in 2 s");
     let errors = Vec::from_iter(loads.into_iter().filter_map(Result::err));
+    if !has_takeover {
+        assert!(errors.is_empty() && get_count < 1500, "{get_count} gets, {errors:?}");
+        return Ok(());
+    }
     assert!((1..SERVER_COUNT - 50).contains(&errors.len()), "{}", errors.len());
     assert!(errors.iter().all(|error| error.code == ErrorCode::Throttled), "{errors:?}");
     Ok(())
@@ -218,5 +261,90 @@ async fn check_recovery_of_limit(stages_intents: bool, calls_per_s: u32) -> Resu
     // Below 2,666 reads a second, one pending read for each sender would count as a backlog.
     assert!(answer_counts.iter().any(|&count| count < 2600), "{answer_counts:?}");
     assert_eq!(answer_counts.last(), Some(&4000), "{answer_counts:?}");
+    Ok(())
+}
+
+/// The old servers are cut off, and the new ones have only seen the head of the old committer.
+#[tokio::test(start_paused = true)]
+async fn new_servers_under_reads_wait_for_followers_instead_of_loading_the_branch() -> Result<()> {
+    const OLD_COUNT: usize = 4;
+    const SERVER_COUNT: usize = 100;
+    let cluster = start_cluster(SERVER_COUNT).await?;
+    run_increments(&cluster, 0..OLD_COUNT, 100.0, 300, 100).await?;
+    (0..OLD_COUNT).for_each(|index| cluster.disconnect(index, true, true));
+    for index in OLD_COUNT..SERVER_COUNT {
+        cluster.get_main(index)?.read_head().await?;
+    }
+    let old_load_count = cluster.sum_counter(Counter::StateLoads);
+    let read = async |node: Node, delay_ms| {
+        sleep(Duration::from_millis(delay_ms)).await;
+        let (branch, payload) = (node.get_branch(zograph_commit::MAIN_BRANCH)?, Bytes::from("k0"));
+        match branch.forward_read(ReadRoute::default(), || Some(payload.clone())).await {
+            Some(result) => result,
+            None => answer_read(node, payload).await,
+        }
+    };
+    let nodes = (OLD_COUNT..SERVER_COUNT).cycle().map(|index| cluster.get_node(index));
+    let reads = nodes.zip(0..4000).map(|(node, delay_ms)| read(node, delay_ms));
+    let (commits, reads) = tokio::join!(
+        run_increments(&cluster, OLD_COUNT..SERVER_COUNT, 100.0, 400, 100),
+        try_join_all(reads.map(|read| cluster.runtime().spawn(read)))
+    );
+    assert_eq!((commits?.len(), reads?.len()), (400, 4000));
+    let load_count = cluster.sum_counter(Counter::StateLoads) - old_load_count;
+    assert!(load_count <= 12, "{load_count} of {SERVER_COUNT} servers have loaded the branch");
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_the_committer_of_a_busy_branch_paces_its_forks() -> Result<()> {
+    let cluster = start_cluster(50).await?;
+    let measure_admissions = async || {
+        sleep(Duration::from_secs(2)).await;
+        let start = Instant::now();
+        let admit = async |index: usize| {
+            let branch = cluster.get_main(index % 50)?;
+            branch.read_head().await?;
+            branch.wait_for_fork_admission().await
+        };
+        try_join_all((0..120).map(admit)).await.map(|_| start.elapsed())
+    };
+    for (commits_per_s, expected_ms) in [(4.0, 0..500), (100.0, 2000..5000)] {
+        let commit_count = commits_per_s as usize * 8;
+        let (_, duration) = tokio::try_join!(
+            run_increments(&cluster, 0..50, commits_per_s, commit_count, 100),
+            measure_admissions()
+        )?;
+        assert!(expected_ms.contains(&duration.as_millis()), "{commits_per_s}: {duration:?}");
+    }
+    Ok(())
+}
+
+/// S3 allows 5,500 reads a second of one prefix. The sides have the load of 400 servers at 1,000
+/// commits and 1,000 reads a second, scaled to a tenth.
+#[tokio::test(start_paused = true)]
+async fn the_sides_of_a_partition_do_not_exceed_the_limit_of_the_store_for_the_head() -> Result<()>
+{
+    const SERVER_COUNT: usize = 40;
+    for stages_intents in [false, true] {
+        let mut options = NodeOptions::default();
+        options.publishing.stages_intents = stages_intents;
+        let cluster = start_cluster_with(SERVER_COUNT, options).await?;
+        let measure_rate = async {
+            sleep(Duration::from_secs(4)).await;
+            cluster.partition_peers_into((0..4).map(|side| side * 10..side * 10 + 10));
+            sleep(Duration::from_secs(8)).await;
+            let start_count = cluster.count_head_gets();
+            sleep(Duration::from_secs(20)).await;
+            (cluster.count_head_gets() - start_count) / 20
+        };
+        let (commits, _, gets_per_s) = tokio::join!(
+            run_increments(&cluster, 0..SERVER_COUNT, 100.0, 3300, 100),
+            offer_steady_reads(&cluster, SERVER_COUNT, 100, 33),
+            measure_rate
+        );
+        commits?;
+        assert!(gets_per_s * 10 <= 5500, "{stages_intents}: {gets_per_s} gets a second");
+    }
     Ok(())
 }

@@ -1,10 +1,14 @@
 //! Creating, listing and restoring branches. None of these copies a row.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use zograph_commit::{Branch, CATALOG_TREE, Error, ErrorCode, Result, Snapshot, Transaction};
+use tokio::time::Instant;
+use zograph_commit::{
+    Branch, BranchPage, CATALOG_TREE, Error, ErrorCode, Result, Snapshot, Transaction,
+};
 use zograph_graph::{Schema, check_expected_version};
 use zograph_table::FileNamer;
 
@@ -28,6 +32,8 @@ const MAIN_WRITE_ID: &str = "zograph:create-main";
 /// Each listed branch costs a read of its head, so a larger `limit` gives a shorter page.
 const MAX_BRANCH_PAGE_LENGTH: usize = 5_000;
 const MAX_DETAILED_PAGE_LENGTH: usize = 500;
+/// A page ends after this time, however few of the names that it has read are branches that exist.
+const MAX_PAGE_DURATION: Duration = Duration::from_secs(5);
 
 /// The source of a new branch.
 #[derive(Serialize, Deserialize)]
@@ -163,6 +169,9 @@ impl Database {
         let options = WriteOptions { creates_branch: true, ..options };
         options.validate()?;
         let _permit = self.fork_limiter.acquire_permit().await?;
+        if let Ok(source) = self.get_branch(&source) {
+            source.wait_for_fork_admission().await?;
+        }
         let (handle, source) = (&self.get_branch(&branch)?, &source);
         let namer = handle.create_first_namer().shared();
         let claim = async {
@@ -208,19 +217,14 @@ impl Database {
         let limit = resolve_page_length(request.limit, DEFAULT_LIST_PAGE_LENGTH)?
             .min(if request.details { MAX_DETAILED_PAGE_LENGTH } else { MAX_BRANCH_PAGE_LENGTH });
         let scope = self.create_cursor_scope("branches").await?;
-        let mut after = decode_cursor::<String>(&scope, request.cursor.as_deref())?;
-        let (mut branches, page_length) = (Vec::new(), DEFAULT_LIST_PAGE_LENGTH.max(limit + 1));
-        while branches.len() <= limit {
-            let page = self.node().list_branches(after.as_deref(), page_length).await?;
-            after = page.get(page_length - 1).map(|last| last.name.clone());
-            branches.extend(page.into_iter().filter(|branch| self.is_readable(&branch.name)));
-            if after.is_none() {
-                break;
-            }
-        }
-        let next_cursor =
-            (branches.len() > limit).then(|| encode_cursor(&scope, &branches[limit - 1].name));
-        branches.truncate(limit);
+        let after = decode_cursor::<String>(&scope, request.cursor.as_deref())?;
+        let (is_readable, deadline) =
+            (|name: &str| self.is_readable(name), Instant::now() + MAX_PAGE_DURATION);
+        let BranchPage { branches, last_name } = self
+            .node()
+            .list_branch_page(after.as_deref(), limit, is_readable, Some(deadline))
+            .await?;
+        let next_cursor = last_name.map(|name| encode_cursor(&scope, &name));
         let has_details = request.details;
         let described = stream::iter(branches).map(|branch| async move {
             let details = if has_details { self.read_details(&branch).await? } else { None };

@@ -21,6 +21,7 @@ mod outcomes;
 mod owned_merges;
 mod page_limits;
 mod queries;
+mod read_progress;
 mod reads;
 mod receipts;
 mod schema_merges;

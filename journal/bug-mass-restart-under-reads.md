@@ -22,3 +22,7 @@ reads for itself.
 
 **Test.** `new_servers_under_reads_wait_for_followers_instead_of_loading_the_branch`,
 `the_limit_of_a_cold_start_outlasts_its_congestion_and_then_reaches_the_demand`.
+
+**Open.** The fix is partial. Beside other work on the same cores, commits still timed out in one of two runs, with 10 takeovers and 92 servers
+reading for themselves. A server still does that once no committer has answered it for 10 s. Why the first committer falls behind is not
+isolated. `test_commits_continue_after_restart_of_all_servers_under_reads` remains an expected failure.

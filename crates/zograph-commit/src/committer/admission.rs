@@ -1,6 +1,7 @@
 //! Admits each attempt once, and tracks it until its reply. A state machine without I/O.
 
 use std::collections::{BTreeMap, HashMap};
+use std::time::Duration;
 
 use tokio::sync::oneshot;
 use tokio::time::Instant;
@@ -10,7 +11,7 @@ use super::decisions::DecisionCache;
 use super::request_queue::Priority;
 use crate::flow::{Cost, Credit, Demand, MAX_COST_UNITS, PerClass, SenderId, SizeClass};
 use crate::format::{AttemptId, Reply};
-use crate::operations::{Attempt, Request};
+use crate::operations::{Attempt, JobOperation, Request};
 use crate::{Error, ErrorCode, compute_digest};
 
 /// The least queue of small requests, which leaves room for a burst on a quiet branch.
@@ -18,6 +19,9 @@ const MIN_SMALL_QUEUE_UNITS: usize = 4096;
 
 /// The queue of large requests holds two of the largest per evaluation thread, and at most this many.
 const MAX_LARGE_REQUEST_COUNT: usize = 16;
+
+/// A job whose heartbeat was refused sends the next within this time, and is not aborted before.
+const HEARTBEAT_RETRY_PERIOD: Duration = Duration::from_secs(3);
 
 /// A reply, and the credit of its sender for the class of the request.
 pub(crate) type Answer = (Reply, Credit);
@@ -60,6 +64,7 @@ pub(super) struct AttemptTable {
     /// The number of such requests.
     request_count: u64,
     has_maintenance_request: bool,
+    last_refused_heartbeat: Option<Instant>,
 }
 
 impl AttemptTable {
@@ -80,6 +85,7 @@ impl AttemptTable {
             last_request: now,
             request_count: 0,
             has_maintenance_request: false,
+            last_refused_heartbeat: None,
         }
     }
 
@@ -177,7 +183,10 @@ impl AttemptTable {
             self.last_request = now;
             self.request_count += 1;
         }
-        if let Some(cause) = self.find_overload(attempt, cost.class) {
+        if let Some(cause) = self.find_overload(attempt, cost.class, now) {
+            if matches!(*attempt.request, Request::Job(JobOperation::Renew { .. })) {
+                self.last_refused_heartbeat = Some(now);
+            }
             // Remembered, so that no other copy of the attempt commits after this refusal.
             let reply = Reply::Declined(Error::new(ErrorCode::Throttled, cause));
             self.decisions.insert_reply(attempt.id, reply.clone());
@@ -250,12 +259,22 @@ impl AttemptTable {
 
     /// Senders make nearly all refusals. This bounds the requests that need no credit: those that
     /// come through the store, and those within credits that were granted for an earlier load.
-    fn find_overload(&self, attempt: &Attempt, class: SizeClass) -> Option<&'static str> {
+    fn find_overload(
+        &self,
+        attempt: &Attempt,
+        class: SizeClass,
+        now: Instant,
+    ) -> Option<&'static str> {
         if attempt.request.is_internal() {
             return None;
         }
         if self.is_backlogged(class) {
             return Some("the branch's checkpoints have fallen behind its commits");
+        }
+        if matches!(*attempt.request, Request::Job(JobOperation::AbortIfOverdue(_)))
+            && self.last_refused_heartbeat.is_some_and(|time| now < time + HEARTBEAT_RETRY_PERIOD)
+        {
+            return Some("the branch has just refused the heartbeats of its jobs");
         }
         let is_favored = attempt.is_light_client
             || attempt.request.has_priority()
@@ -263,5 +282,37 @@ impl AttemptTable {
         let limit = self.credits[class].get_capacity() * if is_favored { 4 } else { 2 };
         (self.credits[class].get_pending_units() >= limit)
             .then_some("the branch's commit queue is full")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use zograph_store::Runtime;
+
+    use super::*;
+    use crate::format::JobId;
+
+    #[tokio::test]
+    async fn a_job_is_not_aborted_for_heartbeats_that_a_backlog_has_refused() {
+        let (runtime, start, id) = (Runtime::seeded(1), Instant::now(), JobId(1));
+        let mut table = AttemptTable::new(10, 1, start);
+        let mut is_admitted = |operation, backlog_ratio, time_s| {
+            let attempt = Attempt {
+                id: AttemptId::generate(&runtime),
+                epoch: <_>::default(),
+                generation: 0,
+                sender: SenderId(1),
+                is_light_client: false,
+                timeout_ms: 0,
+                request: Request::Job(operation).into(),
+            };
+            table.set_backlog_ratio(backlog_ratio);
+            let admission =
+                table.admit_attempt(&attempt, None, start + Duration::from_secs(time_s));
+            matches!(admission, Admission::New(..))
+        };
+        assert!(!is_admitted(JobOperation::Renew { id, timeout_ms: 1, progress: None }, 1.1, 0));
+        assert!(!is_admitted(JobOperation::AbortIfOverdue(id), 0.0, 2));
+        assert!(is_admitted(JobOperation::AbortIfOverdue(id), 0.0, 3));
     }
 }

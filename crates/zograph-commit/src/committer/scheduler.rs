@@ -128,8 +128,12 @@ impl Evaluating {
             (short.add_entry(client_id, thread_count), false, Duration::ZERO);
         let may_be_refused = start_deadline.is_some();
         let mut is_new_entry = may_be_refused;
+        // The short queue's deadline is tight, so its durations include the time between two
+        // consecutive slices, which other queues and other processes take.
+        let (mut occupied_duration, mut last_slice_end) = (Duration::ZERO, None);
         poll_fn(|context| {
             while !entry.request_thread(context.waker()) && !meter.is_shed.load(Relaxed) {
+                last_slice_end = None;
                 if !is_new_entry {
                     ready!(tick.poll_unpin(context));
                 }
@@ -154,11 +158,14 @@ impl Evaluating {
             meter.start_slice();
             let start = Instant::now();
             let poll = future.poll_unpin(context);
-            duration += start.elapsed();
+            let end = Instant::now();
+            duration += end - start;
+            occupied_duration += end - last_slice_end.unwrap_or(start);
+            last_slice_end = timer.is_queued().then_some(end);
             if poll.is_ready() && !meter.is_shed.load(Relaxed) {
-                entry.record_duration(duration);
+                entry.record_duration(if is_long { duration } else { occupied_duration });
             } else if poll.is_pending() && !is_long && duration >= MAX_SHORT_DURATION {
-                entry.record_duration(duration);
+                entry.record_duration(occupied_duration);
                 (entry, is_long) = (long.add_entry(client_id, thread_count), true);
                 is_new_entry = may_be_refused;
             } else if !timer.is_queued() {

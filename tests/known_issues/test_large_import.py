@@ -13,6 +13,7 @@ from support import check_behavior, count_late_or_failed, describe_responses, en
 FILE_COUNT = 48
 FUNCTION_COUNT = 250
 INDEXER_COUNT = 16
+IMPORT_TIMEOUT_S = 45
 
 
 def encode_field(field_number, content):
@@ -66,6 +67,9 @@ async def test_large_import_does_not_stop_indexers(cluster):
     await asyncio.sleep(5)
     responses.clear()
     if not cluster.is_control:
-        await import_documents(servers[1], *versions[1])
+        large_import = asyncio.ensure_future(import_documents(servers[1], *versions[1]))
+        _, running = await asyncio.wait([large_import], timeout=IMPORT_TIMEOUT_S)
+        large_import.cancel()
+        check_behavior(not running, f"the import still runs; {describe_responses(responses)}")
     await asyncio.sleep(10)
     check_behavior(count_late_or_failed(responses, 2) == 0, describe_responses(responses))

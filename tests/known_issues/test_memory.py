@@ -182,9 +182,7 @@ async def test_large_scip_document_stays_within_limit(cluster):
     await check_memory_limit(cluster, server, run_job(server, "/v1/loads", write_id="w", **fields))
 
 
-@pytest.mark.known_issue(is_timing_dependent=True)
 async def test_commits_to_many_branches_stay_within_limit(cluster):
-    """The buffers of a branch are freed if it is idle for 3 s, as it can be on a slow machine."""
     branch_count = 4 if cluster.is_control else 64
     await cluster.start_emulator()
     server = await start_limited_server(cluster)

@@ -3,9 +3,12 @@
 //! The allocator keeps freed blocks of its arenas for seconds, and never returns an arena.
 
 use std::ffi::c_long;
+use std::sync::Mutex;
+use std::time::Duration;
 
 use mimalloc::sys::{mi_option_arena_purge_immediate_size, mi_option_arena_reserve};
 use mimalloc::{Arena, ReserveOptions};
+use tokio::time::Instant;
 
 /// The allocator maps this much before `main` starts.
 const FIRST_ARENA_BYTES: u64 = 1 << 30;
@@ -26,6 +29,20 @@ pub(crate) fn limit_retained_memory(memory_bytes: u64, cache_bytes: u64) {
     if added_bytes < Arena::min_size() || Arena::reserve_from_os(added_bytes, options).is_some() {
         mimalloc::option_set(mi_option_arena_reserve, 0);
     }
+}
+
+/// Returns the freed blocks of the arenas to the system, unless that has just been done. Returns
+/// whether it has.
+pub(crate) fn release_freed_memory() -> bool {
+    const MIN_INTERVAL: Duration = Duration::from_millis(100);
+    static LAST_RELEASE: Mutex<Option<Instant>> = Mutex::new(None);
+    let Ok(mut last_release) = LAST_RELEASE.try_lock() else { return false };
+    let is_due = last_release.is_none_or(|time| time.elapsed() >= MIN_INTERVAL);
+    if is_due {
+        mimalloc::collect(true);
+        *last_release = Some(Instant::now());
+    }
+    is_due
 }
 
 /// Makes the allocator return large freed blocks to the system at once. Keeping them doubles the

@@ -4,7 +4,7 @@ use rustix::process::{Resource, getrlimit};
 use sysinfo::{MemoryRefreshKind, ProcessRefreshKind, ProcessesToUpdate, System};
 use zograph::{DEFAULT_CACHE_BYTES, Error, ErrorCode, compute_default_memory_bytes};
 
-use crate::allocator::compute_arena_bytes;
+use crate::allocator::{compute_arena_bytes, release_freed_memory};
 
 /// The least `--memory-mib`.
 pub(crate) const MIN_MEMORY_MIB: i64 = 512;
@@ -41,6 +41,16 @@ fn read_system_limit() -> Option<u64> {
 /// Returns how much more this process can allocate, with a margin for what is reserved but not yet
 /// allocated. Without `/proc` there is no limit.
 pub(crate) fn measure_headroom(memory_bytes: u64, cache_bytes: u64) -> usize {
+    let headroom_bytes = read_headroom(memory_bytes, cache_bytes);
+    // Freed blocks stay resident for seconds, and a large allocation does not reuse small ones.
+    let is_short = (headroom_bytes as u64) < (memory_bytes - cache_bytes) / 3;
+    match is_short && release_freed_memory() {
+        true => read_headroom(memory_bytes, cache_bytes),
+        false => headroom_bytes,
+    }
+}
+
+fn read_headroom(memory_bytes: u64, cache_bytes: u64) -> usize {
     let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
     let read_bytes = |name: &str| {
         let line = status.lines().find_map(|line| line.strip_prefix(name))?;

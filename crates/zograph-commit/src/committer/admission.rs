@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use tokio::sync::oneshot;
 use tokio::time::Instant;
+use zograph_table::MemoryBudget;
 
 use super::credits::{CreditAllocator, PublisherLoad};
 use super::decisions::DecisionCache;
@@ -68,14 +69,19 @@ pub(super) struct AttemptTable {
 }
 
 impl AttemptTable {
-    pub(super) fn new(max_pending_count: usize, thread_count: usize, now: Instant) -> Self {
+    pub(super) fn new(
+        memory: &MemoryBudget,
+        max_pending_count: usize,
+        thread_count: usize,
+        now: Instant,
+    ) -> Self {
         let small_limits = MIN_SMALL_QUEUE_UNITS..=max_pending_count;
         let max_large_units = MAX_COST_UNITS * MAX_LARGE_REQUEST_COUNT;
         let large_limits = MAX_COST_UNITS * 2 * thread_count..=max_large_units;
         Self {
             pending: BTreeMap::new(),
             pending_writes: HashMap::new(),
-            decisions: DecisionCache::new(max_pending_count),
+            decisions: DecisionCache::new(max_pending_count, memory),
             credits: PerClass([
                 CreditAllocator::new(SizeClass::Small, small_limits, now),
                 CreditAllocator::new(SizeClass::Large, large_limits, now),
@@ -295,7 +301,7 @@ mod tests {
     #[tokio::test]
     async fn a_job_is_not_aborted_for_heartbeats_that_a_backlog_has_refused() {
         let (runtime, start, id) = (Runtime::seeded(1), Instant::now(), JobId(1));
-        let mut table = AttemptTable::new(10, 1, start);
+        let mut table = AttemptTable::new(&MemoryBudget::new(1 << 30), 10, 1, start);
         let mut is_admitted = |operation, backlog_ratio, time_s| {
             let attempt = Attempt {
                 id: AttemptId::generate(&runtime),

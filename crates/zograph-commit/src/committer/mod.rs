@@ -116,6 +116,7 @@ impl Committer {
             is_sparse: maintenance::is_sparse(&stored.head, &context.store),
             had_store_senders: stored.head.has_replies(),
             attempts: Mutex::new(AttemptTable::new(
+                context.tables.memory(),
                 max_pending_count,
                 thread_count,
                 Instant::now(),
@@ -130,7 +131,7 @@ impl Committer {
             seal_sender: Mutex::default(),
             checkpoint_error: Mutex::default(),
             unlogged_replies: Mutex::default(),
-            recent_batches: Mutex::default(),
+            recent_batches: Mutex::new(RecentBatches::new(context.tables.memory())),
             routes: Mutex::new(RouteMonitor::new(stored.head.has_replies())),
             unmerged_run_count: AtomicUsize::new(0),
             has_merge_failed: AtomicBool::new(false),

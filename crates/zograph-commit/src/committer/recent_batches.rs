@@ -2,22 +2,32 @@
 
 use std::collections::VecDeque;
 
+use zograph_table::{MemoryBudget, MemoryClass, Reservation};
+
 use crate::format::EncodedBatch;
 
 const MAX_BYTES: usize = 8 << 20;
+/// The limit while the committers of the process together exceed their memory.
+const SHORT_MEMORY_BYTES: usize = 64 << 10;
 const MAX_BATCH_COUNT: usize = 1024;
 
 /// A follower that needs more reads it from the store. Otherwise hundreds of cold followers would
 /// fill the one network link that every commit needs.
 const MAX_REPLY_BYTES: usize = 1 << 20;
 
-#[derive(Default)]
 pub(crate) struct RecentBatches {
     batches: VecDeque<EncodedBatch>,
     byte_count: usize,
+    memory: MemoryBudget,
+    reservation: Reservation,
 }
 
 impl RecentBatches {
+    pub(super) fn new(memory: &MemoryBudget) -> Self {
+        let reservation = memory.create_reservation(MemoryClass::Committer);
+        Self { batches: VecDeque::new(), byte_count: 0, memory: memory.clone(), reservation }
+    }
+
     /// The batches that hold the given positions, or none if the first is evicted or they are too
     /// large.
     pub(crate) fn list_batches(
@@ -41,8 +51,14 @@ impl RecentBatches {
     pub(super) fn push_batch(&mut self, batch: EncodedBatch) {
         self.byte_count += batch.body.len();
         self.batches.push_back(batch);
-        while self.byte_count > MAX_BYTES || self.batches.len() > MAX_BATCH_COUNT {
+        // Under pressure each new batch evicts a quarter, so the largest holders give up most.
+        let max_bytes = match self.memory.exceeds_max(MemoryClass::Committer) {
+            true => (self.reservation.get_byte_count() / 4 * 3).max(SHORT_MEMORY_BYTES),
+            false => MAX_BYTES,
+        };
+        while self.byte_count > max_bytes || self.batches.len() > MAX_BATCH_COUNT {
             self.byte_count -= self.batches.pop_front().map_or(0, |batch| batch.body.len());
         }
+        self.reservation.force_resize(self.byte_count);
     }
 }

@@ -75,7 +75,7 @@ mod tests {
     #[tokio::test]
     async fn a_sender_beyond_its_credit_is_served_last_and_then_refused() {
         let (runtime, now) = (Runtime::seeded(1), Instant::now());
-        let mut table = AttemptTable::new(10, 1, now);
+        let mut table = AttemptTable::new(&zograph_table::MemoryBudget::new(1 << 30), 10, 1, now);
         table.grant_credit(SenderId(1), SizeClass::Small, Demand { in_flight: 0, waiting: 100 });
         let mut admit_write = |sender, is_light_client| {
             let request = Request::Write { write: Write::default(), nonce: 0 }.into();

@@ -7,7 +7,7 @@ use wide::{i8x16, u8x16};
 use zograph_commit::{Error, ErrorCode, Result};
 use zograph_graph::{ColumnSchema, Direction, RowVisitor, TableSchema, Value};
 
-use super::{FIELD_BYTES, Page, estimate_value_bytes};
+use super::{FIELD_BYTES, Page, estimate_text_bytes, estimate_value_bytes};
 use crate::response_memory::ResponseReservation;
 
 const SHORT_LABEL_BYTES: usize = 16;
@@ -113,7 +113,7 @@ impl RowVisitor for JsonPage {
     }
 
     fn visit_text(&mut self, text: &str) {
-        self.estimated_bytes += FIELD_BYTES + text.len();
+        self.estimated_bytes += FIELD_BYTES + estimate_text_bytes(text);
         let result = serde_json::to_writer(&mut self.json, text);
         self.keep_error(result);
     }

@@ -16,10 +16,16 @@ pub(crate) fn estimate_row_bytes(row: &[Value]) -> usize {
     row.iter().map(estimate_value_bytes).sum()
 }
 
+/// JSON takes six bytes for a control character other than those of ordinary text.
+fn estimate_text_bytes(text: &str) -> usize {
+    let is_control = |byte: &&u8| **byte < b' ' && !matches!(**byte, b'\t' | b'\n' | b'\r');
+    text.len() + 5 * text.as_bytes().iter().filter(is_control).count()
+}
+
 fn estimate_value_bytes(value: &Value) -> usize {
     FIELD_BYTES
         + match value {
-            Value::String(text) => text.len(),
+            Value::String(text) => estimate_text_bytes(text),
             Value::Bytes(bytes) => bytes.len(),
             Value::List(elements) => estimate_row_bytes(elements),
             _ => 0,

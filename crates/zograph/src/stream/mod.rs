@@ -28,17 +28,24 @@ pub use zograph_formats::{ARROW_MESSAGE_MARKER, ArrowMessage, find_arrow_message
 /// the format, and then the stream returns that error.
 pub type EncodedStream = BoxStream<'static, Result<Bytes>>;
 
-/// Encoding a batch takes up to this many times the memory of its rows.
-const ENCODING_EXPANSION: usize = 4;
+/// Encoding a batch takes up to this many times the memory of its rows. Any column of a query can
+/// be JSON, with six bytes for a control character, in a buffer that doubles.
+const TABLE_EXPANSION: usize = 4;
+const QUERY_EXPANSION: usize = 18;
 /// A smaller batch does not wait for larger ones.
 const MIN_RESERVED_BATCH_BYTES: usize = 64 << 10;
 
 /// Waits for the memory with which a batch of `row_bytes` is encoded.
-async fn reserve_encoding(memory: &MemoryBudget, row_bytes: usize) -> Option<Reservation> {
+async fn reserve_encoding(
+    memory: &MemoryBudget,
+    row_bytes: usize,
+    expansion: usize,
+) -> Option<Reservation> {
     if row_bytes < MIN_RESERVED_BATCH_BYTES {
         return None;
     }
-    Some(memory.wait_and_reserve(MemoryClass::Encoding, ENCODING_EXPANSION * row_bytes).await)
+    let byte_count = (expansion * row_bytes).min(memory.get_max_bytes(MemoryClass::Encoding));
+    Some(memory.wait_and_reserve(MemoryClass::Encoding, byte_count).await)
 }
 
 /// A chunk that counts against the memory of the process until it has been sent.
@@ -64,8 +71,13 @@ async fn assemble_stream(
     encode_end: impl Fn(Option<&Error>) -> Bytes + Send + 'static,
 ) -> Result<EncodedStream> {
     let reserve_chunk = move |chunk: Result<Bytes>| {
-        let chunk = chunk?;
-        let reservation = memory.try_reserve(MemoryClass::Request, chunk.len())?;
+        let (capacity, chunk) = match chunk?.try_into_mut() {
+            Ok(buffer) => (buffer.capacity(), buffer.freeze()),
+            Err(shared) => (shared.len(), shared),
+        };
+        // The remainder of the pool is for the query, so that even the largest chunk fits alone.
+        let byte_count = capacity.min(memory.get_max_bytes(MemoryClass::Request) / 2);
+        let reservation = memory.try_reserve(MemoryClass::Request, byte_count)?;
         Ok(Bytes::from_owner(ReservedChunk(chunk, reservation)))
     };
     let mut batches = batches.map(reserve_chunk).fuse().boxed();

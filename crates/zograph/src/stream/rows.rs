@@ -22,7 +22,7 @@ use zograph_query::{
 use zograph_store::Task;
 use zograph_table::{MemoryBudget, MemoryClass, Reservation};
 
-use super::{MIN_RESERVED_BATCH_BYTES, QueryStreamRequest, reserve_encoding};
+use super::{MIN_RESERVED_BATCH_BYTES, QUERY_EXPANSION, QueryStreamRequest, reserve_encoding};
 use crate::Database;
 use crate::cursor::{CursorScope, decode_cursor, encode_cursor};
 use crate::query::{
@@ -242,7 +242,7 @@ impl QueryStream {
         // The last batch has outlived the reservation of its query.
         let waiting_bytes = if batch.is_last && !is_small { row_bytes } else { 0 };
         let waiting = memory.try_reserve(MemoryClass::Request, waiting_bytes)?;
-        let reservations = (waiting, reserve_encoding(memory, row_bytes).await);
+        let reservations = (waiting, reserve_encoding(memory, row_bytes, QUERY_EXPANSION).await);
         let is_short = batch.is_last && is_small && batch.rows.len() <= MAX_INLINE_RESULT_ROWS;
         let encode = move || {
             let _reservations = reservations;

@@ -10,7 +10,7 @@ use zograph_graph::Schema;
 use zograph_table::{Entry, KeyRange, MAX_BATCH_BYTES, MemoryClass};
 
 use super::arrow::{BatchEncoder, convert_error};
-use super::{EncodedStream, TableStreamRequest, reserve_encoding};
+use super::{EncodedStream, TABLE_EXPANSION, TableStreamRequest, reserve_encoding};
 use crate::Database;
 use crate::cursor::{CursorCommits, decode_cursor_with_commits, encode_cursor};
 use crate::load::{TableScan, decode_entries};
@@ -68,7 +68,7 @@ impl Database {
                     return Ok(None);
                 }
                 let (entries, encode) = (Arc::clone(&page), Arc::clone(&encode_slice));
-                let reservation = reserve_encoding(&memory, MAX_BATCH_BYTES).await;
+                let reservation = reserve_encoding(&memory, MAX_BATCH_BYTES, TABLE_EXPANSION).await;
                 let encode = move || {
                     let _reservation = reservation;
                     encode(&entries[start..])

@@ -3,6 +3,7 @@
 //! The log supplies only the order of the commits. Their effects come from the clients' own
 //! payloads, replayed on the model.
 
+mod conflicts;
 mod coverage;
 mod merge;
 mod model;
@@ -24,10 +25,7 @@ pub use storage::{check_collection, check_storage};
 
 use crate::environment::Server;
 use crate::workload::{Action, BRANCHES, Query, Session, Table};
-use timeline::{Choices, Timelines};
-
-/// The most combinations of [`Choices`] that are tried on one history.
-const MAX_REPLAY_COUNT: usize = 256;
+use timeline::Timelines;
 
 /// Reads the logs and up to `sample_count` versions per branch through a new process, and then
 /// checks the whole history. The faults must have ended, and every call too.
@@ -75,31 +73,19 @@ async fn query_indexes(session: &Session, server: &Server, branch: &'static str)
     }
 }
 
-/// Requires that one combination of the outcomes that the documentation allows explains every call.
+/// Requires that the logs, replayed on the model, explain every call.
 fn check_history(session: &Session, logs: &BTreeMap<&'static str, Vec<LogEntry>>) {
     let (simulator, calls) = (&session.cluster.simulator, session.list_calls());
-    let (mut choices, mut fewest_violations) = (Choices::default(), None::<Vec<String>>);
-    for replay_index in 0..MAX_REPLAY_COUNT {
-        let timelines = Timelines::new(session.options.has_released_bases);
-        let violations = match timelines.replay_logs(&calls, logs, &mut choices) {
-            Ok(timelines) => {
-                let violations = promises::check_calls(session, &calls, &timelines);
-                if violations.is_empty() {
-                    simulator.count_events("model/alternative_outcome", replay_index.min(1) as u64);
-                    return coverage::count_events(simulator, &calls, &timelines);
-                }
-                violations
-            }
-            Err(message) => vec![message],
+    let timelines =
+        match Timelines::new(session.options.has_released_bases).replay_logs(&calls, logs) {
+            Ok(timelines) => timelines,
+            Err(message) => return simulator.report_violation(message),
         };
-        if fewest_violations.as_ref().is_none_or(|fewest| violations.len() < fewest.len()) {
-            fewest_violations = Some(violations);
-        }
-        if !choices.advance() {
-            break;
-        }
+    let violations = promises::check_calls(session, &calls, &timelines);
+    if violations.is_empty() {
+        coverage::count_events(simulator, &calls, &timelines);
     }
-    fewest_violations.into_iter().flatten().for_each(|message| simulator.report_violation(message));
+    violations.into_iter().for_each(|message| simulator.report_violation(message));
 }
 
 /// Returns the whole log of a branch name, oldest first.

@@ -1,9 +1,6 @@
 //! The outcomes that a write may have at one version.
 //!
-//! There is exactly one, except for the merges whose documented result depends on timing.
-
-use std::collections::BTreeSet;
-use std::ops::RangeInclusive;
+//! There is exactly one, except that an unavailable merge base may also cause a refusal.
 
 use zograph::ErrorCode::{self, Conflict, InvalidRequest, NotFound, VersionExpired};
 use zograph::branches::OnConflict;
@@ -37,27 +34,50 @@ impl<'a> Sides<'a> {
     fn get_tables(&self) -> [&'a Tables; 2] {
         [&self.source.tables, &self.target.tables]
     }
+
+    fn merge(self, base: &Merged, on_conflict: OnConflict) -> Outcome {
+        let Self { source, target, mut renames, unifies_added } = self;
+        if unifies_added {
+            unify_added_columns([&base.tables, &source.tables, &target.tables], &mut renames);
+        }
+        let source_tables = source.tables.clone().rename_ids(&renames);
+        let sides = [&source_tables, &target.tables];
+        let modified_items = base.list_modified_items(sides.map(|it| it.clone().into()).each_ref());
+        let mut tables = base.merge_sides(sides, on_conflict, &modified_items, unifies_added)?;
+        for state in tables.0.values_mut() {
+            state.aliases = renames.clone();
+            state.aliases.retain(|alias, id| alias != id && state.schema.columns.contains_key(id));
+        }
+        let events = [
+            (!tables.has_equal_schema(&target.tables), "merge_with_schema_change"),
+            (!modified_items.is_empty(), "merge_with_overruled_drop"),
+            (!base.ambiguous_rows.is_empty(), "merge_with_conflicting_bases"),
+        ];
+        let mut state = target.create_successor(target.get_version() + 1, tables);
+        state.events.extend(events.into_iter().filter(|event| event.0).map(|event| event.1));
+        state.add_source(source);
+        Ok(Some(state))
+    }
 }
 
 impl Timelines {
-    /// Lists the possible outcomes of `change` at the last of `versions`, which were the latest
-    /// versions of `branch` since its call began. The usual outcome is the first.
+    /// Lists the possible outcomes of `change` after `version` of `branch`. The first is the one
+    /// with every merge base, and the others are refusals.
     pub(super) fn list_outcomes(
         &self,
         branch: &'static str,
-        versions: RangeInclusive<u64>,
+        version: u64,
         change: &Change,
     ) -> Vec<Outcome> {
-        self.apply_change(branch, versions, change).unwrap_or_else(|code| vec![Err(code)])
+        self.apply_change(branch, version + 1, change).unwrap_or_else(|code| vec![Err(code)])
     }
 
     fn apply_change(
         &self,
         branch: &'static str,
-        versions: RangeInclusive<u64>,
+        version: u64,
         change: &Change,
     ) -> Result<Vec<Outcome>, ErrorCode> {
-        let version = versions.end() + 1;
         let get_state = |branch, version| self.get_state(branch, version).ok_or(NotFound);
         let current = get_state(branch, version - 1);
         let copy_tables = || current.map(|current| current.tables.clone());
@@ -100,13 +120,13 @@ impl Timelines {
                 let renames = match_columns([&source.tables, &current?.tables]).ok_or(Conflict)?;
                 let base = base.tables.clone().rename_ids(&renames).into();
                 let sides = Sides { source, target: current?, renames, unifies_added: false };
-                return Ok(self.list_merges(&base, sides, versions, on_conflict));
+                return Ok(vec![sides.merge(&base, on_conflict)]);
             }
             Change::Merge { source, version: source_version, on_conflict } => {
                 let (source, target) = (get_state(source, source_version)?, current?);
                 let renames = match_columns([&source.tables, &target.tables]).ok_or(Conflict)?;
                 let sides = Sides { source, target, renames, unifies_added: true };
-                return Ok(self.merge_branch(&sides, versions, on_conflict));
+                return Ok(self.merge_branch(&sides, on_conflict));
             }
         };
         Ok(vec![Ok(Some(state))])
@@ -115,15 +135,12 @@ impl Timelines {
     fn merge_branch(
         &self,
         sides @ Sides { source, target, renames, .. }: &Sides<'_>,
-        versions: RangeInclusive<u64>,
         on_conflict: OnConflict,
     ) -> Vec<Outcome> {
         let common = intersect_ancestries(&source.ancestry, &target.ancestry);
         let base_count = self.find_merge_bases(&common).len();
-        let list_merges =
-            |base: &Merged| self.list_merges(base, sides.clone(), versions.clone(), on_conflict);
-        let mut outcomes =
-            self.compute_base(&common, sides).as_ref().map_or(Vec::new(), list_merges);
+        let merge = |base: &Merged| sides.clone().merge(base, on_conflict);
+        let mut outcomes = Vec::from_iter(self.compute_base(&common, sides).as_ref().map(merge));
         for state in outcomes.iter_mut().flatten().flatten() {
             state.events.extend((base_count > 1).then_some("criss_cross_merge"));
             state.events.extend((base_count > 2).then_some("merge_with_three_bases"));
@@ -133,7 +150,7 @@ impl Timelines {
             match base {
                 Some(base) if base.unknown_rows.is_empty() => {}
                 Some(base) => {
-                    outcomes.extend(list_merges(&base).into_iter().filter(Result::is_err));
+                    outcomes.extend(merge(&base).err().map(Err));
                     let sides = [source, target]
                         .map(|side| Merged::from(side.tables.clone().rename_ids(renames)));
                     let has_unknown_drop = base.has_unknown_drop(sides.each_ref());
@@ -143,53 +160,6 @@ impl Timelines {
             }
         }
         outcomes
-    }
-
-    /// A change to what the other side has dropped is a conflict. It also counts if the merge saw it
-    /// while it planned, at any of `versions`, and a later commit has undone it.
-    fn list_merges(
-        &self,
-        base: &Merged,
-        Sides { source, target, mut renames, unifies_added }: Sides<'_>,
-        versions: RangeInclusive<u64>,
-        on_conflict: OnConflict,
-    ) -> Vec<Outcome> {
-        if unifies_added {
-            unify_added_columns([&base.tables, &source.tables, &target.tables], &mut renames);
-        }
-        let source_tables = source.tables.clone().rename_ids(&renames);
-        let sides = [&source_tables, &target.tables];
-        let list_modified_items = |target: &State| {
-            base.list_modified_items([&source_tables.clone().into(), &target.tables.clone().into()])
-        };
-        let modified_items = list_modified_items(target);
-        let mut alternatives = BTreeSet::new();
-        let planned_states =
-            versions.filter_map(|version| self.get_state(target.incarnation.0, version));
-        for planned in planned_states.filter(|state| state.tables.has_equal_schema(&target.tables))
-        {
-            alternatives.insert(&list_modified_items(planned) | &modified_items);
-        }
-        alternatives.remove(&modified_items);
-        let merge = |modified_items| {
-            let mut tables = base.merge_sides(sides, on_conflict, modified_items, unifies_added)?;
-            for state in tables.0.values_mut() {
-                state.aliases = renames.clone();
-                state
-                    .aliases
-                    .retain(|alias, id| alias != id && state.schema.columns.contains_key(id));
-            }
-            let events = [
-                (!tables.has_equal_schema(&target.tables), "merge_with_schema_change"),
-                (!modified_items.is_empty(), "merge_with_overruled_drop"),
-                (!base.ambiguous_rows.is_empty(), "merge_with_conflicting_bases"),
-            ];
-            let mut state = target.create_successor(target.get_version() + 1, tables);
-            state.events.extend(events.into_iter().filter(|event| event.0).map(|event| event.1));
-            state.add_source(source);
-            Ok(Some(state))
-        };
-        Vec::from_iter([&modified_items].into_iter().chain(&alternatives).map(merge))
     }
 
     /// Lists the versions in `common` from which no other descends, those with more ancestors first.

@@ -56,6 +56,9 @@ impl Checker<'_> {
         if let Err(Error { code: StoreDenied, message, .. }) = outcome {
             let is_injected = ["AccessDenied", "InvalidArgument"].map(|it| message.contains(it));
             require(is_injected.contains(&true), "the error names no injected denial")?;
+            let times_ms = self.calls[self.index].start.time_ms..=self.end.time_ms;
+            let is_denied = self.session.cluster.store.has_denial_within(times_ms);
+            require(is_denied, "the store denied no request during the call")?;
         }
         match (request, outcome) {
             (Request::Write { write_id, change }, Ok(Response::Written { version, replayed })) => {

@@ -3,9 +3,8 @@
 use zograph::Error;
 use zograph::ErrorCode::*;
 
-use super::outcomes::MAX_INLINE_INDEX_ROWS;
 use super::promises::{Checker, Verdict, require};
-use crate::workload::{Call, Change, Guard, Request, Statement, Table};
+use crate::workload::{Call, Change, Request, Statement};
 
 /// The documented time limit of a query that writes.
 const WRITE_QUERY_TIMEOUT_MS: u64 = 5000;
@@ -40,7 +39,7 @@ impl Checker<'_> {
                 };
                 require(self.calls.iter().any(is_fence), "no status call had fenced the write ID")
             }
-            Conflict if self.can_abort_job(write_id, change) => require(
+            Conflict if self.can_give_up(write_id, change, error) => require(
                 commit.is_none_or(|commit| commit.version > *self.window.start()),
                 "a write ID that committed before the call was not answered from the write-ID index",
             ),
@@ -57,7 +56,7 @@ impl Checker<'_> {
     }
 
     /// A `SET` or `DELETE` runs as a job on request, or after it has exceeded its time limit.
-    fn can_be_update_job(&self, change: &Change) -> bool {
+    pub(super) fn can_be_update_job(&self, change: &Change) -> bool {
         use Statement::{DeleteByBalance, Job, LabelByBalance, LabelReachable, Transfer};
         match change {
             Change::Statement(Job(_)) => true,
@@ -71,39 +70,9 @@ impl Checker<'_> {
         }
     }
 
-    /// The job that builds an index is aborted by a status call with `cancel`, or by a commit that
-    /// drops its table or changes its columns. That of an update is aborted by such a call, or by
-    /// concurrent commits.
-    fn can_abort_job(&self, write_id: &str, change: &Change) -> bool {
-        let is_cancellation = |call: &Call| {
-            matches!(&call.request, Request::Status { write_id: other, cancel: true } if other == write_id)
-                && call.branch == self.branch
-                && call.start.time_ms <= self.end.time_ms
-        };
-        let table = match *change {
-            Change::Statement(Statement::CreateIndex { table: Table::Filler, .. }) => Table::Filler,
-            _ if self.can_be_update_job(change) => {
-                return self.calls.iter().any(is_cancellation)
-                    || self.window.start() < self.window.end();
-            }
-            _ => return false,
-        };
-        let get_columns = |version| {
-            let state = self.timelines.get_state(self.branch, version)?;
-            Some(&state.tables.get(table).ok()?.schema.columns)
-        };
-        let is_aborting_commit =
-            |version| get_columns(version - 1).is_some_and(|old| get_columns(version) != Some(old));
-        let mut concurrent_versions = self.window.start() + 1..=*self.window.end();
-        self.session.options.filler_count > MAX_INLINE_INDEX_ROWS
-            && (self.calls.iter().any(is_cancellation)
-                || concurrent_versions.any(is_aborting_commit))
-    }
-
     fn can_refuse(&self, version: u64, change: &Change, error: &Error) -> bool {
         let code = error.code;
-        let outcomes =
-            self.timelines.list_outcomes(self.branch, *self.window.start()..=version, change);
+        let outcomes = self.timelines.list_outcomes(self.branch, version, change);
         let refusals = Vec::from_iter(outcomes.into_iter().filter_map(Result::err));
         match (change, code) {
             _ if refusals.contains(&code) => true,
@@ -118,31 +87,10 @@ impl Checker<'_> {
                 VersionExpired,
             ) => self.can_expire(source, version),
             (&Change::Restore { version }, VersionExpired) => self.can_expire(self.branch, version),
-            // A list of conflicts is never spurious, but it reports a dangling edge as one too.
-            (Change::Merge { .. } | Change::Revert { .. }, Conflict)
-                if error.get_details()["conflicts"].is_array() =>
-            {
-                !refusals.is_empty()
-            }
-            // A collector may fence off the files of a write that outlasts the retention.
-            (Change::Fork { .. } | Change::Merge { .. } | Change::Restore { .. }, Conflict)
-                if self.session.options.retention_s.is_some() =>
-            {
-                true
-            }
-            // A job may be aborted, and a load that breaks two rules may report either.
-            (Change::Load { .. }, Conflict) => true,
-            (Change::Load { .. }, ConstraintViolation) => !refusals.is_empty(),
-            // A rewrite with equal values, a fork and a dropped tombstone all count as changes.
-            (
-                Change::Commit {
-                    guard: Some(Guard::UnchangedSince { version: since, .. }), ..
-                },
-                Conflict,
-            ) => version > *since,
-            // A merge gives up if its plan stays stale.
-            (Change::Merge { .. } | Change::Revert { .. }, Conflict) => {
-                self.window.start() < self.window.end()
+            // A load that breaks two rules may report either.
+            (Change::Load { .. }, ConstraintViolation) => refusals.contains(&Conflict),
+            (Change::Commit { guard: Some(guard), .. }, Conflict) => {
+                self.can_fail_guard(guard, version)
             }
             _ => false,
         }

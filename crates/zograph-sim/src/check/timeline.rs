@@ -25,32 +25,6 @@ pub(super) struct Timelines {
     pub(super) has_released_bases: bool,
 }
 
-/// Enumerates the ways to choose one state for each commit that may have several.
-#[derive(Default)]
-pub(super) struct Choices {
-    /// The chosen index and the number of states at each such commit, in the order of the replay.
-    path: Vec<(usize, usize)>,
-    /// How much of `path` the present replay has used.
-    used_count: usize,
-}
-
-impl Choices {
-    fn choose_index(&mut self, state_count: usize) -> usize {
-        if self.used_count == self.path.len() {
-            self.path.push((0, state_count));
-        }
-        self.used_count += 1;
-        self.path[self.used_count - 1].0
-    }
-
-    /// Prepares the next replay, or returns false if every combination has been tried.
-    pub(super) fn advance(&mut self) -> bool {
-        self.used_count = 0;
-        while self.path.pop_if(|(index, state_count)| *index + 1 == *state_count).is_some() {}
-        self.path.last_mut().map(|(index, _)| *index += 1).is_some()
-    }
-}
-
 impl Timelines {
     pub(super) fn new(has_released_bases: bool) -> Self {
         Self { has_released_bases, ..Self::default() }
@@ -62,6 +36,11 @@ impl Timelines {
 
     pub(super) fn get_commit(&self, branch: &'static str, write_id: &str) -> Option<Commit> {
         self.commits.get(&(branch, write_id.to_owned())).copied()
+    }
+
+    pub(super) fn find_commit(&self, branch: &str, version: u64) -> Option<Commit> {
+        let mut commits = self.commits.iter();
+        commits.find(|((name, _), it)| *name == branch && it.version == version).map(|it| *it.1)
     }
 
     pub(super) fn count_versions(&self, branch: &str) -> u64 {
@@ -78,7 +57,6 @@ impl Timelines {
         branch: &'static str,
         entry: &LogEntry,
         calls: &[Call],
-        choices: &mut Choices,
     ) -> Result<bool, String> {
         let previous_version = self.count_versions(branch);
         if entry.version != previous_version + 1 {
@@ -109,24 +87,11 @@ impl Timelines {
         if let Some(earlier) = self.commits.insert((branch, write_id.clone()), commit) {
             return Err(format!("its write ID was committed as version {} too", earlier.version));
         }
-        let versions = calls[call_index].start.version..=previous_version;
-        let (mut states, mut refusals) = (Vec::<Option<State>>::new(), Vec::new());
-        for outcome in self.list_outcomes(branch, versions, change) {
-            match outcome {
-                Ok(state) => {
-                    let tables = state.as_ref().map(|state| &state.tables);
-                    if !states.iter().flatten().any(|other| Some(&other.tables) == tables) {
-                        states.push(state);
-                    }
-                }
-                Err(code) => refusals.push(code),
-            }
-        }
-        let state = match states.len() {
-            0 => return Err(format!("the model refuses {change:?} with {refusals:?}")),
-            1 => states.swap_remove(0),
-            state_count => states.swap_remove(choices.choose_index(state_count)),
-        };
+        let outcomes = self.list_outcomes(branch, previous_version, change);
+        let refusals = Vec::from_iter(outcomes.iter().filter_map(|it| it.as_ref().err().copied()));
+        let state = outcomes.into_iter().find_map(Result::ok);
+        let state =
+            state.ok_or_else(|| format!("the model refuses {change:?} with {refusals:?}"))?;
         self.states.entry(branch).or_default().push(state);
         Ok(true)
     }
@@ -136,7 +101,6 @@ impl Timelines {
         mut self,
         calls: &[Call],
         logs: &BTreeMap<&'static str, Vec<LogEntry>>,
-        choices: &mut Choices,
     ) -> Result<Self, String> {
         loop {
             let (mut has_advanced, mut blocked_entry) = (false, None);
@@ -144,7 +108,7 @@ impl Timelines {
                 for entry in &log[self.count_versions(branch) as usize..] {
                     let describe =
                         |cause| format!("the log of {branch} has {entry:?}, but {cause}");
-                    if !self.append_entry(branch, entry, calls, choices).map_err(describe)? {
+                    if !self.append_entry(branch, entry, calls).map_err(describe)? {
                         blocked_entry =
                             Some(describe("its source version does not precede it".into()));
                         break;

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::future::pending;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -100,6 +100,8 @@ struct State {
     interceptor: Option<Interceptor>,
     last_swaps: BTreeMap<String, Instant>,
     request_count: u64,
+    /// When a process received a denial.
+    denial_times_ms: BTreeSet<u64>,
 }
 
 /// The store that all processes share.
@@ -226,6 +228,11 @@ impl SimulatedStore {
         self.state.lock().request_count
     }
 
+    /// Returns whether a process received the denial of a request at one of `times_ms`.
+    pub fn has_denial_within(&self, times_ms: RangeInclusive<u64>) -> bool {
+        self.state.lock().denial_times_ms.range(times_ms).next().is_some()
+    }
+
     /// Returns every key, without a request.
     pub fn list_keys(&self) -> BTreeSet<String> {
         self.memory.copy_objects().into_keys().collect()
@@ -301,6 +308,21 @@ impl SimulatedStore {
         response
     }
 
+    /// Returns the error of `fault`, at the moment when its process receives it.
+    fn create_error(&self, fault: StoreFault) -> StoreError {
+        let denial = match fault {
+            StoreFault::Deny | StoreFault::DenyAfterApplying => {
+                StoreError::denied("injected HTTP 403 AccessDenied")
+            }
+            StoreFault::Misconfigure => {
+                StoreError::configuration("injected HTTP 400 InvalidArgument")
+            }
+            _ => return StoreError::unavailable("injected fault"),
+        };
+        self.state.lock().denial_times_ms.insert(self.simulator.get_time_ms());
+        denial
+    }
+
     fn update_audit(&self, update: impl FnOnce(&mut Audit) -> Result<(), String>) {
         if let Err(message) = update(&mut self.state.lock().audit) {
             self.simulator.report_violation(message);
@@ -311,7 +333,7 @@ impl SimulatedStore {
         let is_limited = self.profile.get_parameters().key_writes_per_second.is_some();
         let last_swap = self.state.lock().last_swaps.get(key).copied();
         if is_limited && last_swap.is_some_and(|time| time.elapsed() < Duration::from_secs(1)) {
-            return SwapOutcome::Throttled(create_error(StoreFault::Throttle));
+            return SwapOutcome::Throttled(self.create_error(StoreFault::Throttle));
         }
         let outcome = self.memory.put_if(key, bytes.clone(), expected).await;
         if matches!(outcome, SwapOutcome::Applied(_)) {
@@ -337,7 +359,7 @@ impl StoreClient {
             Some(Err(StoreFault::Corrupt)) if operation == StoreOperation::Get => {
                 Err(StoreError::damaged(key, "injected checksum mismatch"))
             }
-            Some(response) => response.map_err(create_error)?,
+            Some(response) => response.map_err(|fault| self.store.create_error(fault))?,
             None => pending().await,
         }
     }
@@ -365,16 +387,6 @@ impl StoreClient {
     }
 }
 
-fn create_error(fault: StoreFault) -> StoreError {
-    match fault {
-        StoreFault::Deny | StoreFault::DenyAfterApplying => {
-            StoreError::denied("injected HTTP 403 AccessDenied")
-        }
-        StoreFault::Misconfigure => StoreError::configuration("injected HTTP 400 InvalidArgument"),
-        _ => StoreError::unavailable("injected fault"),
-    }
-}
-
 #[async_trait]
 impl Backend for StoreClient {
     async fn get(&self, key: &str) -> Result<Object> {
@@ -399,7 +411,7 @@ impl Backend for StoreClient {
                 store.update_audit(|audit| audit.record_put(&key, &bytes));
                 store.memory.put(&key, bytes).await
             });
-        response.await.map_err(create_error)?
+        response.await.map_err(|fault| self.store.create_error(fault))?
     }
 
     async fn put_if(&self, key: &str, bytes: Bytes, expected: Option<&ETag>) -> SwapOutcome {
@@ -410,8 +422,8 @@ impl Backend for StoreClient {
             store.apply_swap(&key, &bytes, expected.as_ref()).await
         });
         response.await.unwrap_or_else(|fault| match fault {
-            StoreFault::Throttle => SwapOutcome::Throttled(create_error(fault)),
-            _ => SwapOutcome::Unknown(create_error(fault)),
+            StoreFault::Throttle => SwapOutcome::Throttled(self.store.create_error(fault)),
+            _ => SwapOutcome::Unknown(self.store.create_error(fault)),
         })
     }
 
@@ -440,6 +452,6 @@ impl Backend for StoreClient {
             }
             store.memory.delete(&keys).await
         });
-        response.await.map_err(create_error)?
+        response.await.map_err(|fault| self.store.create_error(fault))?
     }
 }

@@ -214,7 +214,8 @@ impl Session {
         Moment { time_ms: self.cluster.simulator.get_time_ms(), version }
     }
 
-    pub(super) fn begin_call(&self, branch: &'static str, request: Request) -> usize {
+    /// Records the start of a call, and returns its index.
+    pub fn begin_call(&self, branch: &'static str, request: Request) -> usize {
         let mut calls = self.calls.lock();
         tracing::info!(index = calls.len(), branch, ?request, "call");
         let start = self.capture_moment(self.cluster.store.get_version(branch));
@@ -223,7 +224,7 @@ impl Session {
     }
 
     /// Checks the response time too if `timed_server` is given, and was not paused.
-    pub(super) fn end_call(
+    pub fn end_call(
         &self,
         index: usize,
         outcome: Option<Result<Response>>,

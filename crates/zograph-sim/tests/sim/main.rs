@@ -15,6 +15,7 @@ mod merges;
 mod model_check;
 mod purges;
 mod recovery;
+mod refusals;
 mod scenario;
 mod seeds;
 mod staging;

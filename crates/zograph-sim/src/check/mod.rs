@@ -52,6 +52,11 @@ pub async fn check_session(session: &Session, sample_count: u64) {
             }) {
                 simulator.report_violation(format!("cannot read {branch} at version {version}"));
             }
+            // This table is often dropped, so the latest version rarely has its index.
+            if session.has_action(Action::AlterIndex) && session.has_action(Action::WriteNotes) {
+                let query = Query::Select { table: Table::Note, column: "label", min: -1000 };
+                session.run_query(&server, branch, Some(version), query).await;
+            }
         }
         query_indexes(session, &server, branch).await;
     }

@@ -7,6 +7,9 @@ use zograph_sim::{run_seed, run_seeds};
 
 const SEED_COUNT: u64 = 300;
 
+/// Every rare path must run within this many seeds.
+const COVERAGE_SEED_COUNT: u64 = 200;
+
 const REGRESSION_SEEDS: [u64; 1] = [
     // A merge dropped a column although a concurrent insert had changed its value from the base's.
     2_003_621,
@@ -14,8 +17,11 @@ const REGRESSION_SEEDS: [u64; 1] = [
 
 #[test]
 fn every_promise_holds_and_every_rare_path_runs() {
-    let summary = run_seeds(0..SEED_COUNT, 2, |_, _| {});
-    assert_eq!(summary.failures, BTreeMap::new(), "run `zograph-sim --seed SEED --log debug`");
+    let [summary, _] = [0..COVERAGE_SEED_COUNT, COVERAGE_SEED_COUNT..SEED_COUNT].map(|seeds| {
+        let summary = run_seeds(seeds, 2, |_, _| {});
+        assert_eq!(summary.failures, BTreeMap::new(), "run `zograph-sim --seed SEED --log debug`");
+        summary
+    });
     // These occur in at most one run of 200, so a scripted scenario covers each.
     let scripted = [
         Counter::Reservations,

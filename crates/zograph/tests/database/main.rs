@@ -16,6 +16,7 @@ mod large_rows;
 mod load;
 mod maintenance;
 mod merge_conflicts;
+mod merge_invariants;
 mod merges;
 mod outcomes;
 mod owned_merges;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tokio::time::sleep;
 use zograph::ErrorCode;
 use zograph::branches::OnConflict;
-use zograph_sim::workload::{BRANCHES, Change, Session, Statement, Step, Table};
+use zograph_sim::workload::{BRANCHES, Change, Response, Session, Statement, Step, Table};
 
 use crate::scenario::*;
 
@@ -192,6 +192,36 @@ fn tables_that_two_merge_bases_have_added_under_one_name_stay_distinct() {
             ] {
                 commit_change(&session, branch, change).await;
             }
+        });
+    }
+}
+
+#[test]
+fn a_drop_of_two_unified_columns_applies_to_a_side_that_has_restored_one() {
+    for on_conflict in [OnConflict::Fail, OnConflict::Source, OnConflict::Target] {
+        run_scenario(1, create_options(2), move |session| async move {
+            let (table, column) = (Table::Account, COLUMN);
+            let increment = |id| create_commit([Step::IncrementBalance { id, amount: 1 }]);
+            let merge = |source, version| Change::Merge { source, version, on_conflict };
+            for (branch, change) in [
+                (MAIN, increment(1)),
+                (FORK, Change::Fork { source: MAIN, version: 3 }),
+                (FORK, Change::Statement(Statement::AddColumn { table, column })),
+                (FORK, increment(2)),
+                (MAIN, Change::Statement(Statement::AddColumn { table, column })),
+                (MAIN, merge(FORK, 2)),
+                (MAIN, Change::Statement(Statement::DropColumn { table, column })),
+                (MAIN, merge(FORK, 3)),
+                (FORK, merge(MAIN, 5)),
+                (FORK, Change::Restore { version: 2 }),
+                // Both merge bases have the fork's column, so it is not an addition of the fork.
+                (FORK, merge(MAIN, 7)),
+            ] {
+                commit_change(&session, branch, change).await;
+            }
+            let outcome = session.read(&session.cluster.get_server(0), FORK, None, None).await;
+            let Some(Ok(Response::Rows { rows, .. })) = outcome else { panic!("{outcome:?}") };
+            assert_eq!(Vec::from_iter(rows.accounts[&1].keys()), ["balance", "label"]);
         });
     }
 }

@@ -33,8 +33,25 @@ impl Tables {
         self.rename_ids(&renames)
     }
 
+    /// Adds to `renames` each column of this merge base that the sides know only by an alias.
+    fn complete_renames(&self, renames: &Renames) -> Renames {
+        let mut completed = renames.clone();
+        for state in self.0.values() {
+            let ids = || state.schema.columns.keys();
+            for &id in ids().filter(|id| !renames.contains_key(id)) {
+                let is_free =
+                    |common_id: &&ColumnId| ids().all(|id| completed.get(id) != Some(common_id));
+                let common_id =
+                    state.list_identities(id).iter().filter_map(|it| renames.get(it)).find(is_free);
+                completed.extend(common_id.map(|&common_id| (id, common_id)));
+            }
+        }
+        completed
+    }
+
     /// Returns this merge base in the common IDs, and records the identities of its columns.
     pub(in crate::check) fn translate_base(&self, renames: &Renames) -> Self {
+        let renames = &self.complete_renames(renames);
         let mut tables = self.clone();
         for state in tables.0.values_mut() {
             let list_pairs = |id: &ColumnId| {

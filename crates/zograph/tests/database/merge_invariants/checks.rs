@@ -72,19 +72,7 @@ impl ResolvedMerge {
     }
 
     fn is_in_conflict(&self, id: &RowId) -> bool {
-        let is_covered = |id: &RowId| self.is_named(id) || self.is_unit_of_resolved_edge(id);
-        is_covered(id) || self.list_owners(id).iter().any(is_covered)
-    }
-
-    /// The resolution of an edge's own conflict also decides the units of that edge and its nodes,
-    /// without naming their owners: see `resolution_of_an_edge_keeps_rows_that_no_conflict_names`.
-    fn is_unit_of_resolved_edge(&self, owner: &RowId) -> bool {
-        let edges = self.conflicts.iter().filter(|it| it.kind == ConflictKind::Row);
-        edges.map(get_conflict_id).any(|edge| {
-            let row = self.source.get(&edge).or(self.target.get(&edge));
-            let mut references = row.into_iter().flat_map(|row| list_references(&edge, row));
-            references.any(|id| id == *owner || self.list_owners(&id).contains(owner))
-        })
+        self.is_named(id) || self.list_owners(id).iter().any(|owner| self.is_named(owner))
     }
 
     fn merge_row(&self, id: &RowId) -> BaseRow {

@@ -85,7 +85,6 @@ async fn each_check_rejects_a_corrupted_merge() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "no conflict names symbol1 or its owner")]
 async fn resolution_of_an_edge_keeps_rows_that_no_conflict_names() {
     let (file, symbol) = (create_file("file0", 0), create_symbol("symbol0", "file0"));
     let edge = |size| ("Refers", json!({"from": "symbol0", "to": "symbol0", "size": size}));

@@ -7,7 +7,7 @@ use zograph::branches::{ConflictKind, MergeConflict, MergeResponse, OnConflict};
 use zograph::{ErrorCode, Result};
 
 use super::checks::{Resolutions, get_conflict_id};
-use super::graph::{RowId, parse_key};
+use super::graph::{RowId, get_row_id, parse_key};
 use crate::harness::*;
 
 #[derive(Clone, Debug)]
@@ -49,6 +49,13 @@ pub(super) fn get_answer(response: &Result<MergeResponse>) -> Answer {
     }
 }
 
+fn list_named_owners(conflict: &MergeConflict) -> Vec<RowId> {
+    let words = conflict.message.split('"').filter(|_| conflict.kind == ConflictKind::Constraint);
+    let keys =
+        words.filter(|word| word.strip_prefix("file").is_some_and(|it| it.parse::<u8>().is_ok()));
+    keys.map(|key| get_row_id("File", &json!({"id": key}))).collect()
+}
+
 pub(super) fn get_other_side(side: OnConflict) -> OnConflict {
     match side {
         OnConflict::Fail => OnConflict::Fail,
@@ -82,7 +89,7 @@ impl Request {
     }
 
     /// Adds a resolution for each listed conflict until the dry run succeeds, and returns those
-    /// conflicts. Fails with the last ones if they all have a resolution.
+    /// conflicts. Fails with the last ones if none of them can get a further resolution.
     pub(super) async fn resolve_conflicts(
         &mut self,
         harness: &Harness,
@@ -91,15 +98,25 @@ impl Request {
         let mut resolved = Vec::new();
         loop {
             let conflicts = list_conflicts(&self.send(harness, true).await);
-            let mut new_conflicts = conflicts.clone();
-            new_conflicts.retain(|it| !self.resolutions.contains_key(&get_conflict_id(it)));
-            if new_conflicts.is_empty() {
-                return if conflicts.is_empty() { Ok(resolved) } else { Err(conflicts) };
+            if conflicts.is_empty() {
+                return Ok(resolved);
             }
-            for conflict in &new_conflicts {
-                self.resolutions.entry(get_conflict_id(conflict)).or_insert_with(&choose_side);
+            let earlier = self.resolutions.clone();
+            for conflict in &conflicts {
+                let id = get_conflict_id(conflict);
+                let Some(&side) = earlier.get(&id) else {
+                    self.resolutions.entry(id).or_insert_with(&choose_side);
+                    continue;
+                };
+                // An edge that dangles after its own resolution needs one for the named owners.
+                for owner in list_named_owners(conflict) {
+                    self.resolutions.entry(owner).or_insert(side);
+                }
             }
-            resolved.extend(new_conflicts);
+            if self.resolutions == earlier {
+                return Err(conflicts);
+            }
+            resolved.extend(conflicts);
         }
     }
 }

@@ -16,10 +16,13 @@ const UPDATE_ATTEMPT_COUNT: usize = 3;
 const MERGE_PLAN_COUNT: usize = 6;
 
 impl Checker<'_> {
-    /// Whether a cancellation, concurrent commits or a collector may have ended `change`.
+    /// Whether a cancellation, a deletion of the branch, concurrent commits or a collector may have
+    /// ended `change`.
     pub(super) fn can_give_up(&self, write_id: &str, change: &Change, error: &Error) -> bool {
         let can_open_job = change.may_open_job() || self.can_be_update_job(change);
-        if can_open_job && self.is_cancelled(write_id) {
+        let is_deletion = |version| self.timelines.get_state(self.branch, version).is_none();
+        let is_deleted = self.list_concurrent_versions().any(is_deletion);
+        if can_open_job && (is_deleted || self.is_cancelled(write_id)) {
             return true;
         }
         match *change {
@@ -124,6 +127,13 @@ impl Checker<'_> {
         };
         match self.find_change(version) {
             Some(Change::Commit { steps, .. }) => steps.iter().any(is_write),
+            // This job writes again each row that a commit has changed while it ran.
+            Some(Change::Statement(Statement::Job(Update::IncrementByBalance { .. }))) => {
+                let commit = self.timelines.find_commit(self.branch, version);
+                let start = commit.map_or(version, |it| self.calls[it.call_index].start.version);
+                let get_row = |state: &TableState| state.rows.get(&(id?, 0)).cloned();
+                (start + 1..version).any(|it| self.is_changed(it, Table::Account, get_row))
+            }
             _ => self.can_replace_files(version),
         }
     }

@@ -49,7 +49,7 @@ impl ResolvedMerge {
             let id = get_conflict_id(conflict);
             let verdicts = [
                 ("ignored resolution", !self.is_applied(conflict)),
-                ("conflict without a difference", !self.has_difference(&id)),
+                ("conflict without a difference", !self.has_difference(conflict)),
             ];
             violations.extend(verdicts.iter().filter(|it| it.1).map(|it| (it.0, id.clone())));
         }
@@ -142,8 +142,11 @@ impl ResolvedMerge {
             && !self.resolutions.contains_key(owner)
     }
 
-    fn has_difference(&self, id: &RowId) -> bool {
-        self.source.get(id) != self.target.get(id)
+    /// An edge that both sides have can dangle, if its node has moved between two owners that lose.
+    fn has_difference(&self, conflict: &MergeConflict) -> bool {
+        let id = &get_conflict_id(conflict);
+        conflict.kind == ConflictKind::Constraint
+            || self.source.get(id) != self.target.get(id)
             || list_owned_rows(&self.source, id) != list_owned_rows(&self.target, id)
     }
 

@@ -11,7 +11,10 @@ existing databases. In a backup, the hash of the tokens in `backup/state` is the
 `verify` and `backup` share one read that reports the loss as `damaged`.
 
 **Cost.** One new object, which earlier releases ignore. Each read of the tokens is two concurrent gets instead of one.
-A loss of both objects cannot be detected.
+
+**Limits.** After a loss of both objects, the store has the same bytes as one that never had a token. A third object would
+move that limit, not remove it. Only the head of `main` cannot be lost unnoticed, and its layout has no room for a flag;
+a record in its log would make every server without tokens load `main` before its first answer. Neither was built.
 
 **Tests.** `revocation::lost_tokens_are_damage_also_if_an_earlier_release_created_them`,
 `revocation::verification_reports_damaged_and_lost_tokens`, `revocation::backup_that_has_lost_its_tokens_is_not_open`.

@@ -8,7 +8,7 @@ from msgspec import Raw, Struct
 from ._dispatch import Request
 from ._jobs import JobOperations
 from ._json import encode_json
-from ._session import build_request
+from ._session import build_request, generate_write_id
 from .models import PinInfo, RetentionInfo, Roles, TokenInfo
 from .options import BranchOptions, CompactionOptions, VersionOptions
 
@@ -118,7 +118,7 @@ class AdministrationOperations(JobOperations):
             # The characters of "agent/*" would include the pattern "*".
             grants[right] = [patterns] if isinstance(patterns, str) else list(patterns)
         fields = {"name": name, "grants": grants, "expires_in_s": expires_in_s}
-        request = build_request("POST", "/v1/tokens", fields)
+        request = build_request("POST", "/v1/tokens", {**fields, "write_id": generate_write_id()})
         return (await self._session.send_control(request, _CreatedToken)).secret
 
     async def list_tokens(self) -> list[TokenInfo]:
@@ -127,7 +127,8 @@ class AdministrationOperations(JobOperations):
 
     async def revoke_token(self, name: str) -> None:
         """Revokes a token. Every server refuses it within 5 seconds."""
-        request = build_request("DELETE", "/v1/tokens", {"name": name})
+        fields = {"name": name, "write_id": generate_write_id()}
+        request = build_request("DELETE", "/v1/tokens", fields)
         await self._session.send_control(request, TokenInfo)
 
     async def get_release(self) -> str:

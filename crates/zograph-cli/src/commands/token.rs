@@ -2,6 +2,7 @@
 
 use anyhow::anyhow;
 use axum::http::Method;
+use zograph::{Runtime, generate_write_id};
 use zograph_server::{
     CreateTokenRequest, CreatedToken, Grants, RevokeTokenRequest, Token, TokenList,
 };
@@ -43,10 +44,11 @@ pub(super) enum Command {
 }
 
 pub(super) async fn run_command(command: Command, client: &Client, output: Output) -> Result<()> {
+    let write_id = Some(generate_write_id(&Runtime::system()));
     match command {
         Command::Create { name, read, write, admin, expires_in } => {
             let grants = Grants { read, write, admin };
-            let request = CreateTokenRequest { name, grants, expires_in_s: expires_in };
+            let request = CreateTokenRequest { name, grants, expires_in_s: expires_in, write_id };
             // The first token must exist before the first server starts.
             client.open_local_database(IfMissing::Create).await?;
             let token: CreatedToken = client.send_change(Method::POST, PATH, &request).await?;
@@ -69,7 +71,7 @@ pub(super) async fn run_command(command: Command, client: &Client, output: Outpu
             })
         }
         Command::Revoke { name } => {
-            let request = RevokeTokenRequest { name };
+            let request = RevokeTokenRequest { name, write_id };
             let token: Token = client.send_change(Method::DELETE, PATH, &request).await?;
             output.print_value(&token, |token| format!("revoked {}", token.name))
         }

@@ -1,6 +1,7 @@
 //! Bearer tokens and their rights.
 
 mod authenticator;
+mod change_records;
 mod grants;
 mod stored_object;
 mod tokens;

@@ -37,18 +37,18 @@ pub(crate) async fn read_optional_object<T: StoredValue>(
     }
 }
 
-/// Stores `update(current value, swap_base)` and returns it.
+/// Stores `update(current value, may_be_applied)` and returns it.
 ///
 /// A swap that the store has not confirmed may have been applied, even one that it has rejected: an
-/// intermediary may have sent it twice. `swap_base` is then the value that it was to replace.
-pub(super) async fn update_object_once<T: StoredValue>(
+/// intermediary may have sent it twice. `may_be_applied` is true after the first such swap.
+pub(super) async fn update_object_once<T: StoredValue, F: Future<Output = Result<T>>>(
     store: &Store,
     key: &str,
-    mut update: impl FnMut(Option<T>, Option<Option<&T>>) -> Result<T>,
+    mut update: impl FnMut(Option<T>, bool) -> F,
 ) -> Result<T> {
     let (mut swap_base, mut cause) = (None::<Option<T>>, String::new());
-    // Each swap is followed by two reads. The first precedes the backoff, so that few later updates
-    // can hide the swap's outcome.
+    // Each swap is followed by two reads. The first precedes the backoff, so that a swap which was
+    // applied is answered at once.
     for read_index in 0..MAX_SWAP_ATTEMPTS * 2 {
         let (current, etag) = match read_optional_object::<T>(store, key).await {
             Ok(stored) => stored.unzip(),
@@ -58,7 +58,13 @@ pub(super) async fn update_object_once<T: StoredValue>(
                 break;
             }
         };
-        let updated = update(current.clone(), swap_base.as_ref().map(Option::as_ref))?;
+        let updated = match update(current.clone(), swap_base.is_some()).await {
+            Err(error) if swap_base.is_some() && error.code.is_fault() => {
+                cause = format!(": {error}");
+                break;
+            }
+            updated => updated?,
+        };
         if current.as_ref() == Some(&updated) {
             return Ok(updated);
         }
@@ -87,5 +93,5 @@ pub(crate) async fn update_object<T: StoredValue>(
     key: &str,
     mut update: impl FnMut(Option<T>) -> Result<T>,
 ) -> Result<T> {
-    update_object_once(store, key, |current, _| update(current)).await
+    update_object_once(store, key, |current, _| std::future::ready(update(current))).await
 }

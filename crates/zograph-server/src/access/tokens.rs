@@ -1,6 +1,7 @@
 //! The stored list of tokens. It holds a hash of each secret, never the secret.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
@@ -8,6 +9,7 @@ use utoipa::{IntoParams, ToSchema};
 use zograph_commit::{Error, ErrorCode, Node, Result, TOKENS_KEY};
 use zograph_store::{Object, StoreError, decode_object, deserialize_counter, read_format_version};
 
+use super::change_records::{claim_write_id, is_removed, record_removal};
 use super::stored_object::{StoredValue, update_object_once};
 use super::{Grants, Principal};
 
@@ -16,7 +18,6 @@ const MAX_NAME_BYTES: usize = 128;
 const MAX_PATTERN_COUNT: usize = 32;
 const MAX_PATTERN_BYTES: usize = 256;
 const MAX_LIFETIME_S: u64 = 100 * 365 * 86_400;
-const MAX_CLOCK_SKEW_MS: u64 = 60_000;
 
 /// A token without its secret.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -53,6 +54,10 @@ pub struct CreateTokenRequest {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(minimum = 1)]
     pub expires_in_s: Option<u64>,
+    /// Makes the request take effect at most once. A later copy gets `outcome_unknown`, because the
+    /// secret cannot be returned again.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub write_id: Option<String>,
 }
 
 /// The answer of `POST /v1/tokens`. It has no `Debug`, which could log the secret.
@@ -71,6 +76,9 @@ pub struct CreatedToken {
 pub struct RevokeTokenRequest {
     /// The token's name.
     pub name: String,
+    /// Binds every copy of the request to one token, so that none revokes a later one with this name.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub write_id: Option<String>,
 }
 
 /// The answer of `GET /v1/tokens`.
@@ -119,27 +127,6 @@ impl StoredTokens {
         let is_valid = caller.is_none_or(|it| self.contains_token(&it.name, &it.secret_hash));
         if is_valid { Ok(()) } else { Err(build_revoked_error()) }
     }
-
-    /// Returns whether a token `new_name` may have been created and revoked since `base`. Each revision
-    /// is one creation or one revocation, so that takes two revisions that no difference accounts for.
-    fn may_hide_revocation(&self, base: &Self, new_name: &str, now_ms: u64) -> bool {
-        let revision_count = self.revision.saturating_sub(base.revision);
-        let added =
-            self.by_name.iter().filter(|(name, (hash, _))| !base.contains_token(name, hash));
-        // A creation also removes an expired token whose name or slot it needs, by the clock estimate
-        // of another server.
-        let may_have_been_full =
-            revision_count >= MAX_TOKEN_COUNT.saturating_sub(base.by_name.len()) as u64;
-        let revoked = base.by_name.iter().filter(|&(name, (hash, token))| {
-            let may_be_replaced =
-                may_have_been_full || name == new_name || self.by_name.contains_key(name);
-            let may_have_expired =
-                || token.parse_expiry_ms() <= now_ms.saturating_add(MAX_CLOCK_SKEW_MS);
-            !(self.contains_token(name, hash) || (may_be_replaced && may_have_expired()))
-        });
-        let visible_count = (added.count() + revoked.count()) as u64;
-        revision_count >= visible_count + 2
-    }
 }
 
 /// The layout of format 1, whose tokens have a name, grants and a time of creation.
@@ -167,27 +154,38 @@ async fn read_tokens(node: &Node) -> Result<StoredTokens> {
     StoredTokens::decode_optional(node.read_tokens_object().await?.0.as_ref())
 }
 
-/// Applies `edit`, which returns whether it changed the tokens. Its second argument is the base of
-/// a swap that may have been applied. `first_read` is an earlier result of [`read_tokens`].
+/// Applies `edit`, which returns whether it changed the tokens. `first_read` is an earlier result of
+/// [`read_tokens`]. If `edit` adds the token `added_hash`, it is not repeated after that was removed.
 async fn edit_tokens(
     node: &Node,
     first_read: &StoredTokens,
-    mut edit: impl FnMut(&mut StoredTokens, Option<&StoredTokens>) -> Result<bool>,
+    added_hash: Option<&SecretHash>,
+    edit: impl Fn(&mut StoredTokens) -> Result<bool>,
 ) -> Result<()> {
-    let (no_tokens, mut min_revision) = (StoredTokens::default(), first_read.revision);
-    let update = |stored: Option<StoredTokens>, swap_base: Option<Option<&StoredTokens>>| {
-        let mut tokens = stored.unwrap_or_default();
-        if tokens.revision < min_revision {
-            let code = swap_base.map_or(ErrorCode::Damaged, |_| ErrorCode::OutcomeUnknown);
+    let (store, edit, min_revision) = (node.store(), &edit, &AtomicU64::new(first_read.revision));
+    let update = |stored: Option<StoredTokens>, may_be_applied: bool| async move {
+        let old = stored.unwrap_or_default();
+        let min_revision = min_revision.fetch_max(old.revision, Ordering::Relaxed);
+        if old.revision < min_revision {
+            let code = if may_be_applied { ErrorCode::OutcomeUnknown } else { ErrorCode::Damaged };
             let message = format!("the store has lost revision {min_revision} of {TOKENS_KEY}");
             return Err(Error::new(code, message));
         }
-        min_revision = tokens.revision;
-        let swap_base = swap_base.map(|base| base.unwrap_or(&no_tokens));
-        tokens.revision += u64::from(edit(&mut tokens, swap_base)?);
-        Ok(tokens)
+        if let Some(hash) = added_hash.filter(|_| may_be_applied)
+            && is_removed(store, hash).await?
+        {
+            return Ok(old);
+        }
+        let mut new = old.clone();
+        new.revision += u64::from(edit(&mut new)?);
+        for (name, (hash, _)) in &old.by_name {
+            if !new.contains_token(name, hash) {
+                record_removal(store, hash).await?;
+            }
+        }
+        Ok(new)
     };
-    update_object_once(node.store(), TOKENS_KEY, update).await.map(drop)
+    update_object_once(store, TOKENS_KEY, update).await.map(drop)
 }
 
 fn validate_request(request: &CreateTokenRequest) -> Result<()> {
@@ -221,7 +219,7 @@ pub(crate) async fn create_token(
     request: CreateTokenRequest,
 ) -> Result<CreatedToken> {
     validate_request(&request)?;
-    let CreateTokenRequest { name, grants, expires_in_s } = request;
+    let CreateTokenRequest { name, grants, expires_in_s, write_id } = request;
     let secret = format!("zg_{}", hex::encode(rand::random::<[u8; 32]>()));
     let hash = hash_secret(&secret);
     let (object, has_marker) = node.read_tokens_object().await?;
@@ -232,22 +230,30 @@ pub(crate) async fn create_token(
     let expires_at =
         expires_in_s.map(|seconds| format!("{:.3}", convert_time(now_ms + seconds * 1000)));
     let token = Token { name: name.clone(), grants, created_at, expires_at };
-    edit_tokens(node, &first_read, |tokens, swap_base| {
+    first_read.check_caller(caller)?;
+    let (request, subject) =
+        (("create", &name, &token.grants, expires_in_s), (hash, token.clone()));
+    let first = claim_write_id(node.store(), write_id.as_deref(), &request, Some(subject)).await?;
+    if first.is_none_or(|(first_hash, _)| first_hash != hash) {
+        let message = format!(
+            "an earlier copy of write {:?} may have created token {name}, and only its response has \
+             the secret; revoke the token, and create it again with a new write ID",
+            write_id.unwrap_or_default()
+        );
+        return Err(Error::new(ErrorCode::OutcomeUnknown, message));
+    }
+    edit_tokens(node, &first_read, Some(&hash), |tokens| {
         if tokens.contains_token(&name, &hash) {
             return Ok(false);
-        }
-        let latest_ms = node.store().estimate_max_clock_ms();
-        if swap_base.is_some_and(|base| tokens.may_hide_revocation(base, &name, latest_ms)) {
-            let message = format!("token {name} was either not created, or created and revoked");
-            return Err(Error::new(ErrorCode::OutcomeUnknown, message));
         }
         tokens.check_caller(caller)?;
         let by_name = &mut tokens.by_name;
         // An expired token stays listed until its name or its slot is needed.
-        let is_full = by_name.len() >= MAX_TOKEN_COUNT;
-        by_name.retain(|key, (_, token)| {
-            !(is_full || *key == name) || now_ms < token.parse_expiry_ms()
-        });
+        let needs_slot = by_name.len() >= MAX_TOKEN_COUNT && !by_name.contains_key(&name);
+        let is_replaceable = |key: &String, (_, token): &mut (SecretHash, Token)| {
+            (needs_slot || *key == name) && now_ms >= token.parse_expiry_ms()
+        };
+        by_name.extract_if(.., is_replaceable).next();
         if by_name.contains_key(&name) {
             return Err(Error::new(ErrorCode::Conflict, format!("token {name} already exists")));
         }
@@ -272,14 +278,17 @@ pub(crate) async fn create_token(
 pub(crate) async fn revoke_token(
     node: &Node,
     caller: Option<&Principal>,
-    name: &str,
+    request: RevokeTokenRequest,
 ) -> Result<Token> {
+    let (name, write_id) = (&request.name, request.write_id.as_deref());
     let first_read = read_tokens(node).await?;
     first_read.check_caller(caller)?;
-    let Some((hash, token)) = first_read.by_name.get(name) else {
+    let subject = first_read.by_name.get(name).cloned();
+    let subject = claim_write_id(node.store(), write_id, &("revoke", name), subject).await?;
+    let Some((hash, token)) = &subject else {
         return Err(Error::new(ErrorCode::NotFound, format!("token {name:.128} does not exist")));
     };
-    edit_tokens(node, &first_read, |tokens, _| {
+    edit_tokens(node, &first_read, None, |tokens| {
         // A token that was created under the same name in the meantime stays valid.
         if !tokens.contains_token(name, hash) {
             return Ok(false);

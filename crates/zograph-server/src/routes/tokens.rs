@@ -38,5 +38,5 @@ async fn revoke_token(
 ) -> JsonResult<Token> {
     let database = caller.authorize_all_branches(Right::Admin)?;
     database.node().check_database().await?;
-    Ok(Json(access::revoke_token(database.node(), caller.get_principal(), &request.name).await?))
+    Ok(Json(access::revoke_token(database.node(), caller.get_principal(), request).await?))
 }

@@ -181,7 +181,9 @@ async fn creation_whose_reply_is_lost_does_not_undo_a_revocation() {
             sleep(Duration::from_secs(1)).await;
             revoke_token(&second, "agent").await;
         });
-        reply.assert_error(504, "outcome_unknown", "agent");
+        let secret = reply.into_success()["secret"].take();
+        let reply = call_service(&first, "/v1/log", Value::Null, secret.as_str()).await;
+        reply.assert_error(401, "unauthenticated", "revoked");
         assert!(list_token_names(&second).await.is_empty());
     }
 }
@@ -298,14 +300,14 @@ async fn replacement_of_an_expired_token_does_not_undo_a_revocation() {
             revoke_token(&second, "other").await;
         };
         let (reply, ()) = tokio::join!(request_token(&first, "agent", None), revoke_both);
-        reply.assert_error(504, "outcome_unknown", "agent");
+        let secret = reply.into_success()["secret"].take();
+        let reply = call_service(&first, "/v1/log", Value::Null, secret.as_str()).await;
+        reply.assert_error(401, "unauthenticated", "revoked");
         assert_eq!(list_token_names(&second).await, [""; 0]);
     }
 }
 
-/// A known issue: the list does not record which tokens were created and revoked.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "either not created, or created and revoked")]
 async fn creation_succeeds_while_another_token_is_created_and_revoked() {
     let (backend, first, second) = open_two_services().await;
     backend.delay_next_swap(TOKENS_KEY, Duration::from_millis(300));
@@ -315,4 +317,45 @@ async fn creation_succeeds_while_another_token_is_created_and_revoked() {
         revoke_token(&second, "other").await;
     };
     tokio::join!(create_token(&first, "agent"), create_and_revoke);
+}
+
+#[tokio::test(start_paused = true)]
+async fn late_copy_of_a_creation_stores_no_token() {
+    // The first copy either creates the token, or is refused because the name is in use.
+    for is_name_in_use in [false, true] {
+        let (_backend, first, second) = open_two_services().await;
+        if is_name_in_use {
+            create_token(&first, "agent").await;
+        }
+        let request = json!({"name": "agent", "write_id": "creation"});
+        let reply = call_service(&first, "/v1/tokens", request.clone(), None).await;
+        assert_eq!(reply.status, if is_name_in_use { 409 } else { 200 });
+        revoke_token(&first, "agent").await;
+        let reply = call_service(&second, "/v1/tokens", request, None).await;
+        reply.assert_error(504, "outcome_unknown", "creation");
+        assert_eq!(list_token_names(&second).await, [""; 0]);
+        let request = json!({"name": "other", "write_id": "creation"});
+        let reply = call_service(&second, "/v1/tokens", request, None).await;
+        assert_eq!(reply.body["error"]["code"], "write_id_reused");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn late_copy_of_a_revocation_keeps_a_later_token_with_that_name() {
+    for is_name_in_use in [false, true] {
+        let (_backend, first, second) = open_two_services().await;
+        if is_name_in_use {
+            create_token(&first, "agent").await;
+        }
+        let send_revocation = async |service| {
+            let request = Request::delete("/v1/tokens?name=agent&write_id=revocation");
+            send_to_service(service, request.body(Body::empty()).unwrap()).await
+        };
+        let reply = send_revocation(&first).await;
+        assert_eq!(reply.status, if is_name_in_use { 200 } else { 404 });
+        create_token(&first, "agent").await;
+        let replay = send_revocation(&second).await;
+        assert_eq!((replay.status, &replay.body["name"]), (reply.status, &reply.body["name"]));
+        assert_eq!(list_token_names(&second).await, ["agent"]);
+    }
 }

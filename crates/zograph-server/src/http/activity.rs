@@ -1,6 +1,7 @@
 //! Counts the requests in flight on one connection.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
@@ -16,6 +17,8 @@ use tokio::time::{Instant, sleep_until, timeout};
 /// frame to a closed socket. They are assumed to leave at this rate, and within `MAX_DELIVERY_TIME`.
 const MIN_BYTES_PER_SECOND: f64 = 16_384.0;
 const MAX_DELIVERY_TIME: Duration = Duration::from_secs(30);
+/// A client that sends a frame to a closing connection is still reading, and has this long for the next.
+const MAX_FRAME_INTERVAL: Duration = Duration::from_secs(10);
 
 /// The requests of one connection. Clones share them.
 #[derive(Clone, Default)]
@@ -24,6 +27,7 @@ pub(super) struct Activity {
     request_count: watch::Sender<usize>,
     /// When the client has received every written frame, even over a slow link.
     delivery_time: Arc<Mutex<Option<Instant>>>,
+    is_closing: Arc<AtomicBool>,
 }
 
 /// Counts until it is dropped.
@@ -61,6 +65,24 @@ impl Activity {
                 return;
             };
             sleep_until(delivery_time).await;
+        }
+    }
+
+    pub(super) fn start_closing(&self) {
+        self.is_closing.store(true, Ordering::Relaxed);
+    }
+
+    /// Whether the connection is closing after an HTTP/2 response, so that
+    /// [`wait_until_delivered`](Self::wait_until_delivered) decides when it ends.
+    pub(super) fn should_linger(&self) -> bool {
+        self.is_closing.load(Ordering::Relaxed) && self.delivery_time.lock().is_some()
+    }
+
+    pub(super) fn record_input(&self) {
+        if self.is_closing.load(Ordering::Relaxed)
+            && let Some(time) = &mut *self.delivery_time.lock()
+        {
+            *time = (*time).max(Instant::now() + MAX_FRAME_INTERVAL);
         }
     }
 

@@ -8,9 +8,9 @@ use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use axum::body::Body;
+use axum::body::{Body, HttpBody};
 use axum::extract::Request;
-use axum::http::{Version, header};
+use axum::http::{Method, Version, header};
 use axum::response::{IntoResponse, Response};
 use hyper::body::Incoming;
 use hyper::service::service_fn;
@@ -26,6 +26,7 @@ use tokio_util::task::TaskTracker;
 use super::activity::Activity;
 use super::body::DrainingBody;
 use super::error::ApiError;
+use super::lingering::LingeringStream;
 use super::response_body::AbortSignal;
 use crate::peer::{PEER_PATH, PeerAcceptor};
 use crate::service::Service;
@@ -77,6 +78,14 @@ pub(super) async fn accept_stream(
         Some(tls) => timeout(HANDSHAKE_TIMEOUT, Box::pin(tls.accept_connection(socket))).await?,
         None => Ok((Box::new(socket), ChannelBinding::default())),
     }
+}
+
+/// Over HTTP/2, hyper would send the body of a response to HEAD.
+fn remove_body(mut response: Response) -> Response {
+    if let Some(length @ 1..) = response.body().size_hint().exact() {
+        response.headers_mut().entry(header::CONTENT_LENGTH).or_insert(length.into());
+    }
+    response.map(|_| Body::empty())
 }
 
 /// What the connections of one listener share.
@@ -131,6 +140,7 @@ impl Frontend {
     ) -> io::Result<()> {
         let (stream, binding) = accept_stream(socket, self.tls.as_ref()).await?;
         let (activity, http1_request) = (Activity::default(), OnceLock::new());
+        let stream: Box<dyn Stream> = Box::new(LingeringStream::new(stream, activity.clone()));
         let abort_signal = AbortSignal::default();
         let service = service_fn(|mut request: Request<Incoming>| {
             let http2_request =
@@ -142,7 +152,9 @@ impl Frontend {
             request.extensions_mut().insert(abort_signal.clone());
             let frontend = self.clone();
             async move {
+                let is_head = request.method() == Method::HEAD;
                 let response = frontend.route_request(request, address, binding).await;
+                let response = if is_head { remove_body(response) } else { response };
                 Ok::<_, Infallible>(match http2_request {
                     Some(request) => request.attach_to_response(response),
                     None => response,
@@ -159,6 +171,7 @@ impl Frontend {
                 () = activity.wait_until_idle(IDLE_TIMEOUT) => {}
                 () = close_token.cancelled() => {}
             }
+            activity.start_closing();
             connection.as_mut().graceful_shutdown();
             // A client that does not read its response would keep the connection forever.
             let close_timeout = self.service.get_state().limits.request_timeout * 2;

@@ -102,9 +102,7 @@ async fn exit_delivers_a_response_that_is_still_in_the_send_buffer() {
     timeout(Duration::from_secs(15), &mut server.task).await.unwrap().unwrap();
 }
 
-/// A known issue: only the router removes the body, and `/readyz` and refusals precede it.
 #[tokio::test]
-#[should_panic(expected = "the response to HEAD has a body")]
 async fn response_to_head_has_no_body() {
     let server = TestServer::start().await;
     let mut stream = open_connection(&server, &[], DATA_TYPE).await;
@@ -119,4 +117,39 @@ async fn response_to_head_has_no_body() {
             _ => {}
         }
     }
+}
+
+#[tokio::test]
+async fn exit_waits_for_a_client_that_still_sends_frames() {
+    let mut server = TestServer::start().await;
+    let mut stream = open_connection(&server, &[], HEADERS_TYPE).await;
+    server.stop_sender.take();
+    // A closed socket would answer a frame with a reset, and the next write would fail.
+    for _ in 0..30 {
+        write_frame(&mut stream, WINDOW_UPDATE_TYPE, 0, 0, &1u32.to_be_bytes()).await;
+        sleep(Duration::from_millis(100)).await;
+    }
+    while read_frame(&mut stream).await.0 != DATA_TYPE {}
+    drop(stream);
+    timeout(Duration::from_secs(15), &mut server.task).await.unwrap().unwrap();
+}
+
+#[tokio::test]
+async fn exit_waits_for_a_client_that_has_acknowledged_the_goaway() {
+    let mut server = TestServer::start().await;
+    let mut stream = open_connection(&server, &[0, 4, 0, 0, 0, 1], DATA_TYPE).await;
+    server.stop_sender.take();
+    loop {
+        if let (PING_TYPE, payload) = read_frame(&mut stream).await {
+            break write_frame(&mut stream, PING_TYPE, 1, 0, &payload).await;
+        }
+    }
+    // The first of these frames lets the server write the rest of the response.
+    for _ in 0..5 {
+        write_frame(&mut stream, WINDOW_UPDATE_TYPE, 0, 1, &1000u32.to_be_bytes()).await;
+        sleep(Duration::from_millis(100)).await;
+    }
+    while read_frame(&mut stream).await.0 != DATA_TYPE {}
+    drop(stream);
+    timeout(Duration::from_secs(15), &mut server.task).await.unwrap().unwrap();
 }

@@ -3,10 +3,12 @@
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-const NETWORK_FILE_SYSTEMS: [&str; 15] = [
-    "afs", "beegfs", "ceph", "cifs", "coda", "gfs2", "gpfs", "lustre", "nfs", "nfs4", "ocfs2",
-    "orangefs", "smb3", "smbfs", "wekafs",
-];
+/// Any other type is refused: no list of the network file systems is complete. `9p`, `drvfs`,
+/// `prl_fs`, `vboxsf` and `virtiofs` share a directory of this host with its virtual machine.
+const LOCAL_FILE_SYSTEMS: &str = "9p apfs aufs bcachefs btrfs cramfs devtmpfs drvfs ecryptfs erofs \
+    exfat ext2 ext3 ext4 f2fs fakeowner fuseblk hfsplus iso9660 jffs2 jfs nilfs2 ntfs ntfs3 overlay \
+    prl_fs ramfs reiserfs rootfs selfowner shiftfs squashfs tmpfs ubifs udf vboxsf vfat virtiofs \
+    wslfs xfs zfs";
 
 /// Most FUSE file systems are clients of a server or a bucket. These keep their files on this host.
 const LOCAL_FUSE_SUBTYPES: [&str; 8] =
@@ -21,8 +23,8 @@ pub(super) fn check_file_system(path: &Path) -> io::Result<()> {
     match find_network_file_system(&String::from_utf8_lossy(&mounts), &path) {
         None => Ok(()),
         Some(name) => Err(io::Error::other(format!(
-            "it is on a network file system ({name}), where concurrent commits could overwrite \
-             each other; copy it to a local disk, or use an s3:// store"
+            "it is on a network file system, or one that is not known to be local ({name}), where \
+             concurrent commits could overwrite each other; copy it to a local disk, or use an s3:// store"
         ))),
     }
 }
@@ -38,7 +40,7 @@ fn find_network_file_system<'a>(mounts: &'a str, path: &Path) -> Option<&'a str>
     let (_, name) = ancestors.max_by_key(|(mount_point, _)| mount_point.as_os_str().len())?;
     let is_remote = match name.strip_prefix("fuse.") {
         Some(subtype) => !LOCAL_FUSE_SUBTYPES.contains(&subtype),
-        None => name == "fuse" || NETWORK_FILE_SYSTEMS.contains(&name),
+        None => !LOCAL_FILE_SYSTEMS.split(' ').any(|local_name| local_name == name),
     };
     is_remote.then_some(name)
 }
@@ -60,6 +62,7 @@ mod tests {
                       auto.home /home autofs rw 0 0\n\
                       //host/home /home cifs rw 0 0\n\
                       bucket /bucket fuse.s3fs rw 0 0\n\
+                      cluster /panasas panfs rw 0 0\n\
                       /dev/sdb1 /windows fuseblk rw 0 0\n";
         for (path, expected) in [
             ("/var/data", None),
@@ -68,6 +71,7 @@ mod tests {
             ("/mnt/shared data/scratch/graph", None),
             ("/home", Some("cifs")),
             ("/bucket/graph", Some("fuse.s3fs")),
+            ("/panasas/graph", Some("panfs")),
             ("/windows/graph", None),
         ] {
             assert_eq!(find_network_file_system(mounts, Path::new(path)), expected, "{path}");

@@ -12,7 +12,8 @@ missing or if the get took 2 s more than twice the previous one, as after a paus
 complete, but would stop every user of that MinIO release.
 
 **What remains.** A put that has left the process, is delayed across a takeover, and arrives after the head is lost. Its response does not say
-whether it replaced an object, so no client can detect it.
+whether it replaced an object, so no client can detect it. Nor can a later process: if a hedge of that swap had won, the store is byte for byte one
+into which an operator has put an earlier head back, which must be served. The intents of later epochs exist in both cases.
 
 **Cost.** One more put at start-up. On such a store, one get before each swap.
 

@@ -15,7 +15,8 @@ for the responses of the swaps in flight. Timing the swap alone missed a pause b
 reviewing model tester 14 to 24% of the large commits on a slow link.
 
 **What remains.** If the process is gone, or the commit refers to files that the restore deleted, the branch is `damaged` and needs the restore again. No
-process has those bytes any more.
+process has those bytes any more. Nor can a later process go back to the restored head: a head that names a missing intent is byte for byte what
+the loss of an acknowledged commit's intent leaves, and going back would undo that commit silently.
 
 **Cost.** A get of one byte for each such intent, in the background.
 

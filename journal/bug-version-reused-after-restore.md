@@ -13,10 +13,17 @@ Comparing commit times instead needs no stored data, but times of two branches c
 
 **Attempts.** Checking only the two merged branches let a merge from a new fork of the source pass, and erase the evidence. The merge bases are checked too.
 A merge of an earlier incarnation of a name replaced the ID of the later commit, so an ID is never lowered. A log with `ancestors` first checked
-each branch's latest state, which refused a healthy fork; it checks the state at the fork.
+each branch's latest state, which refused a healthy fork; it checks the state at the fork. Skipping that check once
+the fork had expired mixed two histories, as a model tester found, so the latest state then stands for it.
 
-**What remains.** Cursors, forks and merges of `88436a9` have no ID, and are accepted as before. Nor has the cursor of a merge's conflicts.
+**Without an ID.** The cursor of a merge's conflicts was missed at first, and now has the IDs too. Forks and merges of `88436a9` have none. Their ancestor
+counts as lost if that version is missing, or if it is over 10 s later than the fork and lacks the fork's pin. Neither sign suffices alone:
+times can be out of order, and a collector releases pins.
+
+**What remains.** Such a fork, if the restore and the replacing commit followed it within 10 s. And a cursor of `88436a9`, which holds only a
+version and the database's ID: it has the same bytes whichever commit had that version, so accepting the right one means accepting the other.
 
 **Cost.** One lookup in the log for each cursor, fork and merge, and one more row in the lineage, which `88436a9` ignores.
 
-**Tests.** `a_cursor_of_a_lost_history_is_refused`, `a_branch_that_descends_from_a_lost_commit_is_neither_merged_nor_compared`.
+**Tests.** `a_cursor_of_a_lost_history_is_refused`, `a_branch_that_descends_from_a_lost_commit_is_neither_merged_nor_compared`,
+`a_conflict_cursor_of_a_lost_history_is_refused`, `test_fork_of_earlier_release_does_not_overwrite_restored_source`.

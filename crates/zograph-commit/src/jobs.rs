@@ -25,6 +25,8 @@ use crate::{Branch, Error, ErrorCode, Result, Snapshot};
 const HEARTBEATS_PER_TIMEOUT: u32 = 4;
 const MAX_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_LABEL_BYTES: usize = 32;
+/// A label, and the name of a branch.
+const MAX_KIND_BYTES: usize = 256;
 
 /// The answer to [`Branch::open_job`](crate::Branch).
 #[must_use]
@@ -180,7 +182,7 @@ impl Job {
 impl Branch {
     /// Registers a job in the head.
     pub async fn open_job(&self, request: JobRequest) -> Result<JobStart> {
-        check_length("the job's kind", request.kind.len(), MAX_LABEL_BYTES)?;
+        check_length("the job's kind", request.kind.len(), MAX_KIND_BYTES)?;
         request.write_id.as_deref().map(validate_write_id).transpose()?;
         let (id, timeout) = (JobId(self.runtime().generate_u128()), request.timeout);
         let file_sequence = self.create_namer().await?.sequence;
@@ -231,7 +233,7 @@ impl Branch {
         Ok(try_join_all(statuses).await?.into_iter().flatten().collect())
     }
 
-    /// Opens a job that has no write ID, and so cannot be committed already.
+    /// Opens a job that makes no commit, and so cannot be committed already.
     pub async fn open_maintenance_job(&self, request: JobRequest) -> Result<Job> {
         match self.open_job(request).await? {
             JobStart::Opened(job) => Ok(job),

@@ -24,7 +24,7 @@ pub(crate) const PUBLICATION_PHASE: &str = "publish heads";
 /// What a job will do.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct JobRequest {
-    /// A short name such as `load`.
+    /// A short name such as `load`. What follows a space is left out of error messages.
     pub kind: String,
     /// The ID that the job will commit under. Until it ends, other uses of the ID must wait.
     pub write_id: Option<String>,

@@ -114,11 +114,6 @@ impl Caller {
         database.with_read_filter(move |branch| principal.has_right(Right::Read, Some(branch)))
     }
 
-    /// Returns whether the caller has `right` on `branch`, or on every branch if that is `None`.
-    pub(crate) fn has_right(&self, right: Right, branch: Option<&str>) -> bool {
-        self.get_principal().is_none_or(|principal| principal.has_right(right, branch))
-    }
-
     /// Returns `None` for a request without a token, which has every right.
     pub(crate) fn get_principal(&self) -> Option<&Principal> {
         self.0.credential.get_principal().map(Arc::as_ref)

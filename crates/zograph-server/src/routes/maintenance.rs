@@ -46,15 +46,27 @@ fn authorize_admin(caller: &Caller, branch: &str, all_branches: bool) -> zograph
     }
 }
 
-/// Returns whether only an admin can start `job`. Reading or cancelling it needs the same right,
-/// since its result may name other branches and their rows.
-fn is_admin_job(job: &JobInfo) -> bool {
-    job.covers_all_branches || ["compact", "gc", "verify"].contains(&job.kind.as_str())
+/// Returns the right that starts `job`. Reading or cancelling it needs the same right, since its
+/// result may name other branches and their rows.
+fn get_job_right(job: &JobInfo) -> Right {
+    match job.kind.as_str() {
+        _ if job.covers_all_branches => Right::Admin,
+        "compact" | "gc" | "verify" => Right::Admin,
+        _ if job.is_dry_run => Right::Read,
+        _ => Right::Write,
+    }
 }
 
-fn may_read_job(caller: &Caller, job: &JobInfo) -> bool {
+/// Fails unless the caller could have started `job`.
+fn check_job_rights(caller: &Caller, job: &JobInfo) -> zograph::Result<()> {
+    let Some(principal) = caller.get_principal() else { return Ok(()) };
     let branch = (!job.covers_all_branches).then_some(job.branch.as_str());
-    !is_admin_job(job) || caller.has_right(Right::Admin, branch)
+    principal.check_right(get_job_right(job), branch)?;
+    if job.source.as_deref().is_some_and(|source| !principal.has_right(Right::Read, Some(source))) {
+        let message = format!("token {} lacks the read right on the job's source", principal.name);
+        return Err(zograph::Error::new(ErrorCode::Forbidden, message));
+    }
+    Ok(())
 }
 
 /// Checks `right` on the job's branch, and returns the job's status.
@@ -67,9 +79,7 @@ async fn authorize_job(
     let branch = parse_job_branch(job_id).unwrap_or_else(|_| zograph::get_main_branch());
     let database = caller.authorize_branch(right, &branch)?;
     let job = database.get_job(job_id).await?;
-    if !may_read_job(caller, &job) {
-        authorize_admin(caller, &branch, job.covers_all_branches)?;
-    }
+    check_job_rights(caller, &job)?;
     Ok((database, job))
 }
 
@@ -132,7 +142,7 @@ async fn list_jobs(
 ) -> JsonResult<ListJobsResponse> {
     let database = caller.authorize_branch(Right::Read, &request.branch)?;
     let mut response = database.list_jobs(request).await?;
-    response.jobs.retain(|job| may_read_job(&caller, job));
+    response.jobs.retain(|job| check_job_rights(&caller, job).is_ok());
     Ok(Json(response))
 }
 

@@ -180,7 +180,7 @@ async fn conflict_hides_a_base_of_an_unreadable_branch() {
 }
 
 #[tokio::test]
-async fn failed_merge_job_shows_its_conflicts_only_to_readers_of_the_source() {
+async fn merge_job_is_visible_only_to_readers_of_the_source() {
     let fixture = Fixture::start().await;
     let upserts = build_upserts((0..6_000).map(|index| format!("f{index}")), 1);
     for branch in ["own", "secret"] {
@@ -190,7 +190,7 @@ async fn failed_merge_job_shows_its_conflicts_only_to_readers_of_the_source() {
     let merge = json!({"branch": "own", "source": "secret"});
     assert!(has_secret(&fixture.send(false, "/v1/merge", &merge).await.body));
 
-    // The job has ended too soon for `GET /v1/jobs`, which shows its ID to any reader of `own`.
+    // The job has ended too soon for `GET /v1/jobs`.
     let database = zograph::Database::new(fixture.open.store.clone(), Default::default());
     let branch = database.node().get_branch("own").unwrap();
     let (_, snapshot) = branch.read_state().await.unwrap();
@@ -201,9 +201,10 @@ async fn failed_merge_job_shows_its_conflicts_only_to_readers_of_the_source() {
 
     let job = fixture.send(false, &path, &Value::Null).await.into_success();
     assert!(has_secret(&job) && job["error"]["message"].to_string().contains("size"), "{job}");
-    let job = fixture.send(true, &path, &Value::Null).await.into_success();
-    assert!(!has_secret(&job) && !job.to_string().contains("path"), "{job}");
-    assert_eq!(job["error"]["code"], "conflict");
+    assert_eq!(job["kind"], "merge");
+    let reply = fixture.send(true, &path, &Value::Null).await;
+    reply.assert_error(403, "forbidden", "source");
+    assert!(!reply.body.to_string().contains("secret"), "{reply:?}");
 }
 
 #[tokio::test]

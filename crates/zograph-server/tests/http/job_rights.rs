@@ -1,4 +1,4 @@
-//! The rights that reading, listing and cancelling a maintenance job need.
+//! The rights that reading, listing and cancelling a job need.
 
 use axum::body::Body;
 use axum::http::Request;
@@ -47,5 +47,27 @@ async fn maintenance_job_needs_the_right_that_starts_it() {
     for (kind, first_allowed_index) in [("compact", 1), ("backup", 2)] {
         let job = main.open_maintenance_job(JobRequest::new(kind)).await.unwrap();
         check_rights(&job.format_id(), kind, first_allowed_index).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn job_of_a_write_needs_the_write_right() {
+    let store = Store::in_memory(Runtime::seeded(1));
+    let service = Service::open(store, ServiceOptions::default()).await.unwrap();
+    let main = service.get_database().node().get_branch("main").unwrap();
+    for (right, expected_status) in [("read", 403), ("write", 200)] {
+        let request = json!({"name": right, "grants": {right: ["main"]}});
+        let created = call_service(&service, "/v1/tokens", request, None).await.into_success();
+        let secret = created["secret"].as_str();
+        // Without latency, the paused clock would not tell this from the last read of the tokens.
+        tokio::time::sleep(std::time::Duration::from_millis(1)).await;
+        for kind in ["load", "merge", "update", "index"] {
+            let job = main.open_maintenance_job(JobRequest::new(kind)).await.unwrap();
+            let path = format!("/v1/jobs/{}", job.format_id());
+            let reply = call_service(&service, &path, Value::Null, secret).await;
+            assert_eq!(reply.status, expected_status, "{kind}");
+            let list = call_service(&service, "/v1/jobs", Value::Null, secret).await.into_success();
+            assert_eq!(list.to_string().contains(&job.format_id()), right == "write", "{kind}");
+        }
     }
 }

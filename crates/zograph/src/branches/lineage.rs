@@ -16,6 +16,7 @@ use zograph_table::{KeyRange, ScanOptions, Scanner, TreeId};
 
 use super::decode_stored;
 use super::source_commits::write_source_commit;
+use crate::Database;
 use crate::history::Revision;
 
 /// Holds the [`Lineage`], one row for each foreign incarnation of the [`Ancestry`], those of
@@ -82,6 +83,16 @@ impl Lineage {
         let incarnation = Incarnation { branch: revision.branch.clone(), created_version };
         let commit_count = self.foreign_commit_count + incarnation.count_commits(revision.version);
         (incarnation, Ancestor { version: revision.version, commit_count })
+    }
+}
+
+impl Database {
+    /// Returns the version of the last fork, adopting merge or restore up to `snapshot`, or 0.
+    pub(crate) async fn read_adopted_version(snapshot: &Snapshot) -> Result<u64> {
+        Ok(Lineage::read_snapshot(snapshot)
+            .await?
+            .origin
+            .map_or(0, |origin| origin.adopted_version))
     }
 }
 
@@ -172,6 +183,12 @@ impl AncestorScanner {
         Self(snapshot.scan(LINEAGE_TREE, range, ScanOptions::default()))
     }
 
+    /// Reads only the elements of the name `branch`.
+    pub(super) fn for_branch(snapshot: &Snapshot, branch: &str) -> Self {
+        let range = KeyRange::with_prefix(&[ANCESTOR_PREFIX, &encode_row(branch)].concat());
+        Self(snapshot.scan(LINEAGE_TREE, range, ScanOptions::default()))
+    }
+
     /// Returns the next element, with the version of the fork or merge that gave it this value.
     pub(super) async fn next(&mut self) -> Result<Option<(Incarnation, Ancestor, u64)>> {
         let Some(entry) = self.0.next().await? else { return Ok(None) };
@@ -206,6 +223,11 @@ impl Ancestry {
         let latest = Incarnation { branch: branch.to_owned(), created_version: version };
         (self.0.range(..=latest).next_back())
             .is_some_and(|(key, ancestor)| key.branch == branch && ancestor.version >= version)
+    }
+
+    /// Returns whether the set has any version of the name `branch`.
+    pub(super) fn has_branch(&self, branch: &str) -> bool {
+        self.0.keys().any(|incarnation| incarnation.branch == branch)
     }
 
     /// Returns the commits in both sets.

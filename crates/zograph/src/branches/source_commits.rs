@@ -6,15 +6,18 @@
 
 use bytes::Bytes;
 use zograph_commit::format::{CommitId, encode_row};
-use zograph_commit::{Error, ErrorCode, Result, Transaction};
+use zograph_commit::{Error, ErrorCode, PinHolder, Result, Snapshot, Transaction};
 
 use super::decode_stored;
-use super::lineage::{AncestorUpdate, LINEAGE_TREE};
+use super::lineage::{AncestorScanner, AncestorUpdate, LINEAGE_TREE};
 use super::state::State;
 use crate::Database;
 
 /// Followed by the name of a branch. The value is a version of that branch and its commit's ID.
 const KEY_PREFIX: &[u8] = b"commit/";
+
+/// The commit times of two branches are estimates of different processes, and can be out of order.
+const MAX_CLOCK_SKEW_MS: u64 = 10_000;
 
 fn encode_key(branch: &str) -> Bytes {
     [KEY_PREFIX, branch.as_bytes()].concat().into()
@@ -78,11 +81,17 @@ impl Database {
         Ok(())
     }
 
-    /// Fails if `branch` was forked at `version`, which is retained, from a commit that `source` no
-    /// longer has.
+    /// Fails if `branch` was forked at `version` from a commit that `source` no longer has. If that
+    /// version has expired, the latest stands for it, since it descends from that commit too.
     pub(crate) async fn check_fork(&self, branch: &str, version: u64, source: &str) -> Result<()> {
         let check = async {
-            self.check_source_commit(&self.open_state(branch, Some(version)).await?, source).await
+            let state = match self.open_state(branch, Some(version)).await {
+                Err(error) if error.code == ErrorCode::VersionExpired => {
+                    self.open_state(branch, None).await
+                }
+                state => state,
+            };
+            self.check_source_commit(&state?, source).await
         };
         match check.await {
             Err(error) if matches!(error.code, ErrorCode::NotFound | ErrorCode::VersionExpired) => {
@@ -93,10 +102,14 @@ impl Database {
     }
 
     async fn check_source_commit(&self, state: &State, source: &str) -> Result<()> {
-        let Some((version, id)) = find_source_commit(state, source).await? else { return Ok(()) };
-        if self.get_branch(source)?.find_commit_id(version).await? == Some(id) {
-            return Ok(());
-        }
+        let lost_version = match find_source_commit(state, source).await? {
+            Some((version, id)) => {
+                let actual_id = self.get_branch(source)?.find_commit_id(version).await?;
+                (actual_id != Some(id)).then_some(version)
+            }
+            None => Box::pin(self.find_lost_ancestor(state, source)).await?,
+        };
+        let Some(version) = lost_version else { return Ok(()) };
         let message = format!(
             "branch {:?} descends from a version {version} of branch {source:?} that the store no \
              longer has: a restore of an earlier copy has left this branch behind. Export the rows \
@@ -104,5 +117,34 @@ impl Database {
             state.revision.branch
         );
         Err(Error::new(ErrorCode::Damaged, message))
+    }
+
+    /// For an ancestry that a release without IDs has written, returns a version of `source` that is
+    /// missing, or later than the fork or merge which added it. Times alone can be wrong, so the pin
+    /// that such a commit takes on that version must be missing too.
+    async fn find_lost_ancestor(&self, state: &State, source: &str) -> Result<Option<u64>> {
+        let mut scanner = AncestorScanner::for_branch(&state.snapshot, source);
+        while let Some((_, ancestor, since_version)) = scanner.next().await? {
+            let (branch, version) = (self.get_branch(source)?, ancestor.version);
+            if branch.find_commit_id(version).await?.is_none() {
+                return Ok(Some(version));
+            }
+            let descendant = self.get_branch(&state.revision.branch)?;
+            let (entry, descendant_entry) = futures::try_join!(
+                branch.read_log_entry(version),
+                descendant.read_log_entry(since_version.min(state.revision.version))
+            )?;
+            if entry.time_ms <= descendant_entry.time_ms + MAX_CLOCK_SKEW_MS {
+                continue;
+            }
+            let list_pins = |snapshot: Snapshot| async move { snapshot.list_all_pins().await };
+            let pins = branch.read_system_trees(list_pins).await?;
+            let ancestry = state.read_ancestry().await?;
+            let is_held = |holder: &PinHolder| matches!(holder, PinHolder::Branch { name, .. } if ancestry.has_branch(name));
+            if !pins.iter().any(|pin| pin.version == version && is_held(&pin.holder)) {
+                return Ok(Some(version));
+            }
+        }
+        Ok(None)
     }
 }

@@ -40,6 +40,8 @@ mod upload;
 mod view;
 mod write;
 
+pub(crate) use scip::is_cleanup_pending;
+
 pub use api::*;
 pub use export::{ExportRequest, ExportSummary, TableExporter};
 pub(crate) use export::{TableScan, decode_entries};

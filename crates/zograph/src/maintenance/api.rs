@@ -178,6 +178,12 @@ pub struct JobInfo {
     /// Whether the job may work on other branches than `branch`. It is not part of the HTTP API.
     #[serde(skip)]
     pub covers_all_branches: bool,
+    /// Whether the job is the dry run of a merge or a revert. It is not part of the HTTP API.
+    #[serde(skip)]
+    pub is_dry_run: bool,
+    /// The branch that the job merges, if that is recorded. It is not part of the HTTP API.
+    #[serde(skip)]
+    pub source: Option<String>,
 }
 
 /// The running jobs of a branch.

@@ -12,6 +12,8 @@ use zograph_commit::{Error, ErrorCode, Result, Snapshot};
 use zograph_graph::{Direction, IndexState, TableSchema, create_row_error, run_concurrently};
 use zograph_table::{Entry, KeyRange, ScanOptions, Scanner, TreeId};
 
+use crate::load::is_cleanup_pending;
+
 const PAGE_LENGTH: usize = 256;
 
 /// An order-independent digest of the entries of a tree.
@@ -140,7 +142,7 @@ impl TableCheck<'_> {
         let table = self.table;
         let is_checked = table.needs_owner_check()
             && table.find_owner_order().is_some()
-            && !table.may_have_orphans();
+            && !is_cleanup_pending(self.snapshot, table).await?;
         let Some(ownership) = table.owner.filter(|_| is_checked) else { return Ok(()) };
         let mut rows = BTreeMap::new();
         for Entry { key, value, .. } in page {

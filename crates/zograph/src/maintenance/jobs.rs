@@ -19,6 +19,27 @@ pub(super) fn format_job_kind(kind: &str, all_branches: bool) -> String {
     format!("{kind}{}", if all_branches { "" } else { SINGLE_BRANCH_SUFFIX })
 }
 
+const DRY_RUN_SUFFIX: &str = "-dry-run";
+
+/// Returns the kind to store for a merge of `source`, or for a revert if that is `None`.
+pub(crate) fn format_merge_job_kind(source: Option<&str>, is_dry_run: bool) -> String {
+    let suffix = if is_dry_run { DRY_RUN_SUFFIX } else { "" };
+    source.map_or_else(|| format!("merge{suffix}"), |source| format!("merge{suffix} {source}"))
+}
+
+/// The parts of a stored kind.
+pub(crate) struct JobKind<'a> {
+    pub(crate) name: &'a str,
+    is_dry_run: bool,
+    source: Option<&'a str>,
+}
+
+pub(crate) fn parse_job_kind(stored: &str) -> JobKind<'_> {
+    let (label, source) = stored.split_once(' ').map_or((stored, None), |it| (it.0, Some(it.1)));
+    let name = label.trim_end_matches(SINGLE_BRANCH_SUFFIX).trim_end_matches(DRY_RUN_SUFFIX);
+    JobKind { name, is_dry_run: label.ends_with(DRY_RUN_SUFFIX), source }
+}
+
 /// A job that every process can already see, and whose work has not begun.
 ///
 /// If it is dropped, the job fails a few seconds later.
@@ -66,11 +87,11 @@ pub fn parse_job_branch(job_id: &str) -> Result<String> {
 async fn describe_job(branch: &Branch, id: JobId, status: JobStatus) -> Result<JobInfo> {
     let zograph_commit::JobProgress { phase, completed, total } = status.progress;
     let covers_all_branches = ALL_BRANCHES_JOB_KINDS.contains(&status.kind.as_str());
-    let kind = status.kind.strip_suffix(SINGLE_BRANCH_SUFFIX).unwrap_or(&status.kind);
+    let kind = parse_job_kind(&status.kind);
     let mut info = JobInfo {
         job_id: id.to_text(branch.name()),
         branch: branch.name().to_string(),
-        kind: kind.to_owned(),
+        kind: kind.name.to_owned(),
         state: JobState::Running,
         progress: JobProgress { phase, completed, total },
         version: None,
@@ -78,6 +99,8 @@ async fn describe_job(branch: &Branch, id: JobId, status: JobStatus) -> Result<J
         result: None,
         error: None,
         covers_all_branches,
+        is_dry_run: kind.is_dry_run,
+        source: kind.source.map(str::to_owned),
     };
     match status.state {
         zograph_commit::JobState::Running => {}

@@ -13,5 +13,6 @@ mod verification;
 pub use api::*;
 pub use compaction::MAX_COMPACTION_PARALLELISM;
 pub use jobs::{StartedJob, parse_job_branch};
+pub(crate) use jobs::{format_merge_job_kind, parse_job_kind};
 pub use retention::MAX_RETENTION_S;
 pub use zograph_commit::{BackupOptions, BackupReport};

@@ -11,6 +11,7 @@ use zograph_commit::{Error, ErrorCode, Job, JobRequest, JobStart, Result, WriteE
 use zograph_table::{MemoryClass, Reservation};
 
 use super::WriteOptions;
+use crate::maintenance::parse_job_kind;
 use crate::{Database, WriteResponse};
 
 /// How long a finished job waits out an unavailable store or an overloaded committer.
@@ -55,7 +56,7 @@ impl Database {
         request: JobRequest,
     ) -> Result<Option<WriteJob>> {
         let memory = self.node().tables().memory();
-        let buffer_bytes = match &*request.kind {
+        let buffer_bytes = match parse_job_kind(&request.kind).name {
             "merge" => MERGE_BUFFER_BYTES,
             "index" => INDEX_BUFFER_BYTES,
             _ => 0,

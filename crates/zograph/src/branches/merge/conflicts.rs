@@ -10,7 +10,7 @@ use super::{changes::KeptSide, policy::Policy};
 use crate::{
     Database,
     branches::{ConflictKind, MergeConflict, OnConflict},
-    cursor::{CursorScope, decode_cursor, encode_cursor},
+    cursor::{CursorCommits, CursorScope, decode_cursor_with_commits, encode_cursor},
     write::WriteOptions,
 };
 
@@ -95,6 +95,8 @@ pub(super) struct ConflictPage {
     limit: Option<usize>,
     scope: Option<Arc<CursorScope<RequestIdentity>>>,
     pub(super) position: Option<PagePosition>,
+    /// The IDs of the target's and the source's version.
+    pub(super) commits: Arc<CursorCommits>,
 }
 
 impl ConflictPage {
@@ -116,11 +118,9 @@ impl ConflictPage {
             _ => {
                 let scope =
                     database.create_cursor_scope((options.branch.clone(), options.digest)).await?;
-                return Ok(Self {
-                    limit,
-                    position: decode_cursor(&scope, cursor)?,
-                    scope: Some(scope.into()),
-                });
+                let (position, commits) = decode_cursor_with_commits(&scope, cursor)?.unzip();
+                let commits = Arc::new(commits.unwrap_or_default());
+                return Ok(Self { limit, position, commits, scope: Some(scope.into()) });
             }
         };
         Err(Error::new(code, message))
@@ -262,8 +262,9 @@ impl Conflicts {
         let offset = self.page.get_offset() + self.listed.len() as u64;
         let is_truncated = offset < self.unresolved_count;
         let position = self.page.position.filter(|_| is_truncated).zip(self.page.scope.as_deref());
-        let next_cursor =
-            position.map(|(it, scope)| encode_cursor(scope, &PagePosition { offset, ..it }));
+        let next_cursor = position.map(|(it, scope)| {
+            encode_cursor(scope, &(PagePosition { offset, ..it }, &*self.page.commits))
+        });
         Err(Error::new(code, message).with_details(json!({
             "conflicts": self.listed,
             "is_truncated": is_truncated,

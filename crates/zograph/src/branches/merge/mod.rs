@@ -44,6 +44,7 @@ use super::{
     adoption::SourcePin,
     working_set::{MAX_MERGE_BYTES, release_working_set},
 };
+use crate::maintenance::format_merge_job_kind;
 use crate::{
     Database, WriteResponse,
     write::{WriteJob, WriteOptions, decode_result},
@@ -351,7 +352,8 @@ impl Merge {
             Some(job) => job,
             None => {
                 let write_id = self.options.write_id.clone().filter(|_| !self.is_dry_run);
-                let request = JobRequest { write_id, ..JobRequest::new("merge") };
+                let kind = format_merge_job_kind(self.get_source_branch(), self.is_dry_run);
+                let request = JobRequest { write_id, ..JobRequest::new(&kind) };
                 release_working_set();
                 let job = self.database.open_write_job(&self.options.branch, request).await?;
                 // The caller turns this error into a replay.

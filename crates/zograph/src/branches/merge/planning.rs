@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, future::ready, sync::Arc, time::Duration};
 
-use zograph_commit::{Error, ErrorCode, Result, Snapshot};
+use zograph_commit::{Branch, Error, ErrorCode, Result, Snapshot};
 use zograph_graph::{IdTranslator, Schema};
 
 use super::{
@@ -26,6 +26,7 @@ use crate::{
         lineage::Ancestry,
         state::State,
     },
+    cursor::CursorCommits,
     history::Revision,
 };
 
@@ -50,7 +51,14 @@ impl Merge {
         states: &'a mut Option<MergeStates>,
         may_adopt: bool,
     ) -> Result<(MergePlan, SideChanges<'a>)> {
+        if let Some(PagePosition { target_version, source_version, .. }) = self.page.position {
+            let commits = self.list_page_commits([target_version, source_version])?;
+            self.page.commits.check(&commits.each_ref().map(|it| (&it.0, it.1))).await?;
+        }
         let (opened_states, mut plan) = self.open_states().await?;
+        let commits = self.list_page_commits([plan.checked_version, plan.source.version])?;
+        self.page.commits =
+            CursorCommits::read(&commits.each_ref().map(|it| (&it.0, it.1))).await?.into();
         let states = &*states.insert(opened_states);
         self.branches = MergedBranches::from_states(states);
         self.merge_schemas(states, &mut plan).await?;
@@ -273,6 +281,25 @@ impl Merge {
             is_in_committer: false,
         };
         Ok((states, plan))
+    }
+
+    /// `None` for a revert.
+    pub(super) fn get_source_branch(&self) -> Option<&str> {
+        match &self.source {
+            MergeSource::Branch { name, .. } => Some(name),
+            MergeSource::Revert(_) => None,
+        }
+    }
+
+    /// Returns the branches and versions that a page of conflicts compares.
+    fn list_page_commits(&self, versions: [u64; 2]) -> Result<[(Branch, u64); 2]> {
+        let target = &self.options.branch;
+        let source = self.get_source_branch().unwrap_or(target);
+        let database = &self.database;
+        Ok([
+            (database.get_branch(target)?, versions[0]),
+            (database.get_branch(source)?, versions[1]),
+        ])
     }
 
     /// Returns the version of the target whose conflicts a cursor continues.

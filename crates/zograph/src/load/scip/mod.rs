@@ -12,6 +12,8 @@ mod job;
 mod rows;
 mod tables;
 
+pub(crate) use tables::is_cleanup_pending;
+
 use std::sync::Arc;
 
 use bytes::Bytes;

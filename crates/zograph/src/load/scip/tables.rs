@@ -11,10 +11,10 @@ use zograph_graph::{
 };
 use zograph_table::{KeyRange, ScanOptions};
 
-use crate::CommitRequest;
 use crate::load::view::TreeView;
 use crate::load::write::{LoadWrite, repeat_while_in_progress};
 use crate::query::QueryRequest;
+use crate::{CommitRequest, Database};
 
 const MESSAGE: &str = "Prepare the tables of the code graph";
 /// The rows that are examined for one commit that deletes orphans.
@@ -57,9 +57,20 @@ pub(super) fn find_preparation(schema: &Schema, prefix: &str) -> Result<Option<P
 }
 
 /// A table cannot have two indexes on its owners. If it has a user's, this write ID records in place
-/// of the import's own that the orphans are deleted.
-fn format_cleanup_write_id(table: &TableSchema) -> String {
-    format!("zograph:delete-orphans:{:016x}", table.id.0)
+/// of the import's own that the orphans are deleted. A restore or a fork can bring them back, and
+/// leaves the write IDs as they are, so it changes this one.
+async fn read_cleanup_write_id(snapshot: &Snapshot, table: &TableSchema) -> Result<String> {
+    let adopted_version = Database::read_adopted_version(snapshot).await?;
+    Ok(format!("zograph:delete-orphans:{:016x}:{adopted_version}", table.id.0))
+}
+
+/// Returns whether `table` may still have rows that format 1 has left without their owners.
+pub(crate) async fn is_cleanup_pending(snapshot: &Snapshot, table: &TableSchema) -> Result<bool> {
+    if !table.may_have_orphans() {
+        return Ok(false);
+    }
+    let write_id = read_cleanup_write_id(snapshot, table).await?;
+    Ok(snapshot.get(WRITE_ID_TREE, write_id.as_bytes()).await?.is_none())
 }
 
 /// Returns the upgrade of a table that has a user's index on its owners, and perhaps orphans.
@@ -70,11 +81,8 @@ async fn find_pending_cleanup(
 ) -> Result<Option<Preparation>> {
     for expected in ScipTable::ALL.map(|table| table.define_table(prefix)) {
         let table = schema.get_table(&expected.table)?;
-        if let Some(owner) = expected.owner.filter(|_| table.may_have_orphans())
-            && snapshot
-                .get(WRITE_ID_TREE, format_cleanup_write_id(table).as_bytes())
-                .await?
-                .is_none()
+        if let Some(owner) = expected.owner
+            && is_cleanup_pending(snapshot, table).await?
         {
             return Ok(Some(Preparation::Upgrade(expected.table, owner)));
         }
@@ -160,7 +168,7 @@ impl LoadWrite {
             self.create_owner_index(name, &owner.column).await?;
         } else if declared.may_have_orphans() {
             let branch = self.database.get_branch(&self.options.branch)?;
-            branch.resolve_write(&format_cleanup_write_id(table), false).await?;
+            branch.resolve_write(&read_cleanup_write_id(snapshot, table).await?, false).await?;
         }
         if table.owner.is_some() {
             return Ok(());

@@ -128,7 +128,6 @@ async def test_swap_of_killed_server_leaves_restored_branch_readable(cluster):
     check_behavior(response.outcome == "ok" and [1] in response.body["rows"], str(response))
 
 
-@pytest.mark.known_issue
 async def test_fork_of_earlier_release_does_not_overwrite_restored_source(cluster):
     """The restore leaves `feature`, and `main` reuses the version number that it was forked at."""
     store_directory = copy_fixture(cluster)
@@ -157,7 +156,6 @@ async def test_feed_cursor_of_earlier_release_skips_no_commit_after_restore(clus
         check_behavior(listed_versions == versions, f"the feed has {listed_versions} of {versions}")
 
 
-@pytest.mark.known_issue
 async def test_conflict_cursor_of_lost_history_is_refused(cluster):
     """After the restore, the cursor's versions are other commits, with another set of conflicts."""
     emulator = await cluster.start_emulator()
@@ -189,7 +187,6 @@ async def test_conflict_cursor_of_lost_history_is_refused(cluster):
         check_behavior(keys == [2, 3], f"the page after key 1 of the keys 1 to 3 has {keys}")
 
 
-@pytest.mark.known_issue
 async def test_backup_refuses_restored_source_that_lost_tag(cluster):
     """The source has also expired the history in which it differs from the backup."""
     store_directory, copy_directory = cluster.directory / "store", cluster.directory / "copy"
@@ -210,7 +207,6 @@ async def test_backup_refuses_restored_source_that_lost_tag(cluster):
     check_behavior(b"release" in tags, f"the backup has the tags {tags} after {result}")
 
 
-@pytest.mark.known_issue
 async def test_given_up_name_is_refused_in_backup(cluster):
     """`gc` releases the pins of `release`, so only the ancestry of `main` has its name."""
     store_directory = cluster.directory / "store"
@@ -234,7 +230,6 @@ async def test_given_up_name_is_refused_in_backup(cluster):
     check_behavior(b"given up" in result.content, str(result))
 
 
-@pytest.mark.known_issue
 async def test_import_deletes_restored_edges_without_file(cluster):
     """Release 0.1.0 has left the edge from `h` of a deleted file. The control has no index."""
     store_directory = shutil.copytree(CODE_GRAPH_DIRECTORY / "store", cluster.directory / "store")
@@ -257,7 +252,6 @@ async def test_import_deletes_restored_edges_without_file(cluster):
     check_behavior(edge_count == 0, f"{edge_count} edges without a file remain after an import")
 
 
-@pytest.mark.known_issue
 async def test_late_copy_does_not_create_revoked_token_again(cluster):
     """A proxy delivers the request of `token create` a second time, after the revocation."""
     await cluster.start_emulator()

@@ -24,11 +24,10 @@ async def test_recreated_table_conflicts_with_insert(cluster):
     check_behavior(result.status == CONFLICT_EXIT_CODE, str(result))
 
 
-@pytest.mark.known_issue
 async def test_head_lost_before_upgrade_is_reported(cluster):
     head_path = copy_store(cluster) / "heads/dropped"
     if cluster.is_control:
         await cluster.require_command("upgrade")
     head_path.unlink()
     results = [await cluster.run_command(*it) for it in (["upgrade"], ["verify", "--all-branches"])]
-    check_behavior(any(result.status for result in results), str(results[-1]))
+    check_behavior(results[-1].status != 0, str(results[-1]))

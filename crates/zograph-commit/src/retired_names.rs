@@ -5,11 +5,18 @@
 //! The intents of the name prove that it has had a head, unless a backup has copied them and was
 //! interrupted before it published the head. A backup therefore declares such names beforehand.
 
-use zograph_store::{Store, StoreError, encode_object};
+use std::collections::BTreeMap;
+
+use futures::TryStreamExt;
+use zograph_store::{ObjectInfo, Store, StoreError, encode_object};
+use zograph_table::OwnerId;
 
 use crate::identity::publication::read_optional_object;
+use crate::name::{HEAD_PREFIX, LIST_PAGE_SIZE, format_intent_prefix, list_names};
 use crate::{BranchName, Error, Result};
 
+const INTENT_PREFIX: &str = "intents/";
+const LOST_HEAD_PREFIX: &str = "lost-heads/";
 pub(crate) const UNPUBLISHED_NAME_PREFIX: &str = "unpublished-names/";
 
 pub(crate) fn format_unpublished_name_key(name: &str) -> String {
@@ -37,6 +44,78 @@ pub(crate) async fn find_name_use(store: &Store, name: &BranchName) -> Result<Na
     let declaration =
         read_optional_object(store, &format_unpublished_name_key(name.as_str())).await;
     Ok(if declaration?.is_some() { NameUse::Unpublished } else { NameUse::Used })
+}
+
+/// Returns one intent of each name that has had a head and has none. Only the name's hash is known.
+pub(crate) async fn list_retired_names(store: &Store) -> Result<BTreeMap<OwnerId, ObjectInfo>> {
+    let mut intents = list_first_intents(store).await?;
+    // In this order: a head precedes its intents, and a declaration is deleted after its head's put.
+    for prefix in [UNPUBLISHED_NAME_PREFIX, HEAD_PREFIX] {
+        for name in list_names(store, prefix, None, usize::MAX).await? {
+            intents.remove(&name.owner());
+        }
+    }
+    Ok(intents)
+}
+
+pub(crate) fn format_lost_head_key(owner: OwnerId) -> String {
+    format!("{LOST_HEAD_PREFIX}{owner}")
+}
+
+/// Format 1 had no markers, so a name without a head was lost and not given up. This writes the
+/// equivalent of its marker, by the name's hash.
+pub(crate) async fn mark_lost_heads(store: &Store) -> Result<()> {
+    for owner in list_retired_names(store).await?.into_keys() {
+        store.put_immutable(&format_lost_head_key(owner), encode_object(&())).await?;
+    }
+    Ok(())
+}
+
+/// Returns the owners that [`mark_lost_heads`] has marked, unless their heads have been put back.
+pub(crate) async fn list_lost_owners(store: &Store) -> Result<Vec<OwnerId>> {
+    let markers = store.list(LOST_HEAD_PREFIX).await?;
+    if markers.is_empty() {
+        return Ok(Vec::new());
+    }
+    let is_marked =
+        |owner: &OwnerId| markers.iter().any(|it| it.key == format_lost_head_key(*owner));
+    Ok(list_retired_names(store).await?.into_keys().filter(is_marked).collect())
+}
+
+fn parse_intent_owner(key: &str) -> Option<OwnerId> {
+    let (text, _) = key.strip_prefix(INTENT_PREFIX)?.split_once('/')?;
+    let owner = OwnerId(u128::from_str_radix(text, 16).ok()?.to_be_bytes());
+    key.starts_with(&format_intent_prefix(owner)).then_some(owner)
+}
+
+/// Returns one intent of each owner, with at most one request for each if the store lists in order.
+async fn list_first_intents(store: &Store) -> Result<BTreeMap<OwnerId, ObjectInfo>> {
+    let mut intents = BTreeMap::new();
+    let mut add_page = |page: Vec<ObjectInfo>| {
+        for object in page {
+            parse_intent_owner(&object.key).map(|owner| intents.entry(owner).or_insert(object));
+        }
+    };
+    if let Some(mut pages) = store.scan_unordered(INTENT_PREFIX) {
+        while let Some(page) = pages.try_next().await? {
+            add_page(page);
+        }
+        return Ok(intents);
+    }
+    let mut start_after = None;
+    loop {
+        let page = store.list_page(INTENT_PREFIX, start_after.as_deref(), LIST_PAGE_SIZE).await?;
+        // The keys of an owner continue with a hexadecimal digit, which precedes `g`.
+        start_after =
+            page.get(LIST_PAGE_SIZE - 1).map(|last| match parse_intent_owner(&last.key) {
+                Some(owner) => format!("{}g", format_intent_prefix(owner)).max(last.key.clone()),
+                None => last.key.clone(),
+            });
+        add_page(page);
+        if start_after.is_none() {
+            return Ok(intents);
+        }
+    }
 }
 
 pub(crate) fn create_retired_name_error(name: &BranchName) -> Error {

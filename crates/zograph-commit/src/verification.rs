@@ -12,7 +12,8 @@ use crate::collection::{RetainedRange, Roots, retry_while_changing};
 use crate::format::{
     LOG_TREE, LogEntry, LogState, WRITE_ID_TREE, WriteRecord, decode_row, encode_row,
 };
-use crate::{Branch, Error, ErrorCode, Result, Snapshot};
+use crate::retired_names::{format_lost_head_key, list_lost_owners};
+use crate::{Branch, Error, ErrorCode, Node, Result, Snapshot};
 
 const MAX_CONCURRENT_RANGES: usize = 2;
 const MAX_CONCURRENT_RUNS: usize = 8;
@@ -25,6 +26,16 @@ pub struct VerificationReport {
     pub intent_count: u64,
     /// Each names a damaged object. At most 100 are kept.
     pub problems: BTreeSet<String>,
+}
+
+impl Node {
+    /// Fails with `Damaged` if a head that was lost in format 1 is neither put back nor given up.
+    pub async fn check_lost_heads(&self) -> Result<()> {
+        let Some(&owner) = list_lost_owners(self.store()).await?.first() else { return Ok(()) };
+        let reason = "the branch whose name has this hash lost its head before the upgrade; put \
+                      the head back, or delete this object to give the branch up";
+        Err(StoreError::damaged(format_lost_head_key(owner), reason).into())
+    }
 }
 
 impl VerificationReport {

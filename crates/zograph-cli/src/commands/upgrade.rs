@@ -25,7 +25,7 @@ pub(super) async fn run_upgrade(arguments: UpgradeArguments) -> Result<()> {
     if !report.damaged_branches.is_empty() {
         let message = format!(
             "the database has format version {FORMAT_VERSION}, but the heads of the branches {:?} \
-             are damaged and were left unchanged",
+             are damaged or lost, and were left unchanged",
             report.damaged_branches
         );
         return Err(Error::new(ErrorCode::Damaged, message).into());

@@ -1,6 +1,6 @@
 //! Copies the immutable objects that one head reaches, after checking their checksums.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -16,9 +16,8 @@ use crate::collection::{
     IntentId, IntentSet, IntentSizes, RetainedRange, Roots, format_file_prefix, parse_intent_key,
     scan_pages,
 };
-use crate::format::{CheckpointRef, PinHolder, StoredHead};
-use crate::name::format_intent_prefix;
-use crate::retired_names::{NameUse, find_name_use};
+use crate::format::{CheckpointRef, StoredHead};
+use crate::retired_names::list_retired_names;
 use crate::{BranchName, Error, Node, Result};
 
 /// The buffer is reserved in these units, so that it also bounds the number of small transfers.
@@ -54,8 +53,6 @@ pub(super) struct Copier {
     buffer_units: Semaphore,
     max_unit_count: u32,
     listings: Mutex<BTreeMap<OwnerId, Arc<OnceCell<FileStates>>>>,
-    /// The holders of the pins of the copied branches.
-    holder_names: Mutex<BTreeSet<String>>,
     copied_object_count: AtomicU64,
     copied_bytes: AtomicU64,
 }
@@ -70,7 +67,6 @@ impl Copier {
             buffer_units: Semaphore::new(max_unit_count as usize),
             max_unit_count,
             listings: Mutex::default(),
-            holder_names: Mutex::default(),
             copied_object_count: AtomicU64::new(0),
             copied_bytes: AtomicU64::new(0),
         }
@@ -92,10 +88,6 @@ impl Copier {
         copied: Option<CheckpointRef>,
     ) -> Result<()> {
         let mut roots = Roots::load(&self.source.get_branch(&name)?, stored).await?;
-        self.holder_names.lock().extend(roots.pins.iter().filter_map(|pin| match &pin.holder {
-            PinHolder::Branch { name, .. } => Some(name.clone()),
-            _ => None,
-        }));
         copied.inspect(|checkpoint| roots.exclude_ranges_before(checkpoint));
         let copy_files = roots.scan_ranges().map_ok(|range| self.copy_files(&roots, range));
         let copy_files = copy_files.try_buffer_unordered(MAX_CONCURRENT_RANGES).try_collect::<()>();
@@ -175,29 +167,10 @@ impl Copier {
         Err(StoreError::damaged(key, "it is missing or empty").into())
     }
 
-    /// Copies one intent of each given-up branch whose files or pins the copied branches have, so
-    /// that its name gets no head in the copy either. `names` are those of all heads of the backup.
-    pub(super) async fn copy_retired_names(self: &Arc<Self>, names: Vec<BranchName>) -> Result<()> {
-        let store = self.source.store();
-        let mut owners: BTreeSet<_> = self.listings.lock().keys().copied().collect();
-        let mut holder_names = std::mem::take(&mut *self.holder_names.lock());
-        for name in &names {
-            owners.remove(&name.owner());
-            holder_names.remove(name.as_str());
-        }
-        for name in holder_names {
-            // In this order, because a fork takes its pin before its branch has a head.
-            let branch = self.source.get_branch(&name)?;
-            if let NameUse::Used = find_name_use(store, branch.name()).await?
-                && branch.read_head().await?.is_none()
-            {
-                owners.insert(branch.name().owner());
-            }
-        }
-        for owner in owners {
-            for object in store.list_page(&format_intent_prefix(owner), None, 1).await? {
-                self.start_transfer(Transfer::Intent(object)).await?;
-            }
+    /// Copies one intent of each given-up branch, so that its name gets no head in the copy either.
+    pub(super) async fn copy_retired_names(self: &Arc<Self>) -> Result<()> {
+        for intent in list_retired_names(self.source.store()).await?.into_values() {
+            self.start_transfer(Transfer::Intent(intent)).await?;
         }
         Ok(())
     }
@@ -270,6 +243,8 @@ fn scan_intents<'a>(
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
     use zograph_store::Runtime;
 
     use super::*;

@@ -12,7 +12,7 @@ use crate::collection::Roots;
 use crate::format::{CheckpointRef, StoredHead};
 use crate::identity::publication::{hash_content, read_optional_object};
 use crate::name::{HEAD_PREFIX, MARKER_PREFIX, list_names};
-use crate::{BranchName, Error, ErrorCode, Result};
+use crate::{BranchName, Error, ErrorCode, MAIN_BRANCH, Result};
 
 /// The head of a name that the destination has had.
 pub(super) struct PreviousHead {
@@ -50,6 +50,20 @@ impl Backup {
             .buffer_unordered(MAX_CONCURRENT_HEADS)
             .try_collect()
             .await
+    }
+
+    /// Fails if another database has the head of `main`. A process that found the destination empty
+    /// creates that head without a swap of the state, and no publication replaces it.
+    pub(super) async fn check_destination_id(&self) -> Result<()> {
+        let main = BranchName::new(MAIN_BRANCH)?;
+        let object = read_optional_object(&self.destination, main.head_key()).await?;
+        match object.map(|it| StoredHead::decode(main.head_key(), it.bytes, it.etag)) {
+            Some(Ok(stored)) if stored.head.database_id != self.copy_id => Err(create_refusal(
+                "holds another database, which was created during this backup, and may have some \
+                 of this backup's branches",
+            )),
+            _ => Ok(()),
+        }
     }
 
     /// Fails unless `cut` continues every head of the destination. A source that was restored by
@@ -114,16 +128,21 @@ impl Backup {
         if !roots.continues_head(&old.head).await? {
             return Ok(false);
         }
-        // Commit times alone do not differ between two histories whose clock stood still.
-        let version = old.head.state.version;
-        let read_old_entry = async {
+        let compare = async {
             let branch = self.destination_node.get_branch(name)?;
-            Roots::load(&branch, old.clone()).await?.find_log_entry(version).await
+            let (old_roots, version) =
+                (Roots::load(&branch, old.clone()).await?, old.head.state.version);
+            // Commit times alone do not differ between two histories whose clock stood still.
+            let entry = old_roots.find_log_entry(version).await?;
+            Ok::<_, Error>(
+                entry == roots.find_log_entry(version).await?
+                    && roots.has_records_of(&old_roots, entry.map_or(0, |it| it.position)).await?,
+            )
         };
-        match read_old_entry.await {
-            // This backup may be the repair.
+        match compare.await {
+            // This backup may be the repair. A copy of a damaged source fails later.
             Err(error) if error.code == ErrorCode::Damaged => Ok(true),
-            entry => Ok(entry? == roots.find_log_entry(version).await?),
+            result => result,
         }
     }
 }

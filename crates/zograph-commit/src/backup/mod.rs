@@ -26,7 +26,7 @@ use tokio::time::sleep;
 use zograph_store::{Store, encode_object};
 
 use crate::collection::{Roots, delete_unreachable_objects};
-use crate::format::{Bounds, DatabaseId, JobId, OpenJob};
+use crate::format::{Bounds, DatabaseId, OpenJob};
 use crate::identity::publication::{
     self, Completion, Phase, Replacement, State, hash_content, read_optional_object,
 };
@@ -37,7 +37,7 @@ use crate::retired_names::{
 };
 use crate::{
     Branch, BranchName, Error, ErrorCode, Job, JobRequest, JobState, MAIN_BRANCH, Node,
-    NodeOptions, Result, TOKENS_KEY, reserve_database_id,
+    NodeOptions, Result, TOKENS_KEY, generate_write_id, reserve_database_id,
 };
 use copier::Copier;
 use cut::Cut;
@@ -98,6 +98,8 @@ struct Backup {
     options: BackupOptions,
     copier: Arc<Copier>,
     may_have_published: AtomicBool,
+    /// The jobs of all attempts hold it, so that the cancellation of any of them fences the later ones.
+    write_id: String,
 }
 
 /// The result of an attempt that has published `cut`.
@@ -152,6 +154,7 @@ impl Node {
             options,
             copier,
             may_have_published: AtomicBool::new(false),
+            write_id: generate_write_id(self.store().runtime()),
         };
         backup.run_to_end().await.map_err(|error| {
             let is_unknown = error.code.is_fault() && error.code != ErrorCode::Damaged;
@@ -193,9 +196,9 @@ impl Node {
 
 impl Backup {
     async fn run_to_end(&self) -> Result<BackupReport> {
-        let (mut attempt_count, mut job_id) = (1, None);
+        let mut attempt_count = 1;
         let published = loop {
-            match self.run_attempt(&mut job_id).await {
+            match self.run_attempt().await {
                 Err(error) if is_transient(&error) && attempt_count < MAX_ATTEMPTS => {
                     tracing::warn!(%error, "the backup continues from later heads");
                     sleep(RETRY_DELAY * attempt_count).await;
@@ -211,8 +214,7 @@ impl Backup {
         Ok(BackupReport { deleted_object_count, ..self.create_report(&published) })
     }
 
-    /// `job_id` is that of the last attempt that has opened a job.
-    async fn run_attempt(&self, job_id: &mut Option<JobId>) -> Result<Published> {
+    async fn run_attempt(&self) -> Result<Published> {
         let state = publication::complete_publication(&self.destination).await?;
         if state.is_some_and(|state| state.phase == Phase::Detached) {
             return Err(create_written_error());
@@ -220,11 +222,7 @@ impl Backup {
         if let Some(source_state) = self.read_source_backup_state().await? {
             return self.copy_from_backup(state, source_state).await;
         }
-        if let Some(id) = *job_id {
-            self.check_not_cancelled(id).await?;
-        }
-        let job = self.open_job().await?;
-        *job_id = Some(job.id());
+        let job = self.open_attempt_job().await?;
         let work = async {
             let mut result = self.read_protected_cut(&job).await;
             let mut messages = BTreeSet::new();
@@ -238,7 +236,7 @@ impl Backup {
                     result => return result,
                 }
                 // `job` has told the collectors that it no longer reads heads.
-                let reader = self.open_job().await?;
+                let reader = self.open_job(None).await?;
                 result =
                     reader.run_to_end(self.read_protected_cut(&reader), |_| Bytes::new()).await;
             }
@@ -249,17 +247,24 @@ impl Backup {
         job.run_to_end(work, encode_report).await
     }
 
-    /// An attempt may fail for another reason before a heartbeat finds its job cancelled.
-    async fn check_not_cancelled(&self, id: JobId) -> Result<()> {
-        match self.source.get_branch(MAIN_BRANCH)?.get_job(id).await.map(|status| status.state) {
-            Ok(JobState::Failed(cause)) if !is_transient(&cause) => Err(cause),
-            Err(error) if error.code != ErrorCode::NotFound => Err(error),
-            _ => Ok(()),
+    async fn open_attempt_job(&self) -> Result<Job> {
+        let mut result = self.open_job(Some(&self.write_id)).await;
+        // The job of an earlier attempt, which could not close it, holds the ID until it is overdue.
+        if result.as_ref().is_err_and(|error| error.code == ErrorCode::WriteInProgress) {
+            sleep(JOB_TIMEOUT).await;
+            result = self.open_job(Some(&self.write_id)).await;
         }
+        result.map_err(|error| match error.code {
+            ErrorCode::WriteIdFenced => Error::new(ErrorCode::Conflict, "the backup was cancelled"),
+            ErrorCode::WriteInProgress => Error::new(ErrorCode::Unavailable, error.message),
+            _ => error,
+        })
     }
 
-    async fn open_job(&self) -> Result<Job> {
-        let request = JobRequest { timeout: JOB_TIMEOUT, ..JobRequest::new(BACKUP_JOB_KIND) };
+    async fn open_job(&self, write_id: Option<&str>) -> Result<Job> {
+        let write_id = write_id.map(str::to_owned);
+        let request =
+            JobRequest { write_id, timeout: JOB_TIMEOUT, ..JobRequest::new(BACKUP_JOB_KIND) };
         self.source.get_branch(MAIN_BRANCH)?.open_maintenance_job(request).await
     }
 
@@ -375,13 +380,13 @@ impl Backup {
             copies.try_next().await?;
         }
         drop(copies);
-        let names = cut.keys().map(|name| BranchName::new(name)).collect::<Result<_>>()?;
-        self.copier.copy_retired_names(names).await?;
+        self.copier.copy_retired_names().await?;
 
         if self.read_tokens_hash().await? != previous_tokens_hash {
             publication::check_state(&self.destination, state).await?;
             return Err(create_written_error());
         }
+        self.check_destination_id().await?;
         if let Some(job) = job {
             job.publish_phase(PUBLICATION_PHASE, JOB_TIMEOUT).await?;
         }
@@ -389,6 +394,7 @@ impl Backup {
         let tokens_hash = tokens_hash.or(previous_tokens_hash);
         let state =
             publication::publish(&self.destination, state, replacements, tokens_hash).await?;
+        self.check_destination_id().await?;
         // A change of the tokens needs no swap of the state, and keeps them from being replaced.
         if tokens_hash != previous_tokens_hash && self.read_tokens_hash().await? != tokens_hash {
             publication::check_state(&self.destination, Some(state)).await?;

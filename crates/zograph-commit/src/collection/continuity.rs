@@ -1,8 +1,12 @@
 //! Tells whether a branch continues an earlier head after more epochs than a head names.
 
+use zograph_table::{KeyRange, ScanOptions};
+
 use super::Roots;
 use crate::Result;
-use crate::format::{Head, LOG_TREE, LogEntry, LogState};
+use crate::format::{
+    ChangeRecord, Head, LOG_TREE, LogEntry, LogState, SETTING_TREE, WRITE_ID_TREE,
+};
 
 impl Roots {
     /// Whether this history has the last record of `old`, or if that has expired, its last commit.
@@ -20,6 +24,23 @@ impl Roots {
         let range = self.locate_pin(version, position - 1).await?;
         let intent = range.intents.list_references().find(|it| it.last_position >= position);
         Ok(intent.map(|it| it.epoch) == old.intents.list_references().last().map(|it| it.epoch))
+    }
+
+    /// Whether this history has the changes of tags, pins and retention, and the fenced write IDs,
+    /// that `old` has recorded after `position`. Those records never expire.
+    pub(crate) async fn has_records_of(&self, old: &Self, position: u64) -> Result<bool> {
+        let changes = KeyRange::with_prefix(&ChangeRecord::encode_key(""));
+        for (tree, keys) in [(SETTING_TREE, changes), (WRITE_ID_TREE, KeyRange::all())] {
+            let options = ScanOptions { changed_after: Some(position), ..ScanOptions::default() };
+            let mut scanner = old.snapshot.scan(tree, keys, options);
+            while let Some(entry) = scanner.next().await? {
+                if self.snapshot.get(tree, &entry.key).await?.and_then(|it| it.value) != entry.value
+                {
+                    return Ok(false);
+                }
+            }
+        }
+        Ok(true)
     }
 
     pub(crate) async fn find_log_entry(&self, version: u64) -> Result<Option<LogEntry>> {

@@ -20,6 +20,7 @@ use crate::context::{BranchScope, Context};
 use crate::format::{DatabaseId, Epoch, Head, Role, StoredHead};
 use crate::identity::{agree_on_database_id, create_missing_database_error};
 use crate::name::{HEAD_PREFIX, list_names};
+use crate::retired_names::{format_lost_head_key, list_lost_owners, mark_lost_heads};
 use crate::{BranchName, Error, ErrorCode, MAIN_BRANCH, Result, register_branch};
 
 const MAX_CONCURRENT_BRANCHES: usize = 64;
@@ -49,7 +50,8 @@ pub struct UpgradeReport {
     pub branch_count: u64,
     /// The names whose head had format 1 when this call first read it.
     pub upgraded_branch_count: u64,
-    /// The names whose head is damaged, and is left as it is.
+    /// The names whose head is damaged, and is left as it is, and the key of the marker of each head
+    /// that was lost in format 1.
     pub damaged_branches: BTreeSet<String>,
 }
 
@@ -69,12 +71,20 @@ pub(crate) async fn upgrade_database(context: &Arc<Context>) -> Result<UpgradeRe
     let mut report = UpgradeReport { database_id, ..UpgradeReport::default() };
     let mut visited_names = BTreeSet::from([main.to_string()]);
     upgrade_unvisited_heads(context, &mut visited_names, &mut report).await?;
+    if is_format_1 {
+        mark_lost_heads(store).await?;
+    }
     let is_upgraded =
         HeadTracker::new(BranchScope::new(context.clone(), main)).upgrade_head(database_id).await?;
     report.upgraded_branch_count += u64::from(is_upgraded);
     // Until that swap, processes of format 1 could fork `main`.
     upgrade_unvisited_heads(context, &mut visited_names, &mut report).await?;
     report.branch_count = visited_names.len() as u64;
+    let lost_owners = list_lost_owners(store).await?;
+    for key in lost_owners.into_iter().map(format_lost_head_key) {
+        tracing::warn!(key, "a branch has lost its head before the upgrade");
+        report.damaged_branches.insert(key);
+    }
     Ok(report)
 }
 

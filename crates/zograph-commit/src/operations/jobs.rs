@@ -66,14 +66,10 @@ impl JobOperation {
             }
             Self::Close { id, state } => close_job(transaction, *id, state.clone()),
             Self::Cancel(id) => {
-                let job = transaction.snapshot().get_control().find_job(*id).cloned();
-                if let Some(job) = job.filter(|job| is_publishing(transaction, job)) {
-                    let obstruction = "is publishing, and can no longer be cancelled";
-                    displace_job(scope, transaction, &job, now_ms, obstruction)
-                        .map_err(|error| Error::new(ErrorCode::Conflict, error.message))?;
-                }
                 let key = encode_write_id_key(&id.encode_key());
-                if let Some(write_id) = transaction.get(SETTING_TREE, &key).await?
+                let write_id = transaction.get(SETTING_TREE, &key).await?;
+                check_cancellable(scope, transaction, *id, write_id.as_deref()).await?;
+                if let Some(write_id) = write_id
                     && !transaction.contains(WRITE_ID_TREE, &write_id).await?
                 {
                     // A later job may hold the ID of one that has failed.
@@ -99,6 +95,31 @@ impl JobOperation {
         }
         Ok(Bytes::new())
     }
+}
+
+/// Fails if the job `id`, or a later one with its `write_id`, is a backup that has begun to publish.
+/// One that has missed its heartbeats in that phase may only be paused.
+async fn check_cancellable(
+    scope: &BranchScope,
+    transaction: &Transaction,
+    id: JobId,
+    write_id: Option<&[u8]>,
+) -> Result<()> {
+    let hash = write_id.map(compute_digest);
+    let is_affected = |job: &&OpenJob| job.id == id || hash.is_some() && job.write_id_hash == hash;
+    let jobs = &transaction.snapshot().get_control().jobs;
+    let is_open_in_phase =
+        jobs.iter().filter(is_affected).any(|job| is_publishing(transaction, job));
+    let status = transaction.get_row::<JobStatus>(JOB_TREE, &id.encode_key()).await?;
+    let has_failed_in_phase = status.is_some_and(|JobStatus { kind, state, progress }| {
+        kind == BACKUP_JOB_KIND && progress.phase == PUBLICATION_PHASE && is_restartable(&state)
+    });
+    if !is_open_in_phase && !has_failed_in_phase {
+        return Ok(());
+    }
+    let job_id = id.to_text(scope.name());
+    let message = format!("backup job {job_id} is publishing, and can no longer be cancelled");
+    Err(Error::new(ErrorCode::Conflict, message))
 }
 
 fn is_publishing(transaction: &Transaction, job: &OpenJob) -> bool {
@@ -249,7 +270,8 @@ fn displace_job(
         return Ok(());
     }
     let job_id = job.id.to_text(scope.name());
-    Err(Error::new(ErrorCode::WriteInProgress, format!("{} job {job_id} {obstruction}", job.kind))
+    let kind = job.kind.split(' ').next().unwrap_or_default();
+    Err(Error::new(ErrorCode::WriteInProgress, format!("{kind} job {job_id} {obstruction}"))
         .with_details(serde_json::json!({ "job_id": job_id, "started_by_other_request": true })))
 }
 

@@ -70,6 +70,10 @@ impl Database {
     ) -> Result<VerifyResponse> {
         let node = self.node().clone();
         let tokens = self.store().runtime().spawn(async move { node.read_tokens_object().await });
+        let node = self.node().clone();
+        let check_lost_heads = async move { node.check_lost_heads().await };
+        let lost_heads =
+            request.all_branches.then(|| self.store().runtime().spawn(check_lost_heads));
         let mut names = vec![request.branch];
         if request.all_branches {
             let listed = self.node().list_branch_names(None, usize::MAX).await?;
@@ -94,6 +98,9 @@ impl Database {
             }
         }
         report.record_damage(tokens.await)?;
+        if let Some(lost_heads) = lost_heads {
+            report.record_damage(lost_heads.await)?;
+        }
         let truncate = |problem: &String| problem.chars().take(MAX_PROBLEM_CHARACTERS).collect();
         Ok(VerifyResponse {
             branch_count,

@@ -88,6 +88,41 @@ async fn a_cursor_of_a_lost_history_is_refused() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_conflict_cursor_of_a_lost_history_is_refused() {
+    let (store, old, _) = create_copied_database().await;
+    let column = json!({"name": "side", "type": "string", "nullable": true});
+    let addition = json!({"op": "add_column", "table": "Item", "column": column});
+    send_call(&old, "commit", json!({"mutations": [addition]})).await.unwrap();
+    send_call(&old, "create_branch", json!({"branch": "child"})).await.unwrap();
+    sleep(IDLE_DELAY).await;
+    let copy = store.copy_objects();
+    let commit_conflicts = async |database: &Database, names: [&str; 2]| {
+        for branch in ["main", "child"] {
+            let insert = |name| json!({"op": "insert", "table": "Item", "row": {"name": name, "side": branch}});
+            let request = json!({"branch": branch, "mutations": names.map(insert)});
+            send_call(database, "commit", request).await.unwrap();
+        }
+        sleep(IDLE_DELAY).await;
+    };
+    commit_conflicts(&old, ["a", "b"]).await;
+    let mut request = json!({"source": "child", "dry_run": true, "conflict_limit": 1});
+    let first_page = send_call(&old, "merge_branch", request.clone()).await.unwrap_err();
+    request["conflict_cursor"] = first_page.get_details()["next_cursor"].clone();
+    let second_page = send_call(&old, "merge_branch", request.clone()).await.unwrap_err();
+    assert_eq!(second_page.get_details()["conflicts"][0]["key"]["name"], "b");
+    store.replace_objects(&copy).await;
+    let new = store.start_process();
+    // First the versions do not exist, and then they are other commits.
+    for has_new_commits in [false, true] {
+        if has_new_commits {
+            commit_conflicts(&new, ["c", "d"]).await;
+        }
+        let error = send_call(&new, "merge_branch", request.clone()).await.unwrap_err();
+        assert!(error.code == ErrorCode::InvalidRequest && error.message.contains("restored"));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_process_that_has_missed_many_epochs_serves_a_history_that_continues_its_own() {
     let (store, old, _) = create_copied_database().await;
     let new = store.start_process();
@@ -143,6 +178,29 @@ async fn a_branch_that_descends_from_a_lost_commit_is_neither_merged_nor_compare
     send_call(&new, "merge_branch", json!({"source": "earlier"})).await.unwrap();
     let expected = ["kept", "next-a", "next-b", "old-a", "old-b"].map(str::to_owned);
     assert_eq!(scan_names(&new, "main", Json::Null).await.unwrap(), BTreeSet::from(expected));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_log_of_a_fork_whose_first_version_has_expired_lists_no_commit_of_another_history() {
+    let (store, old, copy) = create_copied_database().await;
+    insert_row(&old, "main", "lost").await.unwrap();
+    send_call(&old, "create_branch", json!({"branch": "child"})).await.unwrap();
+    insert_row(&old, "child", "own").await.unwrap();
+    old.set_retention(from_value(json!({"branch": "child", "retention_s": 0})).unwrap())
+        .await
+        .unwrap();
+    sleep(IDLE_DELAY).await;
+    send_call(&old, "collect_garbage", json!({"branch": "child"})).await.unwrap();
+    sleep(IDLE_DELAY).await;
+    let mut objects = store.copy_objects();
+    objects.extend(copy);
+    store.replace_objects(&objects).await;
+    let new = store.start_process();
+    let error = scan_names(&new, "child", json!(1)).await.unwrap_err();
+    assert_eq!(error.code, ErrorCode::VersionExpired);
+    insert_row(&new, "main", "next").await.unwrap();
+    let log = json!({"branch": "child", "ancestors": true});
+    assert_damaged(send_call(&new, "get_log", log).await, "left this branch behind");
 }
 
 #[tokio::test(start_paused = true)]
@@ -222,7 +280,7 @@ impl Transport for SinglePeerTransport {
 }
 
 /// Returns a process on `store` that has an address, and one on `sender_store` that can call it.
-fn connect_processes(store: &SharedStore, sender_store: &SharedStore) -> [Database; 2] {
+pub(crate) fn connect_processes(store: &SharedStore, sender_store: &SharedStore) -> [Database; 2] {
     let transport = Arc::new(SinglePeerTransport::default());
     let databases = [(store, Some("committer")), (sender_store, None)].map(|(store, address)| {
         let (address, transport) = (address.map(str::to_owned), Some(transport.clone() as _));

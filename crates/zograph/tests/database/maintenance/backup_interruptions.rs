@@ -48,6 +48,31 @@ async fn backup_either_is_cancelled_or_publishes() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn backup_that_has_missed_its_heartbeats_either_is_cancelled_or_publishes() {
+    let mut outcome_counts = [0; 2];
+    for request_count in 1.. {
+        let (source, writer, destination) = create_outdated_backup(request_count).await;
+        let (process, connection) = (source.start_process(), destination.start_process());
+        let mut backup = Box::pin(run_backup(&process, &connection, Default::default()));
+        if !connection.pause_during(request_count, &mut backup).await {
+            break;
+        }
+        let jobs = writer.database.list_jobs(Default::default()).await.unwrap().jobs;
+        let Some(job) = jobs.first() else { continue };
+        process.pause();
+        tokio::time::sleep(std::time::Duration::from_secs(15)).await;
+        let cancellation = writer.database.cancel_job(&job.job_id).await;
+        let is_cancelled = cancellation.is_ok_and(|job| to_json(job)["state"] == "failed");
+        process.resume();
+        connection.resume();
+        assert_eq!(backup.await.is_err(), is_cancelled, "request {request_count}");
+        assert_eq!(has_new_file(&destination.start_process(), "main").await, !is_cancelled);
+        outcome_counts[usize::from(is_cancelled)] += 1;
+    }
+    assert!(outcome_counts.iter().all(|count| *count > 0), "{outcome_counts:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn cancelled_backup_makes_no_further_attempt_after_another_has_overtaken_it() {
     let mut cancellation_count = 0;
     for request_count in 1.. {
@@ -126,5 +151,23 @@ async fn next_backup_deletes_the_expired_objects_that_a_killed_one_has_left() {
         try_backup(&source, &destination).await.unwrap();
         let left_keys = &destination.list_keys("data/") - &source.list_keys("data/");
         assert!(left_keys.is_empty(), "request {request_count}: {left_keys:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn first_backup_fails_if_a_delayed_put_creates_another_database_in_its_destination() {
+    let ((source, _writer), (other, _)) = (Cluster::create(1).await, Cluster::create(2).await);
+    let other_head = other.objects.get("heads/main").await.unwrap().bytes;
+    for request_count in 1.. {
+        let destination = source.create_empty_store();
+        let (process, connection) = (source.start_process(), destination.start_process());
+        let mut backup = Box::pin(run_backup(&process, &connection, Default::default()));
+        assert!(connection.pause_during(request_count, &mut backup).await);
+        if destination.objects.get("heads/main").await.is_ok() {
+            return assert!(request_count > 10);
+        }
+        destination.objects.put("heads/main", other_head.clone()).await.unwrap();
+        connection.resume();
+        assert!(backup.await.is_err(), "request {request_count}");
     }
 }

@@ -6,7 +6,7 @@ revocation could likewise remove a later token with the same name.
 **Cause.** Neither request had an identity.
 
 **Fix.** Both take a `write_id`, which the command line and Python generate. The first copy binds it to one token by creating `access/writes/HASH`. A
-later creation stores nothing and answers `outcome_unknown`, since the secret is gone. A later revocation applies to the same token.
+later creation stores nothing and answers `write_id_reused`, since the secret is gone. A later revocation applies to the same token.
 
 **Rejected.** Keeping the IDs in `access/tokens`: they never expire, and every server reads that object every 2 s.
 

@@ -54,7 +54,7 @@ pub struct CreateTokenRequest {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(minimum = 1)]
     pub expires_in_s: Option<u64>,
-    /// Makes the request take effect at most once. A later copy gets `outcome_unknown`, because the
+    /// Makes the request take effect at most once. A later copy gets `write_id_reused`, because the
     /// secret cannot be returned again.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub write_id: Option<String>,
@@ -240,7 +240,7 @@ pub(crate) async fn create_token(
              the secret; revoke the token, and create it again with a new write ID",
             write_id.unwrap_or_default()
         );
-        return Err(Error::new(ErrorCode::OutcomeUnknown, message));
+        return Err(Error::new(ErrorCode::WriteIdReused, message));
     }
     edit_tokens(node, &first_read, Some(&hash), |tokens| {
         if tokens.contains_token(&name, &hash) {

@@ -332,7 +332,7 @@ async fn late_copy_of_a_creation_stores_no_token() {
         assert_eq!(reply.status, if is_name_in_use { 409 } else { 200 });
         revoke_token(&first, "agent").await;
         let reply = call_service(&second, "/v1/tokens", request, None).await;
-        reply.assert_error(504, "outcome_unknown", "creation");
+        assert_eq!(reply.body["error"]["code"], "write_id_reused");
         assert_eq!(list_token_names(&second).await, [""; 0]);
         let request = json!({"name": "other", "write_id": "creation"});
         let reply = call_service(&second, "/v1/tokens", request, None).await;

@@ -34,6 +34,8 @@ async fn running_backup_defers_one_collection_and_survives_the_next() {
         if !connection.pause_during(request_count, &mut backup).await {
             break;
         }
+        // After the last request of its job, the backup closes that job despite the pause.
+        tokio::time::sleep(Duration::from_secs(2)).await;
         if writer.database.list_jobs(Default::default()).await.unwrap().jobs.is_empty() {
             continue;
         }

@@ -156,9 +156,10 @@ async fn next_backup_deletes_the_expired_objects_that_a_killed_one_has_left() {
 
 #[tokio::test(start_paused = true)]
 async fn first_backup_fails_if_a_delayed_put_creates_another_database_in_its_destination() {
-    let ((source, _writer), (other, _)) = (Cluster::create(1).await, Cluster::create(2).await);
+    let (other, _) = Cluster::create(2).await;
     let other_head = other.objects.get("heads/main").await.unwrap().bytes;
     for request_count in 1.. {
+        let (source, _writer) = Cluster::create(1).await;
         let destination = source.create_empty_store();
         let (process, connection) = (source.start_process(), destination.start_process());
         let mut backup = Box::pin(run_backup(&process, &connection, Default::default()));

@@ -117,7 +117,10 @@ async fn answer_as_committer(
     Ok(match request {
         PeerRequest::Submit(attempt) => {
             committer.record_network_request();
-            coordinator.sample_attempt(&attempt);
+            // The standbys would repeat the gets that the backlog waits for.
+            if !committer.has_cold_backlog() {
+                coordinator.sample_attempt(&attempt);
+            }
             committer.yield_to_standby().await;
             match committer.submit(attempt).await {
                 Some(((reply, credit), times)) => PeerResponse::Reply {

@@ -232,6 +232,19 @@ impl AttemptTable {
         Some(((reply, self.compute_credit(sender, cost.class)), waiters))
     }
 
+    /// Answers a pending attempt that has waited too long for its evaluation, and shortens the queue.
+    pub(super) fn refuse_overdue_attempt(&mut self, id: AttemptId, reply: Reply) {
+        let Some(&Pending { cost, .. }) = self.pending.get(&id) else { return };
+        self.credits[cost.class].record_overdue(cost.units);
+        if let Some((answer, waiters)) = self.settle_attempt(id, reply) {
+            waiters.into_iter().for_each(|waiter| drop(waiter.send(answer.clone())));
+        }
+    }
+
+    pub(super) fn shorten_queue(&mut self) {
+        self.credits[SizeClass::Small].shorten_queue();
+    }
+
     pub(super) fn close(&mut self) {
         self.is_closed = true;
     }

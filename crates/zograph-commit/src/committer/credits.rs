@@ -14,6 +14,9 @@ use crate::flow::{Credit, Demand, MAX_COST_UNITS, SenderId, SizeClass};
 /// A full queue takes this long to evaluate and sequence. Rates are measured over the same period.
 pub(super) const QUEUE_TIME: Duration = Duration::from_millis(400);
 
+/// The least queue after a request was overdue. It keeps the evaluations that wait for the store busy.
+pub(super) const MIN_OVERLOADED_QUEUE_UNITS: usize = 128;
+
 /// What the publisher reports about the records that wait for the store.
 #[derive(Clone, Copy, Default)]
 pub(super) struct PublisherLoad {
@@ -40,6 +43,9 @@ pub(super) struct CreditAllocator {
     /// The bounds of `queue_limit`. The upper one bounds the whole capacity.
     limits: RangeInclusive<usize>,
     queue_limit: usize,
+    /// The lower bound of `queue_limit`. It is below that of `limits` from an overdue request until
+    /// the overload ends.
+    min_queue_limit: usize,
     shares: HashMap<SenderId, Share>,
     /// The sums over `shares`.
     pending: usize,
@@ -66,6 +72,7 @@ impl CreditAllocator {
             class,
             // A new committer first receives everything that waited for it.
             queue_limit: *limits.end(),
+            min_queue_limit: *limits.start(),
             limits,
             shares: HashMap::new(),
             pending: 0,
@@ -127,6 +134,21 @@ impl CreditAllocator {
         self.sequenced_in_period += units;
     }
 
+    /// Counts a request that is refused after its wait, which shows that the queue is too long.
+    pub(super) fn record_overdue(&mut self, units: usize) {
+        self.publishing += units;
+        self.shorten_queue();
+    }
+
+    /// Limits the queue to what is sequenced in [`QUEUE_TIME`], until the overload ends.
+    pub(super) fn shorten_queue(&mut self) {
+        if self.min_queue_limit > MIN_OVERLOADED_QUEUE_UNITS {
+            self.min_queue_limit = MIN_OVERLOADED_QUEUE_UNITS;
+            self.queue_limit =
+                self.queue_limit.min(self.sequenced_in_period.max(self.min_queue_limit));
+        }
+    }
+
     /// Removes a request that was sequenced and is now answered.
     pub(super) fn remove_pending(&mut self, sender: SenderId, units: usize) {
         self.publishing -= units;
@@ -162,7 +184,13 @@ impl CreditAllocator {
         let drained = self.sequenced_in_period as f64 * QUEUE_TIME.div_duration_f64(elapsed);
         // The limit falls gradually, so that one slow period refuses nothing.
         let limit = (drained as usize).max(self.queue_limit * 3 / 4);
-        self.queue_limit = limit.max(*self.limits.start()).min(*self.limits.end());
+        // Nothing is sequenced while the state loads, and senders then keep their backlog.
+        if self.sequenced_in_period > 0 && self.pending - self.publishing < self.min_queue_limit / 4
+            || self.shares.is_empty()
+        {
+            self.min_queue_limit = (self.min_queue_limit * 2).min(*self.limits.start());
+        }
+        self.queue_limit = limit.max(self.min_queue_limit).min(*self.limits.end());
         (self.period_start, self.sequenced_in_period, self.promised) = (now, 0, 0);
         self.shares.retain(|_, share| {
             share.promised = 0;

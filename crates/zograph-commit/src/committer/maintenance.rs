@@ -105,6 +105,7 @@ pub(super) async fn run_maintenance(committer: Arc<Committer>) {
             () = sleep(TICK_INTERVAL) => {}
         }
         committer.end_unused_turns();
+        committer.refuse_overdue_requests();
         let is_loaded = committer.speculative.borrow().is_some();
         if let Some(published) = committer.view.get_published().filter(|_| is_loaded)
             && maintenance.schedule(&published)

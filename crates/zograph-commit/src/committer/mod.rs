@@ -10,6 +10,7 @@
 mod admission;
 mod attempt_timer;
 mod checkpointer;
+mod cold_limit;
 mod credits;
 mod decisions;
 mod evaluation;
@@ -52,6 +53,7 @@ use crate::operations::{Attempt, Request};
 use crate::{Counter, Error, ErrorCode, PublishOptions, Receipt, Result, Snapshot};
 use admission::{Admission, Answer, AttemptTable, WriteKey, compute_write_key};
 use attempt_timer::AttemptTimer;
+use cold_limit::ColdLimit;
 use evaluation::{Evaluation, QueuedRequest};
 use fairness::Fairness;
 use publisher::EndReason;
@@ -77,6 +79,7 @@ pub(crate) struct Committer {
     fairness: Mutex<Fairness>,
     next_ticket: AtomicU64,
     evaluation_queue: Mutex<EvaluationQueue>,
+    cold_limit: ColdLimit,
     light_inputs: mpsc::Sender<Input>,
     heavy_inputs: mpsc::UnboundedSender<(QueuedRequest, Evaluation)>,
     /// When the sequencer began its present round, unless it is idle.
@@ -124,6 +127,7 @@ impl Committer {
             fairness: Mutex::default(),
             next_ticket: AtomicU64::new(0),
             evaluation_queue: Mutex::default(),
+            cold_limit: ColdLimit::new(thread_count),
             light_inputs,
             heavy_inputs,
             sequencing_since: Mutex::default(),

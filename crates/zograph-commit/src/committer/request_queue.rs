@@ -39,6 +39,11 @@ impl<Item> RequestQueue<Item> {
         self.lists[priority as usize].push_back(item);
     }
 
+    /// Removes the first item of any list that `is_selected` accepts.
+    pub(super) fn pop_item_if(&mut self, is_selected: impl Fn(&mut Item) -> bool) -> Option<Item> {
+        self.lists.iter_mut().find_map(|list| list.pop_front_if(&is_selected))
+    }
+
     pub(super) fn pop_item(&mut self) -> Option<Item> {
         (0..LIST_COUNT).find_map(|_| {
             let index = self.next_list_index;

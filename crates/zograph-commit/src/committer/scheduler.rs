@@ -11,19 +11,21 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, sleep};
 use zograph_store::RequestTimer;
 use zograph_table::{MemoryClass, run_with_row_class};
 
-use super::Committer;
+use super::credits::MIN_OVERLOADED_QUEUE_UNITS;
 use super::evaluation::{Evaluation, QueuedRequest, evaluate_request};
 use super::request_queue::{Priority, RequestQueue};
 use super::sequencer::Input;
+use super::{Committer, EVALUATION_TIMEOUT, inbox};
 use crate::context::RunQueue;
 use crate::flow::{Cost, SizeClass, hash_author};
+use crate::format::Reply;
 use crate::state::Meter;
-use crate::{Counter, Snapshot};
+use crate::{Counter, Error, ErrorCode, Snapshot};
 
 /// With a task per request, a burst would queue thousands of tasks ahead of every step of a swap,
 /// and waiting processes would take the stalled head for a failed committer.
@@ -32,11 +34,9 @@ const MAX_WORKER_COUNT: usize = 16;
 /// A further worker starts when this many requests per worker are queued.
 const QUEUE_LENGTH_PER_WORKER: usize = 2;
 
-/// Slow start: this many light evaluations per thread may wait for the store, and one more after
-/// each `COLD_GROWTH_PERIOD` of them. With an empty cache, the tasks and gets of a whole backlog
-/// would delay every step of a swap, and later evaluations find the blocks of earlier ones.
-const COLD_EVALUATIONS_PER_THREAD: usize = 16;
-const COLD_GROWTH_PERIOD: u64 = 8;
+/// A small write that has waited this long for its evaluation is refused. The queue has room for a
+/// burst, which a committer that misses its cache could not evaluate before the senders' timeout.
+const MAX_QUEUE_TIME: Duration = Duration::from_secs(3);
 
 /// A worker yields after requests of this cost.
 const UNITS_PER_YIELD: usize = 8;
@@ -74,7 +74,6 @@ struct HeavyRequest {
 pub(super) struct EvaluationQueue {
     requests: RequestQueue<QueuedRequest>,
     worker_count: usize,
-    cold_permits: Option<Arc<Semaphore>>,
 }
 
 /// An evaluation that has not finished.
@@ -258,15 +257,15 @@ impl Committer {
 
     async fn finish_evaluation(self: Arc<Self>, queued: QueuedRequest, mut evaluating: Evaluating) {
         let evaluation = poll_fn(|context| evaluating.poll_light(context)).await;
-        if let Some(permit) = evaluating.cold_permit.take() {
-            permit
-                .semaphore()
-                .add_permits(queued.ticket.0.is_multiple_of(COLD_GROWTH_PERIOD).into());
-        }
+        let cold_permit = evaluating.cold_permit.take();
         if let Some(evaluation) = evaluation {
             let _ = self.light_inputs.send(Input::Evaluated(queued, evaluation)).await;
+            if let Some(permit) = cold_permit {
+                self.cold_limit.release_permit(permit).await;
+            }
             return;
         }
+        drop(cold_permit);
         self.scope.increment_counter(Counter::HeavyEvaluations);
         // Others wait for a request that has lost an evaluation, and for the committer's own.
         let is_urgent = queued.loss_count > 0 || queued.request.is_internal();
@@ -308,7 +307,7 @@ impl Committer {
                 None => {
                     match evaluating.is_heavy() {
                         true => units += UNITS_PER_YIELD,
-                        false => evaluating.cold_permit = self.acquire_cold_permit().await,
+                        false => evaluating.cold_permit = self.cold_limit.acquire_permit().await,
                     }
                     self.spawn_evaluation(queued, evaluating);
                 }
@@ -320,12 +319,39 @@ impl Committer {
         }
     }
 
-    async fn acquire_cold_permit(&self) -> Option<OwnedSemaphorePermit> {
-        let count = COLD_EVALUATIONS_PER_THREAD * self.scope.context.pools.thread_count;
-        let create_permits = || Arc::new(Semaphore::new(count));
-        let permits =
-            self.evaluation_queue.lock().cold_permits.get_or_insert_with(create_permits).clone();
-        permits.acquire_owned().await.ok()
+    /// Whether requests wait because earlier ones have missed the cache.
+    pub(crate) fn has_cold_backlog(&self) -> bool {
+        self.cold_limit.is_reached()
+    }
+
+    /// Takes the `wait` of a local write whose earlier committer has failed. If it is overdue, the
+    /// backlog of all senders, with the copies that their clients have sent, would flood this one too.
+    pub(crate) fn record_inherited_wait(&self, wait: Duration) {
+        if wait > MAX_QUEUE_TIME {
+            self.attempts.lock().shorten_queue();
+        }
+    }
+
+    /// Refuses the writes of a long queue that have waited for `MAX_QUEUE_TIME`.
+    pub(super) fn refuse_overdue_requests(&self) {
+        let is_overdue = |queued: &mut QueuedRequest| {
+            let admitted_at = queued.deadline - EVALUATION_TIMEOUT;
+            !queued.request.has_priority() && admitted_at.elapsed() > MAX_QUEUE_TIME
+        };
+        let take_overdue = || {
+            let requests = &mut self.evaluation_queue.lock().requests;
+            (requests.count_items() > MIN_OVERLOADED_QUEUE_UNITS)
+                .then(|| requests.pop_item_if(is_overdue))?
+        };
+        while let Some(queued) = take_overdue() {
+            self.scope.increment_counter(Counter::Throttled);
+            let message = "the branch's committer cannot evaluate its queue in time";
+            let reply = Reply::Declined(Error::new(ErrorCode::Throttled, message));
+            self.attempts.lock().refuse_overdue_attempt(queued.id, reply.clone());
+            if queued.came_through_store {
+                inbox::echo_reply(self, queued.id, reply);
+            }
+        }
     }
 
     /// The worker must end if there is none.

@@ -112,7 +112,8 @@ impl Router {
         last_error: &mut Option<Error>,
     ) -> Result<Receipt> {
         let (mut failure_count, mut vacancy_count) = (0, 0);
-        let deadline = Instant::now() + REQUEST_TIMEOUT;
+        let (start, mut previous_epoch) = (Instant::now(), None);
+        let deadline = start + REQUEST_TIMEOUT;
         let plain_write = request.get_write().filter(|_| !request.has_priority());
         let is_light_client =
             plain_write.is_some_and(|write| self.flow.record_write(write.author.as_deref()));
@@ -121,6 +122,13 @@ impl Router {
             let head = self.find_committer_head(request.creates_head(), &mut vacancy_count).await;
             let error = match head {
                 Ok(stored) => {
+                    let epoch = stored.head.epoch;
+                    if previous_epoch.replace(epoch).is_some_and(|it| it != epoch)
+                        && plain_write.is_some()
+                        && let Some(committer) = self.role.find_committer(epoch).await
+                    {
+                        committer.record_inherited_wait(start.elapsed());
+                    }
                     let attempt = Attempt {
                         id: AttemptId::generate(self.scope.runtime()),
                         epoch: stored.head.epoch,

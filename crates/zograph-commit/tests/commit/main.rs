@@ -1,6 +1,7 @@
 //! The commit protocol on a paused clock. `zograph-sim` adds random faults.
 
 mod cluster;
+mod cold_cache;
 mod forwarding;
 mod heavy_writes;
 mod isolation;

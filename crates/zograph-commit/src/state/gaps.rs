@@ -41,3 +41,27 @@ impl Gaps {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use zograph_store::{Runtime, Store};
+    use zograph_table::{MemoryBudget, TableStore, TreeId};
+
+    use crate::state::Meter;
+    use crate::{Snapshot, Transaction};
+
+    #[tokio::test]
+    async fn a_committer_uses_gaps_only_when_its_memory_is_scarce() {
+        for (budget_mib, expected) in [(1344, false), (64, true)] {
+            let tables = TableStore::new(Store::in_memory(Runtime::seeded(1)), 1 << 20);
+            let meter = Arc::new(Meter::new(MemoryBudget::new(budget_mib << 20)));
+            let transaction = Transaction::with_meter(Snapshot::empty(tables), Some(meter));
+            for _ in 0..1 << 19 {
+                transaction.watch_tree(TreeId(100));
+            }
+            assert_eq!(transaction.has_many_ranges(), expected, "{budget_mib} MiB");
+        }
+    }
+}

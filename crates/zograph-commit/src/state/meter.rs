@@ -104,6 +104,11 @@ impl Meter {
         self.used_bytes.store(self.used_bytes.load(Relaxed).saturating_sub(byte_count), Relaxed);
     }
 
+    /// Whether the evaluation holds a quarter of the memory that a write can reserve.
+    pub(crate) fn is_memory_scarce(&self) -> bool {
+        self.used_bytes.load(Relaxed) >= self.budget.get_max_bytes(MemoryClass::Write) / 4
+    }
+
     /// Fails unless the budget covers the counted memory. A failed evaluation frees its share, so
     /// one of several that compete always finishes.
     pub(crate) fn reserve_memory(&self) -> Result<()> {

@@ -28,7 +28,7 @@ const ENTRY_OVERHEAD_BYTES: usize = 64;
 /// A page of [`Transaction::scan_page`] ends after the row that reaches this size.
 const MAX_PAGE_BYTES: usize = 8 << 20;
 
-/// Once a transaction has read this many ranges, a probe depends on all keys up to the next row.
+/// Once a transaction has read this many ranges, a probe may depend on all keys up to the next row.
 const MAX_EXACT_RANGE_COUNT: usize = 1 << 18;
 
 /// Consecutive keys of a range with their values.
@@ -292,10 +292,12 @@ impl Transaction {
         Ok(false)
     }
 
-    /// Returns whether [`Self::probe_range`] has become cheaper than a scan of an empty range.
+    /// Returns whether [`Self::probe_range`] has become cheaper than a scan of an empty range. Its
+    /// gaps conflict with unrelated writes, so a committer uses them only when memory is scarce.
     pub fn has_many_ranges(&self) -> bool {
         let reads = self.read_set.as_ref();
         reads.is_some_and(|reads| reads.lock().count_ranges() >= MAX_EXACT_RANGE_COUNT)
+            && self.meter.as_ref().is_none_or(|meter| meter.is_memory_scarce())
     }
 
     /// Returns the first `limit` keys of `range` with their values, or fewer if they are large.

@@ -13,6 +13,7 @@ use zograph::branches::{
 use zograph::{RoutedRead, WriteResponse};
 
 use super::{ApiError, Caller, Json, JsonResult, OpenApiRouter, Query, Right, routes};
+use crate::http::extract::JsonBody;
 
 /// A merge that takes longer continues as a job, and its request is answered in time.
 const JOB_WAIT_TIMEOUT: Duration = Duration::from_secs(20);
@@ -139,10 +140,8 @@ fn authorize_merge(
 /// 20 s answers 503 `write_in_progress` with `error.details.job_id`, and continues.
 #[utoipa::path(post, path = "/v1/merge", request_body = MergeRequest,
     responses((status = 200, description = "The merge is durable, or would succeed", body = MergeResponse)))]
-async fn merge_branch(
-    caller: Caller,
-    Json(mut request): Json<MergeRequest>,
-) -> JsonResult<MergeResponse> {
+async fn merge_branch(caller: Caller, body: JsonBody) -> JsonResult<MergeResponse> {
+    let mut request: MergeRequest = body.parse_value().await?;
     caller.authorize_branch(Right::Read, &request.source)?;
     let database =
         authorize_merge(&caller, &request.branch, &mut request.write_id, request.dry_run)?;
@@ -152,10 +151,8 @@ async fn merge_branch(
 /// Undo one commit, as a new commit. Conflicts and long runs are reported as by a merge.
 #[utoipa::path(post, path = "/v1/revert", request_body = RevertRequest,
     responses((status = 200, description = "The revert is durable, or would succeed", body = MergeResponse)))]
-async fn revert_commit(
-    caller: Caller,
-    Json(mut request): Json<RevertRequest>,
-) -> JsonResult<MergeResponse> {
+async fn revert_commit(caller: Caller, body: JsonBody) -> JsonResult<MergeResponse> {
+    let mut request: RevertRequest = body.parse_value().await?;
     let database =
         authorize_merge(&caller, &request.branch, &mut request.write_id, request.dry_run)?;
     Ok(Json(database.with_job_wait_timeout(JOB_WAIT_TIMEOUT).revert_commit(request).await?))

@@ -55,6 +55,8 @@ struct Contention {
     phase: Phase,
     /// The number of losers that the present turn has released.
     release_count: usize,
+    /// Whether a turn has had a conflict or ended unused since the turn of a single loser was used.
+    has_failed_turn: bool,
     last_conflict: Instant,
 }
 
@@ -100,9 +102,11 @@ impl Turns {
             peak_loser_count: 0,
             phase: Phase::Due,
             release_count: 1,
+            has_failed_turn: false,
             last_conflict: now,
         });
         contention.last_conflict = now;
+        contention.has_failed_turn |= matches!(contention.phase, Phase::Open(_));
         let losers = &mut contention.losers;
         if let Some(loser) = losers.iter_mut().find(|loser| loser.write_id == write_id) {
             loser.waiters.push(waiter);
@@ -125,6 +129,7 @@ impl Turns {
         contention.winners.push(waiter);
         if !matches!(contention.phase, Phase::Won(_)) {
             contention.phase = Phase::Won(id);
+            contention.has_failed_turn &= contention.release_count > 1;
         }
     }
 
@@ -168,6 +173,10 @@ impl Turns {
                 return true;
             }
             // The row may be a lock, which no loser can win until the last winner has its reply.
+            // If the losers keep failing, no order is left for which the older winners would wait.
+            if std::mem::replace(&mut contention.has_failed_turn, true) {
+                contention.end_round();
+            }
             let Contention { winners, release_count, .. } = contention;
             winners.truncate(winners.len().saturating_sub(*release_count));
             let release_count = release_count.saturating_mul(RELEASE_GROWTH);

@@ -181,3 +181,34 @@ async fn losers_that_cannot_win_hardly_delay_a_winner() -> Result<()> {
     tokio::join!(join_all(losers), winner);
     Ok(())
 }
+
+/// The two winners stand for the heartbeat and the worker of a lease's holder.
+#[tokio::test(start_paused = true)]
+async fn losers_that_cannot_win_hardly_delay_the_older_of_two_winners() -> Result<()> {
+    for (loser_count, retry_interval_ms) in [(3, 0), (30, 500), (90, 20_000)] {
+        let cluster = &start_cluster(1, 4).await?;
+        assert!(send_guarded_write(cluster, 1, 0).await?);
+        let deadline = Instant::now() + Duration::from_secs(20);
+        let losers = (0..loser_count).map(async |index| {
+            while Instant::now() < deadline {
+                assert_eq!(send_guarded_write(cluster, index % 4, 1000).await, Ok(false));
+                sleep(Duration::from_millis(retry_interval_ms)).await;
+            }
+        });
+        let heartbeat = async {
+            sleep(Duration::from_millis(100)).await;
+            let start = Instant::now();
+            assert_eq!(send_guarded_write(cluster, 1, 1).await, Ok(true));
+            start.elapsed()
+        };
+        let worker = async {
+            sleep(Duration::from_millis(200)).await;
+            for count in 2..40 {
+                assert_eq!(send_guarded_write(cluster, 1, count).await, Ok(true));
+            }
+        };
+        let (_, latency, ()) = tokio::join!(join_all(losers), heartbeat, worker);
+        assert!(latency < Duration::from_secs(2), "{latency:?} beside {loser_count} losers");
+    }
+    Ok(())
+}
